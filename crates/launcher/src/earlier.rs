@@ -62,6 +62,7 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
                 site.adoptee.is_none(),
                 "an earlier run of its command is unfinished: choose another --job-dir"
             );
+            refuse_unknown_facts(&it, recipe, job_dir)?;
             refuse_other_parameters(&it, recipe, site)?;
             Way::Unfinished(version, it.into())
         }
@@ -128,6 +129,21 @@ impl JobRecord {
     }
 }
 
+/// A requeue is the same submission, so it need not be shown to mean the same.
+fn refuse_unknown_facts(earlier: &JobRecord, now: &Recipe, job_dir: &Path) -> Result<()> {
+    let [before, now] =
+        [&earlier.recipe, now].map(|it| it.env.iter().find(|it| it.0 == "SLURM_JOB_ID"));
+    let is_requeue =
+        now.is_some() && now == before && std::env::var_os("SLURM_RESTART_COUNT").is_some();
+    ensure!(
+        !earlier.lacks_facts || earlier.standing.saved.is_none() || is_requeue,
+        "an earlier release began the unfinished job in {}, so nothing shows that its inputs are \
+         the same: {REMEDIES}",
+        job_dir.display()
+    );
+    Ok(())
+}
+
 /// A job goes on with its old environment. But the command may mean another computation, which
 /// would get this one's answer.
 fn refuse_other_parameters(earlier: &JobRecord, now: &Recipe, site: &Site) -> Result<()> {
@@ -182,7 +198,7 @@ pub fn has_finished(job_dir: &Path) -> bool {
     last_status(job_dir).is_ok_and(|it| it.state == State::Finished)
 }
 
-/// Fails if the directory holds an unfinished job that only another release can read.
+/// Fails if the directory holds an unfinished job that only a later release can read.
 pub fn refuse_other_format(job_dir: &Path) -> Result<()> {
     match record::open(job_dir, None).and_then(|register| record::read(&register)) {
         Err(error) if error.is::<OtherFormat>() => {

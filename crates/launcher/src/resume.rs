@@ -111,6 +111,13 @@ fn take_over(resumption: &Resumption, site: &Site, has_waited: &mut bool) -> Res
         recipe.adopted_spans.is_none() || record.standing.saved.is_some(),
         "the adoption was cut short, so the process goes on: if it is stopped, send it SIGCONT"
     );
+    ensure!(
+        record.standing.saved.is_some()
+            || record.originals.are_known()
+            || recipe.redirected_inputs.is_empty(),
+        "the job has no checkpoint, and its release did not note how its inputs were redirected: \
+         run its command again"
+    );
     recipe.key = resumption.key.clone().or(recipe.key.take());
     recipe.memory_per_node = resumption.memory_per_node.or(recipe.memory_per_node);
     let nodes = resumption.nodes.clone().unwrap_or(recipe.nodes.clone());
@@ -142,6 +149,7 @@ pub(crate) fn rerun(
         *recipe = Recipe { checkpoint_every, nodes: recipe.nodes.clone(), ..now.clone() };
         // Nothing on the former nodes is needed, so they need not be there.
         record.standing.rolls.clear();
+        record.lacks_facts = false;
         tell_user(format_args!("starting afresh, since the job in {job_dir} has no checkpoint"));
     }
     let site = &Site { is_rerun: true, changed_variables, ..site.clone() };

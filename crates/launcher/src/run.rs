@@ -54,6 +54,7 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
         exit_status: None,
         outputs: Default::default(),
         originals: Originals::of_launcher(site.output_is_log)?,
+        lacks_facts: false,
     };
     let keeper = Keeper::claim(register, expected, record, site)?;
     let outcome =

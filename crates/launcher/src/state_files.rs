@@ -145,16 +145,28 @@ fn text_of(revision: u64, (epoch, checkpoint): Rank) -> String {
     format!("{revision},{},{}", epoch.0, checkpoint.0)
 }
 
-/// Earlier releases wrote only the revision.
+/// Every release that the user runs shares these files, so their formats can only be added to.
 fn numbers(text: &str) -> Option<(u64, Rank)> {
-    let mut numbers = text.split(',').chain(["0", "0"]).map(str::parse::<u64>);
-    let mut next = || numbers.next()?.ok();
-    Some((next()?, (Epoch(next()?.try_into().ok()?), Checkpoint(next()?))))
+    let numbers: Vec<u64> = text.split(',').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+    match numbers[..] {
+        // Format 1 noted no checkpoint.
+        [revision] => Some((revision, START)),
+        [revision, epoch, number, ..] => {
+            Some((revision, (Epoch(epoch.try_into().ok()?), Checkpoint(number))))
+        }
+        _ => None,
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_numbers_of_every_released_format_are_read() {
+        assert_eq!(numbers("7"), Some((7, START)));
+        assert_eq!(numbers("7,1,3"), Some((7, (Epoch(1), Checkpoint(3)))));
+    }
 
     #[test]
     fn an_ended_job_leaves_its_revision_and_no_file_of_its_own() {

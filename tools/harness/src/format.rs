@@ -21,6 +21,8 @@ pub struct Format {
     turns: BTreeMap<&'static str, (usize, usize)>,
     /// The types that are being read, so that one that contains itself comes to an end.
     open: Vec<&'static str>,
+    /// The types that have each name, in the order in which they were met.
+    namesakes: BTreeMap<&'static str, Vec<&'static str>>,
 }
 
 impl Format {
@@ -56,7 +58,8 @@ impl Format {
         assert!(
             gone.is_empty() && new.is_empty(),
             "the checkpoint format has changed, from {gone:#?} to {new:#?}\nRaise CHECKPOINT_FORMAT; \
-             or, if no release has format {version} yet, delete {}. Then run this twice.",
+             or, if no release has format {version} yet, delete {}. Then run this twice, and \
+             `cargo test -p tessellate-formats` for the steps that older jobs need.",
             path.display()
         );
     }
@@ -124,6 +127,16 @@ impl Format {
             labels.iter().map(|label| format!("{label}: ")).chain(iter::repeat(String::new()));
         let names = Vec::from_iter(labels.zip(parts.names).map(|(label, name)| label + &name));
         Ok((value, names.join(", ")))
+    }
+
+    /// With a prime for each other type of that name that came before it.
+    fn name_of<T>(&mut self, name: &'static str) -> String {
+        let known = self.namesakes.entry(name).or_default();
+        let place = known.iter().position(|it| *it == type_name::<T>()).unwrap_or_else(|| {
+            known.push(type_name::<T>());
+            known.len() - 1
+        });
+        name.to_owned() + &"'".repeat(place)
     }
 
     /// Records a struct or a variant.
@@ -224,8 +237,8 @@ impl<'de> Deserializer<'de> for Tracer<'_> {
         len: usize,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        *self.name = name.into();
-        self.format.define(name, len, &[], visitor)
+        *self.name = self.format.name_of::<V::Value>(name);
+        self.format.define(self.name, len, &[], visitor)
     }
 
     fn deserialize_struct<V: Visitor<'de>>(
@@ -234,8 +247,8 @@ impl<'de> Deserializer<'de> for Tracer<'_> {
         fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        *self.name = name.into();
-        self.format.define(name, fields.len(), fields, visitor)
+        *self.name = self.format.name_of::<V::Value>(name);
+        self.format.define(self.name, fields.len(), fields, visitor)
     }
 
     fn deserialize_enum<V: Visitor<'de>>(
@@ -244,7 +257,7 @@ impl<'de> Deserializer<'de> for Tracer<'_> {
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        *self.name = name.into();
+        *self.name = self.format.name_of::<V::Value>(name);
         let mut index = 0;
         // The other kind of string cannot be made on Linux.
         if name != "OsString" && !self.format.is_recursing() {
@@ -253,7 +266,7 @@ impl<'de> Deserializer<'de> for Tracer<'_> {
             index = turns.0 % variants.len();
             turns.0 += 1;
         }
-        let name = format!("{name} {index} {}", variants[index]);
+        let name = format!("{} {index} {}", self.name, variants[index]);
         visitor.visit_enum(Variant { format: self.format, index: index as u32, name })
     }
 

@@ -14,6 +14,7 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tessellate_formats::{self as formats, Kind};
 use tessellate_origin::{Originals, Outputs};
 use tessellate_protocol::commit;
 use tessellate_record::{Directory, Etcd};
@@ -59,6 +60,8 @@ pub struct JobRecord {
     pub outputs: Outputs,
     /// The descriptors that the program started with.
     pub originals: Originals,
+    /// An earlier release began it, and did not note all that a repeated command is held to.
+    pub lacks_facts: bool,
 }
 
 /// `None` if the job has nowhere to keep a record.
@@ -140,16 +143,33 @@ fn recipe_within(bytes: &[u8], recipe: &Recipe) -> Range<usize> {
     start..start + part.len()
 }
 
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    let ((format, build), rest): ((u32, &str), _) = postcard::take_from_bytes(bytes)?;
-    ensure!(format == CHECKPOINT_FORMAT, OtherFormat { format, build: build.into() });
-    Ok(postcard::from_bytes(rest)?)
+/// What [`encode`] is used for.
+pub trait Stored: DeserializeOwned {
+    const KIND: Kind;
 }
 
-/// Only the release that wrote it can go on with such a job, or find all that it has left.
+impl Stored for JobRecord {
+    const KIND: Kind = Kind::RECORD;
+}
+
+impl Stored for crate::commit::Stage {
+    const KIND: Kind = Kind::MANIFEST;
+}
+
+impl Stored for Outputs {
+    const KIND: Kind = Kind::OUTPUTS;
+}
+
+pub fn decode<T: Stored>(bytes: &[u8]) -> Result<T> {
+    let ((format, build), rest): ((u32, &str), _) = postcard::take_from_bytes(bytes)?;
+    ensure!(formats::is_known(format), OtherFormat { format, build: build.into() });
+    formats::decode_from(format, T::KIND, rest)
+}
+
+/// A later release wrote it. This one cannot go on with such a job, or find all that it has left.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "it is in format {format}, and this release reads format {CHECKPOINT_FORMAT}: use Tessellate {build}"
+    "it is in format {format}, and this release reads formats up to {CHECKPOINT_FORMAT}: use Tessellate {build}"
 )]
 pub struct OtherFormat {
     format: u32,
@@ -161,13 +181,13 @@ pub fn blank() -> Vec<u8> {
     encode(&())
 }
 
-/// Whether it is [`blank`], or a finished job's in another format. Neither is in a new job's way.
+/// Whether it is [`blank`], or a finished job's in a later format. Neither is in a new job's way.
 pub fn holds_no_job(bytes: &[u8]) -> bool {
     let Ok(((format, _), rest)) = postcard::take_from_bytes::<(u32, &str)>(bytes) else {
         return false;
     };
     let has_finished = || postcard::from_bytes::<Option<u8>>(rest).is_ok_and(|it| it.is_some());
-    rest.is_empty() || format != CHECKPOINT_FORMAT && has_finished()
+    rest.is_empty() || !formats::is_known(format) && has_finished()
 }
 
 #[cfg(test)]

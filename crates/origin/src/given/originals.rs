@@ -14,6 +14,7 @@ use super::{Given, Role, Slot};
 use crate::files::{Kind, examine, reopen};
 use crate::undo::{FileIdentity, Location};
 
+/// Empty if the job's first launcher did not note them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Originals(BTreeMap<i32, Original>);
 
@@ -53,6 +54,10 @@ impl Originals {
     pub fn of_launcher(output_is_log: bool) -> Result<Originals> {
         let descriptors = tessellate_sys::descriptor::duplicate_inherited()?;
         Originals::of(&super::slots(descriptors, output_is_log)?)
+    }
+
+    pub fn are_known(&self) -> bool {
+        !self.0.is_empty()
     }
 
     pub(super) fn of(slots: &BTreeMap<i32, Slot>) -> Result<Originals> {
@@ -226,7 +231,8 @@ impl Given {
     /// For a job without a checkpoint, once its files are back: makes the slots what the first
     /// launcher's were.
     pub fn conform(&self, is_alone: bool, warn: &dyn Fn(&str)) -> Result<()> {
-        let Some(Originals(originals)) = self.originals.lock().clone() else { return Ok(()) };
+        let known = self.originals.lock().clone().filter(Originals::are_known);
+        let Some(Originals(originals)) = known else { return Ok(()) };
         let (mut own, mut slots) = (self.slots(), BTreeMap::<i32, Slot>::new());
         for (&number, original) in &originals {
             let (own, role) = (own.remove(&number), original.role);

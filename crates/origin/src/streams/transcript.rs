@@ -134,3 +134,9 @@ impl Transcript {
         Ok(())
     }
 }
+
+#[test]
+fn the_format_of_the_mark_changes_only_with_its_number() {
+    let saved = tessellate_harness::Format::default().of::<Mark>();
+    saved.check(tessellate_types::CHECKPOINT_FORMAT, "transcript");
+}

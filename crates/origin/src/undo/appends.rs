@@ -111,3 +111,9 @@ pub fn discard(fence: &Fence) -> io::Result<()> {
     let remove = |name: &String| remove_if_there(&fence.own(format!("{PREFIX}{name}")));
     fence.list(PREFIX)?.iter().try_for_each(remove)
 }
+
+#[test]
+fn the_format_of_the_notes_changes_only_with_its_number() {
+    let saved = tessellate_harness::Format::default().of::<(Key, Tail)>();
+    saved.check(tessellate_types::CHECKPOINT_FORMAT, "appends");
+}

@@ -136,6 +136,9 @@ impl Attributes {
 
     /// A new file may have inherited some from its directory.
     fn set_acls(&self, file: impl AsFd, now: Attributes) -> Result<()> {
+        if self.acls.contains_key(tessellate_formats::UNKNOWN_ACLS) {
+            return Ok(());
+        }
         let (present, path) = (now.with_acls(&file)?.acls, magic_link(&file));
         for name in ACLS.into_iter().filter(|&name| present.get(name) != self.acls.get(name)) {
             match self.acls.get(name) {

@@ -3,7 +3,7 @@
 //! ```text
 //! segment:  | "TESSSEG" version: u8 | block | block | ... | a label whose length is all ones |
 //! block:    | label: length: u64, BLAKE3 of the data | data |
-//! ledger:   | "TESSLDG" version: u8 | BLAKE3 of the rest | the ledger, in postcard |
+//! ledger:   | "TESSLDG" version: u8 | BLAKE3 of the rest | the ledger, after its format |
 //! ```
 //!
 //! A reader needs only its [`Block`]. The labels let a store check a segment as it copies it.
@@ -12,6 +12,7 @@ use std::fs::File;
 use std::io::Read;
 use std::os::unix::fs::FileExt;
 
+use tessellate_formats::{self as formats, Kind};
 use tessellate_protocol::commit::Ledger;
 use tessellate_types::{Block, Segment};
 
@@ -73,19 +74,20 @@ pub fn is_complete(segment: &File, len: u64) -> bool {
 }
 
 pub fn encode_ledger(ledger: &Ledger) -> Vec<u8> {
-    let body = postcard::to_stdvec(ledger).expect("a ledger can be serialized");
+    let body = formats::encode(ledger);
     [&LEDGER_MAGIC[..], blake3::hash(&body).as_bytes(), &body].concat()
 }
 
 pub fn decode_ledger(bytes: &[u8]) -> Option<Ledger> {
     let (hash, body) = bytes.strip_prefix(LEDGER_MAGIC)?.split_at_checked(blake3::OUT_LEN)?;
-    // One from release 0.1.0 lacks the last field.
-    postcard::from_bytes(&[body, &[0]].concat()).ok().filter(|_| blake3::hash(body) == *hash)
+    formats::decode(Kind::LEDGER, body).ok().filter(|_| blake3::hash(body) == *hash)
 }
 
 #[test]
-fn a_ledger_from_the_first_release_can_be_read() {
-    let body = [0, 0, 0, 7];
-    let bytes = [&LEDGER_MAGIC[..], blake3::hash(&body).as_bytes(), &body].concat();
-    assert_eq!(decode_ledger(&bytes), Some(Ledger { witnessed: 7, ..Ledger::default() }));
+fn a_ledger_of_every_format_can_be_read() {
+    let ledger: crate::Ledger = Ledger { witnessed: 7, ..Ledger::default() };
+    for body in [&[0, 0, 0, 7][..], &[0, 0, 0, 7, 1, 2, 3], &formats::encode(&ledger)] {
+        let bytes = [&LEDGER_MAGIC[..], blake3::hash(body).as_bytes(), body].concat();
+        assert_eq!(decode_ledger(&bytes).map(|it| it.witnessed), Some(7));
+    }
 }
