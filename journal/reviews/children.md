@@ -54,7 +54,7 @@ Yama was only reasoned about: at scope 1 the placeholder names the launcher as i
 ## The end of a job, again
 
 **Broke, and is fixed.** Status 0 stood over any child that slept or waited without the signs that were looked for: [`idle-forked-child-is-killed-at-exit`](../../tests/bugs/cases/idle-forked-child-is-killed-at-exit/fix.md).
-[A command that ran ahead and changed a file](../../tests/bugs/cases/abandoned-commands-act-goes-unnoticed/fix.md) now halts the job.
+[A command that ran ahead and changed a file](../../tests/bugs/cases/command-that-ran-ahead-halts-the-job/fix.md) now halts the job.
 
 **Weak spots.** After a status other than 0, children have only 15 s, even at work.
 `scontrol`, `sinfo` and `munge` inherit the launcher's blocked signals. They wait for none, so the only effect is that `SIGTERM` does not cut them short.

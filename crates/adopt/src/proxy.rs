@@ -13,6 +13,7 @@ use libc::{SIGHUP, SIGINT, SIGTERM};
 use procfs::process::Process;
 use rustix::process::{Pid, Signal, kill_process};
 use tessellate_sys::outsiders;
+use tessellate_sys::process::first_thread;
 use tessellate_types::OWN_FAILURE;
 use zerocopy::IntoBytes;
 
@@ -51,9 +52,9 @@ impl Original {
             let _ = thread.call_for_good(errand, libc::SYS_exit, &[0]);
         }
 
-        let launcher = process::id();
+        let (launcher, holder) = (process::id(), first_thread::holder_of_descriptors()?);
         let words = [
-            format!("/proc/{launcher}/fd/{}", status.as_raw_fd()),
+            format!("/proc/{launcher}/task/{}/fd/{}", holder.display(), status.as_raw_fd()),
             format!("/proc/{launcher}/exe"),
             "tessellate".into(),
             "proxy".into(),

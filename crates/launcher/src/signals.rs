@@ -5,14 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::{fmt, process, thread};
 
 use anyhow::Result;
-use libc::{
-    SIGABRT, SIGALRM, SIGCONT, SIGFPE, SIGHUP, SIGILL, SIGINT, SIGIO, SIGPIPE, SIGPROF, SIGPWR,
-    SIGQUIT, SIGSTKFLT, SIGSYS, SIGTERM, SIGTRAP, SIGURG, SIGUSR1, SIGUSR2, SIGVTALRM, SIGWINCH,
-    SIGXCPU,
-};
+use libc::{SIGCHLD, SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM, SIGXFSZ};
 use parking_lot::Mutex;
 use tessellate_origin::ignored_signals;
-use tessellate_sys::Alarm;
 use tessellate_sys::child::Sent;
 use tessellate_sys::inbox::{Inbox, act_by_default};
 use tessellate_types::{Checkpoint, Tid};
@@ -20,15 +15,7 @@ use tessellate_types::{Checkpoint, Tid};
 use crate::board::{Board, SIGNAL_SPREAD, Wish};
 use crate::tell_user;
 
-/// What others send to a process in order to tell it something. So are the real-time signals.
-#[rustfmt::skip]
-const HEARD: [i32; 22] = [
-    SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGCONT, SIGWINCH,
-    SIGABRT, SIGIO, SIGPROF, SIGPWR, SIGSTKFLT, SIGURG, SIGVTALRM, SIGXCPU,
-    SIGILL, SIGTRAP, SIGFPE, SIGPIPE, SIGSYS,
-];
-
-/// Those that ask it to end.
+/// Those that ask a process to end.
 const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
 
 /// The exit status of a job that a scheduler has stopped. Workflow engines try again after it.
@@ -110,13 +97,12 @@ enum Stage {
 pub fn listen_while_starting(stop_signals: Option<Vec<i32>>) -> Result<()> {
     LISTENER.lock().stage = stop_signals.map_or(Stage::Deaf, Stage::Starting);
     if INBOX.get().is_none() {
-        let all = HEARD.into_iter().chain(libc::SIGRTMIN()..Alarm::signal());
-        let opened = Inbox::open(&Vec::from_iter(all))?;
+        let opened = Inbox::open()?;
         let inbox = INBOX.get_or_init(|| opened);
         thread::Builder::new().name("signals".into()).spawn(|| {
             loop {
                 inbox.wait();
-                catch_up();
+                empty(inbox);
             }
         })?;
     }
@@ -137,11 +123,19 @@ pub fn listen(board: Arc<Board>, rule: Option<StopRule>) {
 
 /// Returns when all signals that have been sent so far have been dealt with.
 pub fn catch_up() {
+    if let Some(inbox) = INBOX.get() {
+        inbox.await_rare();
+        empty(inbox);
+    }
+}
+
+fn empty(inbox: &Inbox) {
     let Listener { early, stage } = &mut *LISTENER.lock();
-    while let Some(sent @ Sent { signal, .. }) = INBOX.get().and_then(Inbox::take) {
+    while let Some(sent @ Sent { signal, .. }) = inbox.take() {
         match stage {
-            // That comes of a write of our own.
-            _ if signal == SIGPIPE && sent.sender == process::id() as i32 => {}
+            // Those come of a write of our own, and that of a child of ours.
+            _ if [SIGPIPE, SIGXFSZ].contains(&signal) && sent.sender == process::id() as i32 => {}
+            _ if signal == SIGCHLD && sent.code > 0 => {}
             Stage::Running(board, rule) => hear(board, rule.as_ref(), sent),
             Stage::Starting(stop_signals) if stop_signals.contains(&signal) => {
                 tell_user("stopped before the job was running");

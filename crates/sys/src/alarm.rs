@@ -18,9 +18,14 @@ impl Alarm {
         libc::SIGRTMAX()
     }
 
-    pub fn for_this_thread() -> io::Result<Alarm> {
+    /// After this, no alarm changes the signal's handler.
+    pub(crate) fn prepare() {
         static HANDLER: Once = Once::new();
         HANDLER.call_once(install_handler);
+    }
+
+    pub fn for_this_thread() -> io::Result<Alarm> {
+        Alarm::prepare();
         signals::set_blocked(signals::bit(Alarm::signal()), false);
         Timer::for_this_thread(libc::CLOCK_MONOTONIC, Alarm::signal()).map(Alarm)
     }

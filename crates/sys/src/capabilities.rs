@@ -13,8 +13,9 @@ pub fn come_from_file() -> io::Result<bool> {
     Ok(!geteuid().is_root() && !each.all(|it| capability_is_in_ambient_set(it) == Ok(true)))
 }
 
-/// Gives up those that the process `other` lacks. Call it before starting any thread, since each
-/// has its own. Root is left as it is: its next `execve` would bring them all back.
+/// Gives up those that the process `other` lacks. Call it before starting any thread but the
+/// first one's successor, since each has its own. Root is left as it is: its next `execve` would bring
+/// them all back.
 pub fn keep_only_those_of(other: i32) -> io::Result<()> {
     if geteuid().is_root() {
         return Ok(());
@@ -27,5 +28,6 @@ pub fn keep_only_those_of(other: i32) -> io::Result<()> {
     for set in [&mut ours.effective, &mut ours.permitted, &mut ours.inheritable] {
         *set &= theirs;
     }
+    crate::process::first_thread::run(move || Ok(set_capabilities(None, ours)?))?;
     Ok(set_capabilities(None, ours)?)
 }

@@ -7,29 +7,11 @@ use libc::*;
 
 use crate::checked;
 
-const MOST_BLOCKED: u64 = 1024;
-
 /// Fails if a write to the file has, and this description has yet to hear of it. It waits for nothing.
 pub fn take_write_error(file: BorrowedFd) -> io::Result<()> {
     let (far_off, flags) = (i64::MAX / 2, libc::SYNC_FILE_RANGE_WAIT_BEFORE);
     // SAFETY: it takes no pointers.
     checked(unsafe { libc::sync_file_range(file.as_raw_fd(), far_off, 1, flags) }).map(drop)
-}
-
-/// Keeps this process's own files off the numbers that a program usually has. The two have one pid,
-/// so `/proc/PID/fd/N` would lead the program's children to the wrong file. Now it leads nowhere.
-pub fn block_low_numbers() -> io::Result<()> {
-    let end = end_of_low_numbers();
-    let mut blank = blank()?;
-    while blank.as_raw_fd() < end {
-        let next = blank.try_clone()?;
-        std::mem::forget(std::mem::replace(&mut blank, next));
-    }
-    Ok(())
-}
-
-pub fn end_of_low_numbers() -> RawFd {
-    (crate::limits::descriptors() / 16).min(MOST_BLOCKED) as RawFd
 }
 
 /// A descriptor that cannot be opened again through `/proc`.
@@ -63,7 +45,7 @@ pub fn take_inherited() -> io::Result<Vec<(RawFd, OwnedFd)>> {
 
 /// The same descriptors, which stay where they are too.
 pub fn duplicate_inherited() -> io::Result<Vec<(RawFd, OwnedFd)>> {
-    let names = fs::read_dir("/proc/self/fd")?.collect::<Result<Vec<_>, _>>()?;
+    let names = fs::read_dir("/proc/thread-self/fd")?.collect::<Result<Vec<_>, _>>()?;
     let numbers = names.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     // SAFETY: asking for a descriptor's flags changes nothing, whoever owns it.
     let inherited: Vec<RawFd> = numbers.filter(|&fd| unsafe { fcntl(fd, F_GETFD) } == 0).collect();

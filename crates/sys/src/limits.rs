@@ -31,7 +31,7 @@ pub fn descriptors() -> u64 {
 
 /// How many forked children fit here, at a descriptor each. A quarter of those that are free stay so.
 pub fn forked_children() -> u32 {
-    let open = fs::read_dir("/proc/self/fd").map_or(0, Iterator::count);
+    let open = fs::read_dir("/proc/thread-self/fd").map_or(0, Iterator::count);
     u32::try_from(descriptors().saturating_sub(open as u64) / 4 * 3).unwrap_or(u32::MAX)
 }
 

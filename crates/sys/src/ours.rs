@@ -257,7 +257,7 @@ impl Found {
     }
 
     fn own_name(&self) -> String {
-        format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&self.handle))
+        format!("/proc/thread-self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&self.handle))
     }
 
     fn is_sticky(&self) -> bool {

@@ -48,14 +48,23 @@ fn main() -> ExitCode {
     }
     raise_descriptor_limit();
     tessellate_sys::resolver::avoid_plugins();
-    ExitCode::from(execute(command).unwrap_or_else(|error| {
+    if !matches!(command, Command::Run(_) | Command::Adopt(_) | Command::Resume(_)) {
+        return status_of(command).into();
+    }
+    let Err(_) = tessellate_sys::process::first_thread::retire(|| status_of(command));
+    tell_user("cannot start a thread: raise `ulimit -u`");
+    OWN_FAILURE.into()
+}
+
+fn status_of(command: Command) -> u8 {
+    execute(command).unwrap_or_else(|error| {
         tell_user(format_args!("{error:#}"));
         if error.is::<Stopped>() && slurm::is_in_grace_time() {
             tell_user("waiting for Slurm to end the job, so that it is requeued");
             slurm::await_end_of_grace_time();
         }
         status_after(&error)
-    }))
+    })
 }
 
 fn status_after(error: &anyhow::Error) -> u8 {
@@ -65,9 +74,6 @@ fn status_after(error: &anyhow::Error) -> u8 {
 
 /// Returns the exit status.
 fn execute(command: Command) -> Result<u8> {
-    if matches!(command, Command::Run(_) | Command::Adopt(_) | Command::Resume(_)) {
-        tessellate_sys::descriptor::block_low_numbers()?;
-    }
     // Every worker would gain them again, with the user's code in it.
     ensure!(
         !tessellate_sys::capabilities::come_from_file()?,

@@ -60,6 +60,6 @@ impl Directory {
     }
 
     fn join(&self, name: &str) -> PathBuf {
-        format!("/proc/self/fd/{}/{name}", self.0.as_raw_fd()).into()
+        format!("/proc/thread-self/fd/{}/{name}", self.0.as_raw_fd()).into()
     }
 }

@@ -69,6 +69,8 @@ impl Mishap {
 
 /// However it ends, none of its threads can be running when it returns.
 pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
+    // Not sooner, since the user may have named a key or a list of hosts as `/dev/fd/N`.
+    tessellate_sys::process::first_thread::hide_descriptors()?;
     let members = opened.scribe.members.clone();
     let membership = Membership {
         job: opened.scribe.client.job,

@@ -219,7 +219,7 @@ impl AsRawFd for Description {
 
 /// A path that leads to an open file, even one that has no name.
 pub fn magic_link(fd: impl AsFd) -> String {
-    format!("/proc/self/fd/{}", fd.as_fd().as_raw_fd())
+    format!("/proc/thread-self/fd/{}", fd.as_fd().as_raw_fd())
 }
 
 /// The same file, with an offset, flags and `flock` of its own.

@@ -20,8 +20,6 @@ use crate::{Job, start_thread};
 const OF_THE_MACHINE: &str = "/bin /dev /etc /lib /lib32 /lib64 /proc /run /sbin /sys /usr/bin /usr/lib \
     /usr/lib32 /usr/lib64 /usr/libexec /usr/sbin /usr/share/locale /usr/share/zoneinfo /var/lib/sss /var/run";
 
-const TRESPASS: &str = "a child's use of the program's files as /proc/PID/fd/N is not supported";
-
 impl Job {
     /// Follows a process that is about to get its program. Only a job with a directory can be given
     /// its command again, so no other pays for that.
@@ -49,11 +47,8 @@ impl Job {
             let mut searches = HashMap::<_, ModuleSearches>::new();
             let mut replaced = None;
             let see = |sighting: Sighting| {
-                job.upgrade().inspect(|job| job.note_act(pid, &sighting));
-                match (sighting.usage, job.upgrade()) {
-                    (Use::Signal, Some(job)) => return job.expect_signal(sighting.thread),
-                    (Use::Trespass, Some(job)) => return job.events.warn(TRESPASS),
-                    _ => {}
+                if let (Use::Signal, Some(job)) = (sighting.usage, job.upgrade()) {
+                    return job.expect_signal(sighting.thread);
                 }
                 if !may_matter(sighting.path.as_ref()) && sighting.usage != Use::Seek {
                     return tracker.disks.child_may_write_anywhere();
@@ -78,24 +73,6 @@ impl Job {
         });
         let _ = is_attached.recv();
     }
-
-    /// What a command does is of no concern to a user who lets it run twice.
-    fn note_act(&self, command: i32, Sighting { thread, usage, .. }: &Sighting) {
-        let matters = self.files.rollback.iter().any(|it| !it.host.settings.rerun_children);
-        let lasts = match usage {
-            Use::Replace => matters && !is_sort(*thread),
-            _ => matters && matches!(usage, Use::Write | Use::Make | Use::Signal),
-        };
-        if lasts {
-            self.files.feeds.note_act([command, *thread]);
-        }
-    }
-}
-
-/// It removes only its own scratch files, and does that at `SIGPIPE` too.
-fn is_sort(thread: i32) -> bool {
-    let program = fs::read_link(format!("/proc/{thread}/exe")).unwrap_or_default();
-    ["/bin/sort", "/usr/bin/sort"].map(Path::new).contains(&&*program)
 }
 
 /// Even a write among the machine's files may take room, and `/dev/fd` may lead to any disk.
@@ -156,7 +133,7 @@ impl Rollback {
                 searches.has_listed_cwd = *place == *cwd;
                 self.will_list(place, &program, searches);
             }
-            Use::Signal | Use::Trespass => {}
+            Use::Signal => {}
             Use::Make if found.is_some() => {}
             Use::Write if found.as_ref().is_some_and(|it| !it.is_file()) => {}
             Use::Make | Use::Write | Use::Replace => {

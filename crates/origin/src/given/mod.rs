@@ -186,7 +186,7 @@ fn slots(mut descriptors: Vec<(i32, OwnedFd)>, output_is_log: bool) -> Result<BT
 }
 
 fn has_lock(file: &OwnedFd) -> bool {
-    let info = std::fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd()));
+    let info = std::fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", file.as_raw_fd()));
     info.is_ok_and(|info| info.lines().any(|line| line.starts_with("lock:")))
 }
 

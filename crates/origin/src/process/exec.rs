@@ -11,7 +11,6 @@ use tessellate_linux::calls::{Caller, Command, SigSet, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
 use tessellate_sys::child::{Failure, Recipe, Settings};
-use tessellate_sys::descriptor::end_of_low_numbers;
 use tessellate_types::Tid;
 
 use super::placeholder::Placeholder;
@@ -71,7 +70,7 @@ pub fn spawn(
     embargo: Embargo,
 ) -> Result<(), Errno> {
     let path = String::from_utf8_lossy(&command.path).into_owned();
-    check_names_of_descriptors(job, &command)?;
+    warn_of_names_of_descriptors(job, &command);
     let recipe = recipe(job, caller.process, command, blocked)?;
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
     job.files.will_start_child(recipe.settings.path.as_bytes(), &open)?;
@@ -87,22 +86,16 @@ pub fn spawn(
     })
 }
 
-/// To the kernel, `/proc/PID/fd/N` is one of the launcher's files. Only a low number leads nowhere.
-fn check_names_of_descriptors(job: &Job, command: &Command) -> Result<(), Errno> {
-    const WHAT: &str = "execve: giving a child the name /proc/PID/fd/N is not supported";
+/// To the kernel, `/proc/PID/fd` is the launcher's, and has none of the program's files.
+fn warn_of_names_of_descriptors(job: &Job, command: &Command) {
     let own_files = format!("/proc/{}/fd/", job.pid.0);
-    for string in command.args.iter().chain(&command.env) {
-        for rest in String::from_utf8_lossy(string).split(&own_files).skip(1) {
-            let number =
-                rest.split(|it: char| !it.is_ascii_digit()).next().and_then(|it| it.parse().ok());
-            if number.is_some_and(|number: i32| number >= end_of_low_numbers()) {
-                job.events.halt(&format!("{WHAT}: let it inherit the descriptor, as /dev/fd/N"));
-                return Err(Errno::EIO);
-            }
-            job.events.warn(WHAT);
-        }
+    let mut strings = command.args.iter().chain(&command.env);
+    if strings.any(|it| String::from_utf8_lossy(it).contains(&own_files)) {
+        job.events.warn(
+            "execve: giving a child the name /proc/PID/fd/N is not supported: let it inherit the \
+             descriptor, as /dev/fd/N",
+        );
     }
-    Ok(())
 }
 
 fn start(
@@ -178,6 +171,6 @@ pub fn replace(
 
 fn locate(job: &Job, path: &[u8]) -> Result<PathBuf, Errno> {
     let cwd = job.files.inheritance(job.pid)?.cwd;
-    let cwd_link = Path::new("/proc/self/fd").join(cwd.as_raw_fd().to_string());
+    let cwd_link = Path::new("/proc/thread-self/fd").join(cwd.as_raw_fd().to_string());
     Ok(cwd_link.join(real_path(job, path)).canonicalize()?)
 }

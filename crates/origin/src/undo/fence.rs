@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, open};
 use rustix::io::fcntl_dupfd_cloexec;
 use tessellate_sys::ours::{self, Held};
+use tessellate_sys::process::first_thread;
 use tessellate_types::Epoch;
 
 use super::saved::{Location, is_silly_name};
@@ -100,9 +101,9 @@ impl Fence {
         }
         let root = open("/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         let root = fcntl_dupfd_cloexec(&root, HIGH_NUMBER).unwrap_or(root);
-        let (process, number) = (fs::read_link("/proc/self")?, root.as_raw_fd());
-        let target = Path::new("/proc/self/task").join(&process).join(format!("fd/{number}"));
-        let link = self.own(format!("{SHORTCUT}{}-{}-{number}", self.epoch.0, process.display()));
+        let (thread, number) = (first_thread::holder_of_descriptors()?, root.as_raw_fd());
+        let target = Path::new("/proc/self/task").join(&thread).join(format!("fd/{number}"));
+        let link = self.own(format!("{SHORTCUT}{}-{}-{number}", self.epoch.0, thread.display()));
         // Where none can be made, as on a full disk, the climb must do.
         if symlink(target, &link).is_ok() || link.is_symlink() {
             (self.root, self.open_root) = (link, Some(root));

@@ -10,13 +10,12 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use super::path_calls::{DEBUGGER, Sighting, Use, program_of, sightings};
+use super::path_calls::{DEBUGGER, Sighting, program_of, sightings};
 use super::placeholder::set_death_signal;
 use super::reserved::{receive, send};
 use super::shield::Shields;
 use super::{Sent, fork_helper, kill, reap, set_group};
 use crate::checked;
-use crate::descriptor::end_of_low_numbers;
 use crate::process::Stat;
 use crate::signals::replace_mask;
 use crate::trace::{Call, Stop, Tracee, await_stop};
@@ -161,12 +160,6 @@ fn follow(
                         let _ = tracee.skip_call(result);
                         seen = Ok(Vec::new());
                     }
-                    if seen.iter().flatten().any(|it| launcher.has_descriptor_at(it.path.as_ref()))
-                    {
-                        let _ = tracee.skip_call(-libc::ENOENT);
-                        let (usage, path) = (Use::Trespass, Default::default());
-                        seen = Ok(vec![Sighting { thread: tracee.0, usage, path }]);
-                    }
                 }
                 None => shields.lower(tracee),
             },
@@ -233,16 +226,6 @@ impl Launcher {
         }
         replace_mask(!(1 << (libc::SIGALRM - 1)));
         set_death_signal(libc::SIGALRM).map(|()| launcher)
-    }
-
-    /// The program has the launcher's pid, so a child that means a file of the program's would get
-    /// another. The low numbers lead nowhere already.
-    fn has_descriptor_at(&self, path: &Path) -> bool {
-        let Ok(rest) = path.strip_prefix(format!("/proc/{}", self.0)) else { return false };
-        let number = rest.iter().skip_while(|it| *it != "fd").nth(1);
-        number
-            .and_then(|it| it.to_str()?.parse().ok())
-            .is_some_and(|it: i32| it >= end_of_low_numbers())
     }
 
     /// For a call by which a watchdog finds out whether the program lives. The launcher outlives it.

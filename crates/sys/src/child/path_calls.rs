@@ -35,8 +35,6 @@ pub enum Use {
     Replace,
     /// Sends a signal. It has no path.
     Signal,
-    /// Names one of the launcher's own descriptors, so the call is made to fail. It has no path.
-    Trespass,
 }
 
 pub const DEBUGGER: &str = "was a debugger, or like one";

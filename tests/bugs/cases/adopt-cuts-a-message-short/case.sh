@@ -12,7 +12,7 @@ touch enter go; "$dir/job" || unsure "the control failed"; rm enter go
 "$dir/job" >out & pid=$!
 within 20 test -e ready.$pid || unsure "it did not start"
 # The first request attaches, and the second stops the program.
-strace -o log -e trace=ptrace -e inject=ptrace:signal=STOP:when=1 "$ts" adopt $pid -n 2 --job-dir job.d 2>"$dir/said" &
+strace -f -o log -e trace=ptrace -e inject=ptrace:signal=STOP:when=1 "$ts" adopt $pid -n 2 --job-dir job.d 2>"$dir/said" &
 within 20 grep -qs 'stopped by SIGSTOP' log || unsure "adopt did not attach"
 touch enter
 within 20 grep -q '^299 ' /proc/$pid/syscall || unsure "it does not wait in recvmmsg"

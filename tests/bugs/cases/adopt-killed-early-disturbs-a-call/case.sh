@@ -10,7 +10,7 @@
 #   `sigreturn` makes no call again. That was weighed and not written: it takes both a kill and a signal within one borrowed call.
 # Limit: 120
 needs strace; build job; harm=
-adopt() { strace -o log -e trace=ptrace -e "inject=ptrace:$1" "$ts" adopt $pid -n 2 --job-dir "$dir/job.d"; }
+adopt() { strace -f -o log -e trace=ptrace -e "inject=ptrace:$1" "$ts" adopt $pid -n 2 --job-dir "$dir/job.d"; }
 # The reader must not be its child, or it would be refused without a stop.
 mkfifo pipe; { within 60 test -e go; cat >/dev/null; } <pipe &
 "$dir/job" >pipe & pid=$!

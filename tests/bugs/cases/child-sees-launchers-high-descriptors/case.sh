@@ -8,7 +8,6 @@ build job
 [ "$("$dir/job")" = 0 ] || unsure "the native run failed"
 timeout 40 "$ts" run -n 2 --job-dir "$dir/job.d" -- "$dir/job" >out 2>err; status=$?
 cat err
-[ $status = 125 ] && grep -q /dev/fd/N err && ! grep -q '^/' err && holds "it halted before any name led astray"
-[ $status = 0 ] || unsure "it did not run"
+[ $status = 0 ] || bug "status $status"
 [ "$(cat out)" = 0 ] && holds "no name led to another file"
 bug "$(cat out) of 70 names led to another of the launcher's files"

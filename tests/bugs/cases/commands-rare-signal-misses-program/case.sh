@@ -1,11 +1,14 @@
-# Class: lost job
+# Class: wrong answer
 # Promise: as on Linux, where a command can send its parent any signal
-# Shows: a command sends the program SIGXFSZ, which it handles. The launcher dies of it. SIGTSTP, SIGTTIN and SIGTTOU stop the launcher instead,
-#   and SIGSEGV, SIGBUS and SIGRTMAX are lost.
-# Cause: the program's pid is the launcher's, which takes signals by blocking them (crates/launcher/src/signals.rs). These it cannot block: that changes
-#   what its own reads, writes, faults and alarms do.
-# Tried: five others could be blocked, and are. These would each need a handler that tells a command's signal from the kernel's, which was not built.
-# Limit: 60
-said=$(timeout 30 "$ts" run -n 1 -- bash -c 'trap "echo got" XFSZ; sh -c "kill -XFSZ $$"; true'); status=$?
-[ "$status $said" = "0 got" ] && holds "the program got it"
-bug "status $status: $said"
+# Shows: a command sent the program SIGXFSZ, which it handles, and the launcher died of it. SIGTSTP, SIGTTIN and SIGTTOU stopped the launcher instead.
+#   SIGSEGV, SIGBUS, SIGCHLD and SIGRTMAX were lost, with status 0.
+# Control: the native run. And Ctrl-Z, which no process sends, must still stop the launcher, each time.
+# Limit: 90
+build job
+[ "$("$dir/job")" = "all came" ] || unsure "it fails natively"
+for ignored in "" "XFSZ TSTP TTIN TTOU SEGV BUS"; do
+  said=$([ -z "$ignored" ] || trap '' $ignored; timeout -s KILL 20 "$ts" run -n 2 -- "$dir/job"); status=$?
+  [ "$status $said" = "0 all came" ] || bug "status $status, when started ignoring '$ignored': $said"
+done
+timeout -s KILL 30 python3 "$here/terminal.py" "$ts" run -n 1 -- sh -c 'echo up; read line' || bug "Ctrl-Z did not stop the launcher"
+holds "the program got each, from its sender and before that had ended"

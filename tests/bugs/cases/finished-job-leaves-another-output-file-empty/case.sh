@@ -8,7 +8,7 @@ needs strace
 here=$here/../launcher-lost-at-the-end-exits-0-without-output build finale
 "$ts" run --nodes 2 --job-dir "$dir/job" -- "$dir/finale" result "$dir/gate" >out & job=$!
 within 20 test -s result && checkpoint || unsure "the job did not start"
-strace -o /dev/null -e trace=unlinkat -e inject=unlinkat:signal=KILL -p $job 2>traced &
+strace -o /dev/null -e trace=unlinkat -e inject=unlinkat:signal=KILL -p $(driver $job) 2>traced &
 within 20 grep -q attached traced || unsure "cannot trace the launcher"
 touch "$dir/gate"
 ends 20 $job && [ $status = 137 ] || unsure "the launcher was not killed after the program's end"

@@ -22,7 +22,7 @@ TMPDIR=$dir/net "$ts" run --hosts "$hosts" --key "$dir/key" --checkpoint-every 1
 within 30 eval 'test -e waiting || grep -q "waits for room" err' || unsure "the job did not start"
 sleep 1
 # To open a file there writes its cache back, and drops it.
-for file in /proc/$job/fd/*; do [[ $(readlink $file) != $dir/net/* ]] || cat $file >/dev/null; done
+for file in /proc/$(driver $job)/fd/*; do [[ $(readlink $file) != $dir/net/* ]] || cat $file >/dev/null; done
 mount -o remount,size=64m "$dir/server"
 touch end
 ends 50 $job || unsure "the job did not end"

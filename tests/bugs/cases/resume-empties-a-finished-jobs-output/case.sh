@@ -10,9 +10,9 @@ start_output() { head -c "${BEFORE:-0}" /dev/zero | tr '\0' x; }
 { start_output; "$dir/finale" expected /; } >expected-out
 { start_output; exec "$ts" run --nodes 2 --job-dir "$dir/job" -- "$dir/finale" result "$dir/gate"; } >out & job=$!
 within 20 test -s result && checkpoint || unsure "the job did not start"
-# The main thread's first unlinkat is in the stores' removal.
+# That thread's first unlinkat is in the stores' removal.
 call=${CALL:-unlinkat}
-strace -o /dev/null -e trace=$call -e inject=$call:signal=KILL -p $job 2>traced &
+strace -o /dev/null -e trace=$call -e inject=$call:signal=KILL -p $(driver $job) 2>traced &
 within 20 grep -q attached traced || unsure "cannot trace the launcher"
 touch "$dir/gate"
 ends 20 $job && [ $status = 137 ] && cmp out expected-out || unsure "the launcher was not killed after the program's end"

@@ -14,7 +14,6 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::fstat;
 use rustix::io::{Errno, ioctl_fionread, read, write};
 use rustix::pipe::fcntl_getpipe_size;
 use serde::{Deserialize, Serialize};
@@ -33,10 +32,6 @@ const LEN_BYTES: u64 = size_of::<u32>() as u64;
 const LEAST_PAUSE: Duration = Duration::from_micros(100);
 const MOST_PAUSE: Duration = Duration::from_millis(50);
 
-const RAN_AHEAD: &str = "the program has closed a command's pipe unread. The command had been let run \
-    ahead for a checkpoint, and has changed a file or sent a signal where on Linux it might have died of \
-    SIGPIPE: if that does no harm, go on with --rerun-children";
-
 /// Positions are the spool's.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SavedFeed {
@@ -44,7 +39,6 @@ pub struct SavedFeed {
     pub pipe: u64,
     piece: ByteBuf,
     taken: u64,
-    acted_at: Option<u64>,
     /// Where the blocks begin. They go on to the end.
     start: u64,
     pub blocks: Vec<Block>,
@@ -72,8 +66,6 @@ struct State {
 struct Stock {
     spool: Spool,
     taken: u64,
-    /// How far the writer had got when it last did something that lasts.
-    acted_at: Option<u64>,
     is_being_saved: bool,
     /// As the last checkpoint has it.
     base: Option<SavedFeed>,
@@ -119,16 +111,12 @@ impl LoadedFeed {
         self.saved.pipe
     }
 
-    pub(super) fn excuse_acts(&mut self) {
-        self.saved.acted_at = None;
-    }
-
     pub(super) fn start(self, pipe: Inode, writer: OwnedFd, tracker: &Arc<Tracker>) -> Arc<Feed> {
         let LoadedFeed { source, most_bytes, spool, saved } = self;
-        let SavedFeed { piece, taken, acted_at, .. } = saved;
+        let SavedFeed { piece, taken, .. } = saved;
         let state =
             State { source: source.map(Arc::new), writer, piece: piece.into_vec(), most_bytes };
-        let stock = Stock { spool, taken, acted_at, is_being_saved: false, base: None };
+        let stock = Stock { spool, taken, is_being_saved: false, base: None };
         let (tracker, is_over) = (tracker.clone(), false.into());
         let feed = Arc::new(Feed {
             pipe,
@@ -180,25 +168,11 @@ impl Feed {
             false
         });
         let is_done = state.source.is_none() && state.piece.is_empty() && stock.left() == 0;
-        let is_abandoned = state.has_no_reader();
-        if is_abandoned && state.has_acted_too_soon(stock) {
-            self.tracker.halt(RAN_AHEAD.into());
-        }
-        if is_done || is_abandoned {
+        if is_done || state.has_no_reader() {
             self.is_over.store(true, Relaxed);
             *guard = None;
         }
         has_moved
-    }
-
-    /// For when a command, which has these pipes open, is about to do something that lasts.
-    pub fn note_act(&self, pipes: &[u64]) {
-        let state = self.state.lock();
-        let Some(source) = state.as_ref().and_then(|it| it.source.as_ref()) else { return };
-        if fstat(source).is_ok_and(|it| pipes.contains(&it.st_ino)) {
-            let mut stock = self.stock.lock();
-            stock.acted_at = Some(stock.spool.end() + ioctl_fionread(source).unwrap_or(0));
-        }
     }
 
     /// `None` if it is over. Its writers should have gone.
@@ -223,7 +197,6 @@ impl Feed {
             pipe: self.pipe.number,
             piece: piece.into(),
             taken: stock.taken,
-            acted_at: stock.acted_at,
             start,
             blocks,
         };
@@ -270,14 +243,6 @@ impl State {
             }
             has_written = true;
         }
-    }
-
-    /// Whether the first pipe would still be holding the writer back from what it has done.
-    fn has_acted_too_soon(&self, stock: &Stock) -> bool {
-        // The guest's has four times that one's size: see `size_to_hold`, which Linux rounds up.
-        let capacity = fcntl_getpipe_size(&self.writer).unwrap_or(0) as u64 / 4;
-        let on_the_way = ioctl_fionread(&self.writer).unwrap_or(0) + self.piece.len() as u64;
-        stock.acted_at.is_some_and(|it| it + on_the_way > stock.taken + capacity)
     }
 
     fn has_no_reader(&self) -> bool {

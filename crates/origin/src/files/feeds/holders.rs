@@ -27,13 +27,6 @@ pub fn keep_only_written(pipes: &mut Vec<Arc<Description>>, mark: Mark) -> io::R
     Ok(())
 }
 
-/// The numbers of their inodes.
-pub fn pipes_of(pid: i32) -> Vec<u64> {
-    let entries = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-    let targets = entries.filter_map(|entry| fs::read_link(entry.path()).ok());
-    targets.filter_map(|it| pipe_number(it.as_os_str().as_bytes())).collect()
-}
-
 /// The number of each pipe's inode, and whether this end only writes plain bytes.
 fn ends_of(pid: i32) -> io::Result<Vec<(u64, bool)>> {
     let mut ends = Vec::new();

@@ -3,8 +3,7 @@
 //! No checkpoint can hold a running program. But one that only waits for room in such a pipe can be
 //! let finish: when it first holds up a checkpoint, the guest gets a new pipe, and a spool is put
 //! between the two. Then checkpoints hold what the guest has yet to read. To both ends it is as if
-//! the pipe were very large. That shows if the guest closes it unread, and the job halts if the
-//! writer has by then done something that a small pipe would have kept it from.
+//! the pipe were very large.
 
 mod feed;
 mod holders;
@@ -55,15 +54,6 @@ impl Feeds {
         }
     }
 
-    /// For when one of these processes, which are of one command, is about to do something that lasts.
-    pub fn note_act(&self, processes: [i32; 2]) {
-        let feeds = self.running();
-        if !feeds.is_empty() {
-            let pipes = processes.map(holders::pipes_of).concat();
-            feeds.iter().for_each(|(_, feed)| feed.note_act(&pipes));
-        }
-    }
-
     /// For when the guest's ends have been closed, which the feeds would hear of only later.
     pub fn catch_up(&self) {
         self.running().iter().for_each(|(_, feed)| _ = feed.pump());
@@ -87,13 +77,10 @@ impl Feeds {
     /// `reader` is of the pipe that has been made again.
     pub fn restore(
         &self,
-        (number, mut loaded): (u32, LoadedFeed),
+        (number, loaded): (u32, LoadedFeed),
         reader: &Description,
-        Rollback { host, tracker }: &Rollback,
+        Rollback { tracker, .. }: &Rollback,
     ) -> Result<()> {
-        if host.settings.rerun_children {
-            loaded.excuse_acts();
-        }
         let writer = reopen(reader, OFlags::WRONLY | OFlags::NONBLOCK)?;
         self.next.fetch_max(number + 1, Relaxed);
         self.all.lock().insert(number, loaded.start(reader.inode, writer, tracker));

@@ -9,12 +9,12 @@ use tessellate_linux::calls::EpollEvent;
 use super::{Lock, Object};
 use crate::files::Description;
 
-/// A descriptor's page in `/proc/self/fdinfo`.
+/// A descriptor's page in `/proc/thread-self/fdinfo`.
 pub struct Info(String);
 
 impl Info {
     pub fn of(file: &Description) -> io::Result<Info> {
-        fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd())).map(Info)
+        fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", file.as_raw_fd())).map(Info)
     }
 
     /// The words of each line that starts with `label`.

@@ -41,7 +41,10 @@ impl Descriptors {
             let Some(process) = number.and_then(Pid::from_raw).filter(|it| Some(*it) != own) else {
                 continue;
             };
-            let links = fs::read_dir(entry.path().join("fd")).into_iter().flatten().flatten();
+            // A launcher's first thread has none of its files. Threads are listed oldest first.
+            let threads = fs::read_dir(entry.path().join("task")).into_iter().flatten().flatten();
+            let links = threads.take(2).flat_map(|it| fs::read_dir(it.path().join("fd")));
+            let links = links.flatten().flatten();
             for link in links.map(|it| it.path()) {
                 if let Ok(name) = fs::read_link(&link) {
                     all.entry(name).or_default().push(Descriptor { process, link });
@@ -154,14 +157,16 @@ impl Plan<'_> {
 
     /// Returns whether none is left.
     pub(super) fn end_earlier_launchers(&self, events: &dyn Events) -> Result<bool> {
-        let mut has_struck = false;
+        let mut struck = Vec::new();
         for (descriptor, sign) in self.earlier_launchers() {
             // Looked at once more, since its pid could have gone to another until we held it.
             let held = File::open(format!("/proc/{}", descriptor.process)).ok();
             let Some(held) = held.filter(|_| descriptor.writes(&sign)) else { continue };
             self.fence.check()?;
-            if pidfd_send_signal(held, Signal::KILL).is_ok() {
-                has_struck = true;
+            if !struck.contains(&descriptor.process)
+                && pidfd_send_signal(held, Signal::KILL).is_ok()
+            {
+                struck.push(descriptor.process);
                 events.warn(&format!(
                     "ended process {}, an earlier launcher that could still write to the job's files",
                     descriptor.process
@@ -169,7 +174,7 @@ impl Plan<'_> {
             }
         }
         let began = Instant::now();
-        while has_struck
+        while !struck.is_empty()
             && self.host.other_launchers()?.contains(&true)
             && began.elapsed() < PATIENCE
         {

@@ -3,6 +3,8 @@
 //! A handler may run at any time after its signal was sent. Here, whoever has emptied the inbox knows
 //! that no earlier signal is still on its way.
 
+pub(crate) mod rare;
+
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd};
@@ -10,18 +12,30 @@ use std::{mem, ptr};
 
 use crate::checked;
 use crate::child::{Sent, await_input};
-use crate::signals::{bit, set_blocked};
+use crate::process::first_thread;
+use crate::signals::{bit, replace_mask, set_blocked};
+
+/// The `si_code` of a signal that only carries another. The kernel and the C library use none as low.
+const CARRIES: i32 = -0x7e55;
 
 pub struct Inbox(File);
 
 impl Inbox {
-    /// Blocks them in this thread, and so in the threads and programs that it goes on to start.
-    pub fn open(signals: &[i32]) -> io::Result<Inbox> {
-        let set = signals.iter().fold(0, |set, &signal| set | bit(signal));
-        let inbox = Inbox::of_blocked(set)?;
+    /// Takes every signal that a program can catch. It blocks most of them in this thread, and so in
+    /// the threads and programs that it goes on to start. The `rare` ones get a handler.
+    pub fn open() -> io::Result<Inbox> {
+        let set = catchable() & !rare::ALL;
         set_blocked(set, true);
-        signals.iter().try_for_each(|&signal| guard_older_threads(signal))?;
-        Ok(inbox)
+        (1..=libc::SIGRTMAX())
+            .filter(|&it| set & bit(it) != 0)
+            .try_for_each(guard_older_threads)?;
+        let set = set | rare::catch()?;
+        set_blocked(set, true);
+        first_thread::run(move || {
+            set_blocked(set, true);
+            Ok(())
+        })?;
+        Inbox::of_blocked(set)
     }
 
     pub(crate) fn of_blocked(set: u64) -> io::Result<Inbox> {
@@ -44,7 +58,17 @@ impl Inbox {
         // SAFETY: it is a plain C struct of that size, for which any bytes are valid.
         let info: libc::signalfd_siginfo = unsafe { mem::transmute(record) };
         let (signal, code, sender) = (info.ssi_signo as i32, info.ssi_code, info.ssi_pid as i32);
+        let (signal, code) = match code {
+            CARRIES => (info.ssi_errno & 0xff, info.ssi_errno >> 8),
+            _ => (signal, code),
+        };
         Some(Sent { signal, code, sender, uid: info.ssi_uid, value: info.ssi_ptr })
+    }
+
+    /// Returns when the rare signals that have been sent so far are here. The kernel gives them to the
+    /// first thread, unless that has yet to take another.
+    pub fn await_rare(&self) {
+        let _ = first_thread::run(|| Ok(()));
     }
 }
 
@@ -54,6 +78,24 @@ impl AsFd for Inbox {
     }
 }
 
+/// All but `SIGKILL`, `SIGSTOP` and those that the C library keeps for itself.
+pub fn catchable() -> u64 {
+    let all = (1..=libc::SIGSYS).chain(libc::SIGRTMIN()..=libc::SIGRTMAX());
+    all.fold(0, |set, signal| set | bit(signal)) & !bit(libc::SIGKILL) & !bit(libc::SIGSTOP)
+}
+
+/// Puts a signal in the inbox of a process, just as it was first sent. It is safe in a handler.
+pub fn forward(process: i32, Sent { signal, code, sender, uid, value }: Sent) -> io::Result<()> {
+    let carrier = libc::SIGRTMIN();
+    let mut info = [0; size_of::<libc::siginfo_t>() / size_of::<i32>()];
+    let [low, high] = [value as i32, (value >> 32) as i32];
+    // As `sigqueue` lays it out, with the signal and its code in `si_errno`.
+    let fields = [carrier, code << 8 | signal, CARRIES, 0, sender, uid as i32, low, high];
+    info[..fields.len()].copy_from_slice(&fields);
+    // SAFETY: the pointer is to as many bytes as a `siginfo_t` has.
+    checked(unsafe { libc::syscall(libc::SYS_rt_sigqueueinfo, process, carrier, &info) }).map(drop)
+}
+
 /// Sends it to this process as a whole. One that `raise` sends to a thread reaches no inbox.
 pub fn post(signal: i32) {
     let _ = crate::child::kill(std::process::id() as i32, signal);
@@ -61,11 +103,16 @@ pub fn post(signal: i32) {
 
 /// Lets a signal that was taken do what it would have done, had there been no inbox.
 pub fn act_by_default(signal: i32) {
-    if action_of(signal).sa_sigaction != libc::SIG_IGN {
-        // SAFETY: no handler is installed, and `raise` takes only a number.
-        unsafe { (libc::signal(signal, libc::SIG_DFL), libc::raise(signal)) };
-        set_blocked(bit(signal), false);
-        set_blocked(bit(signal), true);
+    let action = action_of(signal);
+    if action.sa_sigaction != libc::SIG_IGN {
+        let mask = replace_mask(!bit(signal));
+        // SAFETY: `raise` takes only a number, and the action that we put back was there before.
+        unsafe {
+            libc::signal(signal, libc::SIG_DFL);
+            libc::raise(signal);
+            libc::sigaction(signal, &action, ptr::null_mut());
+        }
+        replace_mask(mask);
     }
 }
 
