@@ -16,7 +16,7 @@ These were reasoned about, not built.
 | A majority | Two majorities may share one store, so one old disk hides a commit |
 | **Every member** | A commit fails if any member does. But it would anyway: each saves its own pages |
 
-With every member marked, any majority holds at least two witnesses.
+With every member marked, any majority holds at least two witnesses. That fails across a change of nodes, so a salvage now [needs every store](without-the-undo-log.md#rebuilding-the-record).
 
 ## When the members change
 

@@ -317,6 +317,8 @@ class Judge:
             self.exercised['exec-child'] += 1
         elif '--output-received' in said and self.plan['pipe'] and self.killed or '--keep-new-files' in said and kind == 'from-copies':
             pass
+        elif '--trust-copy' in said and 'cannot rule out a newer' in said and kind == 'from-copies':
+            pass
         elif not self.expects('halt'):
             self.broken('finishes', f'it halted: {said}')
 

@@ -291,6 +291,7 @@ class Recorder:
         more += ['--output-received', self.received] if '--output-received' in said else []
         more += ['--output-before-adoption', self.before_adoption] if '--output-received' in said and self.native else []
         more += ['--keep-new-files'] if '--keep-new-files' in said and str(self.cwd) not in said else []
+        more += ['--trust-copy'] if '--trust-copy' in said and 'cannot rule out a newer' in said and self.salvaging else []
         self.resume(*more, *(['--from-copies'] if not (self.job / 'record').exists() and self.salvaging else []))
 
     def dismiss_standby(self):

@@ -61,6 +61,7 @@ impl Outlets {
             let trust = commit::trust_in_directory(keeper);
             commit::report_outside(keeper);
             former.inspect(|_| commit::leave_revision(keeper));
+            former.map(|former| refuse_start_without_log(site, former)).transpose()?;
             let host = host(site, keeper, trust)?;
             let standing = keeper.record().standing;
             let is_afresh = site.is_rerun && standing.saved.is_none();
@@ -111,6 +112,22 @@ impl Outlets {
         }
         outcome
     }
+}
+
+/// With no checkpoint, only the record tells a lost undo log from one that is yet to be begun.
+fn refuse_start_without_log(site: &Site, former: &JobRecord) -> Result<()> {
+    let Some(job_dir) = site.job_dir.as_deref() else { return Ok(()) };
+    let has_begun = former.revision > 0 && former.recipe.checkpoint_every.is_some();
+    let starts_again = former.standing.saved.is_none() && former.exit_status.is_none();
+    anyhow::ensure!(
+        !(has_begun && starts_again)
+            || site.keep_new_files
+            || JobDir::undo_directory(job_dir, former.job).try_exists()?,
+        "the undo log is gone, so nothing shows which files the job has changed, which commands it \
+         has run or what it has sent since it started; undo whatever must not happen twice, and \
+         use `tessellate resume --keep-new-files`"
+    );
+    Ok(())
 }
 
 fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {

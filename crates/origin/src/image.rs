@@ -20,10 +20,6 @@ pub trait Sink {
 pub trait Source {
     /// Exactly the bytes that were appended, or an error.
     fn read(&mut self, block: &Block) -> io::Result<Vec<u8>>;
-    /// The last epoch and cut that [`Events::will_alter`](crate::Events::will_alter) is known to have had.
-    fn altered(&self) -> Option<(u32, u32)> {
-        None
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

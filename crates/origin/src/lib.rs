@@ -68,8 +68,6 @@ pub trait Events: Send + Sync {
     fn finished(&self, status: u8);
     /// The last child process has ended. Until the next checkpoint, a rollback would repeat it.
     fn wants_checkpoint(&self) {}
-    /// The job is about to change, for the first time since `cut`, a file that no checkpoint holds.
-    fn will_alter(&self, _cut: u32) {}
     /// A process outside the job has signalled a forked child. Nothing has been done about it.
     fn child_signalled(&self, _child: Tid, _sent: Sent) {}
     /// Returns when the signals that have come to the launcher so far have been passed on.

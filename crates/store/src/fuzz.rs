@@ -69,7 +69,6 @@ fn confine(request: &mut Request) -> Option<Epoch> {
         Request::List(job) => (job, None),
         Request::Fence(job, epoch)
         | Request::Witness(job, epoch, _)
-        | Request::Alter(job, epoch, _)
         | Request::Forget(job, epoch) => (job, Some(*epoch)),
         Request::Mark(job, mark) => (job, Some(mark.epoch)),
         Request::Collect(job, sweep) => (job, Some(sweep.epoch)),

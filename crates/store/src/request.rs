@@ -56,7 +56,6 @@ pub enum Request {
         to: String,
     },
     Relay(Relay),
-    Alter(JobId, Epoch, u32),
 }
 
 /// The next bytes of a segment, or `None` after the last.

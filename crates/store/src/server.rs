@@ -124,7 +124,6 @@ impl Store {
             Request::Fence(job, epoch) => session.send(&shelf(job).fence(epoch)),
             Request::Mark(job, mark) => session.send(&shelf(job).mark(mark, &self.identity)),
             Request::Witness(job, by, revision) => session.send(&shelf(job).witness(by, revision)),
-            Request::Alter(job, by, cut) => session.send(&shelf(job).alter(by, cut)),
             Request::Collect(job, sweep) => session.send(&shelf(job).collect(&sweep)),
             Request::Forget(job, epoch) => session.send(&shelf(job).forget(epoch)),
             Request::Relay(relay) => session.send(&Answer::Ok(self.relay(&relay))),

@@ -16,10 +16,18 @@ use crate::fault::Fault;
 const FILE: &str = "history.jsonl";
 /// A launcher whose predecessor died inside a write to the pipe halts, and names this option.
 pub const ASKS_FOR_COUNT: &str = "--output-received";
-/// One that has lost the undo log names this, and lists the files that it could not undo.
+/// One that has lost the undo log names this, and may list files after [`LISTS_FILES`].
 pub const ASKS_FOR_REMOVAL: &str = "--keep-new-files";
+pub const LISTS_FILES: &str = "after the checkpoint: ";
+/// One that rebuilds the record names this, if a majority of the stores vouch for it but not all.
+pub const ASKS_FOR_TRUST: &str = "--trust-copy";
 /// One that would have to go back past traffic, or on without a connection, names this.
 pub const ASKS_FOR_RESET: &str = "--reset-connections";
+
+/// An old directory's refusal names it too, and there it would be false.
+pub fn asks_for_trust(words: &str) -> bool {
+    words.contains(ASKS_FOR_TRUST) && words.contains("cannot rule out a newer checkpoint")
+}
 
 /// The warning at the first traffic names it too.
 pub fn asks_for_reset(words: &str) -> bool {

@@ -17,10 +17,6 @@ impl Source for Stored {
     fn read(&mut self, block: &Block) -> io::Result<Vec<u8>> {
         self.0.read(block).map_err(io::Error::other)
     }
-
-    fn altered(&self) -> Option<(u32, u32)> {
-        self.0.altered()
-    }
 }
 
 /// It makes no segment unless something is appended.

@@ -8,7 +8,6 @@ use std::io;
 use std::path::Path;
 
 use rustix::fs::{XattrFlags, fsetxattr, getxattr, removexattr};
-use tessellate_types::Epoch;
 
 use crate::record::JobRecord;
 
@@ -19,24 +18,20 @@ const NAMES: u64 = 16;
 #[derive(Clone, Copy)]
 pub struct Landmark {
     pub revision: u64,
-    /// A majority of the nodes has heard of it.
-    pub epoch: Epoch,
 }
 
 impl Landmark {
-    pub const START: Landmark = Landmark { revision: 0, epoch: Epoch(0) };
-
     pub fn find(record: &JobRecord) -> Option<Landmark> {
         let ((directory, name), mut value) = (place(record), [0; 64]);
         let len = getxattr(directory, name, &mut value).ok()?;
-        let (job, revision, epoch) = postcard::from_bytes(&value[..len]).ok()?;
-        (record.job == job).then_some(Landmark { revision, epoch })
+        let (job, revision) = postcard::from_bytes(&value[..len]).ok()?;
+        (record.job == job).then_some(Landmark { revision })
     }
 
     /// Not every directory can have one.
     pub fn leave(self, record: &JobRecord) -> io::Result<()> {
         let (directory, name) = place(record);
-        let value = postcard::to_stdvec(&(record.job, self.revision, self.epoch));
+        let value = postcard::to_stdvec(&(record.job, self.revision));
         let directory = File::open(directory)?;
         fsetxattr(&directory, name, &value.expect("it is plain data"), XattrFlags::empty())?;
         directory.sync_all()

@@ -185,7 +185,6 @@ fn open(
     pool.has_tried_newcomers |= has_newcomers;
     scribe.open(has_newcomers && !has_run && manifest.is_some())?;
     keeper.trust();
-    witness::leave_epoch(&keeper.record());
     Ok(Opened {
         scribe,
         catalog,

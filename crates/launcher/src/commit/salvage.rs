@@ -1,5 +1,8 @@
 //! Rebuilds a lost record from the nodes' stores.
 //!
+//! Any store that is left out may be the only one to know of a newer checkpoint, since another may
+//! have gone back to a snapshot. So all must answer, or a majority on the user's word.
+//!
 //! Mirrors cannot know whether the job has gone on without them, on other nodes. So they are enough
 //! only if the user's [`StateFiles`] know of no later checkpoint, or on the user's word.
 
@@ -10,7 +13,7 @@ use tessellate_protocol::commit::{Salvage, SalvageStep, Unsalvageable};
 use tessellate_store::{Catalog, Client, Ledger, Reader, at_each};
 use tessellate_types::{Epoch, JobId};
 
-use super::{Landmark, witness};
+use super::witness;
 use crate::pool::{self, Name, Pool};
 use crate::record::{self, JobRecord};
 use crate::state_files::{Rank, StateFiles};
@@ -40,35 +43,30 @@ pub fn salvage(pool: &Pool, job: Option<JobId>, trusts_copies: bool) -> Result<J
     search.look_for(&pool.names());
     let (mut salvage, mut newest) =
         (Salvage::new(search.addresses.keys().cloned().collect()), None::<JobRecord>);
-    let (noted, mut highest_fence) = (last_noted(job), None);
+    let noted = last_noted(job);
     if noted.is_some() || trusts_copies {
         salvage.trust_mirrors();
     }
+    if trusts_copies {
+        salvage.trust_majority();
+    }
     loop {
-        let step = salvage.step().map_err(|refusal| explain(refusal, &search, newest.as_ref()))?;
-        if let (SalvageStep::Ask(_, Some(_)), Some(found), Some(noted)) = (&step, &newest, noted) {
-            let found = witness::rank(found);
+        let step = salvage.step();
+        // The user must hear of this before being asked to vouch for these nodes.
+        let has_looked =
+            matches!(step, Ok(SalvageStep::Ask(_, Some(_))) | Err(Unsalvageable::NotAll));
+        if let (true, Some(found), Some(noted)) = (has_looked, &newest, noted) {
             ensure!(
-                found >= noted || trusts_copies,
+                witness::rank(found) >= noted || trusts_copies,
                 "the job has gone on from what these nodes have, to {}: name all the nodes that it \
                  last ran on",
                 noted.1
             );
         }
-        if let (SalvageStep::Ask(_, Some(_)), Some(found)) = (&step, &newest) {
-            ensure!(
-                Landmark::find(found).is_none_or(|it| Some(it.epoch) <= highest_fence)
-                    || trusts_copies,
-                "the job has gone on from what these nodes have, so one may be back from a \
-                 snapshot: name all the nodes that it last ran on, or add --trust-copy"
-            );
-        }
-        match step {
+        match step.map_err(|refusal| explain(refusal, &search, newest.as_ref()))? {
             SalvageStep::Ask(stores, fence) => {
                 let stores = Vec::from_iter(stores);
                 let ledgers = search.ask(&stores, fence);
-                highest_fence =
-                    ledgers.iter().flatten().map(|it| it.fence).fold(highest_fence, Ord::max);
                 stores
                     .into_iter()
                     .zip(ledgers)
@@ -165,11 +163,12 @@ fn explain(refusal: Unsalvageable, search: &Search, newest: Option<&JobRecord>) 
     let needs_word = newest.is_some_and(|record| !record.standing.mirrors.is_empty())
         && !trusts_copies
         && last_noted(client.job).is_none();
-    let doubt = "cannot rule out a newer checkpoint without a majority of the job's nodes";
+    let doubt = "cannot rule out a newer checkpoint";
+    let silent = missing.join(", ");
     match refusal {
         Unsalvageable::Finished => anyhow!("the job has finished"),
         _ if !copies.is_empty() => anyhow!(
-            "{doubt}, and the store of {} is a copy, as if from a backup: bring the others up; or, \
+            "{doubt}, since the store of {} is a copy, as if from a backup: bring the others up; or, \
              if it was made after the job last ran, add --trust-copy",
             copies.join(", ")
         ),
@@ -178,9 +177,14 @@ fn explain(refusal: Unsalvageable, search: &Search, newest: Option<&JobRecord>) 
             "cannot rule out that the job has since gone on elsewhere: if these are the nodes that \
              it last ran on, add --trust-copy"
         ),
-        Unsalvageable::NoMajority if missing.is_empty() => anyhow!("{doubt}: try again"),
-        Unsalvageable::NoMajority => {
-            anyhow!("{doubt}: nothing was heard of the job from {}", missing.join(", "))
-        }
+        _ if missing.is_empty() => anyhow!("{doubt}: try again"),
+        Unsalvageable::NoMajority => anyhow!(
+            "{doubt} without a majority of the job's nodes: nothing was heard of the job from {silent}"
+        ),
+        Unsalvageable::NotAll => anyhow!(
+            "{doubt}, since nothing was heard of the job from {silent}: bring every node up with \
+             its disk; or, if the old launcher has ended and no other node has gone back to a \
+             snapshot, add --trust-copy"
+        ),
     }
 }

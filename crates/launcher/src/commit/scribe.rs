@@ -269,13 +269,6 @@ impl Scribe {
         witness::keep_reporting(self.client.clone(), self.keeper.clone(), stores, goes_on)
     }
 
-    /// The way to those that would hold the job's checkpoint if its directory were lost.
-    pub fn way_to_holders(&self) -> (Client, Vec<String>) {
-        let mut client = self.client.clone();
-        client.patience = GLANCE;
-        (client, self.holders().map(|it| it.address.clone()).collect())
-    }
-
     /// Replaces copies that were found damaged. Each is named with its store's address.
     pub fn repair(&self, damaged: &BTreeSet<(Segment, String)>) -> Result<()> {
         for (segment, to) in damaged {

@@ -98,14 +98,7 @@ pub fn leave_revision(keeper: &Keeper) {
         && !StateFiles::of_user().is_ok_and(|it| device(it.directory()) != own)
         && let Some(revision) = keeper.settled_revision()
     {
-        let _ = Landmark { revision, ..Landmark::START }.leave(&record);
-    }
-}
-
-/// For one that has been opened. Its nodes may not be those of the last, and so only one may know of both.
-pub fn leave_epoch(record: &JobRecord) {
-    if record.standing.saved.is_some() && !record.stores.iter().any(|name| pool::is_local(name)) {
-        let _ = Landmark { epoch: record.standing.epoch, ..Landmark::START }.leave(record);
+        let _ = Landmark { revision }.leave(&record);
     }
 }
 

@@ -16,7 +16,6 @@ use tessellate_linux::calls::{Call, Caller};
 use tessellate_net::{Handler, Lane, Loss, Mesh, decode, encoded_size};
 use tessellate_origin::{CallKey, Origin};
 use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
-use tessellate_store::Client;
 use tessellate_types::{NodeId, Segment, Tid, Usage};
 use tessellate_wire::tree::{self, Answer, Beat, Down, Up};
 use tessellate_wire::{
@@ -78,8 +77,6 @@ pub struct Job {
     pub exit_status: OnceLock<u8>,
     pub wants_checkpoint: AtomicBool,
     pub post: Mutex<Option<Post>>,
-    /// The stores of the last checkpoint, or of the one that is being taken.
-    pub holders: Mutex<Option<(Client, Vec<String>)>>,
     /// The longest that any node has said that its saving has stood still, since it was last taken.
     pub save_stall: Mutex<Duration>,
     /// Held while a checkpoint is confirmed, so that the end of the epoch does not overlap that.
@@ -103,7 +100,6 @@ impl Job {
             exit_status: OnceLock::new(),
             wants_checkpoint: AtomicBool::new(false),
             post: Mutex::default(),
-            holders: Mutex::default(),
             save_stall: Mutex::default(),
             is_current: Mutex::new(true),
             origin: OnceLock::new(),

@@ -219,13 +219,7 @@ impl Ledger {
 
     pub fn keep_copy(&mut self, file: &Tracked, open: BorrowedFd) -> Result<()> {
         let copies = self.kept.copy(file, open, self.log.mark)?;
-        // Each checkpoint knows where the output that the job was given ends.
-        let is_output =
-            file.state.lock().given.is_some() && fcntl_getfl(open)?.contains(OFlags::WRONLY);
-        copies.into_iter().for_each(|copy| match is_output {
-            true => self.log.can_use_spare(Some(copy)),
-            false => self.log.want_spare(Some(copy)),
-        });
+        copies.into_iter().for_each(|copy| self.log.want_spare(Some(copy)));
         self.will_do(file, Deed::Copied);
         Ok(())
     }

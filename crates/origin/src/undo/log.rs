@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::{Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
@@ -65,12 +65,11 @@ pub struct Log {
     /// The log, and the note of its length.
     file: Option<(File, File)>,
     unwritten: Vec<Record>,
-    has_told_stores: bool,
 }
 
 impl Log {
     pub fn new(fence: Arc<Fence>, mark: Mark) -> Log {
-        Log { fence, mark, file: None, unwritten: Vec::new(), has_told_stores: false }
+        Log { fence, mark, file: None, unwritten: Vec::new() }
     }
 
     pub fn add(&mut self, record: Record) {
@@ -78,16 +77,7 @@ impl Log {
     }
 
     /// The change is to something that no checkpoint holds. `kept` has its content, if that is lost.
-    /// The stores hear of the first, so that a later launcher misses the spare if that is lost too.
-    pub fn want_spare(&mut self, kept: Option<PathBuf>) {
-        self.can_use_spare(kept);
-        let is_news = self.fence.is_durable && !std::mem::replace(&mut self.has_told_stores, true);
-        let events = self.fence.events.get().filter(|_| is_news).and_then(Weak::upgrade);
-        events.inspect(|it| it.will_alter(self.mark.cut));
-    }
-
-    /// The same, for a change that can be undone without one.
-    pub fn can_use_spare(&self, kept: Option<PathBuf>) {
+    pub fn want_spare(&self, kept: Option<PathBuf>) {
         self.fence.spare.lock().want(self.mark, kept);
     }
 

@@ -168,11 +168,6 @@ impl Spare {
         }
     }
 
-    pub fn has_log_of(&self, mark: Mark) -> bool {
-        let has = |name: &str| self.directory.as_ref().is_some_and(|it| it.join(name).exists());
-        has(START) && has(&log::name(mark))
-    }
-
     /// For an undo directory that has lost its log. Puts the old data there, and returns the records.
     pub fn bring_back(&self, fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
         let Some(directory) = &self.directory else { return Ok(Vec::new()) };

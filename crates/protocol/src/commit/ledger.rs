@@ -32,8 +32,6 @@ pub struct Ledger<Manifest = Block> {
     pub closed: bool,
     /// The highest revision of the record that a launcher has reported.
     pub witnessed: u64,
-    /// The last epoch and cut after which the job has changed a file that no checkpoint held.
-    pub altered: Option<(u32, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,7 +60,7 @@ impl Sweep {
 
 impl<Manifest> Default for Ledger<Manifest> {
     fn default() -> Self {
-        Ledger { fence: None, mark: None, closed: false, witnessed: 0, altered: None }
+        Ledger { fence: None, mark: None, closed: false, witnessed: 0 }
     }
 }
 
@@ -99,13 +97,6 @@ impl<Manifest: Copy> Ledger<Manifest> {
     pub fn witness(&mut self, epoch: Epoch, revision: u64) -> Result<(), Refusal> {
         self.raise_fence(epoch)?;
         self.witnessed = self.witnessed.max(revision);
-        Ok(())
-    }
-
-    /// See [`Ledger::altered`].
-    pub fn alter(&mut self, epoch: Epoch, cut: u32) -> Result<(), Refusal> {
-        self.raise_fence(epoch)?;
-        self.altered = self.altered.max(Some((epoch.0, cut)));
         Ok(())
     }
 

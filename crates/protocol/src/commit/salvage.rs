@@ -7,7 +7,7 @@ use tessellate_types::Epoch;
 use super::record::generation_after;
 use super::{Ledger, Mark, Record, Roll};
 
-/// Follows the newest mark to its rolls, until a majority of each knows nothing newer.
+/// Follows the newest mark to its rolls, until every store of those knows nothing newer.
 ///
 /// It does so twice: first only looking, so that a salvage which must be refused harms no job, and
 /// then fencing. Call [`step`](Salvage::step), carry it out, report what came of it, and repeat.
@@ -17,6 +17,7 @@ pub struct Salvage<Store: Ord, Block> {
     fence: Option<Epoch>,
     known: Roll<Store>,
     trusts_mirrors: bool,
+    trusts_majority: bool,
     /// Each store that was asked in this pass, and its answer.
     ledgers: BTreeMap<Store, Option<Ledger<Block>>>,
     newest: Option<(Mark<Block>, Record<Store, Block>)>,
@@ -38,17 +39,32 @@ pub enum Unsalvageable {
     NoMark,
     /// Too many did not answer, have forgotten the job, or were fenced by a rival first.
     NoMajority,
+    /// Some did so, and only [`trust_majority`](Salvage::trust_majority) would do without them.
+    NotAll,
 }
 
 impl<Store: Ord + Clone, Block: Copy + Ord> Salvage<Store, Block> {
     pub fn new(known: Roll<Store>) -> Self {
-        Salvage { fence: None, known, trusts_mirrors: false, ledgers: [].into(), newest: None }
+        Salvage {
+            fence: None,
+            known,
+            trusts_mirrors: false,
+            trusts_majority: false,
+            ledgers: [].into(),
+            newest: None,
+        }
     }
 
-    /// Lets a majority of the mirrors do instead. The caller must know by other means that the job
+    /// Lets the mirrors do instead. The caller must know by other means that the job
     /// has not gone on without them.
     pub fn trust_mirrors(&mut self) {
         self.trusts_mirrors = true;
+    }
+
+    /// Lets a majority of each roll do. That may share only one store with a later epoch, so the
+    /// caller must know by other means that none forgets what it has heard.
+    pub fn trust_majority(&mut self) {
+        self.trusts_majority = true;
     }
 
     pub fn on_ledger(&mut self, store: Store, ledger: Option<Ledger<Block>>) {
@@ -80,6 +96,9 @@ impl<Store: Ord + Clone, Block: Copy + Ord> Salvage<Store, Block> {
         }
         if !record.has_majority_in(&witnesses) {
             return Err(Unsalvageable::NoMajority);
+        }
+        if !self.trusts_majority && !record.stores().is_subset(&witnesses) {
+            return Err(Unsalvageable::NotAll);
         }
         if let Some(epoch) = self.fence {
             return Ok(SalvageStep::Done(Record { epoch, ..record }));

@@ -79,11 +79,6 @@ impl Client {
         self.call(store, &Request::Mark(self.job, Mark { epoch: self.epoch, checkpoint, manifest }))
     }
 
-    /// Durably records that the job has changed an older file since this epoch's `cut`. It fences too.
-    pub fn alter(&self, store: &str, cut: u32) -> Result<(), Error> {
-        self.call(store, &Request::Alter(self.job, self.epoch, cut))
-    }
-
     /// Deletes the segments of older epochs, and this epoch's up to and including checkpoint
     /// `through`, except those in `keep`. It fences too.
     pub fn collect(

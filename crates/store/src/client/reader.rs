@@ -28,13 +28,10 @@ pub struct Catalog {
     holders: BTreeMap<Segment, Vec<String>>,
     /// Asked last: a node that was left out of the job may be beyond some member's reach.
     pub outsiders: BTreeSet<String>,
-    /// The latest [`Ledger::altered`](crate::Ledger::altered).
-    pub altered: Option<(u32, u32)>,
 }
 
 impl Catalog {
     pub fn add(&mut self, store: &str, inventory: &Inventory) {
-        self.altered = self.altered.max(inventory.ledger.altered);
         for &segment in inventory.segments.keys() {
             self.holders.entry(segment).or_default().push(store.into());
         }
@@ -85,10 +82,6 @@ struct Peer {
 }
 
 impl Reader {
-    pub fn altered(&self) -> Option<(u32, u32)> {
-        self.catalog.altered
-    }
-
     /// For a process with no store of its own.
     pub fn new(client: Client, catalog: Catalog) -> Reader {
         Reader::with_own_store(client, catalog, None)

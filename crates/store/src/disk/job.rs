@@ -102,11 +102,6 @@ impl JobShelf<'_> {
         self.step(self.ledger()?, |ledger| ledger.witness(epoch, revision))
     }
 
-    pub fn alter(&self, epoch: Epoch, cut: u32) -> Result<(), Cause> {
-        let _lock = self.lock()?;
-        self.step(self.ledger()?, |ledger| ledger.alter(epoch, cut))
-    }
-
     pub fn collect(&self, sweep: &Sweep) -> Result<(), Cause> {
         let lock = self.lock()?;
         let step = |ledger: &mut Ledger| ledger.raise_fence(sweep.epoch).map(drop);

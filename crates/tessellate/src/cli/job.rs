@@ -230,7 +230,7 @@ pub struct ResumeArguments {
     /// Wait while the job has a launcher, and take over when that fails
     #[arg(long)]
     pub standby: bool,
-    /// The record is lost: fence a majority of the old nodes, and rebuild it from their stores
+    /// The record is lost: fence all of the old nodes, and rebuild it from their stores
     #[arg(long, conflicts_with = "standby")]
     pub from_copies: bool,
     /// Which job, if those stores hold several
@@ -248,12 +248,13 @@ pub struct ResumeArguments {
     /// How many of those bytes the program wrote before it was adopted
     #[arg(long, value_name = "BYTES", requires = "output_received")]
     pub output_before_adoption: Option<u64>,
-    /// The undo log is lost: go on, although files have appeared since the last checkpoint
+    /// The undo log is lost: go on, since all that must not happen twice has been undone by hand
     #[arg(long)]
     pub keep_new_files: bool,
     /// The job's directory, or a store, is a copy, and the job's files have not changed since it was made
     ///
-    /// With --from-copies it also says that these are the nodes that the job last ran on.
+    /// With --from-copies it also lets a majority of the nodes do. It then says that the old launcher
+    /// has ended, that these are nodes that the job last ran on, and that none is back from a snapshot.
     #[arg(long)]
     pub trust_copy: bool,
     /// Write statistics as JSON at exit

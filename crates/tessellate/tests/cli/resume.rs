@@ -365,7 +365,10 @@ fn resume_from_copies(resume: impl FnOnce(&mut Bank, &str)) {
 
     fs::rename(&hidden[0], stores[0]).unwrap();
     fs::remove_dir_all(&hidden[1]).unwrap();
-    resume(&mut bank, &options);
+    // A majority is there now, but the last node might know better.
+    bank.launcher = bank.start_resuming(&options);
+    bank.assert_halts("add --trust-copy");
+    resume(&mut bank, &format!("{options} --trust-copy"));
     assert_eq!(bank.nodes().len(), 2);
     bank.order("checkpoint");
     bank.close();

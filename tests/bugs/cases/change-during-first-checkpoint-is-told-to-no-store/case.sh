@@ -18,5 +18,5 @@ kill -KILL "$tracer"; wait $asker || unsure "no checkpoint"
 kill_launcher; rm -rf "$dir"/job/undo-* "$XDG_STATE_HOME"/tessellate
 resume
 [ "$status $(xargs <../elsewhere/file)" = "125 old new" ] || bug "status $status, and the file has" $(cat ../elsewhere/file)
-grep -q 'its spare are gone' "$dir/resumed" || unsure "it halted for another reason"
+grep -q 'the undo log is gone' "$dir/resumed" || unsure "it halted for another reason"
 holds "it halted"

@@ -2,9 +2,6 @@
 # Promise: docs/promises.md, `RightAnswer`. The old content is gone for good, so a halt is right.
 # Shows: lost-log-and-home-lose-what-job-first-changed, when no store answers at the moment of the change. `resume` warns, and makes the change twice.
 #   So it does if those that heard are lost too.
-# Cause: the job waits only briefly for the stores, and then goes on (`will_alter` in crates/launcher/src/epoch/origin/events.rs).
-# Tried: holding the change until a store has heard, or the epoch is over. The program then stood still for as long as the stores were silent, where a stuck disk
-#   may hold up only checkpoints. The answer was still wrong when a worker was lost during that wait, or the one store that had heard was. So it was not kept.
 here=$here/../lost-log-and-home-lose-what-job-first-changed; . "$here/steps.sh"
 mkdir ../elsewhere; echo old >../elsewhere/file
 start_daemons 2

@@ -19,6 +19,6 @@ kill -TERM $job; ends 30 $job && [ $status = 143 ] || unsure "it did not stop"
 confirmed=$(cat out)
 rm -r "$dir/job"
 touch "$dir"/steps/{2,3}
-"$ts" resume "$dir/job" --from-copies "${nodes[@]}" >/dev/null || bug "it did not go on from the mirrors"
+"$ts" resume "$dir/job" --from-copies --keep-new-files "${nodes[@]}" >/dev/null || bug "it did not go on from the mirrors"
 [ "$(head -n 1 out)" = "$confirmed" ] && [ "$(wc -l <out)" = 3 ] || bug "the output is wrong"
 holds "it went on from the mirrors"

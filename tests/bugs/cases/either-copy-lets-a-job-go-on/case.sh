@@ -23,7 +23,9 @@ step 1
 rm -r "$dir/job"
 XDG_STATE_HOME=$dir/none on a resume "$dir/new" --from-copies
 refused "it went on with nothing to show that the job has not moved"
-on a resume "$dir/job" --from-copies; goes_on "the loss of its directory"; stop
+on a resume "$dir/job" --from-copies 2> >(cat >"$dir/said"); refused "it went on without its undo log"
+within 10 grep -q 'undo log is gone.*--keep-new-files' "$dir/said" && [ "$(cat out)" = "$confirmed" ] || bug "it did not ask for the user's word"
+on a resume "$dir/job" --keep-new-files; goes_on "the loss of its directory"; stop
 rm -r "$dir"/job/node-*
 on a resume "$dir/job"; goes_on "the loss of the stores in its directory"; stop
 on b resume "$dir/job"; goes_on "a move to other nodes"

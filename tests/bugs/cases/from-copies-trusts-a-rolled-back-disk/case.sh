@@ -27,7 +27,7 @@ rm -rf "$dir/job"
 [ -n "${CONTROL:-}" ] || { rm -rf "$dir/s0"; mv "$dir/backup" "$dir/s0"; }
 start_daemon 0; start_daemon 1
 touch "$dir/steps/3"
-"$ts" resume "$dir/new" --from-copies --hosts "${hosts%,*}" --key "$dir/key" >/dev/null &
+"$ts" resume "$dir/new" --from-copies --keep-new-files --hosts "${hosts%,*}" --key "$dir/key" >/dev/null &
 ends 60 $! || unsure "the resume was still running after 60 s"
 echo "confirmed:"; echo "$confirmed"; echo "now:"; cat out
 [ $status = 125 ] && holds "it halted rather than go on"

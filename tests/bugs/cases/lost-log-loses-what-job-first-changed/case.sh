@@ -3,13 +3,13 @@
 # Shows: after a checkpoint the job first changes a file that was there before it, and then the undo log is lost. The change stays, with only a warning, and is made twice.
 #   Where `resume` does notice, it halts: so does `scripts/campaign-faults --seed 9041 --trials 48 --only 46`, over files that the program made before its adoption.
 # Limit: 60
-. "$here/steps.sh"
+here=$here/../lost-log-and-home-lose-what-job-first-changed; . "$here/steps.sh"
 mkdir ../elsewhere; echo old >../elsewhere/file
 begin 'say one' 'await ../go' 'append ../elsewhere/file new' 'say two' 'await ../end'
 said two
 kill_launcher
 rm -r "$dir"/job/undo-*
-resume
+on_word
 [ "$status $(xargs <../elsewhere/file)" = "0 old new" ] || bug "status $status, and the file has" $(cat ../elsewhere/file)
 
 # Each other way to change what is older.
@@ -20,7 +20,7 @@ begin 'say one' 'await ../go' 'mv ../far/moved ../far/replaced' 'rm ../far/delet
 said two
 kill_launcher
 rm -r "$dir"/job/undo-*
-resume
+on_word
 [ "$status $(ls ../far | xargs) $(cat ../far/replaced new | xargs)" = "0 bush replaced moved N" ] || bug "status $status, and there are" $(ls -R ../far)
 [ -z "$(ls "$XDG_STATE_HOME"/tessellate/undo)" ] || bug "the spare outlives the job"
 

@@ -4,7 +4,9 @@ use tessellate_harness::ensure_no_panic;
 
 use super::{Promise, Report};
 use crate::fault::Fault;
-use crate::history::{ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, Entry, Event, asks_for_reset};
+use crate::history::{
+    ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, Entry, Event, asks_for_reset, asks_for_trust,
+};
 
 pub const OWN_FAILURE: i32 = 125;
 const SAYS_OUTDATED: &str = "older than the nodes' stores";
@@ -36,7 +38,9 @@ pub fn check(history: &[Entry], report: &mut Report) -> bool {
                         was_struck(history, |it| it == Fault::OldDirectory)
                     }
                     _ if is_orderly && words.contains(ASKS_FOR_COUNT) => launcher > 0,
-                    _ if is_orderly && words.contains(ASKS_FOR_REMOVAL) => {
+                    _ if is_orderly
+                        && (words.contains(ASKS_FOR_REMOVAL) || asks_for_trust(words)) =>
+                    {
                         was_struck(history, Fault::loses_record)
                     }
                     _ if is_orderly && asks_for_reset(words) => {

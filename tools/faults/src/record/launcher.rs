@@ -11,7 +11,10 @@ use anyhow::Result;
 
 use super::workload::{STDOUT, WORK};
 use super::{Job, Setup, Workload};
-use crate::history::{ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, ASKS_FOR_RESET, Event, asks_for_reset};
+use crate::history::{
+    ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, ASKS_FOR_RESET, ASKS_FOR_TRUST, Event, LISTS_FILES,
+    asks_for_reset, asks_for_trust,
+};
 use crate::shell;
 
 #[derive(Clone, Copy)]
@@ -120,7 +123,7 @@ impl Job {
         self.launchers.lock()[launcher].end = Some(status);
     }
 
-    /// Three halts ask the operator to do something, and to resume. One may follow another.
+    /// Four halts ask the operator to do something, and to resume. One may follow another.
     fn do_as_told(self: &Arc<Job>, last_words: &str, given: &[String]) -> Result<()> {
         let is_talking = self.setup.workload == Workload::TalkingLedger;
         let again = |option: &'static str| given.iter().any(|it| it == option).then_some(option);
@@ -135,12 +138,14 @@ impl Job {
             resume(&Vec::from_iter(words), ASKS_FOR_RESET)?;
         } else if asks_for_reset(last_words) && is_talking && again(ASKS_FOR_RESET).is_none() {
             resume(&[ASKS_FOR_RESET], ASKS_FOR_REMOVAL)?;
+        } else if asks_for_trust(last_words) && again(ASKS_FOR_TRUST).is_none() {
+            self.resume(&Vec::from_iter(given.iter().map(String::as_str).chain([ASKS_FOR_TRUST])))?;
         } else if last_words.contains(ASKS_FOR_REMOVAL) {
             // They are quoted for a shell.
             let script = r#"eval "path=$1 old=$2"; [[ $path = "$3"/* ]] || exit 0
                 if [[ $old ]]; then mv -T -- "$path" "$old"; else rm -r -- "$path"; fi"#;
             let mut has_moved = false;
-            for item in last_words.rsplit(": ").next().unwrap_or_default().split(", ") {
+            for item in last_words.split(LISTS_FILES).skip(1).flat_map(|list| list.split(", ")) {
                 let (word, old) = match item.split_once(" (was ") {
                     Some((word, old)) => (word, old.trim_end_matches(')')),
                     None if item.ends_with(" (older)") => continue,

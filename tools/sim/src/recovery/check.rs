@@ -7,7 +7,6 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use stateright::{Checker, Model, Property};
 
-use super::history::LOST;
 use super::history::state_of;
 use super::world::{Event, World};
 use super::{Budget, Bug};
@@ -100,12 +99,13 @@ pub enum Verdict {
     Idle,
 }
 
-/// Marks a broken promise in a world that [is beyond any quorum](World::is_beyond_any_quorum).
-/// It is a failure like any other.
-const BEYOND_QUORUM: &str = "perhaps as in from-copies-trusts-a-rolled-back-disk";
-
-/// Runs one random job.
+/// Runs one random job, twice. With sound disks a salvage has the user's word, and does without some.
 pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<Verdict, String> {
+    run_job(seed, false, bug)?;
+    run_job(seed, true, bug)
+}
+
+fn run_job(seed: u64, may_disk_fail: bool, bug: Option<Bug>) -> Result<Verdict, String> {
     let rng = &mut Pcg64::seed_from_u64(seed);
     let (stores, is_old) = (rng.random_range(2..=6), rng.random_bool(0.5));
     let budget = Budget {
@@ -114,8 +114,8 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<Verdict, String> {
         salvages: rng.random_range(0..3),
         timeouts: rng.random_range(0..8),
         partitions: rng.random_range(0..4),
-        lost_disks: (!is_old).into(),
-        old_disks: is_old.into(),
+        lost_disks: (may_disk_fail && !is_old).into(),
+        old_disks: (may_disk_fail && is_old).into(),
         lost_directories: 0,
     };
     let mut world = World::new(stores, rng.random_range(2..=stores), budget, bug);
@@ -126,16 +126,19 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<Verdict, String> {
         if rng.random_ratio(1, 20) {
             favourite = rng.random_range(0..world.launchers.len());
         }
-        let Ok(event) = events.choose_weighted(rng, |it| weight(it, favourite, stores)) else {
+        let weight = |event: &Event| match *event {
+            // A majority is enough only because of the marks, so those are aimed at.
+            Event::TimeOut(index) if !may_disk_fail && world.launchers[index].is_marking() => 30.0,
+            Event::Salvage { .. } if !may_disk_fail => 1.0,
+            _ => weight(event, favourite, stores),
+        };
+        let Ok(event) = events.choose_weighted(rng, weight) else {
             break;
         };
         trace.push(event.clone());
         world.apply(event.clone());
         if let Some(violation) = world.history.violation {
-            // The limit is about quorums, and explains no missing copy.
-            let is_familiar = world.is_beyond_any_quorum() && violation != LOST;
-            let hint = if is_familiar { format!(" ({BEYOND_QUORUM})") } else { String::new() };
-            return Err(format!("seed {seed}{hint}: {}", explain(violation, &trace)));
+            return Err(format!("seed {seed}: {}", explain(violation, &trace)));
         }
     }
     let has_confirmed = world.history.confirmed.is_some();
@@ -192,7 +195,7 @@ fn explain(violation: &str, events: &[Event]) -> String {
 mod tests {
     use rayon::prelude::*;
 
-    use super::super::history::{FORKED, WENT_BACK};
+    use super::super::history::{FORKED, LOST, WENT_BACK};
     use super::*;
 
     #[test]
@@ -210,24 +213,38 @@ mod tests {
         assert!(confirmed > 2000, "too few commit anything");
     }
 
-    /// The limit that docs/failures.md states. Each side must get by without one store, so they
-    /// share only one, and here that one forgets.
+    /// Each salvages while a store is away, and another store forgets.
     #[test]
-    fn a_false_salvage_a_partition_and_a_forgetful_disk_together_are_too_much() {
+    fn seeds_that_defeat_a_majority_keep_the_promises() {
+        for seed in [7123360, 7226084, 7495874, 7834385] {
+            simulate(seed, None).unwrap_or_else(|why| panic!("{why}"));
+            assert!(simulate(seed, Some(Bug::TrustsMajority)).is_err(), "{seed} tests nothing now");
+        }
+    }
+
+    /// If each side got by without one store, they would share only one, and here that one forgets.
+    #[test]
+    fn a_salvage_without_one_store_is_refused_lest_another_forget() {
         let budget = Budget { salvages: 1, takeovers: 2, partitions: 3, lost_disks: 1, ..NOTHING };
-        let mut world = World::new(3, 3, Budget { checkpoints: 3, ..budget }, None);
         let lead = |directory, members: [u8; 2], cut_off_from| Event::TakeOver {
             directory,
             members: members.into(),
             cut_off_from: Some(cut_off_from),
         };
-        let salvage = Event::Salvage { cut_off_from: Some(0) };
-        for event in [Event::Cut(0), salvage, lead(1, [1, 2], 0), Event::Cut(2), Event::Wipe(1)] {
+        let salvage = |bug| {
+            let mut world = World::new(3, 3, Budget { checkpoints: 3, ..budget }, bug);
+            settle(&mut world, Event::Cut(0));
+            settle(&mut world, Event::Salvage { cut_off_from: Some(0) });
+            world
+        };
+        assert_eq!(salvage(None).stores.directories.len(), 1);
+        let mut world = salvage(Some(Bug::TrustsMajority));
+        for event in [lead(1, [1, 2], 0), Event::Cut(2), Event::Wipe(1)] {
             settle(&mut world, event);
         }
         assert_eq!(world.history.violation, None);
         settle(&mut world, lead(0, [0, 1], 2));
-        assert!(world.history.violation.is_some() && world.is_beyond_any_quorum());
+        assert!(world.history.violation.is_some());
     }
 
     #[test]
@@ -258,9 +275,8 @@ mod tests {
     #[test]
     fn seeded_bugs_are_caught() {
         for bug in [Bug::NoFences, Bug::MarksUnheard, Bug::NoOpening, Bug::SweepsFailedCommits] {
-            let breach =
-                |seed| simulate(seed, Some(bug)).err().filter(|why| !why.contains(BEYOND_QUORUM));
-            let caught = (0..20_000).into_par_iter().find_map_any(breach);
+            let caught =
+                (0..20_000).into_par_iter().find_map_any(|seed| simulate(seed, Some(bug)).err());
             let why = caught.unwrap_or_else(|| panic!("{bug:?} was not caught"));
             let mut small = SCENARIOS.iter().filter(|scenario| !scenario.large);
             assert!(small.any(|it| exhaust(it, Some(bug)).is_err()), "{bug:?} passed the search");

@@ -22,8 +22,6 @@ pub struct History {
     /// The committed checkpoint to which each adds its changes.
     bases: BTreeMap<Segment, State>,
     pub confirmed: State,
-    /// Whether an epoch has begun without marking some former member.
-    pub has_absentee: bool,
     pub violation: Option<&'static str>,
 }
 

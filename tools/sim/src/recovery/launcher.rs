@@ -81,14 +81,21 @@ impl Launcher {
         Launcher::new(Role::Leading(epoch.into()), requests, around)
     }
 
-    pub fn salvage(stores: Roll, around: &mut Around) -> Launcher {
+    pub fn salvage(stores: Roll, has_users_word: bool, around: &mut Around) -> Launcher {
         let mut salvage = Salvage::new(stores);
+        if has_users_word || around.bug == Some(Bug::TrustsMajority) {
+            salvage.trust_majority();
+        }
         if around.stores.is_directory_lost && around.history.confirmed.is_some() {
             salvage.trust_mirrors();
         }
         let mut launcher = Launcher::new(Role::Salvaging(salvage.into()), vec![], around);
         launcher.conclude(around);
         launcher
+    }
+
+    pub fn is_marking(&self) -> bool {
+        matches!(self.requests.front(), Some(Request::Mark(..)))
     }
 
     fn new(role: Role, requests: Vec<Request>, around: &Around) -> Launcher {
@@ -165,11 +172,7 @@ impl Epoch {
             }
             _ => {}
         }
-        let misses_a_mark =
-            has_failed && matches!((self.task, &self.step), (Task::Open, Step::Mark(..)));
-        let next = self.follow(self.outcome(answers, has_failed, around.bug), floor, around);
-        around.history.has_absentee |= misses_a_mark && next.is_some();
-        next
+        self.follow(self.outcome(answers, has_failed, around.bug), floor, around)
     }
 
     fn follow(

@@ -39,6 +39,8 @@ pub enum Bug {
     SweepsFailedCommits,
     /// Mirrors that the job has left are taken at their word.
     TrustsOldMirrors,
+    /// A salvage does without some stores, though nobody has vouched for the others.
+    TrustsMajority,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -101,10 +103,10 @@ impl World {
         (0..).zip(&self.stores.disks).filter(|(_, disk)| disk.is_some()).map(|it| it.0).collect()
     }
 
-    /// An epoch must be able to begin without one store, and so must a salvage. Then the two may
-    /// have only one store in common, and if that one forgets, no protocol could tell.
-    pub fn is_beyond_any_quorum(&self) -> bool {
-        self.history.has_absentee && self.has_forgetful_disk && self.stores.directories.len() > 1
+    /// The user's word is given whenever it is sure to be true.
+    fn no_disk_ever_forgets(&self) -> bool {
+        let Budget { lost_disks, old_disks, .. } = self.budget;
+        !self.has_forgetful_disk && lost_disks + old_disks == 0 && self.backup.is_none()
     }
 
     pub fn events(&self, events: &mut Vec<Event>) {
@@ -170,7 +172,8 @@ impl World {
             Event::Salvage { cut_off_from } => {
                 self.budget.salvages -= 1;
                 let stores = (0..self.stores.disks.len() as Store).collect();
-                self.start(cut_off_from, |around| Launcher::salvage(stores, around));
+                let word = self.no_disk_ever_forgets();
+                self.start(cut_off_from, |around| Launcher::salvage(stores, word, around));
             }
             Event::Kill(store) | Event::Wipe(store) => {
                 self.budget.lost_disks -= 1;

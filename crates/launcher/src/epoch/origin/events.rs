@@ -6,7 +6,6 @@ use std::sync::{Arc, Weak};
 use anyhow::anyhow;
 use tessellate_net::Mesh;
 use tessellate_origin::Events;
-use tessellate_store::at_each;
 use tessellate_sys::child::Sent;
 use tessellate_types::{JobTime, Tid};
 use tessellate_wire::ToWorker;
@@ -62,14 +61,6 @@ impl Events for OriginEvents {
             job.wants_checkpoint.store(true, Ordering::Relaxed);
             job.nudge();
         });
-    }
-
-    /// One store that hears it is likely to be enough, so it cannot fail.
-    fn will_alter(&self, cut: u32) {
-        let holders = self.job.upgrade().and_then(|job| job.holders.lock().clone());
-        if let Some((client, stores)) = holders {
-            at_each(&stores, |store| drop(client.alter(store, cut)));
-        }
     }
 
     fn await_signals(&self) {

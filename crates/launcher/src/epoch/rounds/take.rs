@@ -121,8 +121,6 @@ impl Rounds {
     }
 
     fn cut(&self, patience: Duration) -> Result<Snapshot> {
-        // The program goes on while this is saved, and may change an older file at once.
-        *self.job.holders.lock() = Some(self.scribe.way_to_holders());
         let mut signals = self.board.signals.lock();
         let origin = self.job.origin().cut().map_err(Delayed)?;
         signals.note_cut(self.attempt);

@@ -55,7 +55,6 @@ pub fn start(
     };
     opened.scribe.settle()?;
     let (scribe, cluster, pid) = (opened.scribe, plan.cluster.clone(), job.origin().pid());
-    *job.holders.lock() = hands.is_some().then(|| scribe.way_to_holders());
     job.origin().note_store_disks(&scribe.disks);
     driver.board.begin_epoch(job.mesh.now(), &plan.capacities);
     driver.begin_running(job)?;

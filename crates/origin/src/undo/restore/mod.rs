@@ -254,8 +254,7 @@ impl<'a> Plan<'a> {
             self.suspect_a_launcher()?;
             let lost = self.do_without_lost_copies()?;
             if !self.host.settings.keep_new_files {
-                self.refuse_new_names(image, &lost)?;
-                self.refuse_lost_change(source.as_ref().and_then(|it| it.altered()))?;
+                return Err(self.refusal_without_log(image, &lost));
             }
             events.warn(
                 "the undo log is gone, so files that the job first touched after its last \

@@ -1,12 +1,12 @@
-//! Without the undo log, nothing says which names the job made after its checkpoint. A program that
-//! met those again would see two moments at once, so we look for them, and let the user decide.
+//! Without the undo log, nothing says what the job did after its checkpoint. So it goes on only on
+//! the user's word. To help with that, the refusal lists what has changed where the job worked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Error, Result, anyhow};
 use rustix::fs::{FileType, Statx};
 
 use super::Plan;
@@ -15,7 +15,7 @@ use crate::undo::fence::remove_if_there;
 use crate::undo::identity::{FileIdentity, Time, time};
 use crate::undo::kept::{self, Form};
 use crate::undo::log::Deed;
-use crate::undo::saved::{Entry, Location, Mark, SavedFiles};
+use crate::undo::saved::{Entry, Location, SavedFiles};
 
 /// Threads are stopped while they are listed.
 const MOST_AT_HOME: usize = 1024;
@@ -67,24 +67,25 @@ impl Plan<'_> {
         Ok(lost)
     }
 
-    /// The stores have heard of the last generation that changed something older, but not what it was.
-    pub(super) fn refuse_lost_change(&self, altered: Option<(u32, u32)>) -> Result<()> {
-        let altered = altered.map(|(epoch, cut)| Mark { epoch, cut });
-        ensure!(
-            altered.is_none_or(|it| it < self.mark() || self.fence.spare.lock().has_log_of(it)),
-            "the undo log and its spare are gone, and since its last checkpoint the job has changed, \
-             moved or deleted an older file; put back as they were all that it may have touched, \
-             and resume with --keep-new-files"
-        );
-        Ok(())
-    }
-
-    /// It can look only where the job is known to have worked.
-    pub(super) fn refuse_new_names(
+    pub(super) fn refusal_without_log(
         &self,
         image: &SavedFiles,
         lost: &BTreeSet<Location>,
-    ) -> Result<()> {
+    ) -> Error {
+        let refusal = "the undo log is gone, so nothing shows which files the job has changed, which \
+            commands it has run or what it has sent since its last checkpoint; undo whatever must not \
+            happen twice, and resume with --keep-new-files";
+        match self.list_changes(image, lost).join(", ") {
+            list if list.is_empty() => anyhow!(refusal),
+            list => anyhow!(
+                "{refusal}; remove what the job made, but put back as they were any older files that \
+                 it moved or changed; these appeared or changed after the checkpoint: {list}"
+            ),
+        }
+    }
+
+    /// It can look only where the job is known to have worked.
+    fn list_changes(&self, image: &SavedFiles, lost: &BTreeSet<Location>) -> Vec<String> {
         let mut directories: BTreeSet<PathBuf> = env::current_dir().into_iter().collect();
         for (location, entry) in &image.names {
             directories.extend(location.parent().map(Path::to_owned));
@@ -120,15 +121,7 @@ impl Plan<'_> {
             }
         }
         list.append(&mut new);
-        if list.is_empty() {
-            return Ok(());
-        }
-        bail!(
-            "the undo log is gone, and these appeared or changed after the last checkpoint; remove \
-             those that the job made, but put back as they were any older ones that it moved or \
-             changed, and resume again; keep any others with --keep-new-files: {}",
-            list.join(", ")
-        )
+        list
     }
 
     fn if_changed(&self, image: &SavedFiles, path: &Path) -> Option<Statx> {

@@ -1,1 +1,0 @@
-../rollback-deletes-others-file-from-new-directory/steps.c
