@@ -12,7 +12,8 @@ use super::JobRecord;
 use crate::Site;
 use crate::control::JobDir;
 
-const PREFIX: &str = "revision-";
+/// Format 1 has one file, of just this name.
+const PREFIX: &str = "revision";
 
 pub struct Stamp {
     directory: PathBuf,
@@ -25,7 +26,7 @@ impl Stamp {
     pub fn of(site: &Site, record: &JobRecord) -> Option<Stamp> {
         let job_dir = site.job_dir.as_deref().filter(|_| super::location(site).is_some())?;
         let directory = JobDir::undo_directory(job_dir, record.job);
-        let name = format!("{PREFIX}{}", record.standing.epoch.0);
+        let name = format!("{PREFIX}-{}", record.standing.epoch.0);
         Some(Stamp { directory, name, may_be_lost: site.keep_new_files })
     }
 

@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use tessellate_formats::Kind;
 
 use super::log::LogPlace;
 use super::spool::Spool;
@@ -109,7 +110,7 @@ impl Progress {
             if bytes.is_empty() {
                 continue;
             }
-            return Ok(unframe(&bytes).map(|(note, _)| note));
+            return Ok(unframe(Kind::OUTPUT_NOTE, &bytes).map(|(note, _)| note));
         }
         Ok(None)
     }

@@ -8,6 +8,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use anyhow::{Context, Result};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
+use tessellate_formats::Kind;
 
 use super::log::read;
 use crate::disk;
@@ -51,7 +52,7 @@ impl Transcript {
         let name = fence.own(format!("{PREFIX}{number}"));
         let file =
             File::options().create(true).read(true).write(true).truncate(false).open(name)?;
-        let mark = unframe::<Mark>(&read(&file, 0, HEAD)?).map(|(mark, _)| mark);
+        let mark = unframe::<Mark>(Kind::TRANSCRIPT, &read(&file, 0, HEAD)?).map(|(mark, _)| mark);
         let inode = log.metadata()?.ino();
         Ok(Some(Transcript { file, log, mark: mark.filter(|it| it.inode == inode) }))
     }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tessellate_formats::Kind;
 
 use super::fence::{Fence, remove_if_there};
 use super::log::{frame, unframe};
@@ -102,7 +103,9 @@ pub fn read(fence: &Fence) -> io::Result<BTreeMap<Key, Tail>> {
     let mut tails = BTreeMap::new();
     for name in fence.list(PREFIX)? {
         let notes = fs::read(fence.own(format!("{PREFIX}{name}")))?;
-        tails.extend(notes.chunks(NOTE_LEN).filter_map(unframe::<(Key, Tail)>).map(|it| it.0));
+        let notes =
+            notes.chunks(NOTE_LEN).filter_map(|it| unframe::<(Key, Tail)>(Kind::APPENDS, it));
+        tails.extend(notes.map(|it| it.0));
     }
     Ok(tails)
 }

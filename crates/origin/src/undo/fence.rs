@@ -86,6 +86,7 @@ impl Fence {
         if fence.held.path != fence.directory {
             fence.take_shortcut()?;
         }
+        super::log::upgrade(&fence).context("converting the undo log of an earlier release")?;
         Ok(fence)
     }
 
@@ -220,7 +221,8 @@ impl Fence {
 
 pub fn remove_if_there(path: &Path) -> io::Result<()> {
     let is_gate = path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(PREFIX));
-    match if is_gate { fs::remove_dir(path) } else { fs::remove_file(path) } {
+    // In format 1 it is a link to the root.
+    match if is_gate && !path.is_symlink() { fs::remove_dir(path) } else { fs::remove_file(path) } {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result,
     }

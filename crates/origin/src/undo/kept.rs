@@ -91,6 +91,18 @@ pub fn open_copy(fence: &Fence, key: Key) -> Result<(File, u64, Hashes)> {
     Ok((copy, len, hashes))
 }
 
+pub fn write_with_checksum(original: &File, to: &Path) -> io::Result<()> {
+    remove_if_there(to)?;
+    let copy = File::options().write(true).create_new(true).mode(0o600).open(to)?;
+    let (len, mut hashes) = (original.metadata()?.len(), Hashes::new());
+    each_block_with_data(original, len, |index, bytes| {
+        hashes.insert(index, blake3::hash(bytes).into());
+        copy.write_all_at(bytes, index * BLOCK)
+    })?;
+    copy.write_all_at(&checksum(len, &hashes), len)?;
+    disk::sync(&copy)
+}
+
 fn checksum(len: u64, hashes: &Hashes) -> [u8; 32] {
     blake3::hash(&postcard::to_stdvec(&(len, hashes)).expect("it is plain data")).into()
 }
@@ -228,17 +240,7 @@ impl Kept {
     }
 
     fn write_copy(&self, file: &Tracked, open: BorrowedFd, draft: &Path) -> io::Result<()> {
-        remove_if_there(draft)?;
-        let copy = File::options().write(true).create_new(true).mode(0o600).open(draft)?;
-        file.state.lock().read(open, |original| {
-            let (len, mut hashes) = (original.metadata()?.len(), Hashes::new());
-            each_block_with_data(original, len, |index, bytes| {
-                hashes.insert(index, blake3::hash(bytes).into());
-                copy.write_all_at(bytes, index * BLOCK)
-            })?;
-            copy.write_all_at(&checksum(len, &hashes), len)
-        })?;
-        disk::sync(&copy)?;
+        file.state.lock().read(open, |original| write_with_checksum(original, draft))?;
         fs::rename(draft, path(&self.fence, file.key, Form::Copy))?;
         self.fence.sync_directory()
     }

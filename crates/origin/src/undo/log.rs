@@ -3,6 +3,9 @@
 //! Records hold states, not operations. So a thing's state at a cut is its first record since that
 //! cut, and applying the log twice is the same as applying it once.
 
+mod frame;
+mod upgrade;
+
 use std::fs::{self, File};
 use std::io::{Seek, Write};
 use std::os::unix::fs::FileExt;
@@ -10,9 +13,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tessellate_formats::{self as formats, Kind};
 
+pub use self::frame::{frame, unframe};
+pub use self::upgrade::upgrade;
 use super::fence::{Fence, remove_if_there};
 use super::saved::{Entry, Key, Location, Mark, SavedFile};
 
@@ -21,7 +26,6 @@ pub const PREFIX: &str = "log-";
 const FLOOR: &str = "floor";
 /// Beside each log: how long it is at least. One that is cut short would pass for one that is torn.
 const LENGTH: &str = "length-";
-const CHECKSUM_LEN: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub enum Record {
@@ -129,7 +133,8 @@ pub fn seal_since(fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
         let note = fs::read(fence.own(format!("{LENGTH}{name}"))).unwrap_or_default();
         let bytes = fs::read(fence.own(format!("{PREFIX}{name}")))?;
         let name = format!("{PREFIX}{name}");
-        let (more, len) = read(&bytes, unframe(&note).map_or(0, |it| it.0), &name)?;
+        let (more, len) =
+            read(&bytes, unframe(Kind::UNDO_LENGTH, &note).map_or(0, |it| it.0), &name)?;
         records.extend(more);
         replace(fence, &name, &bytes[..len])?;
     }
@@ -138,16 +143,26 @@ pub fn seal_since(fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
 
 /// Returns one log's records, and how many bytes they take.
 pub fn read(bytes: &[u8], least_len: usize, name: &str) -> Result<(Vec<Record>, usize)> {
-    let (mut records, mut rest) = (Vec::new(), bytes);
-    while let Some((batch, after)) = unframe::<Vec<Record>>(rest) {
-        records.extend(batch);
+    let (batches, len) = batches(bytes, least_len, name)?;
+    let mut records = Vec::new();
+    for batch in batches {
+        let batch = formats::decode::<Vec<Record>>(Kind::UNDO_BATCH, batch);
+        records.extend(batch.with_context(|| format!("reading the undo log {name}"))?);
+    }
+    Ok((records, len))
+}
+
+fn batches<'a>(bytes: &'a [u8], least_len: usize, name: &str) -> Result<(Vec<&'a [u8]>, usize)> {
+    let (mut batches, mut rest) = (Vec::new(), bytes);
+    while let Some((batch, after)) = frame::split(rest) {
+        batches.push(batch);
         rest = after;
     }
     // The last batch may be torn, and then its change was never made.
-    let more_follows = (1..rest.len()).any(|at| unframe::<Vec<Record>>(&rest[at..]).is_some());
+    let more_follows = (1..rest.len()).any(|at| frame::split(&rest[at..]).is_some());
     let len = bytes.len() - rest.len();
     ensure!(!more_follows && len >= least_len, "the undo log {name} is damaged");
-    Ok((records, len))
+    Ok((batches, len))
 }
 
 pub fn name(mark: Mark) -> String {
@@ -184,7 +199,9 @@ fn read_floor(fence: &Fence) -> Result<Option<(Mark, Vec<String>)>> {
     if !path.try_exists()? {
         return Ok(None);
     }
-    Ok(Some(unframe(&fs::read(path)?).context("the undo log's floor is damaged")?.0))
+    Ok(Some(
+        unframe(Kind::UNDO_FLOOR, &fs::read(path)?).context("the undo log's floor is damaged")?.0,
+    ))
 }
 
 pub fn discard_before(fence: &Fence, mark: Mark) -> Result<()> {
@@ -211,22 +228,6 @@ pub fn discard_undone(fence: &Fence, except: Option<Mark>) -> Result<()> {
 fn remove(fence: &Fence, name: &str) -> Result<()> {
     remove_if_there(&fence.own(format!("{LENGTH}{name}")))?;
     Ok(fs::remove_file(fence.own(format!("{PREFIX}{name}")))?)
-}
-
-/// A length, a checksum and the value.
-pub fn frame(value: &impl Serialize) -> Vec<u8> {
-    let body = postcard::to_stdvec(value).expect("records are plain data");
-    let len = (body.len() as u64).to_le_bytes();
-    [&len, &blake3::hash(&body).as_bytes()[..CHECKSUM_LEN], &body].concat()
-}
-
-/// The value at the start, if it is whole, and what follows it.
-pub fn unframe<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
-    let (len, rest) = bytes.split_first_chunk()?;
-    let (checksum, rest) = rest.split_at_checked(CHECKSUM_LEN)?;
-    let (body, rest) = rest.split_at_checked(u64::from_le_bytes(*len) as usize)?;
-    blake3::hash(body).as_bytes().starts_with(checksum).then_some(())?;
-    Some((postcard::from_bytes(body).ok()?, rest))
 }
 
 #[test]

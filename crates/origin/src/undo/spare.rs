@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::fs::statvfs;
+use tessellate_formats::Kind;
 use tessellate_sys::{Disk, ours};
 
 use super::fence::{Fence, remove_if_there};
@@ -187,7 +188,9 @@ impl Spare {
             found => found.map_err(|(_, error)| error)?,
         };
         ours::check(directory)?;
-        if unframe::<Mark>(&fs::read(directory.join(START))?).is_none_or(|it| it.0 > mark) {
+        if unframe::<Mark>(Kind::UNDO_MARK, &fs::read(directory.join(START))?)
+            .is_none_or(|it| it.0 > mark)
+        {
             return Ok(Vec::new());
         }
         let mut names = Vec::new();

@@ -29,4 +29,5 @@ mod support;
 mod switches;
 mod trace;
 mod tree;
+mod upgrade;
 mod watching;

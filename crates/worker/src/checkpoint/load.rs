@@ -44,8 +44,9 @@ pub fn load(
     let loaders = link.cores.allowed().len() * LOADERS_PER_CORE;
     let (mut own, mut shared_out, mut sharing_loaders) = (Vec::new(), Vec::new(), 0);
     for share in shares {
-        let index: Index = postcard::from_bytes(&read(&share.index)?)
-            .map_err(|error| format!("cannot understand {}: {error}", share.index.segment))?;
+        let index: Index =
+            tessellate_formats::decode(tessellate_formats::Kind::INDEX, &read(&share.index)?)
+                .map_err(|error| format!("cannot understand {}: {error}", share.index.segment))?;
         // Neighbours stay together, since one thread probably uses them all.
         let bound = |number| index.chunks.len() * usize::from(number) / usize::from(share.of);
         let (start, end) = (bound(share.number), bound(share.number + 1));

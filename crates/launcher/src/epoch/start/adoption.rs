@@ -123,7 +123,7 @@ fn write(scribe: &Scribe, node: NodeId, pages: &Pages, extents: &[Extent]) -> Re
             index.chunks.insert(extent, Chunk { pages, stored, packing, block });
         }
     }
-    let block = writer.append(&postcard::to_stdvec(&index)?)?;
+    let block = writer.append(&tessellate_formats::encode(&index))?;
     writer.finish()?;
     Ok(SavedPages {
         index: block,
