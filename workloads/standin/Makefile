@@ -3,8 +3,8 @@ OUT ?= ../../target/workloads
 CFLAGS ?= -O2 -g
 REQUIRED = -std=gnu11 -D_GNU_SOURCE -pthread -Wall -Wextra -Wshadow
 
-SOURCES = align.c base.c contigs.c correct.c count.c fastq.c graph.c main.c options.c \
-          pool.c progress.c reads.c
+SOURCES = align.c base.c contigs.c correct.c corrected.c count.c fastq.c graph.c main.c \
+          options.c pool.c progress.c reads.c
 
 all: $(OUT)/standin $(OUT)/check-contigs
 

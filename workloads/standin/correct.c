@@ -1,6 +1,7 @@
 #include "correct.h"
 
 #include "align.h"
+#include "corrected.h"
 #include "pool.h"
 #include "progress.h"
 
@@ -79,10 +80,17 @@ static void correct_stretch(void *context, uint64_t begin, uint64_t end) {
     struct aligner *aligner = aligner_new(&job.graph, job.depth);
     struct read_cursor cursor = reads_seek(&job.reads, begin);
     struct tally tally = {0};
+    struct corrected_batch batch = {0};
     for (uint64_t i = begin; i < end; i++) {
-        correct_read(aligner, &job.graph, reads_next(&cursor), &tally);
-        if (tally.reads == REPORT_EVERY || i + 1 == end) progress_add(&tally);
+        struct read read = reads_next(&cursor);
+        correct_read(aligner, &job.graph, read, &tally);
+        corrected_add(&batch, i, read);
+        if (tally.reads == REPORT_EVERY || i + 1 == end) {
+            corrected_write(&batch);
+            progress_add(&tally);
+        }
     }
+    corrected_free(&batch);
     aligner_free(aligner);
 }
 

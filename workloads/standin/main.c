@@ -11,6 +11,7 @@
 
 #include "contigs.h"
 #include "correct.h"
+#include "corrected.h"
 #include "fastq.h"
 #include "options.h"
 #include "pool.h"
@@ -42,6 +43,7 @@ static struct graph make_graph(const struct read_set *reads, unsigned k, unsigne
 int main(int argc, char **argv) {
     struct options options = options_parse(argc, argv);
     int output = open_output(options.output);
+    if (options.corrected) corrected_open(options.corrected);
     fprintf(stderr, "standin: threads=%u depth=%u\n", options.threads, options.depth);
     progress_start();
     pool_start(options.threads);
@@ -50,6 +52,7 @@ int main(int argc, char **argv) {
     struct read_set reads = load(options.inputs);
     struct graph graph = make_graph(&reads, options.correction_k, options.min_count);
     correct_reads(&reads, &graph, options.depth);
+    corrected_close();
     graph_free(&graph);
     progress_phase("correct");
 

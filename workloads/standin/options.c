@@ -18,6 +18,7 @@ static const struct {
 static const char USAGE[] =
     "usage: standin [OPTIONS] READS.fq...       (- is standard input)\n"
     "  -o, --output FILE      contigs as FASTA (standard output)\n"
+    "  -c, --corrected FILE   also the corrected reads as FASTA, in any order\n"
     "  -t, --threads N        worker threads (one for each CPU)\n"
     "  -p, --profile NAME     lean or larkspur: a preset for --depth (lean)\n"
     "  -d, --depth N          alignments kept alive at each base of a read\n"
@@ -28,6 +29,7 @@ static const char USAGE[] =
 
 static const struct option LONG_OPTIONS[] = {
     {"output", required_argument, NULL, 'o'},
+    {"corrected", required_argument, NULL, 'c'},
     {"threads", required_argument, NULL, 't'},
     {"profile", required_argument, NULL, 'p'},
     {"depth", required_argument, NULL, 'd'},
@@ -72,9 +74,10 @@ struct options options_parse(int argc, char **argv) {
                               .min_count = 3,
                               .min_contig = 200};
     unsigned preset = profile_depth("lean");
-    for (int c; (c = getopt_long(argc, argv, "o:t:p:d:k:K:m:l:h", LONG_OPTIONS, NULL)) != -1;) {
+    for (int c; (c = getopt_long(argc, argv, "o:c:t:p:d:k:K:m:l:h", LONG_OPTIONS, NULL)) != -1;) {
         switch (c) {
         case 'o': options.output = optarg; break;
+        case 'c': options.corrected = optarg; break;
         case 't': options.threads = number("threads", optarg, 1, MAX_THREADS); break;
         case 'p': preset = profile_depth(optarg); break;
         case 'd': options.depth = number("depth", optarg, 1, MAX_DEPTH); break;

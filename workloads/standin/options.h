@@ -7,8 +7,9 @@ struct options {
     unsigned threads, depth;
     unsigned correction_k, assembly_k;
     unsigned min_count, min_contig;
-    const char *output; /* NULL for standard output */
-    char **inputs;      /* ends with NULL */
+    const char *output;    /* NULL for standard output */
+    const char *corrected; /* NULL if the corrected reads are not wanted */
+    char **inputs;         /* ends with NULL */
 };
 
 /* Exits with the usage text if the arguments make no sense. */
