@@ -1,7 +1,11 @@
 //! The benchmark. It knows the runtime only by its command line and its `--stats` file.
 
 mod answer;
+mod hardware;
+mod milestones;
 mod options;
+mod phase_table;
+mod phases;
 mod process;
 mod report;
 mod spread;
@@ -18,6 +22,7 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
+use crate::hardware::Hardware;
 use crate::options::Options;
 use crate::report::Summary;
 use crate::trial::Trial;
@@ -36,7 +41,11 @@ fn benchmark() -> Result<ExitCode> {
     set_up(&workloads, &options)?;
     announce(&options);
 
-    let trials = run_all(&workloads, &options);
+    let measure = || Hardware::measure(&options.cluster, &options.scratch);
+    let hardware = (options.phases && !options.native.native_only).then(measure).transpose()?;
+    hardware.inspect(|hardware| println!("The floors are for {hardware}."));
+
+    let trials = run_all(&workloads, &options, hardware);
     let summaries: Vec<_> = trials.iter().filter_map(Summary::of).collect();
     report::print(&summaries, &options.cluster.contenders());
     verdict::print(&trials, &options.cluster.contenders());
@@ -45,7 +54,7 @@ fn benchmark() -> Result<ExitCode> {
         failure.iter().for_each(|failure| println!("FAILED {workload}: {failure}"));
     }
     if let Some(path) = &options.json {
-        let record = json!({ "options": options, "summaries": summaries, "trials": trials });
+        let record = json!({ "options": options, "hardware": hardware, "summaries": summaries, "trials": trials });
         fs::write(path, format!("{record:#}\n")).with_context(|| path.display().to_string())?;
     }
     if let Some(path) = &options.tsv {
@@ -71,7 +80,8 @@ fn announce(options: &Options) {
     let cores = native.native_cores.map_or("all".into(), |cores| cores.to_string());
     let natives = if options.reuse.is_some() { ", and one kept native run" } else { "" };
     println!("Seed {seed}; {repeats} runs of each side{natives}.");
-    println!("Native: {} threads on {cores} cores.", options.native_threads());
+    let counts = Vec::from_iter(options.native_threads().iter().map(ToString::to_string));
+    println!("Native: {} threads on {cores} cores.", counts.join(" or "));
     if !native.native_only {
         println!("Tessellate: {threads} threads, {}.", cluster.run_options(None).join(" "));
     }
@@ -80,7 +90,7 @@ fn announce(options: &Options) {
     }
 }
 
-fn run_all(workloads: &[Workload], options: &Options) -> Vec<Trial> {
+fn run_all(workloads: &[Workload], options: &Options, hardware: Option<Hardware>) -> Vec<Trial> {
     let trials: Vec<OnceLock<Trial>> = workloads.iter().map(|_| OnceLock::new()).collect();
     let taken = AtomicUsize::new(0);
     let take = || {
@@ -91,7 +101,7 @@ fn run_all(workloads: &[Workload], options: &Options) -> Vec<Trial> {
         for _ in 0..options.jobs.get() {
             scope.spawn(|| {
                 while let Some((workload, slot)) = take() {
-                    slot.get_or_init(|| trial::run(workload, options));
+                    slot.get_or_init(|| trial::run(workload, options, hardware));
                 }
             });
         }

@@ -2,10 +2,11 @@
 
 use std::num::NonZeroUsize;
 use std::path::{self, PathBuf};
+use std::time::Duration;
 use std::{env, fs, io};
 
 use anyhow::Result;
-use clap::{Args, Parser, ValueEnum};
+use clap::{ArgAction, Args, Parser, ValueEnum};
 use serde::Serialize;
 
 use crate::workload::{Input, Workload};
@@ -21,6 +22,10 @@ pub enum Size {
     Listed,
     /// Enough for a native run on eight cores to take a minute or more
     Minute,
+    /// The rehearsal's, cut down to fit one host of 32 cores; the minute size where the table has none
+    Host,
+    /// The rehearsal's: twenty minutes or more natively on eight cores
+    Machines,
 }
 
 /// Runs programs on newly simulated reads, natively and under Tessellate in turn, checks every
@@ -28,7 +33,7 @@ pub enum Size {
 #[derive(Debug, Parser, Serialize)]
 #[command(name = "tessellate-bench", args_override_self = true)]
 pub struct Options {
-    /// Names from workloads/table.toml; `standin`, `micro`, `real`, `quick` and `all` stand for several
+    /// Names from workloads/table.toml; `standin`, `micro`, `real`, `quick`, `rehearsal` and `all` stand for several
     #[arg(default_value = "all", value_delimiter = ',')]
     pub workloads: Vec<String>,
     #[arg(long, default_value = "small")]
@@ -53,6 +58,9 @@ pub struct Options {
     /// Workloads to run side by side: for checking answers, since it spoils the times
     #[arg(long, default_value = "1")]
     pub jobs: NonZeroUsize,
+    /// Take checkpoints, and show each phase of each run: its time, busy cores, waits and floor
+    #[arg(long)]
+    pub phases: bool,
     /// Also write every run and the summary here
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
@@ -83,9 +91,9 @@ pub struct Native {
     /// Pin them to this many cores
     #[arg(long, value_name = "N")]
     pub native_cores: Option<NonZeroUsize>,
-    /// Their thread count, if not --threads
-    #[arg(long, value_name = "N")]
-    pub native_threads: Option<NonZeroUsize>,
+    /// Their thread count, if not --threads. Of several, each is tried once and the best is kept
+    #[arg(long, value_name = "N,...", value_delimiter = ',', action = ArgAction::Set)]
+    pub native_threads: Vec<NonZeroUsize>,
     /// Run nothing under Tessellate
     #[arg(long)]
     pub native_only: bool,
@@ -103,9 +111,9 @@ pub struct Cluster {
     cores_per_node: Option<String>,
     /// Running nodes to use, in place of --nodes
     #[arg(long, value_name = "H[:PORT],...", requires = "key", conflicts_with = "nodes")]
-    hosts: Option<String>,
+    pub hosts: Option<String>,
     #[arg(long, value_name = "FILE", requires = "hosts")]
-    key: Option<PathBuf>,
+    pub key: Option<PathBuf>,
     #[arg(long, value_name = "auto|spread")]
     placement: Option<String>,
     #[arg(long, value_name = "TIME")]
@@ -115,6 +123,10 @@ pub struct Cluster {
     /// A 1 ms round trip between local nodes, and 200 MB/s for each
     #[arg(long, conflicts_with = "hosts")]
     slow_link: bool,
+    /// Add this to the round trip between local nodes
+    #[arg(long, value_name = "TIME", conflicts_with_all = ["hosts", "slow_link"])]
+    #[arg(value_parser = humantime::parse_duration)]
+    link_delay: Option<Duration>,
     /// Options of `tessellate run`. Give several sets, one perhaps empty, to compare them in turn
     #[arg(long, value_name = "OPTIONS", default_value = "", allow_hyphen_values = true)]
     variant: Vec<String>,
@@ -151,12 +163,20 @@ impl Options {
             (None, Size::Quick) => workload.quick.as_ref().unwrap_or(&workload.listed).clone(),
             (None, Size::Listed) => workload.listed.clone(),
             (None, Size::Minute) => workload.minute.clone(),
+            (None, Size::Host) => workload.host.as_ref().unwrap_or(&workload.minute).clone(),
+            (None, Size::Machines) => {
+                workload.machines.as_ref().unwrap_or(&workload.minute).clone()
+            }
             (None, Size::Small) => workload.small.clone(),
         }
     }
 
-    pub fn native_threads(&self) -> NonZeroUsize {
-        self.native.native_threads.unwrap_or(self.threads)
+    /// The counts to choose from.
+    pub fn native_threads(&self) -> &[NonZeroUsize] {
+        match &self.native.native_threads[..] {
+            [] => std::slice::from_ref(&self.threads),
+            counts => counts,
+        }
     }
 }
 
@@ -178,9 +198,20 @@ impl Cluster {
         self.tessellate.iter().flat_map(with_variants).collect()
     }
 
+    /// What is added to the round trip of local nodes, and the most bytes that each sends a second.
+    pub fn link(&self) -> (Option<Duration>, Option<u64>) {
+        match self.slow_link {
+            true => (Some(Duration::from_millis(1)), Some(200_000_000)),
+            false => (self.link_delay, None),
+        }
+    }
+
     /// The options of `tessellate run`. `placement` counts if the command line has none.
     pub fn run_options(&self, placement: Option<&str>) -> Vec<String> {
         let key = self.key.as_ref().map(|key| key.to_string_lossy());
+        let (delay, rate) = self.link();
+        let delay = delay.map(|it| humantime::format_duration(it).to_string().replace(' ', ""));
+        let rate = rate.map(|it| format!("{}M", it / 1_000_000));
         let flags = [
             ("--nodes", self.hosts.is_none().then_some(self.nodes.as_str())),
             ("--cores-per-node", self.cores_per_node.as_deref()),
@@ -189,8 +220,8 @@ impl Cluster {
             ("--placement", self.placement.as_deref().or(placement)),
             ("--migrate-every", self.migrate_every.as_deref()),
             ("--memory-per-node", self.memory_per_node.as_deref()),
-            ("--link-delay", self.slow_link.then_some("1ms")),
-            ("--link-rate", self.slow_link.then_some("200M")),
+            ("--link-delay", delay.as_deref()),
+            ("--link-rate", rate.as_deref()),
         ];
         let given = flags.into_iter().filter_map(|(flag, value)| Some([flag, value?]));
         given.flatten().map(String::from).chain(self.extra.iter().cloned()).collect()

@@ -81,6 +81,7 @@ fn fullest_node_gb(run: &ClusterRun) -> f64 {
 pub struct Summary {
     workload: String,
     genome: String,
+    native_threads: usize,
     native: NativeFigures,
     /// One for each contender.
     tessellate: Vec<ClusterFigures>,
@@ -96,6 +97,7 @@ impl Summary {
             Self {
                 workload: trial.workload.clone(),
                 genome: trial.genome.clone(),
+                native_threads: trial.native_threads,
                 native,
                 tessellate,
             }
@@ -103,10 +105,11 @@ impl Summary {
     }
 }
 
-type Column<T> = (&'static str, fn(&T) -> String);
+pub type Column<T> = (&'static str, fn(&T) -> String);
 
 const NATIVE_COLUMNS: &[Column<Summary>] = &[
     ("genome", |row| row.genome.clone()),
+    ("threads", |row| row.native_threads.to_string()),
     ("time, s", |row| row.native.wall_s.cell()),
     ("CPU, s", |row| format!("{:.1}", row.native.cpu_s)),
     ("peak GB", |row| format!("{:.3}", row.native.peak_gb)),
@@ -125,13 +128,15 @@ const CLUSTER_COLUMNS: &[Column<ClusterFigures>] = &[
     ("node GB", |row| format!("{:.3}", row.fullest_node_gb)),
 ];
 
-fn table<'a, T: 'a>(
+/// Each row begins with a name, under `title`.
+pub fn table<'a, T: 'a>(
+    title: &str,
     columns: &[Column<T>],
     rows: impl Iterator<Item = (&'a String, &'a T)>,
 ) -> Table {
     let mut table = Table::new();
     table.load_preset(presets::ASCII_MARKDOWN);
-    table.set_header(["workload"].into_iter().chain(columns.iter().map(|&(title, _)| title)));
+    table.set_header([title].into_iter().chain(columns.iter().map(|&(title, _)| title)));
     for (name, row) in rows {
         table.add_row([name.clone()].into_iter().chain(columns.iter().map(|(_, cell)| cell(row))));
     }
@@ -147,10 +152,15 @@ pub fn print(summaries: &[Summary], contenders: &[Vec<String>]) {
     if summaries.is_empty() {
         return;
     }
-    let native = table(NATIVE_COLUMNS, summaries.iter().map(|row| (&row.workload, row)));
+    let native =
+        table("workload", NATIVE_COLUMNS, summaries.iter().map(|row| (&row.workload, row)));
     println!("\nNatively; median (range):\n\n{native}");
     for (index, contender) in contenders.iter().enumerate() {
         let rows = summaries.iter().map(|row| (&row.workload, &row.tessellate[index]));
-        println!("\nUnder {}:\n\n{}", contender.join(" "), table(CLUSTER_COLUMNS, rows));
+        println!(
+            "\nUnder {}:\n\n{}",
+            contender.join(" "),
+            table("workload", CLUSTER_COLUMNS, rows)
+        );
     }
 }

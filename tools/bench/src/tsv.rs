@@ -19,7 +19,7 @@ pub fn append(path: &Path, trials: &[Trial], options: &Options) -> io::Result<()
     for trial in trials.iter().filter(|trial| trial.failure.is_none()) {
         let Trial { workload, genome, unit, .. } = trial;
         let cores = options.native.native_cores.map_or("all".into(), |cores| cores.to_string());
-        let threads = options.native_threads();
+        let threads = trial.native_threads;
         let runs = cell(&trial.native, |run| figures(run.wall_s, &run.measured));
         writeln!(file, "native\t{workload}\t{genome}\t{threads}\t{cores} cores\t{unit}\t{runs}")?;
 

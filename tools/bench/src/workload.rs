@@ -28,6 +28,12 @@ pub struct Workload {
     pub small: Input,
     /// Those that have this size, and the micro-benchmarks, are the group `quick`.
     pub quick: Option<Input>,
+    /// Those that have these sizes are the group `rehearsal`.
+    pub host: Option<Input>,
+    pub machines: Option<Input>,
+    /// In order.
+    #[serde(default)]
+    pub phases: Vec<Phase>,
     /// Unless the command line names another.
     pub placement: Option<String>,
     /// What is compared in place of the time, for a program that times itself.
@@ -67,6 +73,14 @@ pub struct Input {
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub name: String,
+    /// It ends at the next line of standard error that has this text.
+    pub until: String,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Figures {
     /// Prints `name=number` pairs.
     pub script: String,
@@ -100,6 +114,7 @@ impl Workload {
             "all" => family != Some("micro"),
             "real" => !matches!(family, Some("standin" | "micro")),
             "quick" => self.quick.is_some() || family == Some("micro"),
+            "rehearsal" => self.machines.is_some(),
             _ => family == Some(name),
         }
     }
@@ -138,7 +153,7 @@ mod tests {
         let in_debian =
             |chosen: Vec<Workload>| chosen.iter().filter(|it| it.requires.is_none()).count();
         let count = |name: &str| select(&[name.into()]).map(in_debian).ok();
-        let counts = ["all", "real", "megahit", "minimap2", "velvet"].map(count);
-        assert_eq!(counts, [Some(22), Some(20), Some(2), Some(1), None]);
+        let counts = ["all", "real", "megahit", "minimap2", "rehearsal", "velvet"].map(count);
+        assert_eq!(counts, [Some(23), Some(20), Some(2), Some(1), Some(3), None]);
     }
 }
