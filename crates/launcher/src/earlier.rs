@@ -147,13 +147,17 @@ fn refuse_unknown_facts(earlier: &JobRecord, now: &Recipe, job_dir: &Path) -> Re
 /// A job goes on with its old environment. But the command may mean another computation, which
 /// would get this one's answer.
 fn refuse_other_parameters(earlier: &JobRecord, now: &Recipe, site: &Site) -> Result<()> {
-    let Some(name) = parameters::that_differs(earlier, now, site) else { return Ok(()) };
+    let names = parameters::that_differ(&earlier.recipe, now, site);
+    if names.is_empty() || earlier.standing.saved.is_none() {
+        return Ok(());
+    }
+    let names = Vec::from_iter(names.iter().map(|it| format!("${}", it.display())));
     let output =
         earlier.recipe.output.as_ref().map(|it| format!(" and writes to {}", it.display()));
     bail!(
-        "the unfinished job in {} has another ${}{}: {REMEDIES}",
+        "the unfinished job in {} has another {}{}: {REMEDIES}",
         site.job_dir.as_ref().expect("a record needs one").display(),
-        name.display(),
+        names.join(", "),
         output.unwrap_or_default()
     )
 }

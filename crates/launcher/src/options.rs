@@ -7,7 +7,6 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tessellate_hosts::{Host, Venue};
 use tessellate_net::{Credentials, Limits, SlowLink};
-use tessellate_origin::Variables;
 use tessellate_types::{FanOut, Span};
 use tessellate_wire::{Consistency, Placement, Shortcuts};
 
@@ -113,8 +112,8 @@ pub struct Site {
     pub output_is_log: bool,
     /// The job is resumed because its command was run again.
     pub is_rerun: bool,
-    /// Then, those that make it another job if it knows of them.
-    pub changed_variables: Variables,
+    /// The files in which the scheduler keeps this submission's output.
+    pub scheduler_logs: Vec<PathBuf>,
     pub is_standby: bool,
     /// The hosts are those of the job's record, so some may have been lost or switched off.
     pub may_lack_hosts: bool,
@@ -142,7 +141,7 @@ impl Site {
             stop_signals: Vec::new(),
             output_is_log: false,
             is_rerun: false,
-            changed_variables: Variables::default(),
+            scheduler_logs: Vec::new(),
             is_standby: false,
             may_lack_hosts: false,
             is_successor: false,

@@ -143,7 +143,7 @@ fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {
         keep_new_files: site.keep_new_files,
         output_is_log: site.output_is_log,
         is_rerun: site.is_rerun,
-        changed_variables: site.changed_variables.clone(),
+        scheduler_logs: site.scheduler_logs.clone(),
         submission: std::env::var_os("SLURM_JOB_ID"),
         is_requeued: std::env::var_os("SLURM_RESTART_COUNT").is_some_and(|it| it != "0"),
         trust: if site.keep_new_files { Trust::Vouched } else { trust },

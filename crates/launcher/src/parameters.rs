@@ -1,7 +1,7 @@
 //! Variables by which a user tells a program what to do, as with `sbatch --export=SAMPLE=a`.
 //!
-//! They are no part of a job's identity, since much of the environment differs between any two
-//! submissions. So a stopped job is held only to those that it seems to know.
+//! A job keeps its first environment, and nothing shows which variables it has read. So its command
+//! goes on only with the same ones, but for those that differ between any two submissions.
 
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
@@ -9,21 +9,17 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
 
-use tessellate_origin::Variables;
-
-use crate::record::JobRecord;
 use crate::{Recipe, Site};
 
 /// These only say where and when a command was given. `*` stands for the rest of a name.
-const OF_THE_OCCASION: &str = "_ COLUMNS DBUS_* DISPLAY HOSTNAME HYDRA_* I_MPI_* \
-    JOB_ID KRB5CCNAME LINES LSB_* NXF_* OLDPWD OMPI_* PATH PBS_* PMI* PRTE_* PWD SBATCH_* SGE_* \
-    SHLVL SLURM* SRUN_* SSH_* STY TERM TESSELLATE_* TMP TMPDIR TMUX* WINDOWID XDG_*";
-/// Many programs know these, and they follow the login or the allocation.
-const OF_THE_SETUP: &str = "*_CORES *CPUS *THREADS COLORTERM CONDA_* CORES CUDA_* GLIBC_* GOMP_* HOME \
-    KMP_* LANG LANGUAGE LC_* LD_* LOGNAME LS_COLORS MALLOC_* MKL_* NCORES NUMCORES OMP_* SHELL TZ USER \
-    *_PROXY *_proxy BASH_ENV EDITOR ENV HISTCONTROL HISTFILE HISTFILESIZE HISTIGNORE HISTSIZE \
-    HISTTIMEFORMAT MAIL NLSPATH PAGER PROMPT_COMMAND PS1 PS2 TERMCAP TERMINFO* TMOUT VISUAL \
-    *_TMPDIR JOBID LOCAL_SCRATCH SCRATCH SCRATCHDIR SCRATCH_DIR TEMPDIR TEMP_DIR TMP_DIR";
+const OF_THE_OCCASION: &str = "_ COLORTERM COLUMNS DBUS_* DISPLAY EDITOR HISTCONTROL HISTFILE \
+    HISTFILESIZE HISTIGNORE HISTSIZE HISTTIMEFORMAT HOSTNAME HYDRA_* I_MPI_* JOB_ID KRB5CCNAME LINES \
+    LS_COLORS LSB_* MAIL NXF_* OLDPWD OMPI_* PAGER PBS_* PMI* PROMPT_COMMAND PRTE_* PS1 PS2 PWD \
+    SBATCH_* SGE_* SHLVL SLURM* SRUN_* SSH_* STY TERM TERMCAP TESSELLATE_* TMOUT TMP TMPDIR TMUX* \
+    VISUAL WINDOWID XDG_*";
+/// These follow the allocation, unless a loop sets them.
+const OF_THE_ALLOCATION: &str = "*_CORES *CPUS *THREADS CORES NCORES NUMCORES CUDA_VISIBLE_DEVICES \
+    JOBID *_TMPDIR LOCAL_SCRATCH SCRATCH SCRATCHDIR SCRATCH_DIR TEMPDIR TEMP_DIR TMP_DIR";
 
 /// Some names are also plain words, as for a temperature or a host's genome. Then the value decides.
 pub fn may_be_parameter(env: &[(OsString, OsString)], name: &OsStr) -> bool {
@@ -50,30 +46,15 @@ fn is_among(name: &OsStr, patterns: &str) -> bool {
     })
 }
 
-/// One that shows the command to mean another computation than the stopped one. If the output is
-/// another file too, any will do.
-pub(crate) fn that_differs(earlier: &JobRecord, now: &Recipe, site: &Site) -> Option<OsString> {
-    earlier.standing.saved?;
-    if let (Some(old), Some(new)) = (&earlier.recipe.output, &now.output)
-        && old != new
-        && !is_renumbered([old, new], [&earlier.recipe.env, &now.env])
-    {
-        return differences(&earlier.recipe.env, &now.env).into_iter().next();
-    }
-    // The libraries and other files that the job has read are searched when its files are restored.
-    let changed = changed(earlier, now, site);
-    let in_command = now.args.iter().find_map(|it| changed.find_in(it.as_bytes()));
-    let mut files = now.args.iter().chain([&now.program]);
-    in_command.or_else(|| files.find_map(|it| changed.find_in_file(it.as_ref()))).cloned()
-}
-
-/// Nothing shows where a pipe leads, so then more count.
-pub(crate) fn changed(earlier: &JobRecord, now: &Recipe, site: &Site) -> Variables {
+/// Those by which the command may mean another computation than the stopped one.
+pub(crate) fn that_differ(earlier: &Recipe, now: &Recipe, site: &Site) -> Vec<OsString> {
     let is_pipe = fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.file_type().is_fifo());
-    let is_wary = is_pipe && !site.output_is_log;
-    let all = earlier.standing.saved.map(|_| differences(&earlier.recipe.env, &now.env));
-    let names = all.into_iter().flatten().filter(|it| is_wary || !is_among(it, OF_THE_SETUP));
-    Variables { names: names.collect(), may_be_endings: is_wary }
+    let is_other_file =
+        earlier.output.as_ref().zip(now.output.as_ref()).is_some_and(|(a, b)| a != b);
+    let may_be_loop = is_other_file || is_pipe && !site.output_is_log;
+    let mut names = differences(&earlier.env, &now.env);
+    names.retain(|it| may_be_loop || !is_among(it, OF_THE_ALLOCATION));
+    names
 }
 
 fn differences(before: &[(OsString, OsString)], after: &[(OsString, OsString)]) -> Vec<OsString> {
@@ -85,24 +66,11 @@ fn differences(before: &[(OsString, OsString)], after: &[(OsString, OsString)]) 
         (Some(_), Some(new)) if name == "HOST" && is_requeue && *new == *crate::host_name() => true,
         // A script that submits itself again adds the same directories once more.
         (Some(old), Some(new)) if name.as_bytes().ends_with(b"PATH") => places(old) == places(new),
-        (Some(old), Some(new)) => is_renumbered([old, new], [before, after]),
         _ => false,
     };
     let names = BTreeSet::from_iter(before.iter().chain(after).map(|(name, _)| name));
     let counts = |name: &OsStr| may_be_parameter(before, name) || may_be_parameter(after, name);
     names.into_iter().filter(|name| counts(name) && !is_same(name)).cloned().collect()
-}
-
-/// Whether the texts differ only by the job's number, as `/tmp/$SLURM_JOB_ID` does.
-fn is_renumbered(texts: [&OsStr; 2], environments: [&[(OsString, OsString)]; 2]) -> bool {
-    /// A shorter one may be a sample's number by chance.
-    const SHORTEST_JOB_ID: usize = 5;
-    let ids = environments.map(|env| value(env, "SLURM_JOB_ID".as_ref())?.to_str());
-    let ([Some(old), Some(new)], [Some(old_id), Some(new_id)]) = (texts.map(OsStr::to_str), ids)
-    else {
-        return false;
-    };
-    old_id.len() >= SHORTEST_JOB_ID && old.replace(old_id, new_id) == new
 }
 
 fn value<'a>(env: &'a [(OsString, OsString)], name: &OsStr) -> Option<&'a OsStr> {
@@ -121,11 +89,11 @@ fn what_follows_from_another_submission_is_no_difference() {
         let settings = text.split(' ').flat_map(|it| it.split_once('='));
         Vec::from_iter(settings.map(|(name, value)| (name.into(), value.into())))
     };
-    let before = env("SLURM_JOB_ID=70001 WORK=/t/70001 A_PATH=a:b B_PATH=a:b K=21 OLD=1");
-    let after = env("SLURM_JOB_ID=70002 WORK=/t/70002 A_PATH=a:a:b B_PATH=b:a:b K=31 NEW=1");
+    let before = env("SLURM_JOB_ID=70001 A_PATH=a:b B_PATH=a:b K=21 OLD=1");
+    let after = env("SLURM_JOB_ID=70002 A_PATH=a:a:b B_PATH=b:a:b K=31 NEW=1");
     assert_eq!(differences(&before, &after), ["B_PATH", "K", "NEW", "OLD"]);
-    let [first, second] = ["SLURM_JOB_ID=1 SAMPLE=s1", "SLURM_JOB_ID=2 SAMPLE=s2"].map(env);
-    assert_eq!(differences(&first, &second), ["SAMPLE"]);
+    let modules = env("PATH=a LD_LIBRARY_PATH=a TZ=UTC LANG=C MAIL=a SSH_TTY=a");
+    assert_eq!(differences(&modules, &[]), ["LANG", "LD_LIBRARY_PATH", "PATH", "TZ"]);
     let login = env("HOST=a HOSTNAME=a.org TEMP=/t/1 STY=1 WINDOW=0");
     let batch = env("HOST=b.org SLURM_SUBMIT_HOST=b TEMP=/t/2 ENVIRONMENT=BATCH");
     assert!(differences(&login, &batch).is_empty());

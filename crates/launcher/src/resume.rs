@@ -136,7 +136,6 @@ pub(crate) fn rerun(
 ) -> Result<u8> {
     let job_dir = site.job_dir.as_ref().expect("a record needs one").display();
     let former = record.clone();
-    let changed_variables = crate::parameters::changed(&record, &now, site);
     let recipe = &mut record.recipe;
     let checkpoint_every = now.checkpoint_every.or(recipe.checkpoint_every);
     if let Some(saved) = record.standing.saved {
@@ -152,7 +151,7 @@ pub(crate) fn rerun(
         record.lacks_facts = false;
         tell_user(format_args!("starting afresh, since the job in {job_dir} has no checkpoint"));
     }
-    let site = &Site { is_rerun: true, changed_variables, ..site.clone() };
+    let site = &Site { is_rerun: true, ..site.clone() };
     let outcome =
         Claim::make(register, (version, former), record, now.nodes, site)?.lead(outlets, site);
     outcome.map_err(|error| match error.is::<Unrestorable>() {

@@ -295,6 +295,7 @@ impl Origin {
     pub(crate) fn end_calls(&self) {
         let job = &self.0;
         job.files.room.close();
+        job.files.rollback.iter().for_each(|it| it.tracker.stop_hashing());
         *job.is_retired.write() = true;
         job.files.loans.abandon();
         job.update(|table| table.is_finished = true);

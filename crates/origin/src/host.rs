@@ -18,11 +18,11 @@ use tessellate_sys::ours;
 use tessellate_types::{Epoch, Tid};
 
 use crate::AdoptedProcess;
-use crate::files::{KeptSockets, ModuleSearches};
+use crate::files::KeptSockets;
 use crate::given::{Given, Originals};
 use crate::process::{self, Table};
 use crate::streams::{Streams, Undelivered};
-use crate::undo::{Fence, Tracker, Variables};
+use crate::undo::{Fence, Tracker};
 
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
@@ -47,11 +47,11 @@ pub struct Settings {
     /// The job is resumed because its command was run again. So whatever is at the far end of its
     /// pipes has started again too, and knows nothing of what passed through them.
     pub is_rerun: bool,
-    /// With `is_rerun`: those whose values differ, if that makes it another job to one who reads them.
-    pub changed_variables: Variables,
     /// The scheduler's job that this launcher is part of, and whether it has been started before.
     pub submission: Option<OsString>,
     pub is_requeued: bool,
+    /// The files in which the scheduler keeps that job's output.
+    pub scheduler_logs: Vec<PathBuf>,
     pub trust: Trust,
     /// This launcher was started to wait for another's death.
     pub is_standby: bool,
@@ -86,7 +86,6 @@ pub struct Shared {
     pub(crate) streams: Streams,
     pub(crate) sockets: KeptSockets,
     pub(crate) named_places: OnceLock<Vec<PathBuf>>,
-    pub(crate) module_searches: Mutex<ModuleSearches>,
     /// Of the last epoch's forked children.
     pub(crate) placeholders: Mutex<HashMap<Tid, Arc<process::Placeholder>>>,
     directory: PathBuf,
@@ -166,7 +165,6 @@ impl Host {
             streams: Streams::default(),
             sockets: KeptSockets::default(),
             named_places: OnceLock::new(),
-            module_searches: Mutex::default(),
             placeholders: Mutex::default(),
             directory,
             first_process,
@@ -222,6 +220,11 @@ impl Host {
     pub(crate) fn is_launchers(&self, path: &Path) -> bool {
         let both = self.settings.is_launchers.zip(self.directory.parent());
         both.is_some_and(|(is_launchers, job_dir)| is_launchers(job_dir, path))
+            || self.is_schedulers_log(path)
+    }
+
+    pub(crate) fn is_schedulers_log(&self, path: &Path) -> bool {
+        self.settings.scheduler_logs.iter().any(|log| log == path)
     }
 
     pub(crate) fn first_process(&self, program: &Path) -> Table {

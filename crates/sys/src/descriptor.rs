@@ -20,6 +20,19 @@ fn blank() -> io::Result<OwnedFd> {
     unsafe { Ok(OwnedFd::from_raw_fd(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))?)) }
 }
 
+/// Does `work` on a thread with a table of descriptors of its own, so that what it closes releases
+/// none of this process's `fcntl` locks. It must use only descriptors that it opens, and return none.
+pub fn with_own_table<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, || {
+            // SAFETY: it closes only this thread's copies, of which `work` uses none.
+            checked(unsafe { syscall(SYS_close_range, 3, c_uint::MAX, CLOSE_RANGE_UNSHARE) })?;
+            work()
+        })?;
+        thread.join().expect("a panic ends the process")
+    })
+}
+
 /// Duplicates of the descriptors that this process was started with, by their numbers.
 ///
 /// They are known by not being close-on-exec. Those above the standard three are replaced by

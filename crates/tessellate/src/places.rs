@@ -50,7 +50,8 @@ fn variables(process: &Path) -> BTreeSet<Vec<u8>> {
         Some((parts.next()?.to_owned(), parts.next()?.to_owned()))
     };
     let env = Vec::from_iter(read(process, "environ").split(|&byte| byte == 0).filter_map(parts));
-    let parameters = env.iter().filter(|(name, _)| may_be_parameter(&env, name));
+    // A run with another `PATH` must find its stopped job, which says whether that will do.
+    let parameters = env.iter().filter(|(name, _)| name != "PATH" && may_be_parameter(&env, name));
     parameters.map(|(name, value)| [name.as_bytes(), value.as_bytes()].join(&b'=')).collect()
 }
 

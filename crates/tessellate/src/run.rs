@@ -94,13 +94,15 @@ pub fn adopt(mut arguments: RunArguments) -> Result<u8> {
 }
 
 fn site(arguments: &RunArguments) -> Result<Site> {
+    let logs = arguments.launching.slurm_logs();
     Ok(Site {
         job_dir: absolute(&arguments.job_dir)?,
         record: arguments.record.clone(),
         stats: arguments.stats.clone(),
         stop_signals: arguments.stopping.signals(),
         watching: arguments.watching.watching(),
-        output_is_log: arguments.stopping.output_is_log(&arguments.launching),
+        output_is_log: arguments.stopping.output_is_log(&logs),
+        scheduler_logs: logs.iter().flat_map(|it| it.canonicalize()).collect(),
         ..Site::new(credentials_from)
     })
 }
@@ -118,6 +120,7 @@ pub fn resume(arguments: ResumeArguments) -> Result<u8> {
         "there is no {}: name the job's --job-dir. If that is lost, try --from-copies with --hosts",
         job_dir.display()
     );
+    let logs = arguments.launching.slurm_logs();
     let site = Site {
         job_dir: absolute(&Some(job_dir))?,
         record: arguments.record,
@@ -131,7 +134,8 @@ pub fn resume(arguments: ResumeArguments) -> Result<u8> {
         is_standby: arguments.standby,
         stop_signals: arguments.stopping.signals(),
         watching: arguments.watching.watching(),
-        output_is_log: arguments.stopping.output_is_log(&arguments.launching),
+        output_is_log: arguments.stopping.output_is_log(&logs),
+        scheduler_logs: logs.iter().flat_map(|it| it.canonicalize()).collect(),
         ..Site::new(credentials_from)
     };
     let local =

@@ -69,10 +69,10 @@ impl Stopping {
     }
 
     /// Slurm's log has the script's own lines too, and each submission has a new one.
-    pub fn output_is_log(&self, launching: &Launching) -> bool {
+    pub fn output_is_log(&self, logs: &[PathBuf]) -> bool {
         let output = Path::new("/proc/self/fd/1");
         let is_output = |log: &PathBuf| slurm::is_log(log, output);
-        self.stdout_is_log || output.is_file() && launching.slurm_logs().iter().any(is_output)
+        self.stdout_is_log || output.is_file() && logs.iter().any(is_output)
     }
 }
 

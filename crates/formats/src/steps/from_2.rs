@@ -1,9 +1,27 @@
 //! From format 2 to format 3.
 
-use super::Step::{self, Add};
-use crate::value::Value::Bool;
+use super::Step::{self, Add, Edit, Remove};
+use crate::value::Value::{self, Bool, Zero};
+use crate::value::variant;
 
 pub const STEPS: &[Step] = &[
     // The record and the stores.
     Add("JobRecord", "lacks_facts", || Bool(true)),
+    Remove("Ledger", &["altered"]),
+    // The origin.
+    Remove("SavedFeed", &["acted_at"]),
+    // The job's inputs.
+    Edit("Version", version),
+    Edit("Finding::There", |it| *it.at("0") = Zero),
+    Edit("Listing", |it| *it = it.take("names")),
 ];
+
+fn version(version: &mut Value) {
+    let digest = match (version.take("hash").option(), version.take("is_provisional")) {
+        (None, _) => variant("Unknown", []),
+        (Some(hash), Bool(true)) => variant("Provisional", [hash.clone()]),
+        (Some(hash), _) => variant("Hashed", [hash.clone()]),
+    };
+    version.add("digest", digest);
+    version.add("changed", Zero);
+}

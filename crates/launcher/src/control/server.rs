@@ -96,7 +96,8 @@ impl JobDir {
             it.parent().is_some_and(|it| it == job_dir || is_default(it))
                 && it.file_name().and_then(|it| it.to_str()).is_some_and(is_ours)
         };
-        is_default(path) && !path.is_file() || path.ancestors().any(is_entry)
+        (is_default(path) || path.ends_with(DEFAULT_JOB_DIRS)) && !path.is_file()
+            || path.ancestors().any(is_entry)
     }
 
     /// Never through a link or into a file that another user has put there.

@@ -56,7 +56,6 @@ impl Files {
         if let Some(rollback) = self.rollback.as_ref().filter(is_wanted)
             && let Some(path) = name.whole()
         {
-            rollback.follow_search(&path, &mut rollback.host.module_searches.lock());
             rollback.will_look_for(&path, look);
         }
     }
@@ -76,17 +75,12 @@ impl Files {
         path.filter(|it| rollback.is_named(it)).inspect(|it| rollback.note_for_rerun(it));
     }
 
-    pub fn will_list(&self, directory: &Description, is_cwd: bool, program: &Path) {
+    pub fn will_list(&self, directory: &Description) {
         if let Some(rollback) = &self.rollback
             && fs::tell(directory) == Ok(0)
             && let Some(location) = Location::of(directory)
         {
-            let searches = &rollback.host.module_searches;
-            // It is not held meanwhile, since the disk may be slow.
-            let mut own = std::mem::take(&mut *searches.lock());
-            own.has_listed_cwd = is_cwd;
-            rollback.will_list(location, program, &mut own);
-            *searches.lock() = own;
+            rollback.will_list(&location);
         }
     }
 

@@ -27,8 +27,7 @@ impl Request<'_> {
         if directory.made_up.is_some() {
             return self.list_made_up(&directory, room);
         }
-        let is_cwd = self.with_table(|table| Ok(table.cwd.inode == directory.inode))?;
-        self.files.will_list(&directory, is_cwd, &self.job.program());
+        self.files.will_list(&directory);
         Ok(FileReply::Entries(match &mut *directory.restored_listing.lock() {
             Some(rest) => take(&directory, rest, room)?,
             None => directory.list_shown(&directory, room, self.files.tracker())?,

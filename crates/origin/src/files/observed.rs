@@ -1,8 +1,7 @@
 //! Tells the undo tracker what the job's children do to files, and what the job looks for.
 
-use std::collections::HashMap;
 use std::fs;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Component, Path};
 use std::sync::{Arc, mpsc};
 
@@ -10,7 +9,6 @@ use tessellate_sys::child::{Observer, Sighting, Use};
 
 use super::Inode;
 use super::inputs::{mark, named_places, note_input};
-use super::python::{self, ModuleSearches};
 use crate::epoch::Rollback;
 use crate::output::Disks;
 use crate::undo::{Finding, Location, Look, Usage, links_along};
@@ -44,13 +42,12 @@ impl Job {
             };
             let observer = Observer::new(pid, is_of_interest).inspect_err(lose_sight);
             drop(attached);
-            let mut searches = HashMap::<_, ModuleSearches>::new();
             let mut replaced = None;
             let see = |sighting: Sighting| {
                 if let (Use::Signal, Some(job)) = (sighting.usage, job.upgrade()) {
                     return job.expect_signal(sighting.thread);
                 }
-                if !may_matter(sighting.path.as_ref()) && sighting.usage != Use::Seek {
+                if !may_matter(sighting.path.as_ref()) {
                     return tracker.disks.child_may_write_anywhere();
                 }
                 // Even after the program's end, which waits for such a child.
@@ -58,8 +55,7 @@ impl Job {
                 let Some(job) = job.upgrade() else { return };
                 let is_retired = job.is_retired.read();
                 if let Some(rollback) = job.files.rollback.as_ref().filter(|_| !*is_retired) {
-                    let searches = searches.entry(sighting.thread).or_default();
-                    rollback.child_will(sighting, searches);
+                    rollback.child_will(sighting);
                 }
             };
             let deliver =
@@ -78,10 +74,7 @@ impl Job {
 /// Even a write among the machine's files may take room, and `/dev/fd` may lead to any disk.
 fn is_of_interest(Sighting { usage, path, .. }: &Sighting) -> bool {
     let takes_room = matches!(usage, Use::Write | Use::Make | Use::Replace);
-    may_matter(path.as_ref())
-        || *usage == Use::Seek && python::is_library(path.as_ref())
-        || *usage == Use::Seek && python::shows_start(path.as_ref())
-        || takes_room && path != "/dev/null" && path != "/dev/tty"
+    may_matter(path.as_ref()) || takes_room && path != "/dev/null" && path != "/dev/tty"
 }
 
 /// A rename is seen as two names that are `replaced` in a row.
@@ -98,15 +91,8 @@ fn note_output(disks: &Disks, sighting: &Sighting, replaced: &mut Option<Locatio
 }
 
 impl Rollback {
-    fn child_will(
-        &self,
-        Sighting { thread, usage, path }: Sighting,
-        searches: &mut ModuleSearches,
-    ) {
+    fn child_will(&self, Sighting { usage, path, .. }: Sighting) {
         let (path, tracker) = (Path::new(&path), &self.tracker);
-        if usage != Use::List {
-            self.follow_search(path, searches);
-        }
         let place = match usage {
             _ if !may_matter(path) => None,
             Use::Make | Use::Replace => name_of(path),
@@ -127,12 +113,7 @@ impl Rollback {
                     self.note_for_rerun(&place);
                 }
             }
-            Use::List => {
-                let program = fs::read_link(format!("/proc/{thread}/exe")).unwrap_or_default();
-                let cwd = fs::read_link(format!("/proc/{thread}/cwd")).unwrap_or_default();
-                searches.has_listed_cwd = *place == *cwd;
-                self.will_list(place, &program, searches);
-            }
+            Use::List => self.will_list(&place),
             Use::Signal => {}
             Use::Make if found.is_some() => {}
             Use::Write if found.as_ref().is_some_and(|it| !it.is_file()) => {}
@@ -146,33 +127,27 @@ impl Rollback {
         let to_read = look == Look::Read;
         let is_wanted = self.tracker.fence.is_durable && may_matter(path);
         let Some(name) = is_wanted.then(|| name_of(path)).flatten() else { return };
-        let source = python::source_of(&name).filter(|_| to_read);
-        source.inspect(|it| self.note_for_rerun(it));
         if to_read && name.metadata().is_ok_and(|it| it.file_type().is_fifo()) {
             end_of(&name).inspect(|pipe| self.tracker.will_read_named_pipe(pipe));
         }
         // A link that leads nowhere stands for its target.
         let name = if name.exists() { name } else { end_of(&name).unwrap_or(name) };
-        let there = |file: &Location| match look {
-            Look::Test if !self.tracker.ledger.lock().inputs.knows_length(file) => {
-                Finding::There(None)
-            }
-            _ => Finding::there(file, self.is_by_the_way(&name)),
+        let there = |file: &Location| match look == Look::Test || self.is_log(file) {
+            true => Finding::There(None),
+            false => Finding::measured(file),
         };
         let finding = match name.symlink_metadata() {
-            Ok(found) if found.is_dir() || !self.is_users(&name) => None,
-            Ok(_) => Some(there(&name)),
-            Err(_) => Some(if to_read { Finding::Lacking } else { Finding::NotYet }),
+            Ok(_) => there(&name),
+            Err(_) if to_read => Finding::Lacking,
+            Err(_) => Finding::NotYet,
         };
         // What it finds, or does not, depends on where these lead.
-        if finding.is_some() && *name != *path {
-            let links = links_along(path).into_iter().filter(|it| self.is_users(it));
-            self.tracker.add_links(links.collect(), Usage::ByChild);
+        if *name != *path {
+            self.note_links(path);
         }
         // The job may write the file behind a link, and that is known by the file's own name.
-        let is_link = finding.is_some() && name.is_symlink();
-        let target = is_link.then(|| end_of(&name)).flatten().filter(|it| it.is_file());
-        let target = target.map(|it| (Some(there(&it)), it));
+        let target = name.is_symlink().then(|| end_of(&name)).flatten();
+        let target = target.map(|it| (there(&it), it));
         for (finding, name) in target.into_iter().chain([(finding, name)]) {
             if may_matter(&name) {
                 self.tracker.ledger.lock().inputs.note_search(&name, finding);
@@ -193,49 +168,21 @@ impl Rollback {
         }
     }
 
-    /// Python's next step shows what its last listing was for.
-    pub(super) fn follow_search(&self, path: &Path, searches: &mut ModuleSearches) {
-        if let Some(directory) = searches.will_look_for(path) {
-            self.tracker.ledger.lock().inputs.forget_listing(&directory);
+    pub(super) fn will_list(&self, directory: &Location) {
+        if self.tracker.fence.is_durable && (may_matter(directory) || self.is_named(directory)) {
+            self.tracker.ledger.lock().inputs.note_listing(directory);
         }
     }
 
-    pub(super) fn will_list(
-        &self,
-        directory: Location,
-        program: &Path,
-        searches: &mut ModuleSearches,
-    ) {
-        let (is_named, is_search) =
-            (self.is_named(&directory), searches.begins_with(&directory, program));
-        // All users' files come and go in such a one.
-        let is_shared = || directory.metadata().is_ok_and(|it| it.mode() & libc::S_ISVTX != 0);
-        let is_noise = || {
-            is_search || is_shared() || !may_matter(&directory) || !self.tracker.fence.is_durable
-        };
-        if is_named || !is_noise() {
-            let is_news = self.tracker.ledger.lock().inputs.note_listing(&directory, is_named);
-            if is_news && !is_named {
-                searches.may_repeat(&directory);
-            }
-        }
-    }
-
-    /// Whether its length is likely not to matter. `ls -l` and `du` ask about all that they list.
-    fn is_by_the_way(&self, name: &Location) -> bool {
-        let is_listed = |it: &Path| self.tracker.ledger.lock().inputs.has_listed(&it.into());
-        !self.is_named(name) && name.parent().is_some_and(is_listed)
+    /// These grow by the job's own doing, also after its last checkpoint.
+    fn is_log(&self, name: &Location) -> bool {
+        self.host.is_schedulers_log(name)
             || rustix::fs::stat(&**name).is_ok_and(|it| self.host.given.has(Inode::of(&it)))
     }
 
     pub(super) fn is_named(&self, path: &Path) -> bool {
         let named = self.host.named_places.get_or_init(|| named_places(&self.host));
         named.iter().any(|top| path.starts_with(top))
-    }
-
-    /// Elsewhere a file may be gone only because this is another machine.
-    fn is_users(&self, path: &Path) -> bool {
-        self.is_named(path) || std::env::current_dir().is_ok_and(|start| path.starts_with(start))
     }
 }
 

@@ -1,4 +1,4 @@
-//! The files that a checkpoint has open for a while, to hash or to sync them.
+//! The files that we have open for a while, to hash or to sync them.
 //!
 //! Closing one releases the guest's `fcntl` locks on it, and NFS cannot delete it until then. So
 //! the guest's call waits. Both sides start under the ledger's lock.

@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::MutexGuard;
 use rangemap::RangeSet;
 use rustix::fs::{Access, AtFlags, CWD, Stat, accessat, fcntl_get_seals, fstat};
 use rustix::process::geteuid;
@@ -31,8 +30,6 @@ pub struct OpenFiles {
     /// Each with the name that it was opened by, if that still leads to it.
     pub saved: Vec<(Arc<Description>, Option<Location>)>,
     pub inputs: Vec<(Location, Stat)>,
-    /// Then we must not open and close its inputs, which would release them.
-    pub has_posix_locks: bool,
 }
 
 pub struct FilesCut {
@@ -96,7 +93,6 @@ impl Tracker {
         let mark = Mark { cut: ledger.log.mark.cut + 1, ..ledger.log.mark };
         ledger.start_generation(Log::new(self.fence.clone(), mark));
         ledger.is_saving = true;
-        ledger.has_posix_locks |= open.has_posix_locks;
         self.moved_offsets.lock().clear();
         self.has_lost_write.store(false, SeqCst);
         let inodes = BTreeSet::from_iter(changed.iter().map(|(file, _)| file.inode));
@@ -135,6 +131,28 @@ impl Tracker {
         let _ = self.fence.scratch_file();
         if self.fence.is_durable {
             list_home();
+        }
+    }
+
+    fn hash_inputs(self: &Arc<Self>, saved: &mut Inputs) {
+        self.await_hashes(saved, saved.file_names());
+        // Others may have touched one meanwhile.
+        let missed = saved.unhashed();
+        if !missed.is_empty() && !self.ledger.lock().child_ran {
+            self.accept_changes(saved, &missed);
+            self.await_hashes(saved, missed);
+        }
+    }
+
+    /// What others have done to these inputs by now is past, and must not stop a recovery.
+    fn accept_changes(&self, saved: &mut Inputs, locations: &[Location]) {
+        for location in locations {
+            let Ledger { names, touched, inputs, .. } = &mut *self.ledger.lock();
+            if !names.contains_key(location) && !touched.contains(location) {
+                let doings = Doings { touched, child_ran: false };
+                saved.look_again(location, doings);
+                inputs.look_again(location, doings);
+            }
         }
     }
 
@@ -278,20 +296,15 @@ impl FilesCut {
         }
         self.tracker.sync_unknown_writes()?;
         self.tracker.fence.sync_directories(&self.unsynced)?;
-        self.accept_changes_to_closed_inputs();
+        let closed = self.image.inputs.closed();
+        self.tracker.accept_changes(&mut self.image.inputs, &closed);
         self.image.parents = self.directories_above();
         self.image.mounts = self.image.translation.mounts()?;
-        self.hash_inputs();
-        Ok(std::mem::take(&mut self.image))
-    }
-
-    fn hash_inputs(&mut self) {
-        let busy = self.tracker.ledger.lock().busy.clone();
-        let live = || MutexGuard::map(self.tracker.ledger.lock(), |it| &mut it.inputs);
-        self.image.inputs.add_hashes(live, |inode| {
-            let ledger = self.tracker.ledger.lock();
-            (!ledger.has_posix_locks).then(|| busy.begin(inode))
-        });
+        let (tracker, mut image) = (self.tracker.clone(), std::mem::take(&mut self.image));
+        // Children may start from here on.
+        drop(self);
+        tracker.hash_inputs(&mut image.inputs);
+        Ok(image)
     }
 
     /// Only the user's own. A file that was given to us need not come back under its name.
@@ -305,18 +318,6 @@ impl FilesCut {
         let is_ours = |status: Stat| status.st_uid == geteuid().as_raw();
         let all = all.into_iter().map(Location::from).filter(|it| !names.contains_key(it));
         all.filter(|it| it.status().is_ok_and(|status| status.is_some_and(is_ours))).collect()
-    }
-
-    /// What others have done to them by now is past, and must not stop a recovery.
-    fn accept_changes_to_closed_inputs(&mut self) {
-        for location in self.image.inputs.closed() {
-            let Ledger { names, touched, inputs, .. } = &mut *self.tracker.ledger.lock();
-            if !names.contains_key(&location) && !touched.contains(&location) {
-                let doings = Doings { touched, child_ran: false };
-                self.image.inputs.look_again(&location, doings);
-                inputs.look_again(&location, doings);
-            }
-        }
     }
 }
 

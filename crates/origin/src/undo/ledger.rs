@@ -49,7 +49,6 @@ pub struct Ledger {
     pub is_unrepeatable: bool,
     pub has_traffic: bool,
     pub is_saving: bool,
-    pub has_posix_locks: bool,
     pub busy: Arc<Busy>,
     /// How many bytes each segment had in use at first, and those with under half of that left.
     pub segments: BTreeMap<Segment, u64>,
@@ -82,7 +81,6 @@ impl Ledger {
             is_unrepeatable: false,
             has_traffic: false,
             is_saving: false,
-            has_posix_locks: false,
             busy: Arc::default(),
             segments: BTreeMap::new(),
             sparse: BTreeSet::new(),

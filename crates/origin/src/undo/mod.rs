@@ -38,9 +38,7 @@ pub use cut::{FilesCut, OpenFiles};
 pub use fence::{Fence, OUTPUT_COPY, OUTPUT_LIST, SHORTCUT};
 pub use file::{EVERYTHING, Held};
 pub use identity::{FileIdentity, Translation};
-pub use inputs::{
-    Finding, Look, Usage, Variables, is_name_cache, links_along, possible_names, values_used,
-};
+pub use inputs::{Finding, Look, Usage, is_name_cache, links_along, possible_names, values_used};
 pub use ledger::Ledger;
 pub use log::{discard_undone, frame, unframe};
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -53,7 +51,7 @@ pub use saved::{Key, Location, SavedFiles};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::JobTime;
 
-use self::inputs::{Doings, Inputs};
+use self::inputs::{Doings, Hasher, Inputs};
 use self::log::Record;
 use crate::Events;
 use crate::cancel::Cancel;
@@ -69,6 +67,7 @@ pub struct Tracker {
     /// The descriptors whose offsets are in this generation's log. The ledger may be held for long.
     moved_offsets: Mutex<BTreeSet<i32>>,
     save_ended: Condvar,
+    hasher: Hasher,
     /// Held for reading by whoever syncs a file, until they have noted what came of it.
     syncs: RwLock<()>,
     /// Whether the guest has been told of one since the last cut.
@@ -179,38 +178,13 @@ impl Tracker {
 
     /// The guest is about to take an `fcntl` lock, which we must not release by closing the file.
     pub fn will_lock(&self, file: &Held) {
-        let mut ledger = self.ledger.lock();
-        ledger.has_posix_locks = true;
+        let ledger = self.ledger.lock();
         ledger.busy.await_close(file.inode);
         file.will_lock();
     }
 
     pub fn translation(&self) -> Arc<Translation> {
         self.ledger.lock().translation.clone()
-    }
-
-    /// Does nothing unless it is a regular file that the job has not written.
-    pub fn add_input(&self, file: impl AsFd, name: Option<Location>, usage: Usage) {
-        let Some(name) = name.filter(|name| !name.is_kernels()) else { return };
-        let mut ledger = self.ledger.lock();
-        let Ok(status) = fstat(&file) else { return };
-        let Kind::Regular(inode) = Kind::of(&status) else { return };
-        if ledger.known(inode, Some(&name)).is_some_and(|it| it.state.lock().is_written) {
-            return;
-        }
-        let Ledger { inputs, touched, child_ran, has_posix_locks, busy, .. } = &mut *ledger;
-        let new = inputs.add((&name, &status), usage, Doings { touched, child_ran: *child_ran });
-        // By the next checkpoint an edit may have come, and have left the size and time as they were.
-        if let Some(mut input) = new.filter(|_| self.fence.is_durable) {
-            let busy = busy.clone();
-            let leave = (!*has_posix_locks).then(|| busy.begin(inode));
-            drop(ledger);
-            match leave {
-                Some(_leave) => drop(input.add_hash(&name)),
-                None => input.hash_through(file),
-            }
-            self.ledger.lock().inputs.learn(&name, &input);
-        }
     }
 
     pub fn will_read_named_pipe(&self, name: &Location) {

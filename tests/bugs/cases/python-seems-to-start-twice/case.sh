@@ -2,7 +2,7 @@
 # Promise: docs/promises.md: "it does not go on with another program or other input"
 # Shows: a Python script in a virtual environment checks a directory and lists it. A sample is added there, and the same command gives the old answer.
 #   So it does if Python is the program itself.
-# Control: a new file does not count in the script's own directory, nor in one on $PYTHONPATH, also after a shell's `exec python3` (part of this case).
+# Control: `resume` goes on after a new file in a directory that only the imports have listed (part of this case).
 needs /usr/bin/python3; . "$lib/twice/lib.sh"
 expect() { stop; eval "$2"; again; [ "${outcome%%:*}" = $1 ] || bug "$outcome after \`$2\`"; }
 mkdir -p samples modules "$dir/venv/bin"; python=$dir/venv/bin/python
@@ -10,9 +10,9 @@ ln -s /usr/bin/python3 "$python"; printf 'home = /usr/bin\ninclude-system-site-p
 echo 'import os; assert os.path.exists("samples") and os.path.isdir("samples") and os.stat("samples"); print(len(os.listdir("samples")))' >count.py
 begin "run $python count.py"; expect 125 'touch samples/a.fq'
 echo 'import json; print(1)' >show.py
-begin "run PYTHONPATH=modules $python show.py"; expect 0 'touch notes modules/notes'
+begin "run PYTHONPATH=modules $python show.py"; stop; touch notes modules/notes; refused modules/notes 1
 echo 'PATH=/usr/bin PYTHONPATH=modules exec python3 show.py' >wrapper
-begin "run /bin/bash wrapper"; expect 0 'touch more modules/more'
+begin "run /bin/bash wrapper"; stop; touch more modules/more; refused modules/more 1
 
 cat count.py - >wait.py <<END
 import time; os.write(2, b"waiting\n")
@@ -23,4 +23,4 @@ command=("$ts" run --nodes 2 --job-dir "$dir/job" -- /usr/bin/python3 wait.py)
 "${command[@]}" >out 2>"$dir/err" & job=$!
 within 20 grep -q waiting "$dir/err" || unsure "the job did not start"
 expect 125 'touch samples/b.fq'
-holds "only the script's own listing counted"
+holds "every listing counted"

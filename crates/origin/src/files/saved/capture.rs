@@ -73,7 +73,6 @@ impl Files {
         let tables = live.iter().map(|(&process, table)| (process, census.table(&table.lock())));
         let tables: BTreeMap<_, _> = tables.collect();
         ensure!(!tables.is_empty(), "the job has ended");
-        let has_posix_locks = tables.values().any(|table| table.has_posix_locks);
         let (mapped, next_mapped) = self.mapped.all();
         let rollback = self.rollback.as_ref().expect("checkpoints are on");
         let checked = mapped.keys().try_for_each(|&id| self.mapped.check_if_program(id));
@@ -92,7 +91,7 @@ impl Files {
             has_locks: self.has_locks.load(Relaxed),
             pipes: BTreeMap::new(),
             sockets: BTreeMap::new(),
-            open: OpenFiles { has_posix_locks, ..OpenFiles::default() },
+            open: OpenFiles::default(),
         };
         // First, since it decides how other descriptions of the same file are saved.
         census.files.iter().try_for_each(|file| capture.adopt_if_orphan(file))?;

@@ -1,20 +1,19 @@
 //! One input, and how to recognise it.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 
 use rustix::fs::{Stat, fstat, stat};
-use rustix::io::{pread, retry_on_intr};
 use serde::{Deserialize, Serialize};
 
+use super::hash::{Hash, PIECE, hash};
 use crate::files::{Inode, is_settled};
+use crate::undo::identity::Time;
 use crate::undo::saved::Location;
-
-/// Enough for programs and libraries, whose times differ between machines. Hashing all of a large
-/// input would hold up the first checkpoint, and every resume.
-const LARGEST_HASHED: u64 = 256 << 20;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Input {
@@ -40,13 +39,24 @@ pub enum Usage {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Version {
     stamp: Stamp,
-    hash: Option<[u8; 32]>,
-    /// The hash was made so soon after a change that another could leave the stamp as it is.
-    is_provisional: bool,
+    /// Its ctime. While that stands the bytes do too, but another proves nothing.
+    changed: Time,
+    digest: Digest,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Stamp {
+enum Digest {
+    /// An older release did not hash it, so only its stamp is known.
+    Unknown,
+    /// Not yet; or in a checkpoint, since it could not be read, or changed meanwhile.
+    Unhashed,
+    /// Made so soon after a change that another could leave its times as they are.
+    Provisional(Hash),
+    Hashed(Hash),
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
     len: u64,
     modified: (i64, u64),
 }
@@ -56,6 +66,8 @@ pub enum Complaint {
     Missing,
     Unreadable,
     Changed,
+    Unproven,
+    Restamped,
     Retargeted,
     Added,
 }
@@ -66,6 +78,8 @@ impl fmt::Display for Complaint {
             Complaint::Missing => "is missing",
             Complaint::Unreadable => "cannot be read",
             Complaint::Changed => "has changed",
+            Complaint::Unproven => "may have changed",
+            Complaint::Restamped => "has changed in length or time",
             Complaint::Retargeted => "has been pointed elsewhere",
             Complaint::Added => "has been added",
         })
@@ -73,9 +87,13 @@ impl fmt::Display for Complaint {
 }
 
 impl Stamp {
-    fn of(status: &Stat) -> Stamp {
+    pub fn of(status: &Stat) -> Stamp {
         Stamp { len: status.st_size as u64, modified: (status.st_mtime, status.st_mtime_nsec) }
     }
+}
+
+fn ctime(status: &Stat) -> Time {
+    (status.st_ctime, status.st_ctime_nsec as i64)
 }
 
 impl Input {
@@ -84,92 +102,148 @@ impl Input {
         Input { version, inode, usage, is_open: false }
     }
 
-    /// Another small file may have the same size and time. A large one is known by those alone.
+    /// Its bytes may still have changed, which the next hash will show.
     pub fn is(&self, status: &Stat) -> bool {
-        let is_large = self.version.stamp.len > LARGEST_HASHED;
-        self.version.stamp == Stamp::of(status) && (is_large || self.inode == Inode::of(status))
+        (self.version.stamp, self.inode) == (Stamp::of(status), Inode::of(status))
+    }
+
+    pub fn is_like(&self, other: &Input) -> bool {
+        (self.version.stamp, self.inode) == (other.version.stamp, other.inode)
+    }
+
+    pub fn is_small(&self) -> bool {
+        self.version.stamp.len <= PIECE
+    }
+
+    pub fn has_hash(&self) -> bool {
+        self.version.hash().is_some()
+    }
+
+    pub fn wants_hash(&self, status: &Stat) -> bool {
+        self.is(status) && !self.version.is_proven(status)
     }
 
     /// `None` if nothing would tell it from the file that has taken its place.
     pub fn version_before(&self, successor: Option<&Stat>) -> Option<Version> {
         let looks_alike = successor.is_some_and(|it| Stamp::of(it) == self.version.stamp);
-        Some(self.version).filter(|it| it.hash.is_some() || !looks_alike)
+        Some(self.version).filter(|it| it.hash().is_some() || !looks_alike)
     }
 
-    /// Takes the other's hash, if it is of the same version.
-    pub fn learn(&mut self, other: &Input) {
-        let is_same = (self.version.stamp, self.inode) == (other.version.stamp, other.inode);
-        if is_same && self.version.wants_hash() && other.version.hash.is_some() {
-            self.version = other.version;
+    /// The file of that `status`, with its hash. It fails if the file changes meanwhile.
+    pub fn hashed<F: AsFd>(
+        status: &Stat,
+        open: impl Fn() -> io::Result<F> + Sync,
+    ) -> io::Result<Input> {
+        let (mut input, is_settled) = (Input::new(status, Usage::Held), is_settled(status));
+        let open_same = || {
+            let file = open()?;
+            let now = fstat(&file)?;
+            let is_same = input.is(&now) && ctime(&now) == ctime(status);
+            if is_same { Ok(file) } else { Err(io::Error::other("it is changing")) }
+        };
+        let hash = hash(input.version.stamp.len, open_same)?;
+        open_same()?;
+        input.version.digest =
+            if is_settled { Digest::Hashed(hash) } else { Digest::Provisional(hash) };
+        Ok(input)
+    }
+
+    /// Takes a later hash of the same file. If its bytes may have changed, returns how it was.
+    pub fn learn(&mut self, hashed: &Input) -> Option<Option<Version>> {
+        let (before, now) = (self.version, hashed.version);
+        if !self.is_like(hashed) || now.hash().is_none() {
+            return None;
+        }
+        self.version = now;
+        match before.hash() {
+            Some(known) => (Some(known) != now.hash()).then_some(Some(before)),
+            None => {
+                let may_differ = before.digest == Digest::Unhashed && before.changed != now.changed;
+                may_differ.then_some(None)
+            }
         }
     }
 
-    /// Through a descriptor that is open already, so that no lock is released.
-    pub fn hash_through(&mut self, file: impl AsFd) {
-        let Ok(status) = fstat(&file) else { return };
-        if self.version.wants_hash()
-            && let Ok(hash) = hash(&file)
-            && fstat(&file).is_ok_and(|it| self.is(&it))
-        {
-            (self.version.hash, self.version.is_provisional) = (Some(hash), !is_settled(&status));
+    /// The job has set its attributes, which leaves the bytes as they were.
+    pub fn was_altered(&mut self, status: &Stat) {
+        if Stamp::of(status).len != self.version.stamp.len || !self.has_hash() {
+            self.version = Version::of(status);
         }
-    }
-
-    /// Does nothing if the stamp has changed since. If only the content has, returns how it was.
-    pub fn add_hash(&mut self, location: &Location) -> Option<Version> {
-        let before = self.version;
-        let if_same = |status: rustix::io::Result<Stat>| status.ok().filter(|it| self.is(it));
-        let status = before.wants_hash().then(|| if_same(stat(&**location)))??;
-        let is_provisional = !is_settled(&status);
-        let file = File::open(&**location).ok()?;
-        let hash = hash(&file).ok()?;
-        if_same(fstat(&file))?;
-        self.version = Version { hash: Some(hash), is_provisional, ..before };
-        before.hash.is_some_and(|known| known != hash).then_some(before)
+        (self.version.stamp, self.inode) = (Stamp::of(status), Inode::of(status));
     }
 }
 
 impl Version {
     pub fn of(status: &Stat) -> Version {
-        Version { stamp: Stamp::of(status), hash: None, is_provisional: false }
+        Version { stamp: Stamp::of(status), changed: ctime(status), digest: Digest::Unhashed }
     }
 
-    fn wants_hash(&self) -> bool {
-        (self.hash.is_none() || self.is_provisional) && self.stamp.len <= LARGEST_HASHED
+    fn hash(&self) -> Option<Hash> {
+        match self.digest {
+            Digest::Provisional(hash) | Digest::Hashed(hash) => Some(hash),
+            Digest::Unknown | Digest::Unhashed => None,
+        }
     }
 
-    /// `may_be_sealed` if the job itself may have taken away the right to read it.
-    pub fn complaint(
-        &self,
-        location: &Location,
-        trusts_times: bool,
-        may_be_sealed: impl Fn() -> bool,
-    ) -> Option<Complaint> {
-        let Ok(status) = stat(&**location) else { return Some(Complaint::Missing) };
-        let has_same_stamp = Stamp::of(&status) == self.stamp;
-        let is_same = match self.hash {
-            _ if status.st_size as u64 != self.stamp.len => false,
-            _ if trusts_times && has_same_stamp && !self.is_provisional => true,
-            Some(known) => match File::open(&**location).and_then(|file| hash(&file)) {
-                Ok(found) => found == known,
-                Err(it) if it.kind() == ErrorKind::PermissionDenied && may_be_sealed() => {
-                    has_same_stamp
-                }
-                Err(_) => return Some(Complaint::Unreadable),
-            },
-            None => has_same_stamp,
-        };
-        (!is_same).then_some(Complaint::Changed)
+    fn is_untouched(&self, status: &Stat) -> bool {
+        (self.stamp, self.changed) == (Stamp::of(status), ctime(status))
+    }
+
+    fn is_proven(&self, status: &Stat) -> bool {
+        matches!(self.digest, Digest::Hashed(_)) && self.is_untouched(status)
     }
 }
 
-/// It leaves the offset alone.
-fn hash(file: impl AsFd) -> io::Result<[u8; 32]> {
-    let (mut hasher, mut bytes) = (blake3::Hasher::new(), vec![0; 64 << 10]);
-    loop {
-        match retry_on_intr(|| pread(&file, &mut bytes[..], hasher.count()))? {
-            0 => return Ok(hasher.finalize().into()),
-            count => hasher.update(&bytes[..count]),
-        };
+/// Holds files against their versions, and reads each only once.
+pub struct Comparer<'a> {
+    /// Only within one launcher's life, since an image or an archive may give files any times.
+    trusts_times: bool,
+    /// Then a restore has put it back, or the job may have taken away the right to read it.
+    is_the_jobs: &'a dyn Fn(&Location) -> bool,
+    hashed: RefCell<BTreeMap<Location, Input>>,
+}
+
+impl<'a> Comparer<'a> {
+    pub fn new(trusts_times: bool, is_the_jobs: &'a dyn Fn(&Location) -> bool) -> Comparer<'a> {
+        Comparer { trusts_times, is_the_jobs, hashed: RefCell::default() }
+    }
+
+    pub fn complaint(&self, version: &Version, location: &Location) -> Option<Complaint> {
+        let Ok(status) = stat(&**location) else { return Some(Complaint::Missing) };
+        let by_stamp = (Stamp::of(&status) != version.stamp).then_some(Complaint::Changed);
+        match version.digest {
+            _ if status.st_size as u64 != version.stamp.len => Some(Complaint::Changed),
+            _ if self.trusts_times && version.is_proven(&status) => None,
+            Digest::Unknown => by_stamp,
+            Digest::Unhashed if version.is_untouched(&status) => None,
+            Digest::Unhashed if (self.is_the_jobs)(location) => by_stamp,
+            Digest::Unhashed => by_stamp.or(Some(Complaint::Unproven)),
+            Digest::Provisional(_) | Digest::Hashed(_) => match self.read(location, &status) {
+                Ok(found) => (found.hash() != version.hash()).then_some(Complaint::Changed),
+                Err(error) => match error.kind() {
+                    ErrorKind::PermissionDenied if (self.is_the_jobs)(location) => by_stamp,
+                    ErrorKind::Other => Some(Complaint::Unproven),
+                    _ => Some(Complaint::Unreadable),
+                },
+            },
+        }
+    }
+
+    fn read(&self, location: &Location, status: &Stat) -> io::Result<Version> {
+        let mut all = self.hashed.borrow_mut();
+        if !all.contains_key(location) {
+            all.insert(location.clone(), Input::hashed(status, || File::open(&**location))?);
+        }
+        Ok(all[location].version)
+    }
+
+    /// Those that have their old bytes need not be read again, whatever their times are now.
+    pub fn update(&self, files: &mut BTreeMap<Location, Input>) {
+        for (location, found) in &*self.hashed.borrow() {
+            let is_same = |it: &&mut Input| it.version.hash() == found.version.hash();
+            if let Some(input) = files.get_mut(location).filter(is_same) {
+                input.version = found.version;
+            }
+        }
     }
 }

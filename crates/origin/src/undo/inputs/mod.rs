@@ -7,9 +7,10 @@
 mod check;
 mod children;
 mod file;
+mod hash;
+mod hasher;
 mod link;
 mod searches;
-mod variables;
 mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,15 +20,15 @@ use std::path::Path;
 use rustix::fs::{Stat, stat};
 use serde::{Deserialize, Serialize};
 
-pub use self::check::{Circumstances, Occasion};
+pub use self::check::{Circumstances, Occasion, PUT_BACK};
 use self::children::Children;
-pub use self::file::Usage;
+pub use self::file::{Comparer, Usage};
 use self::file::{Input, Version};
+pub use self::hasher::Hasher;
 use self::link::Link;
 pub use self::link::links_along;
 use self::searches::Searches;
 pub use self::searches::{Finding, Look};
-pub use self::variables::Variables;
 pub use self::words::{possible_names, values_used};
 use super::identity::Translation;
 use super::saved::Location;
@@ -96,8 +97,31 @@ impl Inputs {
         is_new.then_some(*input)
     }
 
-    pub fn learn(&mut self, location: &Location, hashed: &Input) {
-        self.files.get_mut(location).into_iter().for_each(|known| known.learn(hashed));
+    fn learn(&mut self, location: &Location, hashed: &Input) {
+        let Some(input) = self.files.get_mut(location) else { return };
+        if let Some(former) = input.learn(hashed)
+            && input.usage != Usage::Held
+            && !self.children.may_be_changing(location)
+        {
+            self.former_files.entry(location.clone()).or_insert((input.usage, former));
+        }
+    }
+
+    /// For a checkpoint's, which were copied from `live` at its cut.
+    fn learn_from(&mut self, live: &Inputs) {
+        for (location, input) in &mut self.files {
+            if let Some(now) = live.files.get(location).filter(|it| it.is_like(input)) {
+                input.version = now.version;
+                if let Some(former) = live.former_files.get(location) {
+                    self.former_files.entry(location.clone()).or_insert(*former);
+                }
+            }
+        }
+    }
+
+    /// For a restore, which has compared them.
+    pub fn update(&mut self, comparer: &Comparer) {
+        comparer.update(&mut self.files);
     }
 
     pub fn add_link(&mut self, location: Location, usage: Usage, doings: Doings) {
@@ -108,27 +132,16 @@ impl Inputs {
         }
     }
 
-    pub fn note_search(&mut self, name: &Location, finding: Option<Finding>) {
-        if finding.is_none() || self.searches.finding(name).is_some() || self.has_room() {
+    pub fn note_search(&mut self, name: &Location, finding: Finding) {
+        if self.searches.finding(name).is_some() || self.has_room() {
             self.searches.note(name, finding);
         }
     }
 
-    pub fn knows_length(&self, name: &Location) -> bool {
-        matches!(self.searches.finding(name), Some(Finding::There(Some(_))))
-    }
-
-    /// Returns whether it is the first of that directory.
-    pub fn note_listing(&mut self, directory: &Location, is_named: bool) -> bool {
-        (is_named || self.has_room()) && self.searches.note_listing(directory, is_named)
-    }
-
-    pub fn has_listed(&self, directory: &Location) -> bool {
-        self.searches.has_listed(directory)
-    }
-
-    pub fn forget_listing(&mut self, directory: &Location) {
-        self.searches.forget_listing(directory);
+    pub fn note_listing(&mut self, directory: &Location) {
+        if self.has_room() {
+            self.searches.note_listing(directory);
+        }
     }
 
     fn has_room(&mut self) -> bool {
@@ -155,9 +168,9 @@ impl Inputs {
     /// For a file whose attributes the job has just set.
     pub fn was_altered(&mut self, location: &Location) {
         if let Some(input) = self.files.get_mut(location)
-            && let Some(status) = regular_file_at(location).filter(|it| !input.is(it))
+            && let Some(status) = regular_file_at(location)
         {
-            (input.version, input.inode) = (Version::of(&status), Inode::of(&status));
+            input.was_altered(&status);
         }
     }
 
@@ -244,24 +257,12 @@ impl Inputs {
         files.map(|(location, _)| location).chain(self.links.keys()).cloned().collect()
     }
 
-    /// Each is passed on to `live`, so that it is made only once. A file is open only while we
-    /// have what `may_open` gave for it.
-    pub fn add_hashes<Live: std::ops::DerefMut<Target = Inputs>, Leave>(
-        &mut self,
-        live: impl Fn() -> Live,
-        may_open: impl Fn(Inode) -> Option<Leave>,
-    ) {
-        for (location, input) in &mut self.files {
-            let Some(leave) = may_open(input.inode) else { return };
-            let former = input.add_hash(location);
-            drop(leave);
-            if former.is_some() && input.usage != Usage::Held {
-                let former = (input.usage, former);
-                self.former_files.entry(location.clone()).or_insert(former);
-                live().former_files.entry(location.clone()).or_insert(former);
-            }
-            live().learn(location, input);
-        }
+    pub fn file_names(&self) -> Vec<Location> {
+        self.files.keys().cloned().collect()
+    }
+
+    pub fn unhashed(&self) -> Vec<Location> {
+        self.files.iter().filter(|it| !it.1.has_hash()).map(|it| it.0.clone()).collect()
     }
 
     /// Lets the guest know the files that are at the names now as it knew those `before`.

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 
 use super::Plan;
 use super::survey::regular;
-use crate::undo::inputs::{Circumstances, Occasion};
+use crate::undo::inputs::{Circumstances, Comparer, Occasion, PUT_BACK};
 use crate::undo::{Location, SavedFiles, Tracker};
 
 impl Plan<'_> {
@@ -30,17 +30,17 @@ impl Plan<'_> {
         let is_the_jobs = |it: &Location| {
             self.names.contains_key(it) || given.values().any(|slot| it.leads_to(slot.inode))
         };
+        let comparer = Comparer::new(self.is_recovery, &is_the_jobs);
         let appeared = image.inputs.check(&Circumstances {
             occasion,
             child_ran: self.child_ran,
             changed_by_children: &self.changed_by_children,
             is_the_jobs: &is_the_jobs,
             is_launchers: &|it| self.host.is_launchers(it),
-            log: Location::of(io::stderr()),
-            arguments: &settings.arguments,
-            changed_variables: &settings.changed_variables,
+            comparer: &comparer,
         })?;
         tracker.with_inputs(|inputs, doings| {
+            inputs.update(&comparer);
             inputs.accept_childrens(&self.changed_by_children, doings);
             if occasion != Occasion::Requeue {
                 inputs.awaited = awaited.unwrap_or(appeared);
@@ -62,7 +62,8 @@ impl Plan<'_> {
             for name in wanted.names.iter().filter(|it| !it.leads_to(inode)) {
                 ensure!(
                     regular(name)?.is_none() || have_same_content(name, kept)?,
-                    "the job's inputs are not as they were: {} and {} were one file, and now differ",
+                    "the job's inputs are not as they were: {} and {} were one file, and now \
+                     differ; {PUT_BACK}",
                     name.display(),
                     kept.display()
                 );
@@ -74,6 +75,7 @@ impl Plan<'_> {
     pub(super) fn note_launcher(&self, tracker: &Tracker) {
         let given = self.host.given.slots();
         let names = given.values().filter_map(|slot| Location::of(&slot.file));
+        let names = names.chain(self.host.settings.scheduler_logs.iter().map(Location::from));
         let inputs = &mut tracker.ledger.lock().inputs;
         names.for_each(|name| inputs.was_given(&name));
         inputs.submission = self.host.settings.submission.clone();

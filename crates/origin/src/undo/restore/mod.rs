@@ -385,6 +385,7 @@ impl<'a> Plan<'a> {
             ),
             moved_offsets: Default::default(),
             save_ended: Default::default(),
+            hasher: Default::default(),
             syncs: Default::default(),
             has_lost_write: Default::default(),
             held_up: Default::default(),

@@ -1,0 +1,41 @@
+# What the same command is held to
+
+A stopped job goes on when its command is given again. That is right only if a fresh run would see what the stopped one saw.
+
+## The problem
+
+We guessed which differences matter. Python's search for modules was told from a script's own listing by counting `stat` calls. Binaries were searched for the names of variables.
+Lists excused `.git`, `*.log`, sticky directories, `PATH` and `TZ`. Identity had 82 of 556 bug cases, and nearly every fix left a narrower one open.
+The cases came in pairs that demanded opposite outcomes from the same evidence: `[ -e notes ]` and `[ in -nt index ]` make one `stat`.
+
+An input of over 256 MiB was known by size and time, which was wrong both ways. A replaced one gave an answer that mixed two files, and a copied one stranded the checkpoint.
+
+## The rule
+
+The same command is refused on any difference that the job saw, and `resume` goes on. A needless refusal costs one command, and a wrong guess costs a wrong answer.
+Options without a figure were only reasoned about.
+
+**A requeue** has nobody to answer a refusal, so listings and `stat` do not hold it. Its answer is the one that an unbroken run would have given.
+To hold it to the directories that its command names needed the guesses about logs, since an array's other tasks write theirs there.
+
+It *is* held to the variables, though that refuses a script which exports the time of day.
+
+- Ignore them. Then `for K in 21 31; do tessellate run ... >out.$K; done`, stopped at 31 and requeued, puts 31's answer in `out.21`.
+- Count them only if the output differs, or if the same command has already finished in this submission. That misses a script which takes its next sample from a queue.
+- Count those that a binary mentions, as before. That misses a name that is put together, or read by one of the machine's own programs.
+
+Two lists of variables remain, since no two submissions have the same environment. They are of names that logins and schedulers set, and depend on no program.
+
+## Hashing at any size
+
+- **Inode and ctime** cost nothing, but a batch script's `cp` to a scratch disk then strands the checkpoint. And an image can give two files the same times.
+- **Hash only what the job reads.** That needs a hook in every way of reading, and says nothing of the part that is yet to be read.
+- **Let a checkpoint go without a hash that is not ready.** Then a stop soon after an `open` commits a checkpoint that a restage strands, and discards the good one before it.
+- **Hash in the background, and let the checkpoint wait** (chosen). It waits after its files are saved, so children may start meanwhile. A stop that has no time for it uses the checkpoint before.
+
+Pieces of 16 MiB are subtrees of one BLAKE3 hash, so older checkpoints' hashes still compare. Threads take them in order, to share the page cache with a program that reads from the start.
+Each piece opens the file anew, so that a program which deletes it on NFS waits for one piece only. Closing a file releases the process's `fcntl` locks on it, and so nothing used to be hashed once
+the program had taken one. The hashing threads now have a table of descriptors of their own.
+
+The ctime is still of use, but only as proof that nothing has happened. A hash stands for what the job read only if the ctime is the same from the first `open` to the last piece.
+A recovery under the same launcher reads no file whose ctime stands. If a file cannot be hashed, as when it keeps changing, its checkpoint says so, and accepts only that very file.
