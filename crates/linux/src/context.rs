@@ -7,7 +7,7 @@ use tessellate_types::{Addr, JobTime};
 use crate::calls::{Call, Caller, ProcessCall, ProcessReply, Reply};
 use crate::restart::{Progress, Restart};
 use crate::time::TimeFormat;
-use crate::{Errno, Interrupted, Machine, Thread, table};
+use crate::{Errno, Interrupted, Machine, Thread, files, table};
 
 pub(crate) type SysResult<T = u64> = Result<T, Stop>;
 
@@ -59,7 +59,8 @@ impl Context<'_> {
     }
 
     pub fn call_blocking(&mut self, call: Call) -> Result<Reply, Interrupted> {
-        self.machine.call_blocking(self.thread.caller(), call)
+        let caller = self.thread.caller();
+        files::send(self.machine, caller, call, |machine, call| machine.call_blocking(caller, call))
     }
 
     /// Makes a process call that cannot block. `T` is what the call says that it answers.
@@ -108,5 +109,5 @@ pub(crate) fn query<T>(
 where
     T: TryFrom<ProcessReply, Error = Errno>,
 {
-    answer(machine.call(caller, Call::Process(call)))
+    answer(files::send_promptly(machine, caller, Call::Process(call)))
 }

@@ -54,6 +54,7 @@ impl Origin {
     /// says that the status will outlast a loss of power.
     pub fn sync_outputs(&self, is_recorded: bool) -> Result<Outputs> {
         let files = &self.0.files;
+        self.0.check_copies()?;
         files.sync_mapped()?;
         if is_recorded {
             // A log that cannot be written is no reason to halt.

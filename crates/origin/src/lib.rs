@@ -296,8 +296,11 @@ impl Job {
         call: Call,
         cancel: Option<&Cancel>,
     ) -> Served {
+        if self.must_save_before(caller, &call) {
+            return Served::Done(Ok(Reply::Unsaved(call.into())));
+        }
         let (loans, news) = (&self.files.loans, self.files.news_in(caller, &call));
-        let bearing = self.bearing_of(caller, &call, news.is_some());
+        let bearing = self.bearing_of(caller, &call, news);
         if cancel.is_none() && (bearing.is_some() || news.is_some() && loans.has_read_ahead()) {
             return Served::WouldWait(call);
         }

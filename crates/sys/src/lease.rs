@@ -3,7 +3,7 @@
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::{io, thread};
 
-use libc::{F_SETLEASE, F_UNLCK, F_WRLCK, c_int, fcntl, gettid};
+use libc::{F_RDLCK, F_SETLEASE, F_UNLCK, F_WRLCK, c_int, fcntl, gettid};
 
 use crate::{checked, signals};
 
@@ -16,13 +16,26 @@ pub struct Lease<'a>(BorrowedFd<'a>);
 impl Lease<'_> {
     /// It would block if the file is open through any other description.
     pub fn take(file: BorrowedFd) -> io::Result<Lease> {
+        Lease::request(file, F_WRLCK, Lease)
+    }
+
+    /// It would block if anybody has the file open or mapped to write.
+    pub fn probe(file: BorrowedFd) -> io::Result<()> {
+        Lease::request(file, F_RDLCK, |file| drop(Lease(file)))
+    }
+
+    fn request<'a, T: Send>(
+        file: BorrowedFd<'a>,
+        kind: c_int,
+        then: fn(BorrowedFd<'a>) -> T,
+    ) -> io::Result<T> {
         // Each opener signals the lease's owner, so that is a thread which is deaf, and then gone.
         let take = || {
             signals::set_blocked(u64::MAX, true);
             // SAFETY: the one pointer is to two numbers, as in `f_owner_ex`.
             unsafe {
                 checked(fcntl(file.as_raw_fd(), F_SETOWN_EX, [F_OWNER_TID, gettid()].as_ptr()))?;
-                checked(fcntl(file.as_raw_fd(), F_SETLEASE, F_WRLCK)).map(|_| Lease(file))
+                checked(fcntl(file.as_raw_fd(), F_SETLEASE, kind)).map(|_| then(file))
             }
         };
         thread::scope(|scope| {

@@ -38,7 +38,6 @@ pub struct Located {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Occasion {
     Plain,
-    BeforePatch,
     /// Both have been given these bytes, so any difference from them is a later store.
     AfterPatch {
         start: u64,
@@ -77,7 +76,11 @@ pub enum DirectAccess {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Copies {
     All,
-    /// Those that could be direct.
+    /// All, unless the caller is a child, which cannot stop the job's threads.
+    OfOwnProcess,
+    /// Those that may hold stores which another process could look for.
+    Unsaved,
+    /// Those that are small enough to be direct for a child's sake.
     Small,
     /// Those that a child may have changed since they were last read afresh.
     Doubted,
@@ -224,9 +227,13 @@ pub enum FileCall {
     MakeDirect(FileId),
     /// The same is true, so whatever is read of it from now on is fresh.
     NoteDropped(FileId),
+    /// The same, but only of the mappings that can be stored to.
+    NoteStoresDropped(FileId),
+    /// Whether the caller has saved the copies for the call that it is making.
+    NoteSaved(bool),
     /// Writes what the program has changed in these pages, and never extends the file.
     WriteMapped { file: FileId, offset: u64, bytes: ByteBuf, occasion: Occasion },
-    /// The pages with these bytes will not be saved again unless they are read again.
+    /// The pages with these bytes are given up. The job halts if another process has changed one.
     ForgetMapped(FileId, Range<u64>),
     /// Gets the `Number` of bytes in the file.
     MappedLen(FileId),
@@ -355,6 +362,8 @@ pub enum FileReply {
     Files(Vec<FileId>),
     /// Nothing was done, because a shared mapping may hold newer bytes. The call comes back.
     Overlaps(Overlap, Box<FileCall>),
+    /// Nothing was mapped. The file has been rewritten, and a sweep may show that to be harmless.
+    NeedsSweep,
     /// Nothing was read, because the file's text is made from a [`Survey`]. The call comes back.
     NeedsSurvey(Box<FileCall>),
 }

@@ -35,6 +35,9 @@ pub enum Call {
 pub enum Reply {
     File(FileReply),
     Process(ProcessReply),
+    /// Nothing was done, because the call could tell another process of stores that are not yet in
+    /// their file. It comes back.
+    Unsaved(Box<Call>),
 }
 
 impl Reply {

@@ -204,8 +204,6 @@ pub struct Description {
     pub resident_bytes: u64,
     /// Of the children that have been waited for.
     pub children_cpu: CpuTimes,
-    /// Whether any child in the job has called `execve` and not yet ended.
-    pub has_running_child: bool,
     /// The fields of `struct utsname`, in order.
     pub system_names: [Vec<u8>; 6],
 }

@@ -23,7 +23,7 @@ pub(super) use answer;
 
 /// For a call that cannot block for long.
 pub fn ask(machine: &mut dyn Machine, caller: Caller, call: FileCall) -> Result<FileReply, Errno> {
-    let reply = machine.call(caller, Call::File(call));
+    let reply = super::send_promptly(machine, caller, Call::File(call));
     conclude(machine, caller, reply, NO_SEQUEL)
 }
 

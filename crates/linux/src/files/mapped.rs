@@ -1,7 +1,7 @@
 //! The files behind mappings.
 //!
 //! A shared mapping of a small file is *direct*: it has no pages, and the origin makes each access.
-//! Any other is a copy of the file in guest memory. Three rules keep the difference hidden:
+//! Any other is a copy of the file in guest memory. These rules keep the difference hidden:
 //!
 //! - Whoever is about to unmap or discard one, take away its right to write, `msync` it, start a
 //!   child or exit calls [`write_back`] first. So only writable mappings hold unsaved stores.
@@ -9,6 +9,7 @@
 //! - The origin hands back any call that touches the bytes of such a file, and [`settle`] brings
 //!   the file up to date before that call and the mappings after it. That includes
 //!   the pages of private mappings that are known to hold no stores.
+//! - A call that could tell another process of a store is handed back too: see [`super::telling`].
 //! - All of that, and every change to such a mapping, is done in [`turn`]. Otherwise a thread could
 //!   save, patch or discard addresses that another has meanwhile unmapped and used again.
 //!
@@ -43,8 +44,16 @@ pub fn map(
     write: bool,
     len: u64,
 ) -> Result<MappedFile, Errno> {
-    let reply = ask(machine, caller, FileCall::Map { fd, shared, write, len })?;
-    Ok(answer!(reply, FileReply::Mappable { file, writable } => MappedFile { file, writable }))
+    loop {
+        match ask(machine, caller, FileCall::Map { fd, shared, write, len })? {
+            FileReply::NeedsSweep => turn(machine.job(), caller, |job| sweep(job, caller)),
+            reply => {
+                return Ok(
+                    answer!(reply, FileReply::Mappable { file, writable } => MappedFile { file, writable }),
+                );
+            }
+        }
+    }
 }
 
 /// Follows [`map`], once the mapping has been made or has failed, and any unmapping of a file. The
@@ -157,6 +166,25 @@ pub fn forget(machine: &mut dyn Machine, caller: Caller, region: Region) {
     View::of(region).inspect(|view| view.forget(machine, caller));
 }
 
+/// These regions are about to go. A page that the job has only read is then no longer held, unless
+/// another mapping has it too. The caller has its turn.
+pub fn forget_read(machine: &mut dyn Machine, caller: Caller, going: &[Region]) {
+    let read =
+        Vec::from_iter(going.iter().filter_map(|&it| View::of(it)).filter(|it| !it.writable));
+    if read.is_empty() {
+        return;
+    }
+    let all = views(machine, USER_SPACE);
+    for view in &read {
+        let bytes = view.offset..view.offset + view.span.len();
+        let mut aliases =
+            all.iter().filter(|it| it.file == view.file).filter_map(|it| it.clip(&bytes));
+        if aliases.all(|alias| going.iter().any(|it| it.span.covers(alias.span))) {
+            view.forget(machine, caller);
+        }
+    }
+}
+
 /// Brings a private mapping up to date with its file. The caller has its turn.
 pub fn follow(machine: &mut dyn Machine, caller: Caller, region: Region) -> Result<(), Errno> {
     View::any(region).map_or(Ok(()), |view| view.follow(machine, caller))
@@ -190,8 +218,7 @@ pub(super) fn settle(
     let (views, copies): (Vec<_>, Vec<_>) = own.partition(follows);
     let views: Vec<View> = views.into_iter().filter_map(View::any).collect();
     let touched: Vec<View> = views.iter().filter_map(|view| view.clip(&overlap.bytes)).collect();
-    let occasion = if overlap.changes { Occasion::BeforePatch } else { Occasion::Plain };
-    touched.iter().try_for_each(|view| view.save(machine, caller, occasion.clone()))?;
+    touched.iter().try_for_each(|view| view.save(machine, caller, Occasion::Plain))?;
     let data = if let FileCall::Write { bytes, .. } = &*call { bytes.to_vec() } else { Vec::new() };
     if !data.is_empty() {
         touched.iter().filter(|view| view.writable).for_each(|view| view.fill(machine));

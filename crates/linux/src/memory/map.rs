@@ -70,7 +70,6 @@ fn make(
     } else {
         shared_files::in_turn(cx, [mapping], |cx| place(cx, addr, len, flags, mapping))?
     };
-    shared_files::warn_of_children(cx, mapping)?;
     // The kernel ignores this flag, and only the dynamic linker still gives it.
     let is_library = has(libc::MAP_DENYWRITE) && mapping.sharing == Sharing::Private;
     if let Backing::File { file, offset: 1.. } = mapping.backing
@@ -156,7 +155,7 @@ pub fn map_over(cx: &mut Context, old: &Contents, mapping: Mapping) -> SysResult
     heaps::guard(cx.machine, span);
     children::refuse_if_shared(cx, &old.regions)?;
     shared_files::in_turn(cx, old.mappings(), |cx| {
-        shared_files::retire(cx, &old.regions);
+        shared_files::release(cx, &old.regions);
         Ok(cx.machine.map(Place::Over(span.start), span.len(), mapping)?)
     })
 }
@@ -209,7 +208,7 @@ pub fn unmap(cx: &mut Context, contents: &Contents) {
     shared_files::in_turn(cx, contents.mappings(), |cx| {
         let going = contents.regions.iter().filter(|&&region| !children::must_stay(cx, region));
         let going: Vec<_> = going.copied().collect();
-        shared_files::retire(cx, &going);
+        shared_files::release(cx, &going);
         if contents.holds_child || going.len() < contents.regions.len() {
             going.iter().for_each(|region| cx.machine.unmap(region.span));
         } else if !going.is_empty() {

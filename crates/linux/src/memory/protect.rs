@@ -46,6 +46,11 @@ fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
         }
     } else {
         shared_files::retire(cx, changing);
+        // The origin has forgotten these pages, and must know of each that the job holds.
+        let were_writable = changing.iter().filter(|it| it.mapping.stores_to_file());
+        for region in were_writable.filter(|_| cx.thread.separate_child.is_none()) {
+            cx.machine.discard(region.span);
+        }
     }
     if let Some(last) = changing.last()
         && changing.iter().any(|region| region.mapping.prot != prot)

@@ -1,11 +1,11 @@
 //! Keeps the rules that let a shared mapping of a file be a copy of it. See [`files::write_back`].
 
-use tessellate_types::{Addr, FileId, Mapping, Prot, Region, Sharing, Span, USER_SPACE};
+use tessellate_types::{Addr, FileId, Mapping, Prot, Region, Span, USER_SPACE};
 
 use super::{Contents, alone_if};
-use crate::calls::{Copies, Description, Fd, FileCall, ProcessCall};
+use crate::calls::{Copies, Fd, FileCall, ProcessCall};
 use crate::context::{Context, SysResult};
-use crate::{Errno, files};
+use crate::{Errno, Machine, files};
 
 /// Does `work` on these mappings, in [`files::turn`] if any of them has a file.
 pub fn in_turn<T>(
@@ -32,6 +32,14 @@ pub fn retire(cx: &mut Context, regions: &[Region]) {
     retire_from(cx, regions, cx.thread.separate_child.is_none());
 }
 
+/// The same, for regions that are about to go.
+pub fn release(cx: &mut Context, regions: &[Region]) {
+    retire(cx, regions);
+    if cx.thread.separate_child.is_none() {
+        files::forget_read(cx.machine, cx.thread.caller(), regions);
+    }
+}
+
 pub fn retire_from(cx: &mut Context, regions: &[Region], are_jobs_own: bool) {
     for &region in regions.iter().filter(|region| region.mapping.stores_to_file()) {
         let Region { span, mapping } = region;
@@ -46,7 +54,7 @@ pub fn retire_from(cx: &mut Context, regions: &[Region], are_jobs_own: bool) {
 fn save(cx: &mut Context, region: Region, is_last: bool) {
     let caller = cx.caller();
     let saved = files::write_back_region(cx.machine, caller, region);
-    insist(cx, saved);
+    insist(cx.machine, saved);
     if is_last {
         files::forget(cx.machine, caller, region);
     }
@@ -70,9 +78,11 @@ pub fn drop_pages(cx: &mut Context, contents: &Contents) -> SysResult<()> {
     })
 }
 
-/// A child is about to become a real process, which may share any small file that the job has mapped.
+/// A child is about to become a real process, which may share any small file that the job has mapped,
+/// and may change any other.
 pub fn share_small_files(cx: &mut Context) -> SysResult<()> {
-    drop_copies(cx, Copies::Small, FileCall::MakeDirect)
+    drop_copies(cx, Copies::Small, FileCall::MakeDirect)?;
+    drop_copies(cx, Copies::Unsaved, FileCall::NoteDropped)
 }
 
 /// The program is about to hear that a child has finished, and may look for what it has stored.
@@ -80,7 +90,7 @@ pub fn read_files_afresh(cx: &mut Context) -> SysResult<()> {
     drop_copies(cx, Copies::Doubted, FileCall::NoteDropped)
 }
 
-/// Drops the pages that their files have left behind. Returns whether it could.
+/// Drops the pages of files that another process has changed, and makes those direct. Returns whether it could.
 pub fn read_changed_files(cx: &mut Context) -> bool {
     let caller = cx.caller();
     let list = |cx: &mut Context, call| files::list(cx.machine, caller, call).unwrap_or_default();
@@ -88,11 +98,11 @@ pub fn read_changed_files(cx: &mut Context) -> bool {
     let outcome = alone_if(cx, is_alone, |cx| {
         in_turn_if(cx, true, |cx| {
             let changed = if is_alone { list(cx, FileCall::TakeChanged) } else { Vec::new() };
-            let (all, small) =
-                (cx.machine.regions(USER_SPACE), list(cx, FileCall::ListCopies(Copies::Small)));
+            let all = cx.machine.regions(USER_SPACE);
+            let copies = list(cx, FileCall::ListCopies(Copies::All));
             for file in changed {
                 let of_file = all.iter().filter(|it| shares(it.mapping, &[file]));
-                if drop_saved(cx, of_file.copied(), true)? && small.contains(&file) {
+                if drop_saved(cx, of_file.copied(), true)? && copies.contains(&file) {
                     files::tell(cx.machine, caller, FileCall::MakeDirect(file));
                 }
             }
@@ -101,7 +111,7 @@ pub fn read_changed_files(cx: &mut Context) -> bool {
                 let views = Vec::from_iter(all.iter().filter(|it| is_private(it.mapping)));
                 for &&view in &views {
                     let followed = files::follow(cx.machine, caller, view);
-                    insist(cx, followed);
+                    insist(cx.machine, followed);
                 }
                 if views.is_empty() {
                     files::tell(cx.machine, caller, FileCall::NoteNotPrivate(file));
@@ -114,27 +124,17 @@ pub fn read_changed_files(cx: &mut Context) -> bool {
 }
 
 /// Takes or releases a lock, under which another process may use the file's mappings in its turn.
-/// The call may be made again.
+/// No page is kept across it. The call may be made again.
 pub fn around_lock(
     cx: &mut Context,
     fd: Fd,
     takes: bool,
     lock: impl FnOnce(&mut Context) -> SysResult,
 ) -> SysResult {
-    let caller = cx.caller();
-    let file = files::copies(cx.machine, caller, Copies::Open(fd))?;
-    let of_file = |cx: &mut Context| {
-        let all = if file.is_empty() { Vec::new() } else { cx.machine.regions(USER_SPACE) };
-        Vec::from_iter(all.into_iter().filter(|it| shares(it.mapping, &file)).map(|it| it.span))
-    };
-    for span in of_file(cx) {
-        let saved = files::write_back(cx.machine, caller, span);
-        insist(cx, saved);
-    }
+    drop_copies(cx, Copies::Open(fd), FileCall::NoteDropped)?;
     let result = lock(cx)?;
-    for span in if takes { of_file(cx) } else { Vec::new() } {
-        let contents = Contents::of(cx.machine, span);
-        drop_pages(cx, &contents)?;
+    if takes {
+        drop_copies(cx, Copies::Open(fd), FileCall::NoteDropped)?;
     }
     Ok(result)
 }
@@ -189,45 +189,15 @@ fn drop_saved(
 pub fn save_shared_files(cx: &mut Context) {
     let caller = cx.caller();
     let saved = files::write_back(cx.machine, caller, USER_SPACE);
-    insist(cx, saved);
-}
-
-/// A child is about to become a real process, which could open a file that the program has mapped.
-pub fn warn_of_shared_files(cx: &mut Context) {
-    let regions = cx.machine.regions(USER_SPACE);
-    if has_writable_copy(cx, regions.iter().map(|region| region.mapping)) {
-        cx.machine.warn(NOT_COHERENT);
-    }
-}
-
-/// The same, when the child came first.
-pub fn warn_of_children(cx: &mut Context, new: Mapping) -> SysResult<()> {
-    if has_writable_copy(cx, [new].into_iter())
-        && cx.query::<Box<Description>>(ProcessCall::Describe)?.has_running_child
-    {
-        cx.machine.warn(NOT_COHERENT);
-    }
-    Ok(())
-}
-
-const NOT_COHERENT: &str = "mmap: sharing a mapped file with a child process is not supported if \
-    the file is large: while the child runs, neither sees the other's stores, and some can be lost";
-
-/// Files that are open only for reading are left out, since the C library maps its caches so.
-fn has_writable_copy(cx: &mut Context, mappings: impl Iterator<Item = Mapping>) -> bool {
-    let writable =
-        Vec::from_iter(mappings.filter(|it| it.sharing == Sharing::Shared && it.file().is_some()));
-    !writable.is_empty()
-        && files::copies(cx.machine, cx.thread.caller(), Copies::All)
-            .is_ok_and(|copies| writable.iter().any(|&it| shares(it, &copies)))
+    insist(cx.machine, saved);
 }
 
 /// The guest has no way to hear of this failure, and its file would be silently wrong.
-fn insist(cx: &mut Context, saved: Result<(), Errno>) {
+pub fn insist(machine: &mut dyn Machine, saved: Result<(), Errno>) {
     // `EFAULT` means that another thread has unmapped it meanwhile, and so has saved it.
     if let Some(Errno(code)) = saved.err().filter(|&errno| errno != Errno::EFAULT) {
         let error = std::io::Error::from_raw_os_error(code);
-        cx.machine.halt(&format!("cannot save a shared mapping to its file: {error}"));
+        machine.halt(&format!("cannot save a shared mapping to its file: {error}"));
     }
 }
 

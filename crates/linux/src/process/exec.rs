@@ -25,7 +25,6 @@ pub fn execve(cx: &mut Context, path: Addr, args: Addr, env: Addr) -> SysResult 
     memory::share_small_files(cx)?;
     memory::save_shared_files(cx);
     cx.query::<()>(ProcessCall::Spawn { command, blocked: cx.thread.signals.mask })?;
-    memory::warn_of_shared_files(cx);
     Err(Stop::Exit)
 }
 

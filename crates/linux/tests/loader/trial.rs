@@ -85,7 +85,6 @@ fn description() -> Description {
         threads: 1,
         resident_bytes: 0,
         children_cpu: Default::default(),
-        has_running_child: false,
         system_names: Default::default(),
     }
 }

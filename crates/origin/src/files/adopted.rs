@@ -52,6 +52,7 @@ impl Files {
         }
         let next = mapped.len() as u32;
         self.mapped.restore(mapped, next, &[]);
+        self.mapped.note_all_served()?;
         self.has_locks.store(files.has_locks, Relaxed);
         *self.image.lock() = files.image;
         Ok(())

@@ -1,12 +1,33 @@
 //! Notes the guest's use of what it shares with the world outside: the descriptors that it was
 //! given, and streams. Without checkpoints it does nothing.
 
-use rustix::fs::tell;
+use rustix::fs::{FileType, tell};
+use rustix::termios::tcgetattr;
 use tessellate_linux::Errno;
 
 use super::{Description, Files, Kind};
 use crate::epoch::Rollback;
 use crate::streams::lacks;
+
+/// The minor numbers of `/dev/null`, `/dev/zero`, `/dev/full`, `/dev/random`, `/dev/urandom` and `/dev/kmsg`.
+const HARMLESS_DEVICES: [u32; 6] = [3, 5, 7, 8, 9, 11];
+
+impl Description {
+    /// Whether it is a device on which a write that is repeated may do harm.
+    fn keeps_writes(&self) -> bool {
+        match (self.file_type, self.kind) {
+            (FileType::BlockDevice, _) => true,
+            (FileType::CharacterDevice, Kind::Device) => {
+                !HARMLESS_DEVICES.iter().any(|&minor| self.is_memory_device(minor))
+            }
+            // A terminal that has hung up gives this error.
+            (FileType::CharacterDevice, _) => {
+                tcgetattr(self).is_err_and(|error| error != rustix::io::Errno::IO)
+            }
+            _ => false,
+        }
+    }
+}
 
 impl Files {
     /// Halts the job if this only stands in for a descriptor that an earlier launcher had.
@@ -55,6 +76,10 @@ impl Files {
         {
             tracker
                 .unrepeatable(format!("has written to the pipe that is its descriptor {number}"))?;
+        }
+        if file.keeps_writes() && !is_stderr() {
+            let name = file.path().unwrap_or_default();
+            tracker.unrepeatable(format!("has written to the device {}", name.escape_ascii()))?;
         }
         Ok(())
     }

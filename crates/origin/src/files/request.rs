@@ -175,7 +175,7 @@ impl Request<'_> {
             ReviewDirect { file, must_copy } => self.review_direct(file, must_copy),
             ListCopies(which) => self.list_copies(which),
             ListChanged => Ok(FileReply::Files(mapped.watch.lock().changed())),
-            TakeChanged => Ok(FileReply::Files(mapped.take_changed(&self.files.sharers))),
+            TakeChanged => Ok(FileReply::Files(mapped.take_changed(self.job))),
             TakeBehind => Ok(FileReply::Files(mapped.watch.lock().take_behind())),
             NoteNotPrivate(file) => {
                 mapped.note_not_private(file);
@@ -185,33 +185,24 @@ impl Request<'_> {
                 self.job.ask_to_read_files(self.caller.thread);
                 Ok(DONE)
             }
-            NoteDropped(file) => {
-                mapped.note_dropped(file);
+            NoteDropped(file) => self.note_dropped(file),
+            NoteStoresDropped(file) => {
+                mapped.note_stores_dropped(file);
                 Ok(DONE)
             }
+            NoteSaved(has_saved) => self.note_saved(has_saved),
             MakeDirect(file) => {
+                self.note_dropped(file)?;
                 mapped.make_direct(file);
                 Ok(DONE)
             }
-            ReadMapped { file, offset, len, will_be_saved, .. } => {
-                let reply = mapped.read(file, offset, len, will_be_saved)?;
-                let checked = mapped.check_if_program(file).and_then(|()| match &reply {
-                    FileReply::Code(bytes) => mapped.note_served(file, offset, bytes),
-                    _ => Ok(()),
-                });
-                if let Err(why) = checked {
-                    self.job.events.halt(&why.to_string());
-                    return Err(Errno::EIO.into());
-                }
-                Ok(reply)
+            ReadMapped { file, offset, len, is_shared, will_be_saved } => {
+                self.read_mapped(file, offset, len, is_shared, will_be_saved)
             }
             WriteMapped { file, offset, ref bytes, ref occasion } => {
                 self.write_mapped(file, offset, bytes, occasion)
             }
-            ForgetMapped(file, ref bytes) => {
-                mapped.baselines.lock().forget(file, bytes.clone());
-                Ok(DONE)
-            }
+            ForgetMapped(file, ref bytes) => self.forget_pages(file, bytes.clone()),
             MappedLen(file) => Ok(FileReply::Number(mapped.len(file)?)),
             SyncMapped(file) => {
                 done(self.files.let_guest_sync(|| {

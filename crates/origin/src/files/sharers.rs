@@ -1,14 +1,14 @@
-//! Which files other processes have mapped shared. Those of other users and machines cannot be seen.
+//! Which files other processes have mapped shared. Those of other users and machines cannot be seen,
+//! so this is only a hint.
 
 use std::collections::HashMap;
 use std::fs;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustix::fs::{Stat, makedev, stat};
+use rustix::fs::{makedev, stat};
 
 use super::Inode;
-use super::stamp::is_settled_at;
 
 /// Searches take no more than this share of the time.
 const REST_PER_SEARCH: u32 = 10;
@@ -19,33 +19,18 @@ pub struct Sharers(Mutex<Option<Search>>);
 struct Search {
     /// By inode number.
     files: HashMap<u64, Vec<Mapping>>,
-    began: SystemTime,
     next_allowed: Instant,
 }
 
 struct Mapping {
     device: u64,
     path: String,
-    is_writable: bool,
 }
 
 impl Sharers {
     /// As of a moment ago.
     pub fn has_any(&self, inode: Inode) -> bool {
         Search::recent(&mut self.0.lock()).of(inode).next().is_some()
-    }
-
-    pub fn has_writer(&self, inode: Inode) -> bool {
-        Search::recent(&mut self.0.lock()).of(inode).any(|it| it.is_writable)
-    }
-
-    /// Whether a store could leave the file's times as they are. The first through a new mapping does not.
-    pub fn may_store_unseen(&self, inode: Inode, status: &Stat) -> bool {
-        let is_clear = |search: &Search| {
-            is_settled_at(status, search.began) && !search.of(inode).any(|it| it.is_writable)
-        };
-        let mut last = self.0.lock();
-        !last.as_ref().is_some_and(is_clear) && !is_clear(Search::recent(&mut last))
     }
 }
 
@@ -64,7 +49,7 @@ impl Search {
     }
 
     fn new() -> Search {
-        let (began, start, mut files) = (SystemTime::now(), Instant::now(), HashMap::new());
+        let (start, mut files) = (Instant::now(), HashMap::new());
         let own = fs::read_link("/proc/self").unwrap_or_default();
         let processes = fs::read_dir("/proc").into_iter().flatten().flatten().filter(|it| {
             let name = it.file_name();
@@ -76,16 +61,16 @@ impl Search {
             }
         }
         let rest: Duration = start.elapsed() * REST_PER_SEARCH;
-        Search { files, began, next_allowed: Instant::now() + rest }
+        Search { files, next_allowed: Instant::now() + rest }
     }
 }
 
 fn shared(line: &str) -> Option<(u64, Mapping)> {
     let mut fields = line.splitn(6, ' ');
-    let is_writable = fields.nth(1).filter(|it| it.ends_with('s'))?.contains('w');
+    fields.nth(1).filter(|it| it.ends_with('s'))?;
     let (major, minor) = fields.nth(1)?.split_once(':')?;
     let device =
         makedev(u32::from_str_radix(major, 16).ok()?, u32::from_str_radix(minor, 16).ok()?);
     let (inode, path) = (fields.next()?.parse().ok()?, fields.next()?.trim_start().into());
-    Some((inode, Mapping { device, path, is_writable }))
+    Some((inode, Mapping { device, path }))
 }

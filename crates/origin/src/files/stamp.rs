@@ -1,8 +1,27 @@
 //! When a file's size and times can stand for its content.
 
+use std::os::fd::AsFd;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use rustix::fs::Stat;
+use rustix::fs::{Stat, fdatasync, fstatfs};
+use rustix::io::Errno;
+use tessellate_sys::lease::Lease;
+
+use super::Description;
+use crate::{Job, disk};
+
+/// On these a store to a page that has been written out alters the file's times.
+const TELLING_FILE_SYSTEMS: [libc::c_long; 9] = [
+    libc::EXT4_SUPER_MAGIC,
+    libc::XFS_SUPER_MAGIC,
+    libc::BTRFS_SUPER_MAGIC,
+    libc::F2FS_SUPER_MAGIC,
+    libc::NFS_SUPER_MAGIC,
+    0x0bd0_0bd0, // Lustre
+    0x4750_4653, // GPFS
+    0x00c3_6400, // Ceph
+    0x7371_7368, // SquashFS, which nobody can write
+];
 
 /// Two changes this close together may leave a file the same time: by the kernel's slowest tick, and
 /// where times count whole seconds, or pairs of them.
@@ -18,4 +37,34 @@ pub fn is_settled_at(status: &Stat, time: SystemTime) -> bool {
     let tick = if status.st_ctime_nsec == 0 { COARSE_TICK } else { FINE_TICK };
     let changed = Duration::new(status.st_ctime.max(0) as u64, status.st_ctime_nsec as u32);
     time.duration_since(UNIX_EPOCH).is_ok_and(|now| now > changed + tick)
+}
+
+/// Whether [`show_next_store`] can work for the file.
+pub fn has_telling_times(file: &Description) -> bool {
+    fstatfs(file).is_ok_and(|it| TELLING_FILE_SYSTEMS.contains(&it.f_type))
+}
+
+/// Whether any process, the job included, has the file open or mapped to write. `None` if the kernel
+/// will not say, as for another user's file.
+pub fn has_writer(file: &Description) -> Option<bool> {
+    match Lease::probe(file.as_fd()) {
+        Ok(()) => Some(false),
+        Err(error) => (error.kind() == std::io::ErrorKind::WouldBlock).then_some(true),
+    }
+}
+
+/// Makes anybody's next store through a mapping alter the file's times. Returns whether it could.
+pub fn show_next_store(job: &Job, file: &Description) -> bool {
+    let sync = || match fdatasync(file) {
+        Ok(()) | Err(Errno::INVAL | Errno::ROFS) => true,
+        Err(error) => {
+            // The kernel reports it only once, so the program might never hear of it.
+            if disk::is_lost_write(&error.into()) {
+                let name = file.path().unwrap_or_default();
+                job.events.halt(&format!("cannot write {}: {error}", name.escape_ascii()));
+            }
+            false
+        }
+    };
+    has_telling_times(file) && (has_writer(file) == Some(false) || sync())
 }

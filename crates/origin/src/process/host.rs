@@ -88,7 +88,6 @@ pub fn describe(table: &Table, caller: Caller, usage: Usage) -> Box<Description>
         threads: own.threads.len() as u32,
         resident_bytes: usage.resident_bytes,
         children_cpu: own.children_cpu,
-        has_running_child: table.has_running_child(),
         system_names: [
             names.sysname(),
             names.nodename(),

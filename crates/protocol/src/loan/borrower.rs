@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use super::read_ahead::ReadAhead;
+use super::write_behind::WriteBehind;
 use super::{Descriptor, Terms, ToBorrower, ToLender};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -27,49 +28,45 @@ impl<T> Attempt<T> {
 
 /// After any call on a descriptor, send what [`Borrower::poll`] gives for it.
 pub struct Borrower {
-    loans: BTreeMap<Descriptor, Borrowed>,
-    /// A loan holds at most two pieces.
+    reading: BTreeMap<Descriptor, Reading>,
+    writing: WriteBehind,
+    /// A loan for reading holds at most two pieces, and so do all those for writing.
     largest_piece: usize,
 }
 
-struct Borrowed {
-    state: State,
+struct Reading {
+    offset: u64,
+    ahead: ReadAhead,
     calls: u64,
     awaits_answer: bool,
     /// It serves no more calls.
     is_ending: bool,
 }
 
-enum State {
-    Reading { offset: u64, ahead: ReadAhead },
-    Writing { unsent: Vec<u8> },
-}
-
 impl Borrower {
     pub fn new(largest_piece: usize) -> Borrower {
-        Borrower { loans: BTreeMap::new(), largest_piece }
+        Borrower { reading: BTreeMap::new(), writing: WriteBehind::default(), largest_piece }
     }
 
     /// At the offset, unless `at` says otherwise. It is never short.
     pub fn read(&mut self, file: Descriptor, at: Option<u64>, len: usize) -> Attempt<Vec<u8>> {
-        self.attempt(file, |state| match state {
-            State::Reading { offset, ahead } if ahead.expects(at.unwrap_or(*offset), len) => {
-                let Some(bytes) = ahead.take(at.unwrap_or(*offset), len) else {
-                    return Attempt::Wait;
-                };
-                if at.is_none() {
-                    *offset += len as u64;
-                }
-                Attempt::Served(bytes)
+        self.attempt(file, |Reading { offset, ahead, .. }| {
+            if !ahead.expects(at.unwrap_or(*offset), len) {
+                return Attempt::Forward;
             }
-            _ => Attempt::Forward,
+            let Some(bytes) = ahead.take(at.unwrap_or(*offset), len) else {
+                return Attempt::Wait;
+            };
+            if at.is_none() {
+                *offset += len as u64;
+            }
+            Attempt::Served(bytes)
         })
     }
 
     /// `to` is given the offset. Only the real file can judge a place beyond what has been read.
     pub fn seek(&mut self, file: Descriptor, to: impl FnOnce(u64) -> Option<u64>) -> Attempt<u64> {
-        self.attempt(file, |state| {
-            let State::Reading { offset, ahead } = state else { return Attempt::Forward };
+        self.attempt(file, |Reading { offset, ahead, .. }| {
             let Some(new) = to(*offset).filter(|new| new <= ahead.reach().end()) else {
                 return Attempt::Forward;
             };
@@ -80,15 +77,11 @@ impl Borrower {
 
     /// At the offset, and whole.
     pub fn write(&mut self, file: Descriptor, bytes: &[u8]) -> Attempt<()> {
-        let most = self.largest_piece;
-        self.attempt(file, |state| match state {
-            State::Writing { unsent } if unsent.len() + bytes.len() <= most => {
-                unsent.extend_from_slice(bytes);
-                Attempt::Served(())
-            }
-            State::Writing { .. } if bytes.len() <= most => Attempt::Wait,
-            _ => Attempt::Forward,
-        })
+        if self.writing.includes(file) {
+            return self.writing.write(file, bytes, self.largest_piece);
+        }
+        self.give_back(file);
+        Attempt::Forward
     }
 
     /// Saves the lender the trouble of a recall.
@@ -100,71 +93,57 @@ impl Borrower {
         match message {
             ToBorrower::Lend(terms) => self.accept(file, terms),
             ToBorrower::Recall => self.give_back(file),
-            answer => {
-                let loan = self.loans.get_mut(&file).expect("a loan outlasts its request");
+            ToBorrower::Stored => self.writing.on_stored(),
+            ToBorrower::Fetched(piece) => {
+                let loan = self.reading.get_mut(&file).expect("a loan outlasts its request");
                 assert!(mem::take(&mut loan.awaits_answer), "an answer to no request");
-                match (answer, &mut loan.state) {
-                    (ToBorrower::Fetched(piece), State::Reading { ahead, .. }) => {
-                        ahead.add(piece.into_vec());
-                    }
-                    (ToBorrower::Stored, State::Writing { .. }) => {}
-                    _ => panic!("an answer to another kind of request"),
-                }
+                loan.ahead.add(piece.into_vec());
             }
         }
     }
 
-    pub fn poll(&mut self, file: Descriptor) -> Option<ToLender> {
-        let loan = self.loans.get_mut(&file).filter(|loan| !loan.awaits_answer)?;
-        let request = match &mut loan.state {
-            State::Writing { unsent } if !unsent.is_empty() => {
-                ToLender::Store(mem::take(unsent).into())
-            }
-            _ if loan.is_ending => return self.loans.remove(&file).map(Borrowed::into_return),
-            State::Writing { .. } => return None,
-            State::Reading { ahead, .. } => {
-                ahead.next_piece().map(|(from, len)| ToLender::Fetch { from, len })?
-            }
-        };
+    pub fn poll(&mut self, file: Descriptor) -> Vec<(Descriptor, ToLender)> {
+        let mut messages = self.writing.poll();
+        messages.extend(self.poll_reading(file).map(|message| (file, message)));
+        messages
+    }
+
+    fn poll_reading(&mut self, file: Descriptor) -> Option<ToLender> {
+        let loan = self.reading.get_mut(&file).filter(|loan| !loan.awaits_answer)?;
+        if loan.is_ending {
+            let Reading { offset, calls, .. } = self.reading.remove(&file)?;
+            return Some(ToLender::Return { offset: Some(offset), calls });
+        }
+        let (from, len) = loan.ahead.next_piece()?;
         loan.awaits_answer = true;
-        Some(request)
+        Some(ToLender::Fetch { from, len })
     }
 
     fn accept(&mut self, file: Descriptor, terms: Terms) {
-        let state = match terms {
-            Terms::Reading { offset, next } => {
-                State::Reading { offset, ahead: ReadAhead::new(next, self.largest_piece) }
-            }
-            Terms::Writing => State::Writing { unsent: Vec::new() },
-        };
-        let loan = Borrowed { state, calls: 0, awaits_answer: false, is_ending: false };
-        assert!(self.loans.insert(file, loan).is_none(), "{file:?} was lent twice");
+        let Terms::Reading { offset, next } = terms else { return self.writing.accept(file) };
+        let ahead = ReadAhead::new(next, self.largest_piece);
+        let loan = Reading { offset, ahead, calls: 0, awaits_answer: false, is_ending: false };
+        assert!(self.reading.insert(file, loan).is_none(), "{file:?} was lent twice");
     }
 
+    /// A call that is no write.
     fn attempt<T>(
         &mut self,
         file: Descriptor,
-        call: impl FnOnce(&mut State) -> Attempt<T>,
+        call: impl FnOnce(&mut Reading) -> Attempt<T>,
     ) -> Attempt<T> {
-        let Some(loan) = self.loans.get_mut(&file).filter(|loan| !loan.is_ending) else {
+        if self.writing.includes(file) {
+            self.writing.end();
+        }
+        let Some(loan) = self.reading.get_mut(&file).filter(|loan| !loan.is_ending) else {
             return Attempt::Forward;
         };
-        let attempt = call(&mut loan.state);
+        let attempt = call(loan);
         match attempt {
             Attempt::Served(_) => loan.calls += 1,
             Attempt::Wait => {}
             Attempt::Forward => loan.is_ending = true,
         }
         attempt
-    }
-}
-
-impl Borrowed {
-    fn into_return(self) -> ToLender {
-        let offset = match self.state {
-            State::Reading { offset, .. } => Some(offset),
-            State::Writing { .. } => None,
-        };
-        ToLender::Return { offset, calls: self.calls }
     }
 }

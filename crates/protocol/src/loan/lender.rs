@@ -29,7 +29,9 @@ pub enum Scope {
         description: usize,
         inode: u128,
     },
-    /// To change a file's bytes or size.
+    /// All those of one file.
+    File(u128),
+    /// To change a file's bytes or size. Earlier writes to any file must land first.
     Change(u128),
 }
 
@@ -42,7 +44,8 @@ impl Scope {
             Scope::Use { description, inode } => {
                 pledge.description == description || (pledge.writes && pledge.inode == inode)
             }
-            Scope::Change(inode) => pledge.inode == inode,
+            Scope::File(inode) => pledge.inode == inode,
+            Scope::Change(inode) => pledge.writes || pledge.inode == inode,
         }
     }
 }
@@ -51,7 +54,7 @@ impl Pledge {
     /// What its borrower does.
     fn scope(&self) -> Scope {
         let Pledge { description, inode, writes, .. } = *self;
-        if writes { Scope::Change(inode) } else { Scope::Use { description, inode } }
+        if writes { Scope::File(inode) } else { Scope::Use { description, inode } }
     }
 }
 
@@ -99,12 +102,15 @@ impl<T> Lender<T> {
         !self.loans.iter().any(|loan| scope.covers(&loan.pledge))
     }
 
-    pub fn may_lend(&self, pledge: &Pledge) -> bool {
-        self.is_clear(&pledge.scope()) && !self.embargoes.iter().any(|(_, it)| it.covers(pledge))
+    pub fn may_lend(&self, node: NodeId, pledge: &Pledge) -> bool {
+        let writes_elsewhere = |loan: &Loan<T>| loan.pledge.writes && loan.node != node;
+        self.is_clear(&pledge.scope())
+            && !self.embargoes.iter().any(|(_, it)| it.covers(pledge))
+            && !(pledge.writes && self.loans.iter().any(writes_elsewhere))
     }
 
     pub fn lend(&mut self, node: NodeId, pledge: Pledge, terms: Terms, file: T) {
-        assert!(self.may_lend(&pledge) && self.find(pledge.descriptor).is_none());
+        assert!(self.may_lend(node, &pledge) && self.find(pledge.descriptor).is_none());
         assert_eq!(pledge.writes, terms == Terms::Writing);
         self.loans.push(Loan { node, pledge, is_recalled: false, file });
         self.outbox.push((node, pledge.descriptor, ToBorrower::Lend(terms)));

@@ -5,7 +5,8 @@
 //!
 //! - A loan for **reading** makes the node the authority for the offset, and lets it read ahead.
 //!   Each byte is served once, and the end of the file never: that is asked of the real file.
-//! - A loan for **writing** lets the node answer a `write` first and store its bytes later.
+//! - A loan for **writing** lets the node answer a `write` first and store its bytes later. All
+//!   such loans are with one node, which keeps one queue. So writes land in order, across files too.
 //!
 //! Whatever else could see or change what a loan covers first imposes an *embargo*. That recalls
 //! the loans in its [`Scope`], and bars new ones until it is lifted. An embargo waits only for
@@ -19,6 +20,7 @@ mod lender;
 mod read_ahead;
 #[cfg(test)]
 mod tests;
+mod write_behind;
 
 pub use borrower::{Attempt, Borrower};
 pub use lender::{EmbargoId, Lender, Loan, Pledge, Scope};
@@ -58,8 +60,8 @@ pub enum ToLender {
         from: u64,
         len: usize,
     },
-    /// Whole writes, to be made at the real offset.
-    Store(ByteBuf),
+    /// Whole writes, to be made in this order at the real offsets. It goes under the first one's name.
+    Store(Vec<(Descriptor, ByteBuf)>),
     /// With the offset if that was lent, and the number of calls that the loan served.
     Return {
         offset: Option<u64>,

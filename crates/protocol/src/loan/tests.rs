@@ -1,4 +1,5 @@
-//! Random calls from three nodes, on three descriptors for two descriptions of one file.
+//! Random calls from three nodes, on three descriptors for two descriptions of one file, and on a
+//! fourth for a log. The log notes the state of the file at each byte, which shows any change of order.
 //!
 //! Wherever a call is served, it is made at that instant on a model that knows nothing of loans,
 //! and the two must agree. Answers may overtake each other, and everything is delayed at random.
@@ -15,6 +16,7 @@ const NODES: usize = 3;
 const THREADS: usize = 5;
 const LARGEST_PIECE: usize = 32;
 const INODE: u128 = 7;
+const LOG: usize = 3;
 
 #[derive(Clone, Debug)]
 enum Call {
@@ -36,8 +38,11 @@ enum Answer {
 #[derive(Clone, Debug, PartialEq)]
 struct Kernel {
     bytes: Vec<u8>,
-    offsets: [u64; 2],
-    descriptions: [usize; 3],
+    offsets: [u64; 3],
+    descriptions: [usize; 4],
+    /// Each with the number of bytes that had been written to the file by then.
+    log: Vec<(u8, usize)>,
+    written: usize,
 }
 
 impl Kernel {
@@ -54,7 +59,11 @@ impl Kernel {
                 return Answer::Number(offset.checked_add_signed(by).inspect(|&to| *offset = to));
             }
             Call::Size => return Answer::Number(Some(self.bytes.len() as u64)),
+            Call::Write(ref bytes) if number == LOG => {
+                self.log.extend(bytes.iter().map(|&byte| (byte, self.written)));
+            }
             Call::Write(ref bytes) => {
+                self.written += bytes.len();
                 let span = *offset as usize..*offset as usize + bytes.len();
                 *offset = span.end as u64;
                 self.bytes.resize(self.bytes.len().max(span.end), 0);
@@ -98,11 +107,16 @@ fn descriptor(number: usize) -> Descriptor {
     Descriptor { process: Tid(1), number: number as i32 }
 }
 
+fn inode(number: usize) -> u128 {
+    INODE + u128::from(number == LOG)
+}
+
 impl World {
     fn new(seed: u64) -> World {
         let mut rng = StdRng::seed_from_u64(seed);
         let bytes = (0..rng.random_range(0..2000)).map(|_| rng.random()).collect();
-        let real = Kernel { bytes, offsets: [0; 2], descriptions: [0, 0, 1] };
+        let real =
+            Kernel { bytes, offsets: [0; 3], descriptions: [0, 0, 1, 2], log: vec![], written: 0 };
         World {
             rng,
             model: real.clone(),
@@ -137,7 +151,8 @@ impl World {
             6..15 => Call::Seek(0),
             _ => Call::Read(None, len),
         };
-        Pending { node, number, call, stage: Stage::AtNode }
+        let logs = matches!(call, Call::Write(_)) && rng.random_ratio(1, 4);
+        Pending { node, number: if logs { LOG } else { number }, call, stage: Stage::AtNode }
     }
 
     fn step(&mut self, makes_calls: bool) {
@@ -185,7 +200,7 @@ impl World {
             },
             Stage::Sent => {
                 let scope = match call {
-                    Call::Write(_) => Scope::Change(INODE),
+                    Call::Write(_) => Scope::Change(inode(number)),
                     Call::Replace(_) => Scope::Numbers(number as i32..=number as i32),
                     _ => Scope::Use { description, inode: INODE },
                 };
@@ -200,6 +215,8 @@ impl World {
                 }
                 assert_eq!(self.real.serve(number, call), self.model.serve(number, call));
                 self.maybe_lend(node, number, matches!(call, Call::Write(_)));
+                let any_node = self.rng.random_range(0..NODES);
+                self.maybe_lend(any_node, LOG, true);
                 return None;
             }
         };
@@ -222,9 +239,10 @@ impl World {
 
     fn maybe_lend(&mut self, node: usize, number: usize, writes: bool) {
         let description = self.real.descriptions[number];
-        let pledge = Pledge { descriptor: descriptor(number), description, inode: INODE, writes };
+        let pledge =
+            Pledge { descriptor: descriptor(number), description, inode: inode(number), writes };
         let offset = self.real.offsets[description];
-        if self.lender.may_lend(&pledge) && self.rng.random() {
+        if self.lender.may_lend(NodeId(node as u16), &pledge) && self.rng.random() {
             let terms =
                 if writes { Terms::Writing } else { Terms::Reading { offset, next: offset } };
             self.lender.lend(NodeId(node as u16), pledge, terms, ());
@@ -237,20 +255,22 @@ impl World {
     }
 
     fn poll(&mut self, node: usize, file: Descriptor) {
-        self.requests.extend(self.borrowers[node].poll(file).map(|request| (node, file, request)));
+        let requests = self.borrowers[node].poll(file).into_iter();
+        self.requests.extend(requests.map(|(file, request)| (node, file, request)));
     }
 
     fn on_request(&mut self, node: usize, file: Descriptor, request: ToLender) {
-        let number = file.number as usize;
         let answer = match request {
             ToLender::Fetch { from, len } => {
                 assert!(len <= LARGEST_PIECE);
                 let piece = self.real.bytes.iter().skip(from as usize).take(len).copied();
                 ToBorrower::Fetched(Vec::from_iter(piece).into())
             }
-            ToLender::Store(bytes) => {
-                assert!(bytes.len() <= LARGEST_PIECE);
-                self.real.serve(number, &Call::Write(bytes.into_vec()));
+            ToLender::Store(runs) => {
+                assert!(runs.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= LARGEST_PIECE);
+                for (file, bytes) in runs {
+                    self.real.serve(file.number as usize, &Call::Write(bytes.into_vec()));
+                }
                 ToBorrower::Stored
             }
             ToLender::Return { offset, .. } => {
@@ -266,7 +286,7 @@ impl World {
 #[test]
 fn loans_cannot_be_told_from_one_kernel() {
     let mut served_on_loan = 0;
-    for seed in 0..2000 {
+    for seed in 0..4000 {
         println!("seed {seed}");
         let mut world = World::new(seed);
         (0..5000).for_each(|_| world.step(true));

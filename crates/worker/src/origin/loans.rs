@@ -61,9 +61,9 @@ impl Loans {
 
     fn with_loan<T>(&self, file: Descriptor, step: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
-        let (result, message) = (step(&mut state), state.borrower.poll(file));
+        let (result, messages) = (step(&mut state), state.borrower.poll(file));
         drop(state);
-        if let Some(message) = message {
+        for (file, message) in messages {
             let lane =
                 if matches!(message, ToLender::Store(_)) { Lane::Bulk } else { Lane::Urgent };
             self.link.mesh.send(NodeId::LAUNCHER, lane, &ToLauncher::Loan(file, message));

@@ -1,11 +1,6 @@
 # Class: wrong answer
 # Promise: as on Linux, where all who map a file shared see each other's stores
 # Shows: as copied-mapping-misses-stores-that-alter-no-time, but the launcher cannot see the other process in /proc, as if it were another user's.
-# Cause: a large mapping is a copy. It is dropped when the file's size or time changes, or if a process is seen to have it mapped to write
-#   (origin/src/files/mapped/watch.rs). At most the first store to a page alters the time. For the same reason others see the program's stores only once
-#   they are saved, and no instruction is atomic between them.
-# Tried: two fixes were written and run. With files of any size kept direct this case holds, but to fill a file of 4 MiB took 20 s for 0.2 s.
-#   With files of any size hashed at the periodic looks, it still failed 5 times of 5. A lease is refused while the program has the file open to write.
 # Control: the native run, which is checked first.
 # Limit: 120
 needs unshare

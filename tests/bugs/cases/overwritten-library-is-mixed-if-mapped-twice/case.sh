@@ -1,10 +1,6 @@
 # Class: wrong answer
 # Promise: as on Linux, where a page of a private mapping shows the file until the program stores to that page
-# Shows: as overwritten-library-is-half-old, if the program maps the library's file again after the change, or has also mapped it shared. By reading, the same
-#   goes for the pages that a program had read before its adoption.
-# Cause: a new mapping forgets what was read, since the old one may have gone (origin/src/files/mapped/served.rs). Files that are mapped shared are not checked.
-# Tried: to watch such a file like any data file was written and run. The second mapping still gave a mix, since the pages that were read as code are kept, so it was
-#   given up. To halt at the second mapping was not tried: it would stop programs that are done with the first.
+# Shows: as overwritten-library-is-half-old, if the program maps the library's file again after the change, or has also mapped it shared.
 # Control: the native run, which is checked first.
 # Limit: 120
 build job -shared -fPIC -DEDITION=2 && mv "$dir/job" "$dir/new"

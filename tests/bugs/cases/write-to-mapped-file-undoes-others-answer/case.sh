@@ -7,7 +7,7 @@ build job
 attempt() {
   head -c 8 /dev/zero >data
   "$dir/job" other & other=$!
-  lost=$(timeout 90 "$@" "$dir/job")
+  lost=$(timeout 90 "$@" "$dir/job" 2>"$dir/err")
   status=$?
   kill $other; wait $other
 }
@@ -15,4 +15,6 @@ attempt env
 [ "$status:$lost" = 0:0 ] || unsure "it fails natively"
 attempt "$ts" run --nodes 2 --
 [ "$status:$lost" = 0:0 ] && holds "every answer stayed"
+# A copy halts the job, since the other process changes a page that it holds.
+[ -n "${wide:-}" ] && [ $status = 125 ] && [ ! -e undone ] && grep -q "another process has changed" "$dir/err" && holds "it halted, and no answer was undone"
 bug "status $status, and an answer was undone"

@@ -47,8 +47,8 @@ const RACES: [(&str, &str, &str); 3] = [
 
 /// The cases of `warned.c`, and what each must be told, if anything.
 const WARNINGS: [(&str, Option<&str>); 12] = [
-    ("map_then_child", Some("sharing a mapped file with a child")),
-    ("child_then_map", Some("sharing a mapped file with a child")),
+    ("map_then_child", None),
+    ("child_then_map", None),
     ("harmless_mappings", None),
     ("lower_memory", Some("RLIMIT_AS is not enforced")),
     ("lower_file_size", Some("RLIMIT_FSIZE is not enforced")),

@@ -1,6 +1,11 @@
-//! Whether a description is used in a way that a loan would speed up. No answer can be wrong.
+//! Whether a description is used in a way that a loan would speed up.
 
+use std::collections::{BTreeSet, VecDeque};
+
+use tessellate_linux::calls::Fd;
 use tessellate_types::NodeId;
+
+use super::offer::Stamp;
 
 /// Calls in a row that earn a loan: at first, after one that paid, and at most.
 const FIRST_STREAK: u32 = 6;
@@ -8,6 +13,8 @@ const LEAST_STREAK: u32 = 2;
 const MOST_STREAK: u32 = 1024;
 /// A loan that served fewer calls saved less than its recall and its unread bytes cost.
 const CALLS_THAT_PAY: u64 = 8;
+/// How many of the latest writes show which files are written together.
+const RECENT_WRITES: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Use {
@@ -23,17 +30,21 @@ pub struct Habit {
     expected: Option<(NodeId, Use)>,
     streak: u32,
     needed: u32,
+    pub has_written: bool,
+    /// While the file has this, nobody has stored to it.
+    pub vetted: Option<Stamp>,
 }
 
 impl Default for Habit {
     fn default() -> Habit {
-        Habit { expected: None, streak: 0, needed: FIRST_STREAK }
+        Habit { expected: None, streak: 0, needed: FIRST_STREAK, has_written: false, vetted: None }
     }
 }
 
 impl Habit {
     /// Notes a call that took the description from one state to another. True if it earns a loan.
     pub fn note(&mut self, node: NodeId, before: Use, after: Use) -> bool {
+        self.has_written |= after == Use::Write;
         let goes_on = self.expected.replace((node, after)) == Some((node, before));
         self.streak = if goes_on { self.streak + 1 } else { 1 };
         let has_earned = self.streak >= self.needed;
@@ -50,5 +61,22 @@ impl Habit {
     pub fn loan_ended(&mut self, calls: u64) {
         let has_paid = calls >= CALLS_THAT_PAY;
         self.needed = if has_paid { LEAST_STREAK } else { MOST_STREAK.min(self.needed * 2) };
+    }
+}
+
+/// The latest writes that were not served on loan. Each such write ends every loan for writing, so
+/// the files that a node writes by turns are lent together.
+#[derive(Default)]
+pub struct RecentWrites(VecDeque<(NodeId, Fd)>);
+
+impl RecentWrites {
+    pub fn note(&mut self, node: NodeId, fd: Fd) {
+        self.0.truncate(RECENT_WRITES - 1);
+        self.0.push_front((node, fd));
+    }
+
+    /// What the node has written since another last wrote.
+    pub fn take(&mut self, node: NodeId) -> BTreeSet<Fd> {
+        self.0.drain(..).take_while(|it| it.0 == node).map(|it| it.1).collect()
     }
 }

@@ -9,6 +9,7 @@ mod serve;
 use std::sync::{Arc, OnceLock};
 
 pub use habit::Habit;
+use habit::RecentWrites;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::{Call, Caller, FileCall, ProcessCall, Subject};
@@ -32,6 +33,7 @@ pub struct Loans {
 #[derive(Default)]
 struct State {
     lender: Lender<Lent>,
+    recent_writes: RecentWrites,
     /// Whether a thread is looking out for changes by other processes.
     is_watched: bool,
     is_abandoned: bool,

@@ -15,6 +15,7 @@ use super::habit::Use;
 use super::{Lent, Loans, News};
 use crate::Asker;
 use crate::files::request::Request;
+use crate::files::stamp::{has_telling_times, has_writer, show_next_store};
 use crate::files::{Description, Files, Kind, is_settled};
 
 /// Bounds a node's buffers, at two chunks each.
@@ -43,7 +44,9 @@ impl Stamp {
 /// Whether another process has changed what was read ahead.
 fn is_stale(loan: &Loan<Lent>) -> bool {
     let Lent { file, stamp, .. } = &loan.file;
-    !loan.pledge.writes && fstat(file).map(|it| Stamp::of(&it)) != Ok(*stamp)
+    let may_be_stored_to = || !has_telling_times(file) && has_writer(file) != Some(false);
+    !loan.pledge.writes
+        && (fstat(file).map(|it| Stamp::of(&it)) != Ok(*stamp) || may_be_stored_to())
 }
 
 /// A descriptor, and what a call found and left, if a loan could have served it.
@@ -90,10 +93,38 @@ impl Request<'_> {
                 return file.habit.lock().interrupt();
             };
             let has_earned = file.habit.lock().note(node, before, after);
-            if has_earned {
+            if after == Use::Write {
+                self.offer_to_write(node, fd, has_earned);
+            } else if has_earned {
                 self.offer(node, fd, file, after);
             }
         }
+    }
+
+    fn offer_to_write(&self, node: NodeId, fd: Fd, has_earned: bool) {
+        let mut state = self.files.loans.state.lock();
+        state.recent_writes.note(node, fd);
+        let together = has_earned.then(|| state.recent_writes.take(node));
+        drop(state);
+        for fd in together.into_iter().flatten() {
+            // The number may lead to another file by now. One that has been written is ready for more.
+            if let Ok(file) = self.with_table(|table| table.get(fd))
+                && file.habit.lock().has_written
+                && self.files.unlogged_offset(&file).is_none()
+            {
+                self.offer(node, fd, file, Use::Write);
+            }
+        }
+    }
+
+    /// Whether any store to the file from now on would be noticed.
+    fn will_show_stores(&self, file: &Description, stamp: Stamp) -> bool {
+        if !has_telling_times(file) {
+            return has_writer(file) == Some(false);
+        }
+        let will_show = file.habit.lock().vetted == Some(stamp) || show_next_store(self.job, file);
+        file.habit.lock().vetted = will_show.then_some(stamp);
+        will_show
     }
 
     /// The file is examined under the lender's lock, so no call can start on it meanwhile.
@@ -107,16 +138,16 @@ impl Request<'_> {
         };
         // This may take a while, so it comes before the lock.
         let status = fstat(&file).ok()?;
+        let vetted = Stamp::of(&status);
         if !pledge.writes {
             self.terms(fd, &file, &status, purpose)
-                .filter(|_| !self.files.sharers.may_store_unseen(file.inode, &status))?;
+                .filter(|_| self.will_show_stores(&file, vetted))?;
         }
-        let vetted = Stamp::of(&status);
 
         let mut state = loans.state.lock();
         let is_open =
             self.with_table(|table| table.get(fd)).is_ok_and(|it| Arc::ptr_eq(&it, &file));
-        if !is_open || !state.lender.may_lend(&pledge) {
+        if !is_open || !state.lender.may_lend(node, &pledge) {
             return None;
         }
         let status = fstat(&file).ok().filter(|it| pledge.writes || Stamp::of(it) == vetted)?;
@@ -146,7 +177,11 @@ impl Request<'_> {
         }
         if purpose == Use::Write {
             let is_urgent = flags.intersects(OFlags::SYNC) || fd.0 == libc::STDERR_FILENO;
-            let may_lag = !is_urgent && !mapped.includes(file.inode) && self.files.has_room(file);
+            // A write on loan could overtake a store to a mapping, or be overtaken by one.
+            let may_lag = !is_urgent
+                && !mapped.includes(file.inode)
+                && !mapped.may_hold_stores()
+                && self.files.has_room(file);
             return may_lag.then_some(Terms::Writing);
         }
         let offset = tell(file).ok()?;
@@ -189,7 +224,7 @@ impl Loans {
         let stale = reading.filter(|loan| news == News::Told || is_stale(loan));
         let stale: Vec<u128> = stale.map(|loan| loan.pledge.inode).collect();
         drop(state);
-        stale.into_iter().for_each(|inode| drop(self.embargo(Scope::Change(inode))));
+        stale.into_iter().for_each(|inode| drop(self.embargo(Scope::File(inode))));
     }
 
     /// Recalls what was read ahead from files that other processes have changed since.

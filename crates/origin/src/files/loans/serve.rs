@@ -1,11 +1,13 @@
 //! What borrowers ask for.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{SeekFrom, seek, tell};
+use serde_bytes::ByteBuf;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Position;
 use tessellate_protocol::loan::{Descriptor, Terms, ToBorrower, ToLender};
@@ -19,6 +21,8 @@ use crate::files::request::Stop;
 
 /// The answer to a smaller store is delayed, so that the node gathers more for the next.
 const WORTHWHILE_STORE: usize = 256 << 10;
+/// A real call costs as much as copying so many bytes.
+const BYTES_PER_CALL: usize = 1 << 10;
 const GATHERING_TIME: Duration = Duration::from_millis(5);
 
 impl Job {
@@ -29,7 +33,7 @@ impl Job {
             ToLender::Fetch { from, len } => {
                 self.pool.run(move || job.fetch(node, loan, from, len))
             }
-            ToLender::Store(bytes) => self.pool.run(move || job.store(node, loan, &bytes)),
+            ToLender::Store(runs) => self.pool.run(move || job.store(node, loan, &runs)),
             ToLender::Return { offset, calls } => self.take_back(node, loan, offset, calls),
         }
     }
@@ -47,27 +51,35 @@ impl Job {
     }
 
     /// A store that fails is never answered, so no checkpoint or exit can get past it.
-    fn store(&self, node: NodeId, loan: Descriptor, bytes: &[u8]) {
+    fn store(&self, node: NodeId, loan: Descriptor, runs: &[(Descriptor, ByteBuf)]) {
         let loans = &self.files.loans;
         let is_retired = self.is_retired.read();
-        let Some(file) = self.lent_file(loan).filter(|_| !*is_retired) else { return };
-        let goes_on = match self.write_all(&file, bytes) {
-            Ok(()) => self.files.has_room(&file),
-            // As if the bytes had been in the pipe when its reader left. The next write finds out.
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => false,
-            Err(error) => {
-                let what = "a write that the program was told had succeeded has failed";
-                return self.events.halt(&format!("{}: {what}: {error}", name_of(&file)));
+        let (mut files, mut goes_on) = (BTreeMap::new(), true);
+        for (name, bytes) in runs {
+            let file = files.entry(*name).or_insert_with(|| self.lent_file(*name));
+            let Some(file) = file.as_ref().filter(|_| !*is_retired) else { return };
+            match self.write_all(file, bytes) {
+                Ok(()) => {}
+                // As if the bytes had been in the pipe when its reader left. The next write finds out.
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => goes_on = false,
+                Err(error) => {
+                    let what = "a write that the program was told had succeeded has failed";
+                    return self.events.halt(&format!("{}: {what}: {error}", name_of(file)));
+                }
             }
-        };
-        if !goes_on {
+        }
+        if !goes_on || !files.values().flatten().all(|file| self.files.has_room(file)) {
             loans.update(|lender| lender.recall(|it| it.pledge.descriptor == loan));
         }
-        drop((file, is_retired));
+        drop((files, is_retired));
 
-        if bytes.len() < WORTHWHILE_STORE {
-            let is_unhurried =
-                |state: &mut State| state.lender.find(loan).is_some_and(|it| !it.is_recalled);
+        let weight = runs.iter().map(|(_, bytes)| bytes.len() + BYTES_PER_CALL).sum::<usize>();
+        if weight < WORTHWHILE_STORE {
+            let is_unhurried = |state: &mut State| {
+                let is_wanted =
+                    state.lender.loans().iter().any(|it| it.pledge.writes && it.is_recalled);
+                state.lender.find(loan).is_some() && !is_wanted
+            };
             loans.changed.wait_while_for(&mut loans.state.lock(), is_unhurried, GATHERING_TIME);
         }
         loans.send(node, loan, ToBorrower::Stored);

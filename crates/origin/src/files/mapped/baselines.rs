@@ -29,7 +29,7 @@ enum Content {
     Hash([u8; 16]),
 }
 
-/// The program and another process have both changed a page, and either version could lose data.
+/// Another process has changed a page that the program holds.
 #[derive(Debug, PartialEq)]
 pub struct Conflict;
 
@@ -39,15 +39,24 @@ impl Baselines {
         for (page, at) in bytes.chunks(PAGE).zip((offset..).step_by(PAGE)) {
             let page = padded(page);
             if !self.of(file, at).any(|it| it.is(&page)) {
-                self.add(file, at, &page, false);
+                self.add(file, at, &page);
             }
         }
     }
 
     /// The program's changes to the page `ours` are in the file.
-    pub fn note_saved(&mut self, file: FileId, at: u64, ours: &[u8], needs_copy: bool) {
+    pub fn note_saved(&mut self, file: FileId, at: u64, ours: &[u8]) {
         self.forget(file, at..at + 1);
-        self.add(file, at, &padded(ours), needs_copy);
+        self.add(file, at, &padded(ours));
+    }
+
+    /// Whether the file, which has `theirs`, is as each copy of that page was.
+    pub fn agree_with(&self, file: FileId, at: u64, theirs: &[u8]) -> bool {
+        self.of(file, at).all(|it| it.is(&padded(theirs)))
+    }
+
+    pub fn first_page(&self, file: FileId, from: u64) -> Option<u64> {
+        self.pages.range((file, from, 0)..(file, u64::MAX, 0)).next().map(|(key, _)| key.1)
     }
 
     /// The parts of the page `ours` that must be written over `theirs`, which is what the file has.
@@ -58,6 +67,9 @@ impl Baselines {
         theirs: &[u8],
         occasion: &Occasion,
     ) -> Result<Vec<Range<usize>>, Conflict> {
+        if *occasion == Occasion::Plain && !self.agree_with(file, at, theirs) {
+            return Err(Conflict);
+        }
         let known = Vec::from_iter(self.of(file, at));
         let is_known = |page: &[u8]| known.iter().any(|it| it.is(&padded(page)));
         // What another process has written over a patch is not for the program's copy to undo.
@@ -88,8 +100,7 @@ impl Baselines {
             _ if known.is_empty() || is_known(theirs) => Ok(all()),
             [Content::Repeated(byte)] => merge_with(&[*byte; PAGE]),
             [Content::Copy(old)] => merge_with(old),
-            _ if matches!(occasion, Occasion::AfterPatch { .. }) => Ok(all()),
-            _ => Err(Conflict),
+            _ => Ok(all()),
         }
     }
 
@@ -103,10 +114,10 @@ impl Baselines {
         self.pages.range((file, at, 0)..(file, at + 1, 0)).map(|(_, content)| content)
     }
 
-    fn add(&mut self, file: FileId, at: u64, page: &[u8; PAGE], needs_copy: bool) {
+    fn add(&mut self, file: FileId, at: u64, page: &[u8; PAGE]) {
         let content = if *page == [page[0]; PAGE] {
             Content::Repeated(page[0])
-        } else if needs_copy || self.copies < MOST_COPIES {
+        } else if self.copies < MOST_COPIES {
             self.copies += 1;
             Content::Copy(page[..].into())
         } else {
@@ -128,7 +139,7 @@ impl Content {
 }
 
 /// A mapping shows zeroes beyond the end of its file.
-fn padded(bytes: &[u8]) -> [u8; PAGE] {
+pub fn padded(bytes: &[u8]) -> [u8; PAGE] {
     let mut page = [0; PAGE];
     page[..bytes.len()].copy_from_slice(bytes);
     page
@@ -177,21 +188,17 @@ mod tests {
     }
 
     #[test]
-    fn only_the_programs_own_changes_are_written() {
-        let mut baselines = Baselines::default();
-        baselines.note_read(FILE, 0, b"abcd");
-        assert_eq!(saved(&baselines, b"abcd", b"aXcd").unwrap(), b"aXcd");
-        assert_eq!(saved(&baselines, b"1bc2", b"aXcd").unwrap(), b"1Xc2");
-        baselines.note_saved(FILE, 0, b"1bc2", false);
-        assert_eq!(saved(&baselines, b"abcd", b"1Xc2").unwrap(), b"aXcd");
-    }
-
-    #[test]
-    fn two_writes_to_the_same_bytes_are_never_mixed() {
-        let mut baselines = Baselines::default();
-        baselines.note_read(FILE, 0, b"abcd");
-        assert_eq!(saved(&baselines, b"123d", b"XYcd").unwrap(), b"123d");
-        assert_eq!(saved(&baselines, b"1b3d", b"XYcd"), Err(Conflict));
+    fn a_page_that_another_process_has_changed_is_a_conflict() {
+        for copies in [0, MOST_COPIES] {
+            let mut baselines = Baselines { copies, ..Baselines::default() };
+            baselines.note_read(FILE, 0, b"abcd");
+            assert_eq!(saved(&baselines, b"1bc2", b"abcd").unwrap(), b"1bc2");
+            for ours in [b"abcd", b"1bc2", b"aXcd"] {
+                assert_eq!(saved(&baselines, ours, b"aXcd"), Err(Conflict));
+            }
+            baselines.note_saved(FILE, 0, b"1bc2");
+            assert_eq!(saved(&baselines, b"abcd", b"1bc2").unwrap(), b"abcd");
+        }
     }
 
     #[test]
@@ -216,14 +223,5 @@ mod tests {
             let occasion = Occasion::AfterPatch { start: 1, bytes: b"PP".to_vec().into() };
             assert_eq!(baselines.changes((FILE, 0), b"aPPd", b"aXXd", &occasion), Ok(Vec::new()));
         }
-    }
-
-    #[test]
-    fn with_only_a_hash_a_page_that_both_have_changed_is_a_conflict() {
-        let mut baselines = Baselines { copies: MOST_COPIES, ..Baselines::default() };
-        baselines.note_read(FILE, 0, b"abcd");
-        assert_eq!(saved(&baselines, b"abcd", b"aXcd").unwrap(), b"aXcd");
-        assert_eq!(saved(&baselines, b"1bcd", b"abcd").unwrap(), b"1bcd");
-        assert_eq!(saved(&baselines, b"1bcd", b"aXcd"), Err(Conflict));
     }
 }

@@ -10,6 +10,7 @@ use tessellate_linux::calls::{Copies, Fd, FileReply, Occasion, Overlap, Position
 use tessellate_types::{FileId, Sharing, Tid};
 
 use super::baselines::PAGE;
+use super::copies::changed_under_job;
 use super::{Known, Mapped, WRITE_SEALS, direct};
 use crate::files::read::read_once;
 use crate::files::request::{DONE, Outcome, Request, Stop};
@@ -22,6 +23,9 @@ const CANCEL_POLL: Duration = Duration::from_millis(10);
 impl Request<'_> {
     pub fn map(&self, fd: Fd, shared: bool, write: bool, len: u64) -> Outcome {
         let (file, mapped) = (self.file(fd)?, &self.files.mapped);
+        if mapped.needs_sweep(self.caller.thread, &file) {
+            return Ok(FileReply::NeedsSweep);
+        }
         self.will_change(file.kind)?;
         // A private mapping starts as a copy of the file, stores so far included.
         if !shared {
@@ -31,14 +35,6 @@ impl Request<'_> {
         if shared && matches!(reply, FileReply::Mappable { file: Some(_), writable: true }) {
             self.job.table.lock().saves_at_end = true;
         }
-        if let FileReply::Mappable { file: Some(id), .. } = reply
-            && shared
-            && !mapped.is_direct(id)
-            && { mapped.watch.lock().includes(id) }
-            && self.files.sharers.has_writer(file.inode)
-        {
-            mapped.distrust_times(id);
-        }
         // Changes that began earlier will not bring the mapping up to date, so they must end first.
         let mut changing = mapped.changing.lock();
         while changing.values().any(|inode| *inode == file.inode) {
@@ -46,6 +42,35 @@ impl Request<'_> {
             mapped.change_ended.wait_for(&mut changing, CANCEL_POLL);
         }
         Ok(reply)
+    }
+
+    pub fn read_mapped(
+        &self,
+        id: FileId,
+        offset: u64,
+        len: u64,
+        is_shared: bool,
+        will_be_saved: bool,
+    ) -> Outcome {
+        let mapped = &self.files.mapped;
+        let Some(file) = mapped.reader(id) else { return Ok(FileReply::Bytes(Vec::new().into())) };
+        let is_watched = mapped.watch.lock().includes(id);
+        let read = || read_once(&file, Position::At(offset), len as usize);
+        let bytes = if will_be_saved {
+            self.will_hold_stores(id, &file)?;
+            let mut baselines = mapped.baselines.lock();
+            read().inspect(|bytes| baselines.note_read(id, offset, bytes))?
+        } else if is_shared && is_watched {
+            mapped.read_pages.read(id, &file, offset, len)?
+        } else {
+            read()?
+        };
+        let checked = mapped.check_if_program(id).and_then(|()| match is_watched {
+            true => Ok(()),
+            false => mapped.note_served(id, offset, &bytes),
+        });
+        checked.map_err(|why| self.halt(&why.to_string()))?;
+        Ok(if is_watched { FileReply::Bytes(bytes.into()) } else { FileReply::Code(bytes.into()) })
     }
 
     /// Bytes that are unchanged are left alone, so holes stay holes and times stay as they were.
@@ -60,32 +85,27 @@ impl Request<'_> {
         let Some(Mapped { reader, writer: Some(writer), .. }) = mapped else {
             return Err(Errno::EACCES.into());
         };
-        self.files.mapped.begin_own_change(self.caller.thread, id);
+        self.files.mapped.begin_own_change(
+            self.caller.thread,
+            id,
+            offset..offset + bytes.len() as u64,
+        );
         let mut baselines = self.files.mapped.baselines.lock();
         let stored = read_once(&reader, Position::At(offset), bytes.len())?;
         let mode = Mode::from_raw_mode(fstat(&writer)?.st_mode);
         let pages = bytes[..stored.len()].chunks(PAGE).zip(stored.chunks(PAGE));
         for ((ours, theirs), at) in pages.zip((offset..).step_by(PAGE)) {
             let Ok(changes) = baselines.changes((id, at), ours, theirs, occasion) else {
-                self.job.events.halt(&format!(
-                    "the program and another process have both changed the page at byte {at} of the \
-                     mapped file {}, and their changes cannot be merged: give each its own pages",
-                    reader.path().unwrap_or_default().escape_ascii()
-                ));
-                return Err(Errno(libc::EIO).into());
+                return Err(self.halt(&changed_under_job(&reader, at)));
             };
-            let mut now = theirs.to_vec();
             for run in changes {
                 self.files.mapped.watch.lock().note_stored(self.caller.thread, id);
-                now[run.clone()].copy_from_slice(&ours[run.clone()]);
                 let (to, new) = (Position::At(at + run.start as u64), &ours[run]);
                 if self.files.write(&writer, to, new)? < new.len() as u64 {
                     return Err(Errno(libc::ENOSPC).into());
                 }
             }
-            // A hash could not tell the patch from the bytes that another process has changed.
-            let needs_copy = *occasion == Occasion::BeforePatch && now != ours;
-            baselines.note_saved(id, at, ours, needs_copy);
+            baselines.note_saved(id, at, ours);
         }
         // A write clears these bits, and a store does not. Only the owner can set them again.
         let set_id = Mode::SUID | Mode::SGID;
@@ -129,6 +149,11 @@ impl Request<'_> {
             Vec::from_iter(copies.filter(|(id, it)| it.was_shared && !mapped.is_direct(*id)));
         match which {
             Copies::All => {}
+            Copies::Unsaved => {
+                let unsaved = self.job.unsaved_files();
+                copies.retain(|(id, _)| unsaved.contains(id));
+            }
+            Copies::OfOwnProcess => copies.retain(|_| self.caller.process == self.job.pid),
             Copies::Small => copies.retain(|(_, it)| {
                 it.writer.is_some() && it.reader.len().is_ok_and(|len| len <= direct::LARGEST)
             }),
@@ -177,6 +202,8 @@ impl Request<'_> {
         self.files.mapped.patched.lock().retain(|id| files.contains_key(id));
         self.files.mapped.watch.lock().retain(|id| files.contains_key(id));
         self.files.mapped.served.lock().retain(|id, _| files.contains_key(id));
+        self.files.mapped.unsaved.lock().retain(|id, _| files.contains_key(id));
+        self.files.mapped.read_pages.retain(|id| files.contains_key(id));
         *survivors = files.len();
         Ok(DONE)
     }
@@ -205,7 +232,7 @@ impl Request<'_> {
             return Err(Stop::Overlaps(overlap));
         }
         if changes {
-            mapped.begin_own_change(thread, file);
+            mapped.begin_own_change(thread, file, overlap.bytes);
         }
         if changes && !is_direct {
             mapped.patched.lock().insert(file);

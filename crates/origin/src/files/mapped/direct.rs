@@ -1,8 +1,9 @@
 //! Shared mappings that are not copies. No node has their pages, and every load, store and futex
 //! operation is made here, on a real mapping of the file. So other processes see them as on Linux.
 //!
-//! That is slow, so it is for small files, which is what programs talk through. One that is much used
-//! becomes a copy if nobody else seems to want it, and is direct again when a child is started.
+//! That is slow, so it is for small files, which is what programs talk through, and for any that another
+//! process has changed. One that is much used becomes a copy if nobody else seems to want it. A small
+//! one is direct again when a child is started.
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use crate::files::guard::Extent;
 use crate::files::request::{Outcome, Request, Stop};
 
 pub const LARGEST: u64 = 256 << 10;
-/// For one that others have mapped, or whose bytes stand for locks. SQLite's index grows so.
+/// For one whose bytes stand for locks. SQLite's index grows so.
 const LARGEST_IN_DEMAND: u64 = 16 << 20;
 /// After so many accesses it is asked whether the file may be copied, and then ever less often.
 const FIRST_REVIEW: u64 = 1024;
@@ -187,6 +188,7 @@ impl Request<'_> {
             self.job.events.halt(&format!("cannot save a shared mapping to its file: {error}"));
             return Err(Stop::Interrupted);
         }
+        self.files.mapped.note_own_change(id);
         self.files.mapped.watch.lock().note_stored(self.caller.thread, id);
         stored.map(drop)
     }
@@ -203,7 +205,9 @@ impl Request<'_> {
         };
         let len = reader.len()?;
         let may_stay = || !must_copy && self.may_be_wanted(id, len);
-        if may_stay() || len <= LARGEST_IN_DEMAND && self.files.sharers.has_any(reader.inode) {
+        // Those who take turns by a lock can have copies, since no page is kept across one.
+        let takes_turns = len > LARGEST && self.files.has_locks.load(SeqCst);
+        if may_stay() || !takes_turns && self.files.sharers.has_any(reader.inode) {
             return Ok(FileReply::IsDirect(true));
         }
         // That search was slow. A child that begins after this second look will find a copy.
@@ -211,7 +215,7 @@ impl Request<'_> {
         if may_stay() {
             return Ok(FileReply::IsDirect(true));
         }
-        mapped.restamp(id, true);
+        mapped.restamp(id);
         let direct = mapped.direct.lock().remove(&id);
         // A futex's waiters may always be woken early. They wait again where the copy is.
         while let Some(Direct { view: Some(view), waiters, .. }) = &direct

@@ -3,12 +3,14 @@
 
 mod baselines;
 mod calls;
+mod copies;
 mod direct;
 mod program;
+mod read_pages;
 mod served;
 mod watch;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
@@ -20,16 +22,16 @@ use std::time::SystemTime;
 use parking_lot::{Condvar, Mutex, RwLock};
 use rustix::fs::{MemfdFlags, OFlags, SealFlags, fcntl_get_seals, fcntl_getfl, memfd_create};
 use tessellate_linux::Errno;
-use tessellate_linux::calls::{FileReply, Position};
+use tessellate_linux::calls::FileReply;
 use tessellate_types::{FileId, Tid};
 
 pub use self::baselines::Baselines;
 use self::direct::Direct;
 use self::program::Program;
+use self::read_pages::ReadPages;
 pub use self::served::Served;
 use self::watch::Watch;
 use super::description::{Inode, Kind, reopen};
-use super::read::read_once;
 use super::request::Outcome;
 use super::{Description, Files, reopen_as_owner};
 use crate::disk::may_be_remote;
@@ -51,6 +53,11 @@ pub struct MappedFiles {
     known: RwLock<Known>,
     /// Held while a page is read or written too, so that it is in step with the file.
     pub baselines: Mutex<Baselines>,
+    read_pages: ReadPages,
+    /// Those whose copies may hold stores, each with whether it is a memfd. No other lock is taken under it.
+    unsaved: Mutex<BTreeMap<FileId, bool>>,
+    /// The threads that have saved those for the call that they are making.
+    have_saved: Mutex<HashSet<Tid>>,
     /// Held for each direct access too. It comes before `known`, and that before `direct`.
     pub settling: Mutex<()>,
     direct: Mutex<BTreeMap<FileId, Direct>>,
@@ -206,10 +213,6 @@ impl MappedFiles {
         self.known.write().files.entry(id).and_modify(|file| file.was_copied = true);
     }
 
-    pub fn note_dropped(&self, id: FileId) {
-        self.known.write().files.entry(id).and_modify(|file| file.since = SystemTime::now());
-    }
-
     /// With the next id.
     pub fn all(&self) -> (BTreeMap<FileId, Mapped>, u32) {
         let known = self.known.read();
@@ -220,6 +223,9 @@ impl MappedFiles {
         *self.direct.lock() = direct.iter().map(|&id| (id, Direct::default())).collect();
         let ids = files.iter().map(|(&id, mapped)| (mapped.reader.inode, id)).collect();
         let all = Vec::from_iter(files.keys().copied());
+        let copied = files.iter().filter(|(id, it)| it.writer.is_some() && !direct.contains(id));
+        *self.unsaved.lock() =
+            copied.map(|(&id, it)| (id, copies::is_memory_file(&it.reader))).collect();
         *self.known.write() = Known { ids, files, next, ..Known::default() };
         all.into_iter().for_each(|id| self.start_watching(id, true));
     }
@@ -228,6 +234,8 @@ impl MappedFiles {
         *self.known.write() = Known::default();
         self.direct.lock().clear();
         *self.baselines.lock() = Baselines::default();
+        self.read_pages.retain(|_| false);
+        self.unsaved.lock().clear();
         *self.watch.lock() = Watch::default();
         *self.program.lock() = None;
         self.served.lock().clear();
@@ -273,15 +281,6 @@ impl MappedFiles {
         if self.changing.lock().remove(&thread).is_some() {
             self.change_ended.notify_all();
         }
-    }
-
-    pub fn read(&self, id: FileId, offset: u64, len: u64, will_be_saved: bool) -> Outcome {
-        let Some(file) = self.reader(id) else { return Ok(FileReply::Bytes(Vec::new().into())) };
-        let baselines = will_be_saved.then(|| self.baselines.lock());
-        let bytes = read_once(&file, Position::At(offset), len as usize)?;
-        baselines.into_iter().for_each(|mut it| it.note_read(id, offset, &bytes));
-        let is_watched = self.watch.lock().note_read(id, bytes.len() as u64);
-        Ok(if is_watched { FileReply::Bytes(bytes.into()) } else { FileReply::Code(bytes.into()) })
     }
 }
 

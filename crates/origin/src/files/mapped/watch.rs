@@ -1,54 +1,51 @@
-//! Notices when a mapped file has left the job's copies of it behind, and has a thread drop them.
+//! Notices when another process has changed a mapped file, and has a thread drop the job's copies.
+//! The job halts then, if it had a page of a shared mapping that has changed: see [`super::copies`].
 //!
 //! The files are looked at after each call that could tell the program of another process's work, and
 //! the calling thread then runs no further until the copies have gone. For a program that only polls
-//! its mapping, they are also looked at every so often.
+//! its mapping, they are also looked at every so often. Where a store may alter no time, those looks
+//! compare the pages.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem::take;
+use std::ops::Range;
 use std::sync::Weak;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{Stat, fstat};
 use tessellate_linux::calls::{
-    Call, Caller, Errand, FileCall, Position, ProcessCall, ProcessReply, Reply, SigSet,
+    Call, Caller, Errand, FileCall, ProcessCall, ProcessReply, Reply, SigSet,
 };
 use tessellate_types::{FileId, Tid};
 
-use super::{MappedFiles, direct, is_code};
+use super::copies::WHOLE_FILE;
+use super::{MappedFiles, is_code};
 use crate::Job;
 use crate::files::Description;
-use crate::files::read::read_once;
-use crate::files::sharers::Sharers;
+use crate::files::loans::News;
+use crate::files::stamp::{has_writer, is_settled, show_next_store};
 
 const PERIOD: Duration = Duration::from_millis(20);
-/// Looking takes no more than this share of the time. Nor does following one file, beyond the credit.
-/// Otherwise tasks that each fill their own part of a file would do little but drop their pages.
+/// Looking takes no more than this share of the time.
 const REST_PER_WORK: u32 = 10;
-const CREDIT: Duration = Duration::from_secs(30);
-/// Roughly what it takes to read again what has been dropped.
-const NANOS_PER_BYTE: u64 = 2;
-/// A call looks at no more than these, the latest to be mapped.
-const MOST_FILES_PER_CALL: usize = 64;
 
 #[derive(Default)]
 pub struct Watch {
     files: BTreeMap<FileId, Watched>,
     /// The threads that must do [`Errand::ReadFiles`].
     owing: BTreeSet<Tid>,
-    /// Which file each thread is changing.
-    changers: HashMap<Tid, FileId>,
-    /// When a thread last set out to drop copies.
-    began: Option<Instant>,
+    /// Which bytes each thread is changing.
+    changers: HashMap<Tid, (FileId, Range<u64>)>,
 }
 
-#[derive(Default)]
 struct Watched {
     /// As of when the copies were last right. `None` if a further change might not have altered it.
     stamp: Option<Stamp>,
-    /// Of a small file, since a store to a mapping may alter no time.
-    hash: Option<blake3::Hash>,
+    /// Any store since then has altered the stamp.
+    is_timed: bool,
+    /// When no page that the job had was behind the file.
+    right_at: Instant,
     /// Counts the beginnings and ends of the job's own changes, which spoil a look that they overlap.
     version: u64,
     /// By another process.
@@ -56,16 +53,16 @@ struct Watched {
     may_be_private: bool,
     /// Its private mappings are.
     is_behind: bool,
-    bytes_read: u64,
-    is_being_dropped: bool,
-    /// When the work that it has caused will have been made up for.
-    owes_until: Option<Instant>,
 }
 
-impl Watched {
-    fn must_be_dropped(&self) -> bool {
-        self.is_changed && self.owes_until.is_none_or(|end| end <= Instant::now() + CREDIT)
-    }
+/// How hard a look tries.
+#[derive(Clone, Copy, PartialEq)]
+enum Depth {
+    Times,
+    /// If those may not tell, and somebody has the file open to write, it compares what was only read.
+    /// The other pages are compared when they are saved.
+    ReadPages,
+    AllPages,
 }
 
 type Stamp = (i64, i64, u64);
@@ -81,11 +78,6 @@ fn is_worth_watching(file: &Description) -> bool {
 }
 
 impl Watch {
-    /// Returns whether the file is watched.
-    pub fn note_read(&mut self, id: FileId, len: u64) -> bool {
-        self.files.get_mut(&id).map(|it| it.bytes_read += len).is_some()
-    }
-
     /// By way of a shared mapping.
     pub fn note_stored(&mut self, thread: Tid, id: FileId) {
         if let Some(file) = self.files.get_mut(&id).filter(|it| it.may_be_private) {
@@ -110,26 +102,18 @@ impl Watch {
         self.owing.contains(&thread)
     }
 
-    pub fn changed(&mut self) -> Vec<FileId> {
-        self.began.get_or_insert_with(Instant::now);
-        self.files.iter().filter(|(_, it)| it.must_be_dropped()).map(|(&id, _)| id).collect()
+    pub fn changed(&self) -> Vec<FileId> {
+        self.files.iter().filter(|(_, it)| it.is_changed).map(|(&id, _)| id).collect()
     }
 
     /// The shared copies have been dropped.
     pub fn take_behind(&mut self) -> Vec<FileId> {
-        let (now, taken) = (Instant::now(), self.began.take().map(|it| it.elapsed()));
-        for file in self.files.values_mut().filter(|it| it.is_being_dropped) {
-            let reading = Duration::from_nanos(take(&mut file.bytes_read) * NANOS_PER_BYTE);
-            let work = taken.unwrap_or_default().min(CREDIT / REST_PER_WORK) + reading;
-            file.owes_until = Some(file.owes_until.unwrap_or(now).max(now) + work * REST_PER_WORK);
-            file.is_being_dropped = false;
-        }
         let all = self.files.iter_mut();
         all.filter_map(|(&id, it)| take(&mut it.is_behind).then_some(id)).collect()
     }
 
     fn is_due(&self) -> bool {
-        self.files.values().any(|it| it.must_be_dropped() || it.is_behind)
+        self.files.values().any(|it| it.is_changed || it.is_behind)
     }
 }
 
@@ -138,17 +122,35 @@ impl MappedFiles {
     pub(super) fn start_watching(&self, id: FileId, is_private: bool) {
         if !self.watch.lock().includes(id) {
             let Some(file) = self.reader(id).filter(|it| is_worth_watching(it)) else {
-                return self.start_serving(id);
+                self.served.lock().entry(id).or_default();
+                return;
             };
-            let stamp = fstat(&file).ok().map(stamp_of);
-            self.watch.lock().files.entry(id).or_insert(Watched { stamp, ..Watched::default() });
+            let new = Watched {
+                stamp: fstat(&file).ok().map(stamp_of),
+                is_timed: false,
+                right_at: Instant::now(),
+                version: 0,
+                is_changed: false,
+                may_be_private: false,
+                is_behind: false,
+            };
+            self.watch.lock().files.entry(id).or_insert(new);
         }
         self.watch.lock().files.entry(id).and_modify(|it| it.may_be_private |= is_private);
     }
 
-    /// Another process may store to the file without altering its times.
-    pub(super) fn distrust_times(&self, id: FileId) {
-        self.watch.lock().files.entry(id).and_modify(|it| it.stamp = None);
+    /// No node has a page of its shared mappings.
+    pub(super) fn note_afresh(&self, id: FileId) {
+        self.known.write().files.entry(id).and_modify(|file| file.since = SystemTime::now());
+        self.watch.lock().files.entry(id).and_modify(|it| it.right_at = Instant::now());
+    }
+
+    /// When the job's pages were last known to be right, unless the file's times show that they still are.
+    pub(super) fn doubted_since(&self, id: FileId) -> Option<Instant> {
+        let stamp = self.reader(id).and_then(|file| fstat(file).ok()).map(stamp_of);
+        let watch = self.watch.lock();
+        let file = watch.files.get(&id)?;
+        (!file.is_timed || file.is_changed || file.stamp != stamp).then_some(file.right_at)
     }
 
     /// A thread in its turn has found no private mapping of the file.
@@ -160,80 +162,95 @@ impl MappedFiles {
     }
 
     /// The thread's call will change the file, and will itself bring the mappings up to date.
-    pub(super) fn begin_own_change(&self, thread: Tid, id: FileId) {
+    pub(super) fn begin_own_change(&self, thread: Tid, id: FileId, bytes: Range<u64>) {
         self.note_own_change(id);
-        self.look(id, false);
+        self.look(id, Depth::Times);
         let mut watch = self.watch.lock();
-        watch.changers.insert(thread, id);
+        watch.changers.insert(thread, (id, bytes));
         watch.files.entry(id).and_modify(|it| it.version += 1);
     }
 
     pub(super) fn end_own_change(&self, thread: Tid) {
-        let Some(&id) = self.watch.lock().changers.get(&thread) else { return };
-        self.restamp(id, false);
+        let Some((id, bytes)) = self.watch.lock().changers.get(&thread).cloned() else { return };
+        self.read_pages.forget(id, bytes);
+        self.restamp(id);
         self.watch.lock().changers.remove(&thread);
     }
 
-    /// The copies are right as the file is now, or there are none.
-    pub(super) fn restamp(&self, id: FileId, with_hash: bool) {
+    /// The job has changed the file. That may hide another's change from all but a look at the pages.
+    pub(super) fn restamp(&self, id: FileId) {
         let Some(file) = self.reader(id).filter(|_| self.watch.lock().includes(id)) else {
             return;
         };
         let stamp = fstat(&file).ok().map(stamp_of);
-        let hash = with_hash.then(|| hash_of(&file)).flatten();
         self.watch.lock().files.entry(id).and_modify(|it| {
-            (it.stamp, it.hash, it.version) = (it.stamp.and(stamp), hash, it.version + 1)
+            (it.stamp, it.is_timed, it.version) = (it.stamp.and(stamp), false, it.version + 1)
         });
     }
 
     /// No thread runs until the copies of these files have been dropped.
-    pub fn take_changed(&self, sharers: &Sharers) -> Vec<FileId> {
+    pub fn take_changed(&self, job: &Job) -> Vec<FileId> {
         let changed = self.watch.lock().changed();
         for &id in &changed {
+            let is_private = self.watch.lock().files.get(&id).is_some_and(|it| it.may_be_private);
+            // No page of a private mapping is compared, so those are dropped until the times will tell.
+            let will_tell = |file: &Description, status: &Stat| {
+                is_settled(status)
+                    && (has_writer(file) == Some(false) || show_next_store(job, file))
+            };
             let status = self.reader(id).and_then(|file| {
-                fstat(&file).ok().filter(|status| !sharers.may_store_unseen(file.inode, status))
+                fstat(&file).ok().filter(|status| !is_private || will_tell(&file, status))
             });
             self.watch.lock().files.entry(id).and_modify(|it| {
-                (it.stamp, it.hash, it.version) = (status.map(stamp_of), None, it.version + 1);
-                (it.is_changed, it.is_being_dropped) = (false, true);
-                it.is_behind = it.may_be_private;
+                (it.stamp, it.is_timed, it.version) = (status.map(stamp_of), false, it.version + 1);
+                (it.is_changed, it.is_behind) = (false, it.may_be_private);
             });
         }
         changed
     }
 
-    fn look(&self, id: FileId, with_hash: bool) {
+    fn look(&self, id: FileId, depth: Depth) {
+        self.look_and_time(id, depth, |_| false);
+    }
+
+    /// `make_timed` is tried if that may spare later looks the comparing of pages.
+    fn look_and_time(&self, id: FileId, depth: Depth, make_timed: impl Fn(&Description) -> bool) {
         let is_copied = self.get(id).is_some_and(|it| it.was_shared) && !self.is_direct(id);
-        let version = |watch: &Watch| {
-            let is_changing = watch.changers.values().any(|&it| it == id);
+        let state = |watch: &Watch| {
+            let is_changing = watch.changers.values().any(|it| it.0 == id);
             let file = watch.files.get(&id).filter(|it| is_copied || it.may_be_private)?;
-            (!is_changing && !file.is_changed).then_some(file.version)
+            (!is_changing && !file.is_changed).then_some((file.version, file.stamp, file.is_timed))
         };
-        let before = version(&self.watch.lock());
-        let Some(file) = before.and_then(|_| self.reader(id)) else { return };
-        let Ok(stamp) = fstat(&file).map(stamp_of) else { return };
-        let hash = (with_hash && is_copied).then(|| hash_of(&file)).flatten();
+        let Some(before @ (_, stamp, was_timed)) = state(&self.watch.lock()) else { return };
+        let (Some(file), began) = (self.reader(id), Instant::now()) else { return };
+        let Ok(status) = fstat(&file) else { return };
+        let (mut is_changed, mut is_timed) = (stamp != Some(stamp_of(status)), was_timed);
+        if is_copied && !is_changed && !was_timed && depth != Depth::Times {
+            let has_read = self.read_pages.has_any(id);
+            let has_left_read = || self.read_pages.find_changed(id, &file, WHOLE_FILE).is_some();
+            is_timed = has_read && is_settled(&status) && make_timed(&file);
+            is_changed = match depth {
+                Depth::AllPages => has_left_read() || self.has_left_baselines(id, &file),
+                _ => has_read && has_writer(&file) == Some(true) && has_left_read(),
+            };
+        }
         let mut watch = self.watch.lock();
-        if version(&watch) == before {
+        if state(&watch) == Some(before) {
             watch.files.entry(id).and_modify(|it| {
-                it.is_changed =
-                    it.stamp != Some(stamp) || hash.zip(it.hash).is_some_and(|(a, b)| a != b);
-                it.hash = hash.or(it.hash);
+                (it.is_changed, it.is_timed) = (is_changed, is_timed);
+                if !is_changed && depth == Depth::AllPages {
+                    it.right_at = began;
+                }
             });
         }
     }
-}
-
-fn hash_of(file: &Description) -> Option<blake3::Hash> {
-    let len = file.len().ok().filter(|&len| len <= direct::LARGEST)?;
-    Some(blake3::hash(&read_once(file, Position::At(0), len as usize).ok()?))
 }
 
 /// What a call has to do with the watch.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Bearing {
     /// It may tell of another process's work.
-    Tells,
+    Tells(News),
     /// It saves a shared mapping.
     Saves,
     /// It asks for a signal or an errand.
@@ -241,7 +258,12 @@ pub enum Bearing {
 }
 
 impl Job {
-    pub(crate) fn bearing_of(&self, caller: Caller, call: &Call, is_news: bool) -> Option<Bearing> {
+    pub(crate) fn bearing_of(
+        &self,
+        caller: Caller,
+        call: &Call,
+        news: Option<News>,
+    ) -> Option<Bearing> {
         use FileCall::{LockFile, LockRange, WriteMapped};
         if caller.process != self.pid || self.files.mapped.watch.lock().is_idle() {
             return None;
@@ -250,9 +272,9 @@ impl Job {
             Call::Process(ProcessCall::Take(_)) => Some(Bearing::Takes),
             Call::File(WriteMapped { .. }) => Some(Bearing::Saves),
             Call::Process(ProcessCall::Wait { .. })
-            | Call::File(LockFile { .. } | LockRange { .. })
-            | Call::FileAgain(..) => Some(Bearing::Tells),
-            _ => is_news.then_some(Bearing::Tells),
+            | Call::File(LockFile { .. } | LockRange { .. }) => Some(Bearing::Tells(News::Told)),
+            Call::FileAgain(..) => Some(Bearing::Tells(news.unwrap_or(News::Found))),
+            _ => news.map(Bearing::Tells),
         }
     }
 
@@ -263,11 +285,14 @@ impl Job {
             Reply::Process(ProcessReply::Taken(taken)) if bearing == Bearing::Takes => Some(taken),
             _ => None,
         };
-        if bearing == Bearing::Tells || taken.as_ref().is_some_and(|it| it.signal.is_some()) {
-            let files = Vec::from_iter(
-                mapped.watch.lock().files.keys().copied().rev().take(MOST_FILES_PER_CALL),
-            );
-            files.into_iter().for_each(|id| mapped.look(id, false));
+        let depth = match bearing {
+            Bearing::Tells(News::Found) => Some(Depth::Times),
+            Bearing::Tells(News::Told) => Some(Depth::ReadPages),
+            _ => taken.as_ref().is_some_and(|it| it.signal.is_some()).then_some(Depth::ReadPages),
+        };
+        if let Some(depth) = depth {
+            let files = Vec::from_iter(mapped.watch.lock().files.keys().copied());
+            files.into_iter().for_each(|id| mapped.look(id, depth));
         }
         let mut watch = mapped.watch.lock();
         let is_due = watch.is_due();
@@ -308,7 +333,9 @@ impl Job {
             let Some(job) = job.upgrade().filter(|it| !it.table.lock().is_finished) else { return };
             let (mapped, start) = (&job.files.mapped, Instant::now());
             let files = Vec::from_iter(mapped.watch.lock().files.keys().copied());
-            files.into_iter().for_each(|id| mapped.look(id, true));
+            for id in files {
+                mapped.look_and_time(id, Depth::AllPages, |file| show_next_store(&job, file));
+            }
             rest = PERIOD.max(start.elapsed() * REST_PER_WORK);
 
             if mapped.watch.lock().is_due() {

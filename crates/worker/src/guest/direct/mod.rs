@@ -3,7 +3,7 @@
 mod string;
 
 use tessellate_linux::calls::DirectAccess;
-use tessellate_linux::files::review_direct;
+use tessellate_linux::files::{review_direct, save_before_telling};
 use tessellate_linux::{Machine, Thread};
 use tessellate_sys::{Addition, Detached, PageFault, Trap};
 use tessellate_types::{Access, Addr, PAGE_SIZE, Registers, Span, VectorState};
@@ -34,6 +34,10 @@ impl From<(Declined, Addr)> for Undone {
 
 /// Returns what the thread has met meanwhile.
 pub(super) fn on_direct_fault(guest: &mut Guest, thread: &mut Thread, fault: PageFault) -> Trap {
+    // As with `sem_post`, a store here may tell another process of those to a larger file.
+    if fault.access == Access::Write {
+        save_before_telling(guest, thread.caller());
+    }
     let before = (thread.registers, guest.vector_state());
     let undone = match carry_out(guest, &mut thread.registers, fault, &before.1) {
         Ok(trap) => {

@@ -1,0 +1,167 @@
+//! Keeps a copied mapping from giving a wrong answer when another process uses its file.
+//!
+//! - Its stores are saved before any call that could tell another process of them.
+//! - If another process changes a page that the job holds, the job halts. That may be found late,
+//!   but always before the page is given up or the program's status counts.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Result, bail};
+use tessellate_linux::calls::{Call, Caller, FileCall, Groundwork, Position, ProcessCall};
+use tessellate_protocol::loan::Scope;
+use tessellate_types::FileId;
+
+use super::MappedFiles;
+use super::baselines::PAGE;
+use crate::Job;
+use crate::files::read::read_once;
+use crate::files::request::{DONE, Outcome, Request, Stop};
+use crate::files::{Description, Kind};
+
+pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+
+impl MappedFiles {
+    pub fn may_hold_stores(&self) -> bool {
+        !self.unsaved.lock().is_empty()
+    }
+
+    pub fn note_stores_dropped(&self, id: FileId) {
+        self.baselines.lock().forget(id, WHOLE_FILE);
+        self.unsaved.lock().remove(&id);
+    }
+
+    /// Whether the file has changed under a page that was read to be stored to. Unless the caller has
+    /// its turn, the job's own write may be the cause.
+    pub(super) fn has_left_baselines(&self, id: FileId, file: &Description) -> bool {
+        let mut next = 0;
+        loop {
+            let baselines = self.baselines.lock();
+            let Some(at) = baselines.first_page(id, next) else { return false };
+            let page = read_once(file, Position::At(at), PAGE).unwrap_or_default();
+            if !baselines.agree_with(id, at, &page) {
+                return true;
+            }
+            next = at + 1;
+        }
+    }
+}
+
+pub fn changed_under_job(file: &Description, at: u64) -> String {
+    format!(
+        "another process has changed {} at byte {at}, while the program had that page mapped: \
+         let one of them have the file at a time, as with a lock on it",
+        file.path().unwrap_or_default().escape_ascii()
+    )
+}
+
+/// One that only the job and its descendants can have.
+pub fn is_memory_file(file: &Description) -> bool {
+    file.path().is_ok_and(|it| it.starts_with(b"/memfd:"))
+}
+
+impl Job {
+    /// The files whose copies may hold stores that another process could look for.
+    pub(super) fn unsaved_files(&self) -> Vec<FileId> {
+        let mut unsaved = self.files.mapped.unsaved.lock().clone();
+        unsaved.retain(|_, is_memory_file| !*is_memory_file || self.has_descendant());
+        unsaved.into_keys().collect()
+    }
+
+    /// Whether the call must go back to its thread, which will save the copies and make it again.
+    pub(crate) fn must_save_before(&self, caller: Caller, call: &Call) -> bool {
+        let mapped = &self.files.mapped;
+        mapped.may_hold_stores()
+            && !mapped.have_saved.lock().contains(&caller.thread)
+            && self.may_tell(caller, call)
+            && !self.unsaved_files().is_empty()
+    }
+
+    fn may_tell(&self, caller: Caller, call: &Call) -> bool {
+        use FileCall::*;
+        let call = match call {
+            Call::File(call) => call,
+            Call::FileAgain(Groundwork::Resumed { .. }, call) => call,
+            Call::FileAgain(..) => return false,
+            Call::Process(call) => {
+                return matches!(call, ProcessCall::Send(..) | ProcessCall::Wait { .. });
+            }
+        };
+        let kind = |fd| Some(self.files.table(caller.process).ok()?.lock().get(fd).ok()?.kind);
+        match *call {
+            Write { fd, .. } | Copy { to: (fd, _), .. } => kind(fd) != Some(Kind::Device),
+            Close(fd) | DuplicateOnto { onto: fd, .. } => {
+                kind(fd) == Some(Kind::Stream) || self.files.has_locks.load(Relaxed)
+            }
+            Open { flags, .. } => flags as i32 & (libc::O_CREAT | libc::O_ACCMODE) != 0,
+            Change(_) | Socket(..) | CloseRange { .. } | LockRange { .. } | LockFile { .. } => true,
+            _ => false,
+        }
+    }
+
+    /// Fails if another process has changed one of these pages since the job read it. A child may have,
+    /// since the file is read afresh when that is waited for. No change of the job's is half done.
+    fn check_read_pages(&self, id: FileId, bytes: Range<u64>) -> Result<()> {
+        let mapped = &self.files.mapped;
+        if let Some(file) = mapped.reader(id).filter(|_| mapped.read_pages.has_any(id))
+            && let Some(since) = mapped.doubted_since(id)
+            && !self.has_had_descendant_since(since)
+            && let Some(at) = mapped.read_pages.find_changed(id, &file, bytes)
+        {
+            bail!(changed_under_job(&file, at));
+        }
+        Ok(())
+    }
+
+    /// For when the program has ended.
+    pub(crate) fn check_copies(&self) -> Result<()> {
+        self.files
+            .mapped
+            .all()
+            .0
+            .into_keys()
+            .try_for_each(|id| self.check_read_pages(id, WHOLE_FILE))
+    }
+}
+
+impl Request<'_> {
+    /// A page of the file is about to be read for a mapping that can be stored to.
+    pub(super) fn will_hold_stores(&self, id: FileId, file: &Description) -> Outcome<()> {
+        let unsaved = &self.files.mapped.unsaved;
+        if unsaved.lock().contains_key(&id) {
+            return Ok(());
+        }
+        self.embargo(Scope::Writes)?;
+        unsaved.lock().insert(id, is_memory_file(file));
+        Ok(())
+    }
+
+    pub fn note_saved(&self, has_saved: bool) -> Outcome {
+        let (mut threads, thread) = (self.files.mapped.have_saved.lock(), self.caller.thread);
+        let _ = if has_saved { threads.insert(thread) } else { threads.remove(&thread) };
+        Ok(DONE)
+    }
+
+    /// The job is done with its copies of these pages. The caller has its turn.
+    pub fn forget_pages(&self, id: FileId, bytes: Range<u64>) -> Outcome {
+        let mapped = &self.files.mapped;
+        self.job.check_read_pages(id, bytes.clone()).map_err(|why| self.halt(&why.to_string()))?;
+        mapped.read_pages.forget(id, bytes.clone());
+        mapped.baselines.lock().forget(id, bytes);
+        Ok(DONE)
+    }
+
+    /// No node has a page of the file's shared mappings, and no thread runs.
+    pub fn note_dropped(&self, id: FileId) -> Outcome {
+        let mapped = &self.files.mapped;
+        self.forget_pages(id, WHOLE_FILE)?;
+        mapped.note_stores_dropped(id);
+        mapped.note_afresh(id);
+        Ok(DONE)
+    }
+
+    pub fn halt(&self, why: &str) -> Stop {
+        self.job.events.halt(why);
+        tessellate_linux::Errno::EIO.into()
+    }
+}
