@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use signal_hook::iterator::Signals;
 use tessellate_net::{Credentials, Handover};
-use tessellate_store::{Machine, Store};
+use tessellate_store::{Machine, Store, unless_stuck};
 use tessellate_sys::{ours, outsiders, thread as cores};
 
 use crate::orders::{Daemon, Orders, Report, Shelf};
@@ -24,6 +24,8 @@ use crate::{Host, Interface, mirror, slurm};
 const SIGN_OF_LIFE: Duration = Duration::from_secs(2);
 /// The longest time between two questions to Slurm about a silent launcher.
 const RAREST_QUESTION: Duration = Duration::from_secs(60);
+/// A store syncs what it holds as it opens, so a sound disk may take seconds.
+const OPEN_PATIENCE: Duration = Duration::from_secs(20);
 const USE_OWN_DISKS: &str = "put --job-dir on a file system that all nodes share, or keep \
                              checkpoints on their own disks with --store DIR";
 
@@ -70,12 +72,15 @@ fn prepare(proof: &Proof) -> Result<(Orders, Credentials, TcpListener, Option<St
     let (orders, credentials) = take_orders(proof)?;
     orders.host.cores.map(confine).transpose().context("cannot choose cores")?;
     orders.probe.as_ref().map(|probe| check_sharing(probe.as_ref())).transpose()?;
-    let store = open_store(&orders, &credentials)?;
+    let (store, store_failure) = match open_store(&orders, &credentials) {
+        Err(why) if matches!(orders.shelf, Shelf::Own(_)) => (None, Some(format!("{why:#}"))),
+        store => (store?, None),
+    };
     let (listener, address) = listen(&orders.host)?;
     let mirror = matches!(orders.shelf, Shelf::Mirrored(_))
         .then(|| serve_mirror(&orders.host, &credentials).map_err(|why| format!("{why:#}")));
     let has_job_dir = orders.probe.as_ref().is_some_and(|probe| mirror::is_here(probe.as_ref()));
-    tell(Report::Listening(Daemon { address, mirror, has_job_dir }));
+    tell(Report::Listening(Daemon { address, mirror, store_failure, has_job_dir }));
     Ok((orders, credentials, listener, store))
 }
 
@@ -90,7 +95,9 @@ fn take_orders(proof: &Proof) -> Result<(Orders, Credentials)> {
 
 /// At a port of its own, since a store is named by its address.
 fn serve_mirror(host: &Host, credentials: &Credentials) -> Result<String> {
-    let (store, credentials) = (mirror::open(host, credentials)?, credentials.clone());
+    let (own_host, own_credentials) = (host.clone(), credentials.clone());
+    let store = unless_stuck(OPEN_PATIENCE, move || mirror::open(&own_host, &own_credentials))??;
+    let credentials = credentials.clone();
     let (listener, address) = listen(host)?;
     thread::Builder::new().spawn(|| tessellate_node::serve(listener, credentials, Some(store)))?;
     Ok(address)
@@ -146,8 +153,12 @@ fn open_store(
         }
         Shelf::Own(path) => {
             let machine = host.machine.clone().map(Machine).map_or_else(Machine::this, Ok)?;
-            let disk = Path::new(path).parent().map_or(Ok(()), ours::check_place);
-            (path, disk.and_then(|()| Store::open(path.as_ref(), machine, credentials.clone())))
+            let (place, credentials) = (PathBuf::from(path), credentials.clone());
+            let open = move || {
+                place.parent().map_or(Ok(()), ours::check_place)?;
+                Store::open(&place, machine, credentials)
+            };
+            (path, unless_stuck(OPEN_PATIENCE, open).flatten())
         }
     };
     store.map(Some).with_context(|| {

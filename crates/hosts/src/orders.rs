@@ -45,6 +45,8 @@ pub struct Daemon {
     pub address: String,
     /// The same for its mirror, if it was to have one, or why it has none.
     pub mirror: Option<Result<String, String>>,
+    /// Why it has no store on its own disk, if it was to have one. It can still run threads.
+    pub store_failure: Option<String>,
     /// The job's directory is on this very machine.
     pub has_job_dir: bool,
 }
@@ -98,6 +100,7 @@ mod tests {
         let [server, client] = [true, false].map(|has_job_dir| Daemon {
             address: "a:1".into(),
             mirror: Some(Ok("a:2".into())),
+            store_failure: None,
             has_job_dir,
         });
         let both = [&server, &client];

@@ -90,6 +90,7 @@ impl Driver {
                 Ok(End::Exited(status, origin)) if self.is_in_doubt(status, &origin) => {
                     origin.retire();
                     self.board.begin_stopping(status);
+                    self.tell_of_lost_work();
                     return Err(self.step_down());
                 }
                 Ok(End::Exited(status, origin)) => {
@@ -104,7 +105,11 @@ impl Driver {
                 Err(error) if self.adoptee.as_ref().is_some_and(|it| !it.is_handed_over()) => {
                     Err(error)
                 }
-                _ if self.board.is_stopping() => return Err(self.step_down()),
+                Ok(End::Regroup(_)) if self.board.is_stopping() => return Err(self.step_down()),
+                _ if self.board.is_stopping() => {
+                    self.tell_of_lost_work();
+                    return Err(self.step_down());
+                }
                 Ok(End::Regroup(order)) => self.regroup(&order, members.len()),
                 Err(error) => self.bear_failure(error, &members),
             };
@@ -220,6 +225,17 @@ impl Driver {
         }
     }
 
+    /// For a stop that has no checkpoint of its own.
+    fn tell_of_lost_work(&self) {
+        if let Some(saved) = self.board.keeper.record().standing.saved {
+            let lost = self.board.tally.lock().last_commit.elapsed().as_secs_f64().ceil();
+            warn_user(&format!(
+                "the stop made no checkpoint, so the work since {} is lost: about {lost} s",
+                saved.checkpoint
+            ));
+        }
+    }
+
     /// No thread runs and no file is being written, so a successor has nothing to wait for.
     fn step_down(&self) -> Error {
         let (keeper, host) = (&self.board.keeper, self.host.as_ref().expect("it can be stopped"));
@@ -233,7 +249,11 @@ impl Driver {
         });
         host.hurry_when(|| true);
         let left = host.leave();
-        let stepped = keeper.update(|record| drop(record.holder.take_if(|_| left.is_ok())));
+        let stepped = keeper.update(|record| {
+            if left.is_ok() {
+                (record.holder, record.may_have_rival) = (None, false);
+            }
+        });
         match stepped.and(left).and(undone) {
             Err(error) if error.is::<Deposed>() => return error,
             Err(error) => tell_user(format_args!("warning: while stopping: {error:#}")),

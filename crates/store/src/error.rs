@@ -34,6 +34,11 @@ pub enum Cause {
     NoStore,
     #[error("{0}")]
     Disk(String),
+    /// Its daemon answers, so this is not the network's doing.
+    #[error("its disk is stuck, or far too slow")]
+    Stuck,
+    #[error("the checkpoint was given up, since a disk is stuck or far too slow")]
+    Abandoned,
     /// The request may have taken effect, or may yet.
     #[error("it did not answer in time")]
     Silent,
@@ -48,6 +53,11 @@ impl Error {
     /// Whether a newer epoch has taken over, or ended the job.
     pub fn is_fenced(&self) -> bool {
         matches!(self, Error::At { cause: Cause::Fenced(_) | Cause::Closed, .. })
+    }
+
+    /// Whether a daemon is up, and has no disk that works. A full one works.
+    pub fn is_of_disk(&self) -> bool {
+        matches!(self, Error::At { cause: Cause::Disk(_) | Cause::Stuck | Cause::NoStore, .. })
     }
 }
 

@@ -66,7 +66,7 @@ fn rank(ledger: &Ledger) -> impl Ord {
 fn confine(request: &mut Request) -> Option<Epoch> {
     let (job, epoch) = match request {
         Request::Jobs => return None,
-        Request::List(job) => (job, None),
+        Request::List(job) | Request::Trial(job) => (job, None),
         Request::Fence(job, epoch)
         | Request::Witness(job, epoch, _)
         | Request::Forget(job, epoch) => (job, Some(*epoch)),

@@ -7,10 +7,10 @@
 //!
 //! | Who | Uses | To |
 //! |---|---|---|
-//! | a worker | [`Home::writer`] | write to its own node's disk, then copy that to another |
+//! | a worker | [`Home::writer`] | write to its own node's disk, or to a store in its place, then copy that to another |
 //! | the launcher | [`Client::writer`] | write to two stores at once |
 //! | either | [`Reader`] | get a [`Block`]'s bytes from whichever copy is sound |
-//! | the launcher | [`Client`] | list, fence, mark, copy, collect and forget |
+//! | the launcher | [`Client`] | list, fence, mark, copy, collect and forget, and find unfit disks |
 //!
 //! A store is named by its daemon's `HOST:PORT`.
 
@@ -23,6 +23,7 @@ mod request;
 mod scrub;
 pub mod seal;
 mod server;
+mod trial;
 
 pub use client::{Catalog, Client, Home, Reader, RemoteWriter, Routine, Writer, at_each};
 pub use error::{Cause, Error};
@@ -30,3 +31,4 @@ pub use request::Inventory;
 pub use server::{Machine, Store};
 pub use tessellate_protocol::commit::{Ledger, Mark, Refusal};
 pub use tessellate_types::{Author, Block, Checkpoint, Segment};
+pub use trial::unless_stuck;

@@ -56,6 +56,8 @@ pub enum Request {
         to: String,
     },
     Relay(Relay),
+    /// Answered with how many bytes the store has yet to write, and again once it has synced a sample.
+    Trial(JobId),
 }
 
 /// The next bytes of a segment, or `None` after the last.

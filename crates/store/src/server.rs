@@ -18,6 +18,7 @@ use crate::client::{Relay, Routine, Successes, Upload};
 use crate::disk::{Directory, Spool, format, uncache_behind};
 use crate::request::{Answer, PIECE_BYTES, Piece, Progress, Request, TRANSFER_PATIENCE};
 use crate::scrub::Scrubber;
+use crate::trial::write_sample;
 use crate::{Cause, Client, Inventory};
 
 /// A checkpoint may be long in the writing, but a client that is paused for good must not keep its
@@ -127,6 +128,11 @@ impl Store {
             Request::Collect(job, sweep) => session.send(&shelf(job).collect(&sweep)),
             Request::Forget(job, epoch) => session.send(&shelf(job).forget(epoch)),
             Request::Relay(relay) => session.send(&Answer::Ok(self.relay(&relay))),
+            Request::Trial(job) => {
+                session.send(&Answer::Ok(self.directory.backlog_bytes()))?;
+                let sample = |_| Ok(write_sample(&self.directory)?);
+                session.send(&shelf(job).list().and_then(sample))
+            }
             Request::Read { segment, offset, len } => {
                 let bytes = self.directory.read(segment, offset, len.min(PIECE_BYTES as u64));
                 session.send(&bytes.map(ByteBuf::from).map_err(Cause::from))

@@ -80,10 +80,11 @@ fn examine_hired(venue: &Venue, job_dir: &Path, needs: &mut Needs) -> Result<Cha
         needs.room_in_mirrors = Some(room_in_mirrors(free.collect(), daemons.len()));
     }
     let answers = answers.into_iter().map(|answer| {
-        answer.map(|daemon| daemon.address).map_err(|failure| match failure {
+        let daemon = answer.map_err(|failure| match failure {
             Failure::Absent(why) => format!("bring it up, or leave it out ({why})"),
             Failure::Unfit(why) => why,
-        })
+        })?;
+        daemon.store_failure.map_or(Ok(daemon.address), Err)
     });
     let names = venue.hosts.iter().map(|host| host.name.clone());
     let patients = names.zip(answers).map(|(name, address)| Patient { name, address });

@@ -15,12 +15,12 @@
 //!
 //! A job is restored by `Shares` and `Load`, answered by `Loaded`, and then `Start`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Thread;
-use tessellate_store::Catalog;
+use tessellate_store::{Catalog, Error as StoreError};
 use tessellate_types::{Block, Checkpoint, NodeId, Region, Segment, Span, VectorState};
 
 /// With no more than this in flight on each link, a checkpoint's pause need not wait long for it.
@@ -34,7 +34,11 @@ pub const DISK_PATIENCE: Duration = Duration::from_secs(4);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
     /// Opens a segment, and lets prefetches and large reads finish. No more are made until `Resume`.
-    Begin(Checkpoint),
+    Begin {
+        checkpoint: Checkpoint,
+        /// Each node whose store is left out, and the node whose store takes its first copy.
+        hosts: BTreeMap<NodeId, NodeId>,
+    },
     /// With a patience, the answer may be `Busy`.
     Stop(Option<Duration>),
     /// How many threads all nodes together said that they have sent to this one.
@@ -52,6 +56,8 @@ pub enum Step {
         patience: Duration,
     },
     Resume,
+    /// If this checkpoint is still being saved, answer `Saved` without waiting for any disk.
+    GiveUp(Checkpoint),
     /// What this node is to load. What does not fit its budget is passed on to others.
     Shares(Vec<Share>),
     Load(Box<Load>),
@@ -69,7 +75,7 @@ pub enum Progress {
     Busy(Busy),
     Settled,
     Cut(NodeImage),
-    Saved(Result<SavedPages, String>),
+    Saved(Result<SavedPages, StoreError>),
     /// Also names the copies that turned out to be damaged, each with its store.
     Loaded(Result<BTreeSet<(Segment, String)>, String>),
 }

@@ -194,7 +194,11 @@ mod tests {
     fn an_answer_that_overtakes_a_round_does_not_end_it() {
         let mut collector = Collector::new(Tree::new(2, 1), NodeId(0));
         assert!(collector.add(from(1, Progress::Settled)).is_empty());
-        assert!(collector.add(from(1, Progress::Saved(Err(String::new())))).is_empty());
+        let failure = tessellate_store::Error::At {
+            store: String::new(),
+            cause: tessellate_store::Cause::Full,
+        };
+        assert!(collector.add(from(1, Progress::Saved(Err(failure)))).is_empty());
         assert_eq!(collector.take().answers.len(), 2);
         assert_eq!(collector.add(from(0, Progress::Settled)).len(), 1);
     }

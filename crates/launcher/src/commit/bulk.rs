@@ -38,7 +38,7 @@ impl Sink for Storing<'_> {
         let append = move || drop(done.send((writer.append(&bytes), writer)));
         thread::Builder::new().name("store-append".into()).spawn(append)?;
         let mut waited = Duration::ZERO;
-        while !(self.gives_up)(waited) {
+        while !(self.gives_up)(waited) && self.scribe.unfit.lock().is_empty() {
             if let Ok((block, writer)) = outcome.recv_timeout(LOOK) {
                 self.writer = Some(writer);
                 return block.map_err(io::Error::other);

@@ -1,7 +1,7 @@
 //! Chooses among the stores on the members' own disks, for the second copy of each segment.
 
 use std::cmp::Reverse;
-use std::time::{Duration, Instant};
+use std::collections::BTreeSet;
 
 use tessellate_store::Inventory;
 
@@ -11,8 +11,6 @@ use crate::pool::{Member, Name};
 const LEAST_FREE_BYTES: u64 = 4 << 20;
 /// The last checkpoint stays until the next is committed.
 pub const GENERATIONS: u64 = 2;
-/// How long one that has spoilt a checkpoint is left out.
-const REST: Duration = Duration::from_secs(300);
 
 pub struct Mirrors {
     /// Each after the place of the member that it is beside.
@@ -20,8 +18,6 @@ pub struct Mirrors {
     chosen: Vec<(usize, Member)>,
     /// Those that showed room when they were last asked.
     usable: Vec<Name>,
-    /// Taken from the offered, each with when that was.
-    resting: Vec<(Instant, (usize, Member))>,
     members: usize,
     /// How much memory each member may hold, for its checkpoints to fit.
     pub room_bytes: u64,
@@ -29,8 +25,8 @@ pub struct Mirrors {
 
 impl Mirrors {
     pub fn new(offered: Vec<(usize, Member)>, members: usize) -> Mirrors {
-        let (chosen, usable, resting) = Default::default();
-        Mirrors { offered, chosen, usable, resting, members, room_bytes: 0 }
+        let (chosen, usable) = Default::default();
+        Mirrors { offered, chosen, usable, members, room_bytes: 0 }
     }
 
     pub fn offered(&self) -> impl Iterator<Item = &Member> {
@@ -46,22 +42,14 @@ impl Mirrors {
         self.chosen.first().filter(|_| self.usable.len() == 1).map(|&(place, _)| place)
     }
 
-    /// Leaves out the one that `complaint` names, since a disk may show room and yet take nothing.
-    /// Says whether there are others to try. If not, all get another chance.
-    pub fn rest(&mut self, complaint: &str) -> bool {
-        let is_named = |it: &Member| complaint.contains(&format!("the store at {}:", it.address));
-        let Some(index) = self.offered().position(is_named) else { return false };
-        self.resting.push((Instant::now(), self.offered.remove(index)));
-        let has_others = self.offered.iter().any(|(_, it)| self.usable.contains(&it.name));
-        if !has_others {
-            self.offered.extend(self.resting.drain(..).map(|it| it.1));
-        }
-        has_others
+    pub fn has_room_without(&self, names: &BTreeSet<Name>) -> bool {
+        self.usable.iter().any(|name| !names.contains(name))
     }
 
-    pub fn recall_rested(&mut self) {
-        let rested = self.resting.extract_if(.., |(since, _)| since.elapsed() >= REST);
-        self.offered.extend(rested.map(|it| it.1));
+    /// Until the next choice.
+    pub fn drop_from_choice(&mut self, names: &BTreeSet<Name>) {
+        self.chosen.retain(|(_, mirror)| !names.contains(&mirror.name));
+        self.usable.retain(|name| !names.contains(name));
     }
 
     /// `answers` are those of the offered. One that is silent or too full is left out for now.

@@ -2,6 +2,7 @@
 
 mod bulk;
 mod ending;
+mod fitness;
 mod landmark;
 mod manifest;
 mod mirrors;

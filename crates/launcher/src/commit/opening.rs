@@ -9,7 +9,8 @@ use anyhow::{Result, bail, ensure};
 use tessellate_store::{self as store, Catalog, Cause, Client, Reader};
 use tessellate_types::{Epoch, Segment};
 
-use super::roll_call::roll_call;
+use super::fitness::warn_of_left_out;
+use super::roll_call::{Answers, roll_call};
 use super::witness::{self, Outdated};
 use super::{Ending, Manifest, Scribe, Stage};
 use crate::pool::{Member, Pool};
@@ -41,7 +42,8 @@ pub fn begin(keeper: &Arc<Keeper>, pool: &Pool, members: Vec<Member>) -> Opened 
     keeper.trust();
     let client = client(pool, &keeper.record());
     let mirrors = pool.mirrors(&members);
-    let mut scribe = Scribe::new(client, keeper.clone(), (members, vec![]), [].into(), [].into());
+    let (stores, left_out) = ((members, vec![]), pool.left_out.clone());
+    let mut scribe = Scribe::new(client, keeper.clone(), stores, [].into(), [].into(), left_out);
     // They are asked before each checkpoint.
     mirrors.into_iter().for_each(|mirrors| scribe.use_mirrors(mirrors, |_| None));
     let (catalog, damaged, manifest, ending, deserted_epoch) = Default::default();
@@ -70,9 +72,17 @@ pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool, has_run: bool) -> Result<Op
         };
         has_fallen_silent = false;
         let mut can_do_without = false;
-        if let Some(store::Error::At { store, cause }) = error.downcast_ref() {
+        if let Some(failure @ store::Error::At { store, cause }) = error.downcast_ref() {
             let culprit = pool.names().into_iter().find(|name| pool.locate(name).address == *store);
             culprit.iter().for_each(|name| pool.blame(name));
+            let mut caller = client(pool, &keeper.record());
+            caller.patience = RETRY_PAUSE;
+            let is_of_disk =
+                failure.is_of_disk() || *cause == Cause::Silent && caller.can_reach(store);
+            if let Some(name) = culprit.as_ref().filter(|_| is_of_disk) {
+                warn_of_left_out(failure);
+                pool.left_out.add(name);
+            }
             can_do_without = culprit.as_ref().is_some_and(|name| pool.is_failing_mirror(name));
             has_fallen_silent = matches!(cause, Cause::Silent)
                 && culprit.is_some_and(|name| pool.silent.insert(name));
@@ -121,7 +131,7 @@ fn open(
 ) -> Result<Opened> {
     let record = keeper.update(|record| record.standing = record.standing.successor())?;
     let (client, names) = (client(pool, &record), &record.stores | &pool.names());
-    let present = roll_call(&client, pool, &names);
+    let Answers { present, mut diskless } = roll_call(&client, pool, &names);
     if !keeper.is_trusted() {
         let witnessed = present.values().map(|(_, inventory)| inventory.ledger.witnessed);
         witness::check(keeper, witnessed.max().unwrap_or(0))?;
@@ -133,12 +143,23 @@ fn open(
         None => {
             let by_itself = answered().filter(|it| it.address == pool.locate(&it.name).address);
             let up = BTreeSet::from_iter(by_itself.map(|member| &member.name));
-            let chosen = pool.choose(|name| up.contains(name));
-            chosen.iter().map(|member| present[&member.name].0.clone()).collect()
+            let chosen = pool.choose(|name| up.contains(name) || diskless.contains_key(name));
+            let identify = |it: Member| present.get(&it.name).map_or(it, |found| found.0.clone());
+            chosen.into_iter().map(identify).collect()
         }
     };
     ensure!(stores.is_none_or(|all| all.len() == members.len()), "a former node is out of reach");
+    diskless.retain(|name, _| members.iter().any(|member| member.name == *name));
+    if let Some(failure) = diskless.values().next().filter(|_| diskless.len() == members.len()) {
+        bail!("no node's store is left: {failure}");
+    }
     ensure!(!members.is_empty(), "no node is left");
+    for (name, failure) in &diskless {
+        if !pool.left_out.contains(name) {
+            warn_of_left_out(failure);
+            pool.left_out.add(name);
+        }
+    }
 
     let mut catalog = Catalog::default();
     present.values().for_each(|(store, inventory)| catalog.add(&store.address, inventory));
@@ -175,13 +196,16 @@ fn open(
     catalog.outsiders = formers.iter().map(|store| store.address.clone()).collect();
     let machines = present.values().map(|(_, it)| (it.identity.clone(), it.machine.clone()));
     let (machines, mirrors) = (machines.collect(), pool.mirrors(&members));
-    let mut scribe = Scribe::new(client, keeper.clone(), (members, formers), machines, needs);
+    let (stores, left_out) = ((members, formers), pool.left_out.clone());
+    let mut scribe = Scribe::new(client, keeper.clone(), stores, machines, needs, left_out);
+    scribe.begin_without(diskless.into_keys().collect());
     (scribe.turn, scribe.disks) = (attempt, disks);
     scribe.left_behind = pool.stores_left_behind(&scribe.members);
     let answer = |mirror: &Member| present.get(&mirror.name).map(|(_, it)| it.clone());
     mirrors.into_iter().for_each(|mirrors| scribe.use_mirrors(mirrors, answer));
+    catalog.outsiders.extend(scribe.each_left_out().into_iter().map(|store| store.address));
     let known = record.standing.stores();
-    let has_newcomers = scribe.members.iter().any(|it| !known.contains(&it.store));
+    let has_newcomers = scribe.in_use().any(|it| !known.contains(&it.store));
     pool.has_tried_newcomers |= has_newcomers;
     scribe.open(has_newcomers && !has_run && manifest.is_some())?;
     keeper.trust();

@@ -8,7 +8,7 @@ use tessellate_net::Limits;
 use tessellate_store::{Cause, Client, Error, Inventory, Routine, at_each};
 use tessellate_types::{Epoch, JobId};
 
-use crate::pool::{Member, Name, Pool};
+use crate::pool::{Member, Name, Pool, is_local};
 use crate::warn_user;
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -31,6 +31,10 @@ pub fn identify(
         for (node, answer) in answers.into_iter().enumerate() {
             let inventory = match answer {
                 Err(error @ Error::At { cause: Cause::NoStore, .. }) => {
+                    let name = &members[node].name;
+                    if let Some(why) = pool.store_failure(name) {
+                        bail!("cannot use {}: {why}", pool.host(name));
+                    }
                     return Ok(Some(error.to_string()));
                 }
                 Err(Error::At { store, cause: cause @ Cause::Silent }) => {
@@ -56,12 +60,14 @@ pub fn identify(
     })
 }
 
-/// What each store that answers has. One that answers under two names is listed under one.
-pub fn roll_call(
-    client: &Client,
-    pool: &mut Pool,
-    names: &BTreeSet<Name>,
-) -> BTreeMap<Name, (Member, Inventory)> {
+pub struct Answers {
+    /// What each store that answers has. One that answers under two names is listed under one.
+    pub present: BTreeMap<Name, (Member, Inventory)>,
+    /// The nodes that are up, and can run threads, though their disks have failed.
+    pub diskless: BTreeMap<Name, Error>,
+}
+
+pub fn roll_call(client: &Client, pool: &mut Pool, names: &BTreeSet<Name>) -> Answers {
     let mut names = Vec::from_iter(names);
     names.sort_by_key(|name| !pool.is_candidate(name));
     // Not over the tree, which would vouch for a node that only we cannot reach.
@@ -71,7 +77,8 @@ pub fn roll_call(
         let usual = client.limits.stretch(PATIENCE);
         client.patience = if is_doubtful && pool.is_in_haste { HASTE } else { usual };
         let ask = |address: String| {
-            mend_ledger(&client, &address, client.list(&address)?).map(|it| (address, it))
+            mend_ledger(&client, &address, client.list_or_find_stuck(&address)?)
+                .map(|it| (address, it))
         };
         ask(pool.locate(&name).address)
             .or_else(|error| pool.stand_in(&name).map_or(Err(error), ask))
@@ -79,8 +86,18 @@ pub fn roll_call(
     pool.silent.clear();
     let absent = names.iter().zip(&answers).filter(|(_, answer)| answer.is_err());
     pool.absent = absent.map(|(&name, _)| name.clone()).collect();
-    let (mut present, mut identities) = (BTreeMap::new(), BTreeSet::new());
+    let (mut present, mut diskless, mut identities) =
+        (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
     for (name, answer) in names.into_iter().cloned().zip(answers) {
+        if let Err(error @ Error::At { store, cause }) = &answer
+            && error.is_of_disk()
+            && *store == pool.locate(&name).address
+            // A node that is stuck on the job's directory would be stuck on the program's files too.
+            && !(is_local(&name) && *cause == Cause::Stuck)
+        {
+            let why = pool.store_failure(&name).map_or(cause.clone(), |it| Cause::Disk(it.into()));
+            diskless.insert(name.clone(), Error::At { store: store.clone(), cause: why });
+        }
         match answer {
             Ok((address, inventory)) if identities.insert(inventory.identity.clone()) => {
                 let member =
@@ -91,7 +108,7 @@ pub fn roll_call(
             _ => {}
         }
     }
-    present
+    Answers { present, diskless }
 }
 
 /// A store whose ledger is damaged takes nothing until it is fenced, which begins a new one. It is
@@ -107,7 +124,7 @@ pub fn mend_ledger(client: &Client, store: &str, inventory: Inventory) -> Result
 /// As opposed to a machine that answers, and has no daemon or no store.
 fn is_silence(error: &Error) -> bool {
     match error {
-        Error::At { cause: Cause::Silent, .. } => true,
+        Error::At { cause: Cause::Silent | Cause::Stuck, .. } => true,
         Error::At { cause: Cause::Unreachable(why), .. } => {
             why.contains("unreachable") || why.contains("No route")
         }

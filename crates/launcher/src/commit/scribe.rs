@@ -7,6 +7,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use anyhow::{Error, Result, anyhow, ensure};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tessellate_protocol::commit::{Errand, Leader, Outcome, Saved, Setback, Shelf, Step};
 use tessellate_store::{
@@ -17,11 +18,9 @@ use tessellate_sys::Disk;
 use tessellate_types::{Author, Block, Checkpoint, Epoch, Segment};
 
 use super::mirrors::Mirrors;
-use super::roll_call::mend_ledger;
 use super::{Manifest, Stage, witness};
-use crate::pool::Member;
+use crate::pool::{LeftOut, Member, Name};
 use crate::record::{self, Deposed, JobRecord, Keeper, Standing};
-use crate::warn_user;
 
 /// How long to wait for an answer that the job can do without.
 const GLANCE: Duration = Duration::from_secs(2);
@@ -33,21 +32,32 @@ pub struct Scribe {
     pub client: Client,
     pub members: Vec<Member>,
     /// Set if the members' stores are all in the job's directory, which may be lost.
-    mirrors: Option<Mirrors>,
+    pub(super) mirrors: Option<Mirrors>,
     /// Other stores that can be reached, and may hold something.
     formers: Vec<Member>,
     /// The stores in the job's directory that are no member's. A lost node's has no daemon.
     pub left_behind: Vec<PathBuf>,
-    keeper: Arc<Keeper>,
-    leader: Leader<Identity, Block>,
-    machines: BTreeMap<Identity, Machine>,
+    pub(super) keeper: Arc<Keeper>,
+    pub(super) leader: Leader<Identity, Block>,
+    pub(super) machines: BTreeMap<Identity, Machine>,
+    pub(super) left_out: LeftOut,
+    /// The members and mirrors that are left out now. It follows `left_out` only between tasks.
+    pub(super) out: BTreeSet<Name>,
+    /// What trials have found during a checkpoint, and has yet to be acted on.
+    pub(super) unfit: Arc<Mutex<Vec<store::Error>>>,
+    /// Is dropped when a store is left out or taken back.
+    pub(super) choice: Arc<()>,
+    /// Is set then.
+    pub has_changed: bool,
+    /// The size of each segment at each store, as of the last survey.
+    sizes: BTreeMap<Identity, BTreeMap<Segment, u64>>,
     /// The size of each file system that has a store.
     pub disks: BTreeSet<Disk>,
     /// Moves on after each failure, so that a full or distant store is not chosen again and again.
     pub turn: usize,
     /// The last thing that went wrong in the current task.
     complaint: Option<Error>,
-    has_warned_of: BTreeSet<Identity>,
+    pub(super) has_warned_of: BTreeSet<Identity>,
     /// While this is set, an opening stops short of its last step, which is kept here.
     is_on_trial: bool,
     last_step: Option<Step<Identity, Block>>,
@@ -65,10 +75,12 @@ impl Scribe {
         (members, formers): (Vec<Member>, Vec<Member>),
         machines: BTreeMap<Identity, Machine>,
         needs: BTreeSet<Segment>,
+        left_out: LeftOut,
     ) -> Scribe {
         let names = members.iter().map(|member| member.store.clone()).collect();
         let leader = Leader::new(keeper.record().standing, names, needs);
         let (disks, turn, complaint, has_warned_of) = Default::default();
+        let (out, unfit, choice, sizes) = Default::default();
         Scribe {
             client,
             members,
@@ -78,6 +90,12 @@ impl Scribe {
             keeper,
             leader,
             machines,
+            left_out,
+            out,
+            unfit,
+            choice,
+            has_changed: false,
+            sizes,
             disks,
             turn,
             complaint,
@@ -93,10 +111,15 @@ impl Scribe {
         offered: Vec<(usize, Member)>,
         ask: impl Fn(&Member) -> Option<Inventory>,
     ) {
-        let answers = Vec::from_iter(offered.iter().map(|(_, mirror)| ask(mirror)));
+        let names = offered.iter().map(|(_, mirror)| &mirror.name);
+        let failed = BTreeSet::from_iter(names.filter(|it| self.left_out.contains(it)).cloned());
+        // Those are asked again when the others fail.
+        if failed.len() < offered.len() {
+            self.out.extend(failed);
+        }
         self.formers.retain(|former| offered.iter().all(|(_, it)| it.name != former.name));
         self.mirrors = Some(Mirrors::new(offered, self.members.len()));
-        self.choose_mirrors(&answers);
+        self.choose_mirrors(ask);
     }
 
     /// How much memory each member may hold, for the mirrors to have room for its checkpoints.
@@ -110,9 +133,20 @@ impl Scribe {
 
     /// Those of the members that answer soon.
     pub fn inventories(&self) -> Vec<Inventory> {
+        let answers = self.glancing().everywhere(&addresses(self.in_use()), Routine::List);
+        answers.into_iter().flatten().collect()
+    }
+
+    pub(super) fn glancing(&self) -> Client {
         let mut client = self.client.clone();
         client.patience = client.patience.min(GLANCE);
-        client.everywhere(&addresses(&self.members), Routine::List).into_iter().flatten().collect()
+        client
+    }
+
+    /// What this store is known to hold of the committed checkpoint.
+    pub fn committed_bytes(&self, member: &Member) -> u64 {
+        let sizes = self.sizes.get(&member.store);
+        self.leader.kept().iter().filter_map(|segment| sizes?.get(segment)).sum()
     }
 
     pub fn lacks_mirrors(&self) -> bool {
@@ -126,34 +160,24 @@ impl Scribe {
     }
 
     pub fn is_on_one_machine(&self) -> bool {
-        BTreeSet::from_iter(self.members.iter().map(|it| self.machines.get(&it.store))).len() < 2
+        BTreeSet::from_iter(self.in_use().map(|it| self.machines.get(&it.store))).len() < 2
     }
 
-    /// Says whether `error` was a mirror's, which the next attempt can do without. Those of workers
-    /// come as text.
-    pub fn rest_mirror(&mut self, error: &Error) -> bool {
-        !is_refusal(error) && self.mirrors.as_mut().is_some_and(|it| it.rest(&format!("{error:#}")))
+    /// Whether two nodes would be left without this one, but not two with stores in use.
+    pub fn needs_disk_of(&self, name: &str) -> bool {
+        self.members.len() > 2 && self.in_use().filter(|it| it.name != name).count() < 2
     }
 
-    fn check_mirrors(&mut self) {
-        self.mirrors.iter_mut().for_each(Mirrors::recall_rested);
-        let Some(mirrors) = &self.mirrors else { return };
-        let stores = Vec::from_iter(mirrors.offered().map(|mirror| &*mirror.address));
-        let answers = stores.iter().zip(self.client.everywhere(&stores, Routine::List));
-        let mended =
-            Vec::from_iter(answers.map(|(store, it)| mend_ledger(&self.client, store, it?)));
-        self.choose_mirrors(&Vec::from_iter(mended.iter().map(|it| it.clone().ok())));
-        for error in mended.into_iter().filter_map(Result::err) {
-            // Or each step of a commit would wait for it again.
-            if matches!(error, store::Error::At { cause: Cause::Silent, .. }) {
-                self.rest_mirror(&error.into());
-            }
-        }
+    /// Whether the record names other stores than those in use.
+    pub fn has_new_roll(&self) -> bool {
+        self.leader.record().stores() != *self.leader.members()
     }
 
-    fn choose_mirrors(&mut self, answers: &[Option<Inventory>]) {
+    pub(super) fn choose_mirrors(&mut self, ask: impl Fn(&Member) -> Option<Inventory>) {
         let mirrors = self.mirrors.as_mut().expect("they were asked");
-        mirrors.choose(answers);
+        let answer = |it: &Member| ask(it).filter(|_| !self.out.contains(&it.name));
+        let answers = Vec::from_iter(mirrors.offered().map(answer));
+        mirrors.choose(&answers);
         self.disks.extend(answers.iter().flatten().filter_map(|it| it.disk.clone()));
         self.leader.use_mirrors(mirrors.chosen().map(|it| it.store.clone()).collect());
     }
@@ -172,26 +196,28 @@ impl Scribe {
         self.leader.has_doubts()
     }
 
-    /// Checks that every member's store answers, and says whether they are on two machines.
-    pub fn check_machines(&mut self) -> Result<bool> {
-        let answers = self.client.everywhere::<Inventory>(&addresses(&self.members), Routine::List);
-        for (member, answer) in self.members.iter().zip(answers) {
-            let inventory = mend_ledger(&self.client, &member.address, answer?)?;
-            if !inventory.damaged.is_empty() && self.has_warned_of.insert(member.store.clone()) {
-                warn_user(&format!("the store at {} has damaged segments", member.address));
-            }
-            self.disks.extend(inventory.disk);
-            self.machines.insert(member.store.clone(), inventory.machine);
+    /// The place of the member whose store takes this member's first copy.
+    pub fn first_for(&self, index: usize) -> usize {
+        if !self.is_left_out(&self.members[index]) {
+            return index;
         }
-        self.check_mirrors();
-        Ok(self.replica_for(0).is_some())
+        // The next already takes the second copy that this one would have.
+        let others = Vec::from_iter(self.places_from(index));
+        others[(self.turn + 1) % others.len()]
+    }
+
+    /// Of the members whose stores are in use, of which there is at least one.
+    fn places_from(&self, index: usize) -> impl Iterator<Item = usize> {
+        let places = (index..self.members.len()).chain(0..index);
+        places.filter(|&place| !self.is_left_out(&self.members[place]))
     }
 
     /// The store for this member's second copy, after the place of the member that serves it.
     pub fn replica_for(&self, index: usize) -> Option<(usize, &Member)> {
         let machine = |place: usize| self.machines.get(&self.members[place].store);
-        let places = (index..self.members.len()).chain(0..index);
-        let others = Vec::from_iter(places.filter(|&it| machine(it) != machine(index)));
+        let first = self.first_for(index);
+        let others =
+            Vec::from_iter(self.places_from(first).filter(|&it| machine(it) != machine(first)));
         let other = others[self.turn.checked_rem(others.len())?];
         match &self.mirrors {
             None => Some((other, &self.members[other])),
@@ -216,7 +242,7 @@ impl Scribe {
 
     fn pair(&self, first: usize) -> Vec<&Member> {
         let second = self.replica_for(first).map(|(_, store)| store);
-        [Some(&self.members[first]), second].into_iter().flatten().collect()
+        [Some(&self.members[self.first_for(first)]), second].into_iter().flatten().collect()
     }
 
     /// Says where the members have each segment, committed or not.
@@ -243,6 +269,9 @@ impl Scribe {
 
     /// Call it before any thread runs, and before any other task.
     pub fn settle(&mut self) -> Result<()> {
+        if self.in_use().count() < self.members.len() {
+            self.warn_successors()?;
+        }
         self.is_on_trial = false;
         self.last_step.take().map_or(Ok(()), |step| self.follow(step, 0))
     }
@@ -262,16 +291,19 @@ impl Scribe {
     }
 
     /// Between commits, two machines are enough to remember how far the job's directory has come.
+    /// Call it again after a store has been left out or taken back.
     pub fn keep_witnesses(&self, goes_on: impl Fn() -> bool + Send + 'static) -> Result<()> {
-        let two =
-            [self.members.first(), self.replica_for(0).map(|it| it.1).or(self.members.last())];
+        let second = self.replica_for(0).map(|it| it.1).or(self.in_use().last());
+        let (two, choice) = ([self.in_use().next(), second], Arc::downgrade(&self.choice));
+        let goes_on = move || choice.strong_count() > 0 && goes_on();
         let stores = two.into_iter().flatten().map(|member| member.address.clone()).collect();
         witness::keep_reporting(self.client.clone(), self.keeper.clone(), stores, goes_on)
     }
 
     /// Replaces copies that were found damaged. Each is named with its store's address.
     pub fn repair(&self, damaged: &BTreeSet<(Segment, String)>) -> Result<()> {
-        for (segment, to) in damaged {
+        let is_left_out = |store: &str| self.each_left_out().iter().any(|it| it.address == store);
+        for (segment, to) in damaged.iter().filter(|(_, to)| !is_left_out(to)) {
             let mut others = self.reachable().filter(|other| other.address != *to);
             let is_repaired =
                 others.any(|from| self.client.copy(*segment, &from.address, to).is_ok());
@@ -282,8 +314,10 @@ impl Scribe {
 
     /// Deletes what is no longer needed. What a store misses, it is told again the next time.
     pub fn sweep(&mut self, through: Checkpoint) {
-        let ours = self.members.iter().chain(self.mirrors.iter().flat_map(Mirrors::offered));
-        self.ask::<()>(ours.cloned().collect(), Routine::Collect(self.leader.sweep(through)));
+        self.ask::<()>(
+            self.ours().cloned().collect(),
+            Routine::Collect(self.leader.sweep(through)),
+        );
         if let Some(all) = self.leader.dismissal() {
             let formers = mem::take(&mut self.formers);
             self.ask::<()>(formers, Routine::Collect(all.clone()));
@@ -366,7 +400,10 @@ impl Scribe {
     }
 
     fn survey(&mut self) -> Outcome<Identity, Block> {
-        let inventories = self.ask(self.reachable().cloned().collect(), Routine::List);
+        let inventories: BTreeMap<_, Inventory> =
+            self.ask(self.reachable().cloned().collect(), Routine::List);
+        self.sizes =
+            inventories.iter().map(|(name, it)| (name.clone(), it.segments.clone())).collect();
         self.formers.retain(|former| inventories.contains_key(&former.store));
         let mut numbers = BTreeMap::new();
         let shelf = |(name, inventory): (Identity, Inventory)| {
@@ -391,13 +428,18 @@ impl Scribe {
         Ok(at_each(&targets, fill).into_iter().collect::<Result<(), _>>()?)
     }
 
-    fn reachable(&self) -> impl Iterator<Item = &Member> {
+    /// The members' stores and the mirrors, but for those that are left out.
+    pub(super) fn ours(&self) -> impl Iterator<Item = &Member> {
         let mirrors = self.mirrors.iter().flat_map(Mirrors::offered);
-        self.members.iter().chain(mirrors).chain(&self.formers)
+        self.in_use().chain(mirrors.filter(|it| !self.is_left_out(it)))
     }
 
-    fn holders(&self) -> impl Iterator<Item = &Member> {
-        self.members.iter().chain(self.mirrors.iter().flat_map(Mirrors::chosen))
+    pub(super) fn reachable(&self) -> impl Iterator<Item = &Member> {
+        self.ours().chain(&self.formers)
+    }
+
+    pub(super) fn holders(&self) -> impl Iterator<Item = &Member> {
+        self.in_use().chain(self.mirrors.iter().flat_map(Mirrors::chosen))
     }
 
     /// The answers of those that gave one.
@@ -421,20 +463,23 @@ impl Scribe {
     }
 }
 
-fn addresses<'a>(stores: impl IntoIterator<Item = &'a Member>) -> Vec<&'a str> {
+pub(super) fn addresses<'a>(stores: impl IntoIterator<Item = &'a Member>) -> Vec<&'a str> {
     stores.into_iter().map(|store| &*store.address).collect()
 }
 
-pub fn is_dropped_connection(error: &Error) -> bool {
-    error.chain().any(|cause| {
+pub(super) fn of_store(error: &Error) -> Option<&store::Error> {
+    error.chain().find_map(|cause| {
         // The origin's sink wraps it.
         let wrapped = cause.downcast_ref().and_then(io::Error::get_ref);
-        let of_store = cause.downcast_ref().or_else(|| wrapped?.downcast_ref());
-        matches!(
-            of_store,
-            Some(store::Error::At { cause: Cause::Dropped | Cause::Unreachable(_), .. })
-        )
+        cause.downcast_ref().or_else(|| wrapped?.downcast_ref())
     })
+}
+
+pub fn is_dropped_connection(error: &Error) -> bool {
+    matches!(
+        of_store(error),
+        Some(store::Error::At { cause: Cause::Dropped | Cause::Unreachable(_), .. })
+    )
 }
 
 /// Whether a store has said that a newer epoch has begun.

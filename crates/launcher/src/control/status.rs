@@ -58,6 +58,12 @@ pub struct NodeStatus {
     pub threads: Vec<Tid>,
     pub guest_cpu_s: f64,
     pub guest_bytes: u64,
+    /// What its store holds of the committed checkpoint.
+    #[serde(default)]
+    pub checkpoint_bytes: u64,
+    /// Its disk has failed, so other nodes keep its memory.
+    #[serde(default)]
+    pub is_store_left_out: bool,
 }
 
 impl Status {
@@ -121,6 +127,9 @@ impl fmt::Display for Status {
                 "\n{index:>4}  {host:<21} {worker:>8} {guest_cpu_s:>8.1} s {memory:>11} {:>8}",
                 threads.len()
             )?;
+            if node.is_store_left_out {
+                f.write_str("  its store is left out")?;
+            }
         }
         Ok(())
     }

@@ -63,7 +63,7 @@ pub struct Post {
     /// `None` only wakes it.
     pub answers: Sender<Option<(NodeId, Progress)>>,
     /// Apart, since one node's can overtake another's answer to the cut.
-    pub parts: Sender<(NodeId, Result<SavedPages, String>)>,
+    pub parts: Sender<(NodeId, Result<SavedPages, tessellate_store::Error>)>,
 }
 
 pub struct Job {

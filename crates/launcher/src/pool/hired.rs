@@ -38,6 +38,8 @@ pub struct Hired {
     stand_ins: BTreeMap<Name, String>,
     /// The mirror beside each store that has one. `None` if the job needs none.
     pub mirrors: Option<BTreeMap<Name, Name>>,
+    /// Why these have no store on their own disks.
+    pub store_failures: BTreeMap<Name, String>,
     job_dir: Option<PathBuf>,
 }
 
@@ -66,8 +68,9 @@ impl Hired {
         let answers = crew.hire(&Vec::from_iter(venue.hosts.iter().zip(shelves.clone())))?;
         let shelves = names.iter().cloned().zip(shelves).collect();
 
-        let (hosts, addresses, stand_ins, mirrors) = Default::default();
-        let mut hired = Hired { crew, hosts, shelves, addresses, stand_ins, mirrors, job_dir };
+        let (hosts, addresses, stand_ins, mirrors, store_failures) = Default::default();
+        let mut hired =
+            Hired { crew, hosts, shelves, addresses, stand_ins, mirrors, store_failures, job_dir };
         // An allocation still lists the nodes that it has lost.
         let can_do_without = (site.may_lack_hosts || matches!(venue.access, Access::Srun))
             && answers.iter().any(Result::is_ok);
@@ -77,6 +80,9 @@ impl Hired {
                 Ok(daemon) => {
                     hired.hosts.push((name.clone(), host.clone()));
                     hired.addresses.insert(name.clone(), daemon.address.clone());
+                    hired
+                        .store_failures
+                        .extend(daemon.store_failure.clone().map(|why| (name.clone(), why)));
                     started.push(name);
                     daemons.push(daemon);
                 }

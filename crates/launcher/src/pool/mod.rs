@@ -2,6 +2,7 @@
 
 mod cores;
 mod hired;
+mod left_out;
 mod local;
 mod loopback;
 mod scratch;
@@ -18,6 +19,7 @@ use tessellate_net::{Credentials, SlowLink};
 use crate::{Nodes, Site};
 use hired::Hired;
 pub use hired::{OTHER_PLACES, is_mirror};
+pub use left_out::LeftOut;
 use local::Locals;
 pub use local::{is_local, stores_in};
 pub use loopback::hidden_on_loopback;
@@ -53,6 +55,7 @@ pub struct Pool {
     pub is_in_haste: bool,
     /// These did not answer the last roll call.
     pub absent: BTreeSet<Name>,
+    pub left_out: LeftOut,
     /// Some epoch has had a member that the one before had not.
     pub has_tried_newcomers: bool,
     strikes: BTreeMap<Name, u32>,
@@ -108,6 +111,7 @@ impl Pool {
             wanted,
             silent,
             absent,
+            left_out: LeftOut::default(),
             strikes,
             able,
             needs_all: false,
@@ -134,6 +138,11 @@ impl Pool {
     /// For a job that would halt otherwise. Says whether that has brought any node back.
     pub fn replace_dead_daemons(&mut self) -> bool {
         self.hired.as_mut().is_some_and(|it| it.replace_dead(&self.candidates).unwrap_or(false))
+    }
+
+    /// Why the daemon that was started for this node has no store, if it was to have one.
+    pub fn store_failure(&self, name: &Name) -> Option<&str> {
+        self.hired.as_ref()?.store_failures.get(name).map(|why| &**why)
     }
 
     /// The address of a second daemon for this node's store. It runs no worker.

@@ -53,6 +53,7 @@ pub struct JobRecord {
     /// `None` until it is first claimed, and once its launcher has stepped down.
     pub holder: Option<Holder>,
     /// Set until the holder has waited out a launcher whose threads may have been running when it took over.
+    /// Also set once a member's store is left out, since that cannot tell a successor of its worker.
     pub may_have_rival: bool,
     /// The program has ended, and a reader has left part way through its output, as `head` does.
     pub has_lost_reader: bool,

@@ -15,7 +15,7 @@ use super::{Errand, Mark, Record, Roll, Saved, Shelves, Sweep};
 /// until that says `Done` or fails. A step that seemed to fail may still take effect at any time.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Leader<Store: Ord, Block> {
-    /// As last swapped.
+    /// As last swapped, but with the roll of each swap that has been tried since.
     record: Record<Store, Block>,
     members: Roll<Store>,
     /// Set if the members count as one machine, and these as another.
@@ -121,6 +121,19 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         self.mirrors = Some(mirrors);
     }
 
+    /// Leaves failing stores out, or takes mended ones back. Copies count only on these from now on,
+    /// and they become the record's roll with the next commit.
+    pub fn use_members(&mut self, members: Roll<Store>) {
+        assert!(self.task.is_none(), "other members in the middle of a task");
+        self.is_secure &= self.members.is_subset(&members);
+        self.members = members;
+    }
+
+    /// What the record's checkpoint is made of.
+    pub fn kept(&self) -> &BTreeSet<Segment> {
+        &self.kept
+    }
+
     /// The members and the mirrors.
     pub fn holders(&self) -> Roll<Store> {
         self.members.iter().chain(self.mirrors.iter().flatten()).cloned().collect()
@@ -162,6 +175,7 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
     }
 
     /// What former members may delete: everything, but only once the members can do without them.
+    /// It may arrive late, so it is not for a store that may be taken back in this epoch.
     pub fn dismissal(&self) -> Option<Sweep> {
         let (epoch, through) = (self.record.epoch, Checkpoint(0));
         self.is_secure.then(|| Sweep { epoch, through, keep: BTreeSet::new() })
@@ -242,6 +256,8 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         if !self.record.has_half_in(stores) {
             return Err(Setback::NoQuorum);
         }
+        // A swap that seems to fail may yet give a successor this roll, so later marks must name it.
+        self.record.rolls.insert(self.members.clone());
         Ok(Step::Swap(self.next_record()))
     }
 

@@ -15,6 +15,8 @@
 //! 6. Where the members' stores fail as one, *mirrors* hold the second copy, and are marked like
 //!    members. An epoch may begin without any of them, so 3 holds for a salvage from the mirrors
 //!    alone only if every later epoch could mark half of them. They cannot know that themselves.
+//! 7. A member whose disk has failed is no member here. A commit may change the roll as an opening
+//!    does, by marking all of the new one and half of each before it.
 
 mod copies;
 mod leader;

@@ -64,6 +64,33 @@ impl Client {
         self.call(store, &Request::List(self.job))
     }
 
+    /// The same, but silence from a daemon that has taken the call is put down to its disk.
+    pub fn list_or_find_stuck(&self, store: &str) -> Result<Inventory, Error> {
+        let attempt = || match ask(&mut self.dial(store)?, &Request::List(self.job)) {
+            Err(Cause::Silent) => Err(Cause::Stuck),
+            answer => answer,
+        };
+        persist(|| attempt().map_err(|cause| cause.at(store)))
+    }
+
+    /// Has it write and sync a sample. `hear` is told when it has begun, and of the bytes that it
+    /// has to write besides.
+    pub fn try_disk(
+        &self,
+        store: &str,
+        patience: Duration,
+        hear: impl Fn(u64),
+    ) -> Result<(), Error> {
+        let attempt = || {
+            let mut session = self.dial(store)?;
+            wait_up_to(&session, patience)?;
+            hear(0);
+            hear(ask(&mut session, &Request::Trial(self.job))?);
+            answer(&mut session)
+        };
+        persist(|| attempt().map_err(|cause| cause.at(store)))
+    }
+
     /// The jobs that have a commit mark there, whichever this client speaks for.
     pub fn jobs(&self, store: &str) -> Result<Vec<JobId>, Error> {
         self.call(store, &Request::Jobs)
@@ -99,7 +126,7 @@ impl Client {
     /// Has one store send a segment straight to another, and returns once that has synced it.
     /// A damaged copy is never passed on, and one at `to` is replaced.
     pub fn copy(&self, segment: Segment, from: &str, to: &str) -> Result<(), Error> {
-        self.copy_paced(segment, from, to, drop)
+        self.copy_paced(segment, from, to, |_| Ok(()))
     }
 
     /// The same. `pace` hears how long each batch took to arrive, and nothing is sent until it returns.
@@ -108,7 +135,7 @@ impl Client {
         segment: Segment,
         from: &str,
         to: &str,
-        pace: impl Fn(Duration),
+        pace: impl Fn(Duration) -> Answer<()>,
     ) -> Result<(), Error> {
         let attempt = || -> Answer<Result<(), Error>> {
             let mut session = self.dial(from)?;
@@ -119,7 +146,7 @@ impl Client {
                 let began = Instant::now();
                 match answer(&mut session)? {
                     Progress::Moving => {
-                        pace(began.elapsed());
+                        pace(began.elapsed())?;
                         session.send(&())?;
                     }
                     Progress::Done => return Ok(Ok(())),

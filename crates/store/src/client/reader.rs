@@ -26,7 +26,7 @@ const STRETCH_BYTES: u64 = 64 << 20;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
     holders: BTreeMap<Segment, Vec<String>>,
-    /// Asked last: a node that was left out of the job may be beyond some member's reach.
+    /// Asked last: a store that was left out may be slow, or beyond some member's reach.
     pub outsiders: BTreeSet<String>,
 }
 
@@ -132,8 +132,8 @@ impl Reader {
             let is_suspect = failed_at.is_some_and(|time| time.elapsed() < SUSPICION);
             (
                 is_suspect,
-                self.directory_of(store).is_none(),
                 self.catalog.outsiders.contains(*store),
+                self.directory_of(store).is_none(),
             )
         });
         stores

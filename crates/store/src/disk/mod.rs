@@ -67,6 +67,13 @@ impl Directory {
         Ok(())
     }
 
+    /// The most that the drafts can have yet to write.
+    pub fn backlog_bytes(&self) -> u64 {
+        let drafts = fs::read_dir(self.0.join(DRAFTS)).into_iter().flatten().flatten();
+        let sizes = drafts.filter_map(|draft| Some(draft.metadata().ok()?.len()));
+        sizes.map(|size| size.min(spool::UNSYNCED_LIMIT_BYTES)).sum()
+    }
+
     /// All that it holds. It may just have been copied back from a backup, and we will vouch for it.
     fn sync(&self) -> io::Result<()> {
         // Every job that has ended leaves its ledger, so there is no end to those.

@@ -17,7 +17,7 @@ use crate::Cause;
 
 const SYNC_EVERY_BYTES: u64 = 16 << 20;
 /// Where [`Spool::pace`] starts to wait.
-const UNSYNCED_LIMIT_BYTES: u64 = 128 << 20;
+pub const UNSYNCED_LIMIT_BYTES: u64 = 128 << 20;
 /// The end of the file stays cached, or the next write would have to read half a page back.
 const CACHED_TAIL_BYTES: u64 = 2 << 20;
 
@@ -43,6 +43,7 @@ struct State {
     /// a hole.
     failure: Option<Cause>,
     closing: bool,
+    is_abandoned: bool,
 }
 
 impl Spool {
@@ -92,8 +93,14 @@ impl Spool {
     /// Waits while the disk is far behind.
     pub fn pace(&self) {
         self.0.changed.wait_while(&mut self.0.state.lock(), |state| {
-            state.written - state.synced > UNSYNCED_LIMIT_BYTES
+            state.written - state.synced > UNSYNCED_LIMIT_BYTES && !state.is_abandoned
         });
+    }
+
+    /// Nobody is paced any longer, since the disk may never catch up.
+    pub fn abandon(&self) {
+        self.0.state.lock().is_abandoned = true;
+        self.0.changed.notify_all();
     }
 
     /// Returns once everything is synced. Nothing more may be written.

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use tessellate_store::{Author, Cause, Checkpoint, Error, Mark, Reader, Routine};
+use tessellate_types::NodeId;
 
 use crate::site::{Site, client, data, everything_under, failure, serve};
 
@@ -56,6 +57,38 @@ fn the_second_copy_goes_no_faster_than_its_writer_lets_it() {
     };
     writer.finish_paced(&site.stores[1], rest).unwrap();
     assert_eq!((batches.get(), site.segments(1)), (2, vec![writer.segment()]));
+}
+
+#[test]
+fn a_node_can_save_to_two_other_stores() {
+    let site = Site::of(3);
+    let writer = site.home(0, 0).writer_at(NodeId(1), Checkpoint(1)).unwrap();
+    let block = writer.append(&data(1, 3 << 20)).unwrap();
+    writer.finish(&site.stores[2]).unwrap();
+    assert_eq!([0, 1, 2].map(|node| site.segments(node).len()), [0, 1, 1]);
+    assert_eq!(Reader::new(client(0), site.catalog()).read(&block), Ok(data(1, 3 << 20)));
+}
+
+#[test]
+fn an_abandoned_copy_ends_with_its_batch() {
+    let site = Site::of(2);
+    let writer = site.home(0, 0).writer(Checkpoint(1)).unwrap();
+    writer.append(&data(1, 9 << 20)).unwrap();
+    let outcome = writer.finish_paced(&site.stores[1], |_| drop(writer.abandon()));
+    assert_eq!(outcome, failure(&site.stores[0], Cause::Abandoned));
+    site.assert_tidy();
+    assert_eq!(site.segments(1), []);
+}
+
+#[test]
+fn a_trial_finds_the_one_store_that_takes_no_file() {
+    let site = Site::of(3);
+    assert_eq!(client(0).find_unfit(&site.stores), []);
+    site.assert_tidy();
+    let drafts = site.path(1).join("drafts");
+    fs::remove_dir(&drafts).and_then(|()| fs::write(&drafts, "")).unwrap();
+    let unfit = client(0).find_unfit(&site.stores);
+    assert!(matches!(&unfit[..], [Error::At { store, .. }] if *store == site.stores[1]));
 }
 
 #[test]

@@ -18,6 +18,7 @@ struct State<T> {
     /// Those, and the ones that are being worked on.
     unfinished: usize,
     is_closed: bool,
+    is_abandoned: bool,
 }
 
 impl<T> State<T> {
@@ -28,7 +29,8 @@ impl<T> State<T> {
 
 impl<T> Backlog<T> {
     pub fn new(capacity: usize) -> Backlog<T> {
-        let state = State { items: VecDeque::new(), pushed: 0, unfinished: 0, is_closed: false };
+        let (items, pushed, unfinished, is_closed, is_abandoned) = Default::default();
+        let state = State { items, pushed, unfinished, is_closed, is_abandoned };
         let (has_work, has_room) = Default::default();
         Backlog { capacity, state: Mutex::new(state), has_work, has_room }
     }
@@ -60,7 +62,8 @@ impl<T> Backlog<T> {
 
     /// For one who is in no hurry, and so leaves the room to others.
     pub fn await_fewer_than(&self, count: usize) {
-        self.has_room.wait_while(&mut self.state.lock(), |state| state.unfinished >= count);
+        let must_wait = |state: &mut State<T>| state.unfinished >= count && !state.is_abandoned;
+        self.has_room.wait_while(&mut self.state.lock(), must_wait);
     }
 
     /// Returns once the backlog is closed and empty.
@@ -81,11 +84,12 @@ impl<T> Backlog<T> {
         self.has_work.notify_all();
     }
 
-    /// Closes it, and drops what has not been taken.
+    /// Closes it, and drops what has not been taken. What has been is no longer waited for.
     pub fn abandon(&self) {
         self.close();
         let mut state = self.state.lock();
         state.unfinished -= std::mem::take(&mut state.items).len();
+        state.is_abandoned = true;
         self.has_room.notify_all();
     }
 }

@@ -6,14 +6,14 @@ mod cut;
 mod load;
 mod save;
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use save::Saving;
-use tessellate_store::{Home, Writer};
+use tessellate_store::{Error, Home, Writer};
 use tessellate_types::{Checkpoint, PAGE_SIZE};
 use tessellate_wire::{
     Answer, DRAIN_PATIENCE, DRAINED_BYTES, Index, NodeImage, Progress, Share, Step,
@@ -50,8 +50,8 @@ pub struct Parts {
 
 /// The thread that takes the launcher's steps, one after another.
 pub fn serve(parts: &'static Parts, store: Home, steps: Receiver<Step>) {
-    let mut checkpointer =
-        Checkpointer { parts, store, round: None, shares: Vec::new(), last_saved: Arc::default() };
+    let (round, saving, shares, last_saved) = Default::default();
+    let mut checkpointer = Checkpointer { parts, store, round, saving, shares, last_saved };
     steps.into_iter().for_each(|step| checkpointer.take(step));
 }
 
@@ -59,7 +59,9 @@ struct Checkpointer {
     parts: &'static Parts,
     store: Home,
     /// From `Begin` until `Cut`.
-    round: Option<(Checkpoint, Result<Writer, String>)>,
+    round: Option<(Checkpoint, Result<Writer, Error>)>,
+    /// The last cut, for as long as it is on its way to disk.
+    saving: Weak<Saving>,
     /// From `Shares` until `Load`.
     shares: Vec<Share>,
     /// Emptied by each cut, and set again if saving it succeeds.
@@ -70,9 +72,9 @@ impl Checkpointer {
     fn take(&mut self, step: Step) {
         let Parts { link, relay, memory, splitter, mappings, threads, hosts, .. } = self.parts;
         match step {
-            Step::Begin(checkpoint) => {
-                let writer = self.store.writer(checkpoint).map_err(|error| error.to_string());
-                self.round = Some((checkpoint, writer));
+            Step::Begin { checkpoint, hosts } => {
+                let host = hosts.get(&link.id).copied().unwrap_or(link.id);
+                self.round = Some((checkpoint, self.store.writer_at(host, checkpoint)));
                 drain(memory);
                 report(relay, Progress::Begun);
             }
@@ -107,6 +109,10 @@ impl Checkpointer {
                 memory.set_draining(false);
                 threads.resume_all();
             }
+            Step::GiveUp(checkpoint) => {
+                let saving = self.saving.upgrade().filter(|it| it.checkpoint() == checkpoint);
+                saving.inspect(|saving| saving.give_up());
+            }
             Step::Shares(shares) => self.shares = shares,
             Step::Load(load) => {
                 let shares = std::mem::take(&mut self.shares);
@@ -127,6 +133,7 @@ impl Checkpointer {
         let started = writer.map(|writer| {
             let saving = Arc::new(Saving::new(writer, link));
             memory.copies.begin(saving.clone());
+            self.saving = Arc::downgrade(&saving);
             (saving, cut::cut(memory, link.cores.allowed().len(), &previous))
         });
         let (regions, heap) = mappings.authority.lock().save();
@@ -141,7 +148,7 @@ impl Checkpointer {
                 let ((_until_saved, over), watched) = (mpsc::channel(), saving.clone());
                 link.spawn("save-watch", move || watched.watch(link, patience, over));
                 let snapshots = snapshots.concat();
-                let (index, part) = saving.finish(link, memory, &snapshots, previous, &replica)?;
+                let (index, part) = saving.finish(link, memory, &snapshots, previous, replica)?;
                 *last_saved.lock() = Some((checkpoint, index));
                 Ok(part)
             });

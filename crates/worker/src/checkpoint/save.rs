@@ -1,15 +1,15 @@
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::thread;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
+use std::{iter, thread};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tessellate_net::{Packing, pack};
 use tessellate_protocol::coherence::ExtentSnapshot;
-use tessellate_store::Writer;
-use tessellate_types::{Extent, PAGE_SIZE, PageSet};
+use tessellate_store::{Error, Writer};
+use tessellate_types::{Block, Checkpoint, Extent, PAGE_SIZE, PageSet};
 use tessellate_wire::{Chunk, DISK_PATIENCE, Index, SavedPages, ToLauncher};
 
 use super::backlog::Backlog;
@@ -31,6 +31,7 @@ const LEAST_PACKED_BYTES: u64 = 128 << 20;
 /// Pages are copied under their shard's lock, and written by threads that take no such lock. Whoever
 /// forces a copy then waits for room, so however fast the guest stores, copies never pile up outside the
 /// node's budget. If the disk is stuck, the checkpoint is given up and the guest goes on.
+/// Only threads that can be left behind wait for a disk, so the next checkpoint can go elsewhere.
 pub struct Saving {
     writer: Writer,
     /// Known once the cut is made.
@@ -40,7 +41,10 @@ pub struct Saving {
     /// Since [`Saving::watch`] last looked.
     has_advanced: AtomicBool,
     /// The first error spoils the checkpoint, but never disturbs the job.
-    chunks: Mutex<Result<Vec<(Extent, Chunk)>, String>>,
+    chunks: Mutex<Result<Vec<(Extent, Chunk)>, Error>>,
+    /// The index's place once both copies are synced, or why that is no longer waited for.
+    outcome: Mutex<Option<Result<Block, Error>>>,
+    has_outcome: Condvar,
 }
 
 struct Copied {
@@ -54,7 +58,25 @@ impl Saving {
         let (packs, waiting) = (OnceLock::new(), Backlog::new(MOST_WAITING));
         let cost = Cost::new(link.cores.allowed().len());
         let (has_advanced, chunks) = (AtomicBool::new(false), Mutex::new(Ok(Vec::new())));
-        Saving { writer, packs, waiting, cost, has_advanced, chunks }
+        let (outcome, has_outcome) = Default::default();
+        Saving { writer, packs, waiting, cost, has_advanced, chunks, outcome, has_outcome }
+    }
+
+    pub(super) fn checkpoint(&self) -> Checkpoint {
+        self.writer.segment().checkpoint
+    }
+
+    /// Has [`Saving::finish`] fail soon, whatever the disks do.
+    pub(super) fn give_up(&self) {
+        let error = self.writer.abandon();
+        *self.chunks.lock() = Err(error.clone());
+        self.waiting.abandon();
+        self.conclude(Err(error));
+    }
+
+    fn conclude(&self, outcome: Result<Block, Error>) {
+        self.outcome.lock().get_or_insert(outcome);
+        self.has_outcome.notify_all();
     }
 
     /// Tells the launcher whenever a disk seems to be stuck, and gives up if the guest waits for it,
@@ -67,8 +89,7 @@ impl Saving {
             idle =
                 if self.has_advanced.swap(false, Relaxed) { Duration::ZERO } else { idle + LOOK };
             if idle + LOOK >= DISK_PATIENCE && self.waiting.is_overfull() {
-                *self.chunks.lock() = Err("a node's disk is stuck".into());
-                self.waiting.abandon();
+                self.give_up();
             }
             if idle >= patience {
                 link.tell_launcher(&ToLauncher::SaveStalled(idle));
@@ -91,53 +112,67 @@ impl Saving {
             (Ok(chunks), Ok(block)) => {
                 chunks.push((extent, Chunk { pages, stored: content.stored(), packing, block }));
             }
-            (chunks @ Ok(_), Err(error)) => *chunks = Err(error.to_string()),
+            (chunks @ Ok(_), Err(error)) => *chunks = Err(error),
             (Err(_), _) => {}
         }
     }
 
     /// Saves whatever the guest has not already forced out.
-    fn save_changed(&self, link: &Link, memory: &'static Memory, snapshots: &[ExtentSnapshot]) {
+    fn save_changed(
+        self: &Arc<Self>,
+        link: &'static Link,
+        memory: &'static Memory,
+        snapshots: &[ExtentSnapshot],
+    ) {
         let changed: Vec<_> = snapshots.iter().filter(|snapshot| !snapshot.unchanged).collect();
         let pages: u64 = changed.iter().map(|snapshot| u64::from(snapshot.pages.count())).sum();
         let is_large = pages * PAGE_SIZE >= LEAST_PACKED_BYTES;
         self.packs.get_or_init(|| is_large);
 
         let savers = link.cores.allowed().len().div_ceil(CORES_PER_SAVER);
-        thread::scope(|scope| {
-            // Savers keep half of them busy, and the rest are for copies that the guest forces.
-            for _ in 0..2 * savers {
-                scope.spawn(|| {
-                    self.waiting.serve(|copied| {
-                        // There is room for what pollers have put off.
-                        if memory.bulk.has_work() && !memory.copies.are_piling_up() {
-                            link.cores.ask_for_help();
-                        }
-                        self.write(copied)
-                    });
-                    self.cost.add_core(tessellate_sys::thread::cpu_time());
+        // Savers keep half of them busy, and the rest are for copies that the guest forces.
+        for saving in iter::repeat_n(self, 2 * savers).cloned() {
+            link.spawn("save-write", move || {
+                saving.waiting.serve(|copied| {
+                    // There is room for what pollers have put off.
+                    if memory.bulk.has_work() && !memory.copies.are_piling_up() {
+                        link.cores.ask_for_help();
+                    }
+                    saving.write(copied)
                 });
-            }
-            in_parallel(savers, &changed, |snapshot| {
-                let extent = snapshot.extent;
-                self.waiting.await_fewer_than(savers);
-                memory.step(extent, |shard, host| shard.preserve(host, extent));
-                self.writer.pace();
+                saving.cost.add_core(tessellate_sys::thread::cpu_time());
             });
-            // Each extent was last copied before its own turn ended, so no more can come.
-            self.waiting.close();
-        })
+        }
+        in_parallel(savers, &changed, |snapshot| {
+            let extent = snapshot.extent;
+            self.waiting.await_fewer_than(savers);
+            memory.step(extent, |shard, host| shard.preserve(host, extent));
+            self.writer.pace();
+        });
+        // Each extent was last copied before its own turn ended, so no more can come.
+        self.waiting.close();
+        self.waiting.await_fewer_than(1);
+    }
+
+    /// Ends the segment with its `index`, and makes the second copy.
+    fn seal(&self, link: &Link, memory: &Memory, index: &[u8], to: &str) -> Result<Block, Error> {
+        let block = self.writer.append(index)?;
+        let give_way = |took| {
+            self.has_advanced.store(true, Relaxed);
+            thread::sleep(self.cost.add_batch(took, wants_link(link, memory)));
+        };
+        self.writer.finish_paced(to, give_way).map(|()| block)
     }
 
     /// Returns once the node's part is on two machines.
     pub(super) fn finish(
-        &self,
-        link: &Link,
+        self: &Arc<Self>,
+        link: &'static Link,
         memory: &'static Memory,
         snapshots: &[ExtentSnapshot],
         previous: Index,
-        replica: &str,
-    ) -> Result<(Index, SavedPages), String> {
+        replica: String,
+    ) -> Result<(Index, SavedPages), Error> {
         tessellate_sys::thread::mark_batch();
         self.save_changed(link, memory, snapshots);
         memory.copies.end();
@@ -155,13 +190,14 @@ impl Saving {
         };
         assert!(index.chunks.len() == snapshots.len() && snapshots.iter().all(is_saved));
 
-        let bytes = postcard::to_stdvec(&index).expect("an index can be serialized");
-        let block = self.writer.append(&bytes).map_err(|error| error.to_string())?;
-        let give_way = |took| {
-            self.has_advanced.store(true, Relaxed);
-            thread::sleep(self.cost.add_batch(took, wants_link(link, memory)));
-        };
-        self.writer.finish_paced(replica, give_way).map_err(|error| error.to_string())?;
+        let bytes = tessellate_formats::encode(&index);
+        let saving = self.clone();
+        link.spawn("save-seal", move || {
+            saving.conclude(saving.seal(link, memory, &bytes, &replica))
+        });
+        let mut outcome = self.outcome.lock();
+        self.has_outcome.wait_while(&mut outcome, |it| it.is_none());
+        let block = outcome.take().expect("it was waited for")?;
 
         let mut segments = index.segments();
         segments.insert(block.segment);

@@ -29,6 +29,7 @@ const NOTHING: Budget = Budget {
     lost_disks: 0,
     old_disks: 0,
     lost_directories: 0,
+    store_changes: 0,
 };
 
 const fn scenario(name: &'static str, stores: u8, members: u8, budget: Budget) -> Scenario {
@@ -43,7 +44,9 @@ const TWO: Budget = Budget { checkpoints: 2, ..NOTHING };
 
 const MIRRORED: Budget = Budget { lost_directories: 1, salvages: 1, ..TWO };
 
-pub const SCENARIOS: [Scenario; 12] = [
+const CHANGING: Budget = Budget { store_changes: 2, ..TWO };
+
+pub const SCENARIOS: [Scenario; 15] = [
     scenario("lost-disk", 3, 3, Budget { checkpoints: 3, timeouts: 1, lost_disks: 1, ..NOTHING }),
     scenario("two-launchers", 2, 2, Budget { takeovers: 1, timeouts: 1, ..TWO }),
     scenario("salvage-meets-commit", 3, 3, Budget { salvages: 1, timeouts: 1, ..TWO }),
@@ -51,6 +54,14 @@ pub const SCENARIOS: [Scenario; 12] = [
     scenario("salvage-with-old-disk", 2, 2, Budget { salvages: 1, old_disks: 1, ..TWO }),
     scenario("salvage-and-lead", 2, 2, Budget { salvages: 1, takeovers: 1, ..TWO }),
     scenario("salvage-from-mirrors", 3, 3, Budget { timeouts: 1, ..MIRRORED }),
+    scenario("store-left-out", 3, 3, Budget { timeouts: 1, lost_disks: 1, ..CHANGING }),
+    large(
+        "store-left-out-and-recovery",
+        3,
+        3,
+        Budget { checkpoints: 1, takeovers: 1, timeouts: 1, ..CHANGING },
+    ),
+    large("store-left-out-and-salvage", 3, 3, Budget { salvages: 1, partitions: 1, ..CHANGING }),
     large("mirrors-left-behind", 3, 2, Budget { takeovers: 1, partitions: 1, ..MIRRORED }),
     large("recover-onto-spare", 3, 2, Budget { takeovers: 1, timeouts: 1, lost_disks: 1, ..TWO }),
     large("rival-salvages", 3, 3, Budget { salvages: 2, partitions: 1, ..TWO }),
@@ -99,13 +110,19 @@ pub enum Verdict {
     Idle,
 }
 
-/// Runs one random job, twice. With sound disks a salvage has the user's word, and does without some.
+/// Runs one random job in several ways. With sound disks a salvage has the user's word, and does without some.
 pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<Verdict, String> {
-    run_job(seed, false, bug)?;
-    run_job(seed, true, bug)
+    run_job(seed, seed.is_multiple_of(2), 6, bug)?;
+    run_job(seed, false, 0, bug)?;
+    run_job(seed, true, 0, bug)
 }
 
-fn run_job(seed: u64, may_disk_fail: bool, bug: Option<Bug>) -> Result<Verdict, String> {
+fn run_job(
+    seed: u64,
+    may_disk_fail: bool,
+    store_changes: u8,
+    bug: Option<Bug>,
+) -> Result<Verdict, String> {
     let rng = &mut Pcg64::seed_from_u64(seed);
     let (stores, is_old) = (rng.random_range(2..=6), rng.random_bool(0.5));
     let budget = Budget {
@@ -117,6 +134,7 @@ fn run_job(seed: u64, may_disk_fail: bool, bug: Option<Bug>) -> Result<Verdict, 
         lost_disks: (may_disk_fail && !is_old).into(),
         old_disks: (may_disk_fail && is_old).into(),
         lost_directories: 0,
+        store_changes,
     };
     let mut world = World::new(stores, rng.random_range(2..=stores), budget, bug);
     let (mut trace, mut events, mut favourite) = (Vec::new(), Vec::new(), 0);
@@ -154,6 +172,7 @@ fn weight(event: &Event, favourite: usize, stores: u8) -> f64 {
         Event::Serve(index) | Event::Cut(index) if index == favourite => 100.0,
         Event::Serve(_) | Event::Cut(_) | Event::ServeLate(_) => 3.0,
         Event::TimeOut(index) if index == favourite => 3.0,
+        Event::UseStores(index, _) if index == favourite => 200.0 / f64::from(1 << stores),
         Event::TakeOver { .. } => 1.0 / f64::from(1 << stores),
         _ => 0.1,
     }
@@ -270,6 +289,27 @@ mod tests {
         assert_eq!(lose_directory(None, Some(2)).stores.directories.len(), 1);
         let trusting = lose_directory(Some(Bug::TrustsOldMirrors), Some(2));
         assert_eq!(trusting.history.violation, Some(WENT_BACK));
+    }
+
+    #[test]
+    fn a_dead_store_that_is_left_out_stops_no_commit_and_costs_no_copy() {
+        let mut world = World::new(4, 4, Budget { lost_disks: 2, ..CHANGING }, None);
+        for event in [Event::Cut(0), Event::Kill(1), Event::UseStores(0, [0, 2, 3].into())] {
+            settle(&mut world, event);
+        }
+        let first = world.history.confirmed;
+        assert_eq!(world.stores.copies(first.unwrap()), 2);
+        settle(&mut world, Event::Cut(0));
+        assert!(world.history.confirmed != first && world.history.violation.is_none());
+        assert_eq!(world.stores.directories[0].stores(), [0, 2, 3].into());
+    }
+
+    /// The order arrives after that store has been taken back, and has been given a copy.
+    #[test]
+    fn a_store_that_is_left_out_must_not_be_dismissed() {
+        let scenario =
+            SCENARIOS.iter().find(|it| it.name == "store-left-out-and-recovery").unwrap();
+        assert!(exhaust(scenario, Some(Bug::DismissesLeftOut)).unwrap_err().contains(LOST));
     }
 
     #[test]

@@ -10,6 +10,7 @@ use tessellate_types::{Author, Checkpoint, JobId, Segment};
 
 use super::history::{History, State, state_of};
 use super::stores::{Disk, Request, Stores};
+use super::world::memberships;
 use super::{Bug, Roll, Store};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -34,6 +35,8 @@ enum Role {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Epoch {
     leader: Leader<Store, Segment>,
+    /// Those of its nodes, whether or not they are left out.
+    stores: Roll,
     directory: usize,
     task: Task,
     step: Step<Store, Segment>,
@@ -69,8 +72,16 @@ impl Launcher {
         if around.stores.first_mirror.is_some() {
             leader.use_mirrors(mirrors);
         }
-        let mut epoch =
-            Epoch { leader, directory, task: Task::Sweep, step: Step::Done, memory, attempt };
+        let stores = leader.members().clone();
+        let mut epoch = Epoch {
+            leader,
+            stores,
+            directory,
+            task: Task::Sweep,
+            step: Step::Done,
+            memory,
+            attempt,
+        };
         let mut requests = Vec::new();
         if !is_first && around.bug == Some(Bug::NoOpening) {
             requests = epoch.sweep(around);
@@ -122,6 +133,20 @@ impl Launcher {
         around.history.ran(epoch.memory.replace(part), state_of(epoch.leader.record()), part);
         epoch.task = Task::Save;
         self.requests = epoch.put_twice(part).into();
+    }
+
+    /// Which stores are left out is policy, so every choice of two or more is tried.
+    pub fn other_rolls(&self) -> Vec<Roll> {
+        let Role::Leading(epoch) = &self.role else { return Vec::new() };
+        let is_other = |it: &Roll| self.can_cut() && it.len() > 1 && it != epoch.leader.members();
+        memberships(&epoch.stores, None).filter(is_other).collect()
+    }
+
+    pub fn use_stores(&mut self, stores: Roll, around: &mut Around) {
+        let Role::Leading(epoch) = &mut self.role else { unreachable!("only leaders choose") };
+        epoch.leader.use_members(stores);
+        let step = epoch.leader.mend();
+        self.requests = epoch.begin(Task::Mend, step, around).into();
     }
 
     /// Takes the answer to the first request, which is `None` if there was none in time.
@@ -235,17 +260,22 @@ impl Epoch {
         around: &mut Around,
     ) -> Vec<Request> {
         (self.task, self.step) = (task, step.clone());
-        let by = self.leader.record().epoch;
+        let (by, is_asked) = (self.leader.record().epoch, |&it: &Store| !self.is_left_out(it));
         match step {
             Step::Publish(record) => {
                 around.stores.published.insert(self.segment(Author::Record), record);
                 self.put_twice(self.segment(Author::Record))
             }
-            Step::Survey => (0..around.stores.disks.len() as Store).map(Request::List).collect(),
+            Step::Survey => (0..around.stores.disks.len() as Store)
+                .filter(is_asked)
+                .map(Request::List)
+                .collect(),
             Step::Copy(errands) => (errands.into_iter())
                 .map(|it| Request::Copy { from: it.from, to: it.to, segment: it.segment, by })
                 .collect(),
-            Step::Mark(stores, mark) => stores.iter().map(|&it| Request::Mark(it, mark)).collect(),
+            Step::Mark(stores, mark) => {
+                stores.into_iter().filter(is_asked).map(|it| Request::Mark(it, mark)).collect()
+            }
             Step::Swap(record) => vec![Request::Swap(self.directory, record)],
             Step::Done => unreachable!("a task has a step"),
         }
@@ -262,9 +292,14 @@ impl Epoch {
         }
         let order = |store| match self.leader.holders().contains(&store) {
             true => Some(Request::Sweep(store, sweep.clone())),
+            false if self.is_left_out(store) && around.bug != Some(Bug::DismissesLeftOut) => None,
             false => Some(Request::Sweep(store, self.leader.dismissal()?)),
         };
         (0..around.stores.disks.len() as Store).filter_map(order).collect()
+    }
+
+    fn is_left_out(&self, store: Store) -> bool {
+        self.stores.contains(&store) && !self.leader.members().contains(&store)
     }
 
     fn segment(&self, author: Author) -> Segment {

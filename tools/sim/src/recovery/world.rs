@@ -24,6 +24,8 @@ pub struct Budget {
     pub old_disks: u8,
     /// The job's directory goes, with its stores. A job for which this is not zero has mirrors.
     pub lost_directories: u8,
+    /// Launchers that leave some of their members' stores out in mid-epoch, or take them back.
+    pub store_changes: u8,
 }
 
 /// A mistake made on purpose, to show that the checks would catch it.
@@ -41,6 +43,8 @@ pub enum Bug {
     TrustsOldMirrors,
     /// A salvage does without some stores, though nobody has vouched for the others.
     TrustsMajority,
+    /// A store that is left out is told to empty itself, as a former member's is.
+    DismissesLeftOut,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -49,6 +53,7 @@ pub enum Event {
     TimeOut(usize),
     ServeLate(usize),
     Cut(usize),
+    UseStores(usize, Roll),
     TakeOver { directory: usize, members: Roll, cut_off_from: Option<Store> },
     Salvage { cut_off_from: Option<Store> },
     Kill(Store),
@@ -118,6 +123,11 @@ impl World {
             events.extend(
                 (launcher.can_cut() && budget.checkpoints > 0).then_some(Event::Cut(index)),
             );
+            if budget.store_changes > 0 {
+                events.extend(
+                    launcher.other_rolls().into_iter().map(|it| Event::UseStores(index, it)),
+                );
+            }
         }
         events.extend((0..self.late.len()).map(Event::ServeLate));
         let cuts = alive.iter().copied().filter(|_| budget.partitions > 0).map(Some);
@@ -162,6 +172,10 @@ impl World {
             Event::Cut(index) => {
                 self.budget.checkpoints -= 1;
                 self.with(index, Launcher::cut);
+            }
+            Event::UseStores(index, stores) => {
+                self.budget.store_changes -= 1;
+                self.with(index, |launcher, around| launcher.use_stores(stores, around));
             }
             Event::TakeOver { directory, members, cut_off_from } => {
                 self.budget.takeovers -= 1;
@@ -224,7 +238,7 @@ impl World {
 }
 
 /// The choice is policy, so every set of reachable stores is tried.
-fn memberships(alive: &Roll, cut_off_from: Option<Store>) -> impl Iterator<Item = Roll> {
+pub fn memberships(alive: &Roll, cut_off_from: Option<Store>) -> impl Iterator<Item = Roll> {
     let usable: Vec<_> = alive.iter().copied().filter(|&it| Some(it) != cut_off_from).collect();
     (1..1_u32 << usable.len()).map(move |bits| {
         (0..).zip(&usable).filter(|(bit, _)| bits >> bit & 1 == 1).map(|it| *it.1).collect()

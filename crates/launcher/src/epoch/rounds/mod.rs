@@ -7,6 +7,7 @@ mod hold;
 mod take;
 
 use std::collections::BTreeSet;
+use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -31,7 +32,7 @@ use crate::record::Deposed;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long it may stay so before the user is told.
 const DELAY_PATIENCE: Duration = Duration::from_secs(30);
-/// After a dropped connection or a mirror's failure, the whole checkpoint is taken again.
+/// After a dropped connection or a disk's failure, the whole checkpoint is taken again.
 const RETRIES: u32 = 3;
 /// The least time between checkpoints that the origin asks for.
 const SOON: Duration = Duration::from_secs(1);
@@ -46,7 +47,7 @@ pub struct Rounds {
     scribe: Scribe,
     /// These close when the epoch ends.
     answers: Receiver<Option<(NodeId, Progress)>>,
-    parts: Receiver<(NodeId, Result<SavedPages, String>)>,
+    parts: Receiver<(NodeId, Result<SavedPages, StoreError>)>,
     cluster: Cluster,
     budgets: Vec<u64>,
     pace: Pace,
@@ -118,7 +119,11 @@ impl Rounds {
             return Ok(());
         }
         let order = self.board.next_order().filter(|order| order.carried_out_on.get().is_some());
-        match self.scribe.mend().and(self.scribe.repair(damaged)) {
+        let mut mended = self.scribe.mend().and(self.scribe.repair(damaged));
+        if mended.as_ref().is_err_and(|error| self.scribe.leave_out_culprit(error)) {
+            mended = self.scribe.mend();
+        }
+        match mended {
             Err(error) => {
                 // A commit makes whatever copies it lacks.
                 self.job.wants_checkpoint.store(true, Ordering::Relaxed);
@@ -159,6 +164,7 @@ impl Rounds {
         let waited = self.board.tally.lock().last_commit.elapsed();
         let mut since = Instant::now() - self.pace.head_start(waited);
         loop {
+            self.show_stores();
             let order = self.await_occasion(since)?;
             let wish = order.as_ref().map_or(Wish::Checkpoint, |order| order.wish.clone());
             if let Err(why) = self.check_sense(&wish) {
@@ -171,9 +177,8 @@ impl Rounds {
                 outcome = self.take(order.as_ref());
             }
             for _ in 0..RETRIES {
-                let may_pass =
-                    |error| is_dropped_connection(error) || self.scribe.rest_mirror(error);
-                if !outcome.as_ref().is_err_and(may_pass) {
+                let may_pass = |error| is_dropped_connection(error) || self.scribe.has_changed;
+                if !outcome.as_ref().is_err_and(may_pass) || self.is_answered(order.as_ref()) {
                     break;
                 }
                 self.rest(RETRY_PAUSE)?;
@@ -198,6 +203,7 @@ impl Rounds {
                     return Ok(());
                 }
                 (Ok(()), Some(order)) => {
+                    self.show_stores();
                     self.board.answer(&order, Ok(format!("{} is committed", self.attempt)));
                 }
                 (Ok(()), None) => {}
@@ -213,7 +219,36 @@ impl Rounds {
         self.job.origin().save_everything_again();
     }
 
-    /// Replaces the copies that have been damaged or deleted since the last commit.
+    /// An order that a stuck disk has made fail must not be carried out after all.
+    fn is_answered(&self, order: Option<&Arc<Order>>) -> bool {
+        order.is_some_and(|it| !self.board.next_order().is_some_and(|next| Arc::ptr_eq(it, &next)))
+    }
+
+    /// Says whether a store has been left out or taken back since the last call.
+    fn follow_stores(&mut self) -> bool {
+        let has_changed = mem::take(&mut self.scribe.has_changed);
+        if has_changed {
+            let job = self.job.clone();
+            if let Err(error) = self.scribe.keep_witnesses(move || job.is_current()) {
+                self.job
+                    .warn(&format!("the stores hear of the record only at each commit: {error}"));
+            }
+            self.show_stores();
+        }
+        has_changed
+    }
+
+    fn show_stores(&self) {
+        let mut scene = self.board.scene.lock();
+        if scene.epoch == self.scribe.client.epoch {
+            for (node, member) in scene.nodes.iter_mut().zip(&self.scribe.members) {
+                node.checkpoint_bytes = self.scribe.committed_bytes(member);
+                node.is_store_left_out = self.scribe.is_left_out(member);
+            }
+        }
+    }
+
+    /// Replaces the copies that have been damaged, deleted or left out since the last commit.
     fn inspect(&mut self) {
         if self.scribe.committed() == Checkpoint(0) {
             return;
@@ -221,10 +256,14 @@ impl Rounds {
         if let Err(error) = self.scribe.check_machines() {
             return self.leave_out_if_shut(&error);
         }
-        if self.scribe.mend().is_err() && self.job.is_current() {
-            // A commit makes whatever copies it lacks, or says why it cannot.
+        let mended = self.scribe.mend().inspect_err(|it| _ = self.scribe.leave_out_culprit(it));
+        // A commit makes whatever copies it lacks, or says why it cannot. And until there is one, a
+        // recovery needs half of the stores that were in use before.
+        if (mended.is_err() || self.scribe.has_new_roll()) && self.job.is_current() {
             self.job.wants_checkpoint.store(true, Ordering::Relaxed);
         }
+        self.follow_stores();
+        self.show_stores();
     }
 
     /// The members may have changed since the order was given.
@@ -239,6 +278,9 @@ impl Rounds {
                 if self.scribe.members.len() > 2 && self.scribe.has_last_mirror(name) =>
             {
                 Err(format!("only the disk of {name} can take the second copy of a checkpoint"))
+            }
+            Wish::Drain(name) if self.scribe.needs_disk_of(name) => {
+                Err(format!("another node's disk has failed, so checkpoints need that of {name}"))
             }
             Wish::Join(Some(name)) if is_member(name) => {
                 Err(format!("{name} is in the job already"))

@@ -1,13 +1,13 @@
 //! One checkpoint: begin, stop, settle, cut, save and commit.
 
 use std::cell::Cell;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Error, Result, anyhow, ensure};
+use anyhow::{Error, Result, ensure};
 use tessellate_origin::{Cut, NotNow, OriginImage, Sink};
-use tessellate_types::{JobTime, NodeId};
+use tessellate_types::{Checkpoint, JobTime, NodeId};
 use tessellate_wire::{
     Busy, DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, NodeImage, Progress, Step,
 };
@@ -33,20 +33,28 @@ impl Rounds {
         let wish = order.map_or(&Wish::Checkpoint, |order| &order.wish);
         let change = order.filter(|_| matches!(wish, Wish::Drain(_) | Wish::Join(_)));
         let has_two_machines = self.scribe.check_machines()?;
+        if self.follow_stores() && self.scribe.committed() > Checkpoint(0) {
+            // Saving may take long. If this fails, the commit makes the copies or says why it cannot.
+            let _ = self.scribe.mend();
+        }
         self.job.origin().note_store_disks(&self.scribe.disks);
         // A job that is down to one machine can only gain by a second, even if it must go back.
         if !has_two_machines && matches!(wish, Wish::Join(_)) {
             return Ok(());
         }
         ensure!(!self.scribe.lacks_mirrors(), "no node's own disk can take the second copy");
-        ensure!(has_two_machines, "all of the job's nodes are on one machine");
+        let what =
+            if self.scribe.in_use().eq(&self.scribe.members) { "nodes" } else { "sound disks" };
+        ensure!(has_two_machines, "all of the job's {what} are on one machine");
         // An attempt that fails at the record must be kept, so those would fill the stores.
         if self.scribe.has_doubts() {
             self.job.keeper.update(|_| ())?;
         }
         self.attempt.0 += 1;
         let began = Instant::now();
-        self.tell_all(Step::Begin(self.attempt));
+        let host = |node: NodeId| (node, NodeId(self.scribe.first_for(node.index()) as u16));
+        let hosts = self.job.nodes().map(host).filter(|(node, host)| node != host).collect();
+        self.tell_all(Step::Begin { checkpoint: self.attempt, hosts });
         self.gather(|progress| matches!(progress, Progress::Begun).then_some(()))?;
         self.drain(began);
         let started = Instant::now();
@@ -61,7 +69,11 @@ impl Rounds {
         }
         let (pause, until_resumed) = (started.elapsed(), began.elapsed());
         let snapshot = snapshot?;
+        let ((until_saved, over), job) = (mpsc::channel(), self.job.clone());
+        let give_up = tessellate_wire::Order::Checkpoint(Step::GiveUp(self.attempt));
+        self.scribe.watch_disks(over, move || job.tell_all(give_up));
         let (saved, has_let_go) = hold.during(|stall| self.save(snapshot, stall));
+        drop(until_saved);
         let saved = saved.and_then(|manifest| {
             self.timing = Timing { took: began.elapsed(), cost: until_resumed + manifest.cost() };
             self.board.tally.lock().note_timing(&manifest, pause, self.timing);
@@ -71,6 +83,11 @@ impl Rounds {
         if is_held && !has_let_go && saved.is_err() {
             self.tell_all(Step::Resume);
         }
+        // Before the sweep, which would wait for it.
+        match &saved {
+            Err(error) => self.scribe.leave_out_culprit(error),
+            Ok(()) => self.scribe.heed_trials(),
+        };
         self.scribe.sweep(self.attempt);
         drop(room);
         saved
@@ -149,11 +166,7 @@ impl Rounds {
 
         let nodes =
             self.scribe.members.iter().zip(images).zip(parts).map(|((member, image), part)| {
-                Ok(SavedNode {
-                    name: member.name.clone(),
-                    image,
-                    part: part.map_err(|why| anyhow!(why))?,
-                })
+                Ok(SavedNode { name: member.name.clone(), image, part: part? })
             });
         let (nodes, cluster) = (nodes.collect::<Result<_>>()?, self.cluster.clone());
         let manifest = Manifest { cluster, time, origin: files?, nodes };

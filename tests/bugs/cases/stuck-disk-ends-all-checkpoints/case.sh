@@ -1,0 +1,26 @@
+# Class: lost job
+# Promise: docs/promises.md, `Finishes`; docs/failures.md: a store whose disk is stuck is left out, and is used again once it is mended.
+# Shows: The disk of one of four nodes sticks while a checkpoint is written to it. That checkpoint must commit on the others. No checkpoint ever does.
+#   Once the disk moves again, its store must come back and hold the only copy of something that the job can go on from.
+# Seen: 3 of 3 at 659e4096.
+# Limit: 180
+. "$here/../dead-disk-ends-all-checkpoints/disks.sh"
+machines standing 4 2
+start
+# The node's part is begun, and then waits for a paused worker before any of it is written.
+paused=$(worker 0); kill -STOP "$paused"
+checkpoint & order=$!
+has_draft() { [ -n "$(find "$disk/drafts" -type f -size +0)" ]; }
+within 5 has_draft; has_begun=$?
+fsfreeze -f "$disk"; kill -CONT "$paused"
+[ $has_begun = 0 ] || unsure "the checkpoint did not begin"
+ends 60 $order && [ $status = 0 ] || fails "no checkpoint commits with one stuck disk of four"
+has_recovered 0 4 || fails "the job went back"
+
+fsfreeze -u "$disk"
+within 60 eval 'checkpoint; grep -q "in use again" "$dir/err"' || fails "the mended store is not taken back"
+checkpoint || fails "no checkpoint commits with the mended store"
+kill -9 "${daemons[3]}"; rm -r "$dir/s3"
+within 40 has_recovered 1 3 && goes_on || fails "the job was lost with the mended disk's neighbour"
+finish
+holds "it was left out, and taken back"
