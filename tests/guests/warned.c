@@ -83,7 +83,9 @@ static void lower_in_child(void) {
 static void leave_child(void) { start_sleeper(); }
 static void kill_group(void) { CHECK_EQ(kill(0, SIGCONT), -1); }
 static void event_descriptors(void) { CHECK_FAILS(signalfd(-1, &(sigset_t){0}, 0), ENOSYS); }
-static void keyed_semaphores(void) { MUST(semget(0x7e55, 1, IPC_CREAT | 0600)); }
+static void keyed_semaphores(void) {
+    MUST(semctl(MUST(semget(0x7e << 24 | getpid(), 1, IPC_CREAT | 0600)), 0, IPC_RMID));
+}
 
 static void leave_forked_child(void) {
     if (MUST(fork()) == 0) pause();

@@ -7,6 +7,7 @@
 //! - `layout` has its mappings, `pages` their content, and `vdso` what must change in that.
 //! - `descriptors` has its open files, and `transfers` the reads and writes that our stop cut short.
 //! - `planting` finds room in the original for the little code that we have it run.
+//! - `signals` passes on those that come to it meanwhile.
 //! - `leftover` ends an original that never became the proxy.
 //! - `semaphores` looks for System V's, and for its message queues, which cannot come along.
 
@@ -19,6 +20,7 @@ mod planting;
 mod process;
 mod proxy;
 mod semaphores;
+mod signals;
 mod threads;
 mod transfers;
 mod vdso;

@@ -15,6 +15,7 @@ use tessellate_types::{Addr, RED_ZONE, Span};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::planting::Planting;
+use crate::signals::Pending;
 use crate::transfers::{self, Transfer};
 
 /// A thread that does nothing but read the clock is found outside the vDSO one time in ten.
@@ -29,6 +30,8 @@ pub struct Original {
     pub(crate) transfers: BTreeMap<i32, Transfer>,
     pub(crate) memory: File,
     pub(crate) vdso: Span,
+    /// Those that were pending when its state was read.
+    pub(crate) carried_signals: Pending,
     planting: Planting,
     is_held_back: bool,
 }
@@ -47,6 +50,7 @@ impl Original {
             transfers: BTreeMap::new(),
             memory,
             vdso: Span { start: Addr(start), end: Addr(end) },
+            carried_signals: Vec::new(),
             planting: Planting::plan(&image),
             is_held_back: false,
         };
@@ -161,6 +165,7 @@ impl Original {
 
     /// From now on it does not run on if we die, since a job may have a checkpoint of it.
     pub fn hold_back(&mut self) -> Result<()> {
+        self.check_late_signals()?;
         self.is_held_back = true;
         Ok(kill_process(self.pid, Signal::STOP)?)
     }

@@ -11,11 +11,9 @@ use anyhow::{Context, Result, ensure};
 use procfs::Current;
 use procfs::process::{Process, Stat, Status};
 use rustix::time::{ClockId, clock_gettime};
-use tessellate_linux::calls::{CpuTimes, Image, LAST_SIGNAL, SigInfo, TimerSetting};
+use tessellate_linux::calls::{CpuTimes, Image, LAST_SIGNAL, TimerSetting};
 use tessellate_origin::{AdoptedProcess, NativeSet};
-use tessellate_sys::outsiders;
 use tessellate_types::{Addr, Span, Tid};
-use zerocopy::FromBytes;
 
 use crate::{Obstacles, Original};
 
@@ -128,15 +126,12 @@ pub fn read(
     }
     // If the alarm goes off while we look, it must be in one of these and not in both.
     let (alarm, pending) = loop {
-        let (before, alarm) = (pending(original)?, timer(original, libc::ITIMER_REAL)?);
-        if pending(original)? == before {
+        let (before, alarm) = (original.pending()?, timer(original, libc::ITIMER_REAL)?);
+        if original.pending()? == before {
             break (alarm, before);
         }
     };
-    // The proxy would pass it on again.
-    for (_, info) in pending.iter().filter(|(_, info)| outsiders::SIGNALS.contains(&info.signal)) {
-        obstacles.add(format!("signal {} is pending", info.signal));
-    }
+    original.carried_signals = pending.clone();
     let name = |id| -> Result<_> {
         let name = fs::read(format!("/proc/{}/task/{id}/comm", process.pid))?;
         Ok((Tid(id), name.strip_suffix(b"\n").unwrap_or(&name).to_vec()))
@@ -159,17 +154,6 @@ pub fn read(
     ensure!(!adopted.limits.is_empty(), "its limits cannot be read");
     let (end, _) = original.call(0, libc::SYS_brk, 0, |_| [0])?;
     Ok((adopted, Span { start: Addr(stat.start_brk.unwrap_or(end)), end: Addr(end) }))
-}
-
-fn pending(original: &Original) -> Result<Vec<(Option<Tid>, SigInfo)>> {
-    let own = original.threads.iter().map(|thread| (thread, Some(Tid(thread.id))));
-    let mut all = Vec::new();
-    for (thread, receiver) in own.chain([(&original.threads[0], None)]) {
-        for bytes in thread.pending_signals(receiver.is_none())? {
-            all.push((receiver, SigInfo::read_from_prefix(&bytes).expect("it is shorter").0));
-        }
-    }
-    Ok(all)
 }
 
 fn timer(original: &mut Original, kind: i32) -> Result<TimerSetting> {

@@ -8,16 +8,16 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::{process, thread};
 
-use anyhow::{Context, Result};
-use libc::{SIGHUP, SIGINT, SIGTERM};
+use anyhow::{Result, ensure};
 use procfs::process::Process;
-use rustix::process::{Pid, Signal, kill_process};
-use tessellate_sys::outsiders;
+use rustix::process::{Signal, kill_process};
+use tessellate_sys::inbox::Inbox;
 use tessellate_sys::process::first_thread;
 use tessellate_types::OWN_FAILURE;
 use zerocopy::IntoBytes;
 
 use crate::Original;
+use crate::signals::Relay;
 
 const ROBUST_LIST_HEAD_LEN: u64 = 24;
 
@@ -42,7 +42,9 @@ impl Original {
     fn run_proxy(&mut self, status: &PipeReader) -> Result<()> {
         self.threads[0].die_with_us()?;
         kill_process(self.pid, Signal::CONT)?;
-        let errand = self.errand();
+        let (errand, launcher) = (self.errand(), process::id() as i32);
+        let original = Process::new(self.pid.as_raw_pid())?;
+        self.hand_over_signals(Relay::new(&original, launcher)?)?;
         // The job holds their robust mutexes now, which the kernel would mark as they end.
         for thread in &self.threads {
             thread.call_for_good(errand, libc::SYS_set_robust_list, &[0, ROBUST_LIST_HEAD_LEN])?;
@@ -52,7 +54,7 @@ impl Original {
             let _ = thread.call_for_good(errand, libc::SYS_exit, &[0]);
         }
 
-        let (launcher, holder) = (process::id(), first_thread::holder_of_descriptors()?);
+        let holder = first_thread::holder_of_descriptors()?;
         let words = [
             format!("/proc/{launcher}/task/{}/fd/{}", holder.display(), status.as_raw_fd()),
             format!("/proc/{launcher}/exe"),
@@ -81,17 +83,12 @@ impl Original {
 /// For `tessellate proxy`, which starts with all signals blocked. Returns the job's status.
 pub fn serve_as_proxy(launcher: i32) -> Result<u8> {
     rustix::thread::set_name(c"tessellate")?;
-    let launcher = Pid::from_raw(launcher).context("this command is for Tessellate's own use")?;
-    // As under `nohup`. The launcher would stop the job for these, whatever the program wants.
-    let ignored = Process::myself()?.status()?.sigign;
-    let is_dropped = move |signal| {
-        [SIGHUP, SIGINT, SIGTERM].contains(&signal) && ignored >> (signal - 1) & 1 != 0
-    };
+    ensure!(launcher > 0, "this command is for Tessellate's own use");
+    let (relay, inbox) = (Relay::new(&Process::myself()?, launcher)?, Inbox::of_all_blocked()?);
     thread::spawn(move || {
         loop {
-            let signal = outsiders::next_signal().ok().filter(|&signal| !is_dropped(signal));
-            let signal = signal.and_then(Signal::from_named_raw);
-            signal.inspect(|&signal| _ = kill_process(launcher, signal));
+            inbox.wait();
+            inbox.take().inspect(|&sent| relay.pass_on(sent));
         }
     });
     let mut status = [OWN_FAILURE];

@@ -100,6 +100,11 @@ fn take_over(resumption: &Resumption, site: &Site, has_waited: &mut bool) -> Res
         // A standby sees the job end, and by then its output may rightly have been moved on.
         if !*has_waited {
             commit::check_outputs(&record, site.job_dir.as_deref(), status)?;
+            if !site.is_standby && !site.output_is_log {
+                let first = record.recipe.output.as_ref().map(AsRef::as_ref);
+                let checked = record.outputs.check_standard_output(first);
+                checked.context(format!("the job has already finished, with status {status}"))?;
+            }
             commit::drop_copies(site.job_dir.as_deref(), record.job);
         }
         return Ok(Takeover::TooLate(status));

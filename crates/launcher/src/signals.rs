@@ -116,6 +116,7 @@ pub fn hold() {
 
 /// From now on, signals are for this job.
 pub fn listen(board: Arc<Board>, rule: Option<StopRule>) {
+    catch_up();
     let mut listener = LISTENER.lock();
     listener.early.drain(..).for_each(|sent| hear(&board, rule.as_ref(), sent));
     listener.stage = Stage::Running(board, rule);
@@ -143,7 +144,7 @@ fn empty(inbox: &Inbox) {
             }
             Stage::Deaf => act_by_default(signal),
             Stage::Starting(_) if ENDING.contains(&signal) => act_by_default(signal),
-            _ if ignored_signals().contains(signal) => {}
+            Stage::Starting(_) if ignored_signals().contains(signal) => {}
             _ => early.push(sent),
         }
     }

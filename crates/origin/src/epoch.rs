@@ -143,6 +143,7 @@ impl Origin {
         let plan = undo::Plan::read(host, &fence, image.map(|image| &image.files))?;
         plan.check_traffic(descriptors.is_some_and(|it| it.has_used_network))?;
         let resets = host.sockets.check(sockets, host.settings.reset_connections)?;
+        image.map_or(&Default::default(), |it| &it.process.table.semaphores).reserve_keys()?;
         // A checkpoint that cannot be gone back to is refused before any file changes.
         let attach = |source| host.attach_streams(&fence, &events, image, source);
         let pipes = image.map(|_| attach(source.as_deref_mut())).transpose()?;

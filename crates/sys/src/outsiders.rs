@@ -18,16 +18,6 @@ pub fn ignore(signals: &[i32]) {
     }
 }
 
-/// Waits for one of [`SIGNALS`], which every thread must have blocked.
-pub fn next_signal() -> io::Result<i32> {
-    let set = SIGNALS.into_iter().fold(0, |set, signal| set | crate::signals::bit(signal));
-    // SAFETY: the pointer is to a live word, and the others may be null.
-    checked(unsafe {
-        libc::syscall(libc::SYS_rt_sigtimedwait, &raw const set, 0_usize, 0_usize, 8_usize)
-    })
-    .map(|signal| signal as i32)
-}
-
 /// The child ignores [`SIGNALS`], and is killed when the thread that spawns it ends.
 pub fn answer_only_to_parent(command: &mut Command) {
     let parent = process::id();

@@ -6,11 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{SeekFrom, seek};
+use rustix::fs::{FileType, SeekFrom, seek};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::copies;
+use crate::files::Inode;
 use crate::undo::{Fence, Location};
 
 const BLOCK: u64 = 1 << 20;
@@ -94,6 +95,21 @@ impl Outputs {
             refilled.with_context(|| format!("putting {} back", output.name.display()))?;
         }
         self.listed.iter().try_for_each(Output::check)
+    }
+
+    /// An empty file for standard output would pass for the job's result, unless it is the job's own.
+    /// `first` is the one that the job began with.
+    pub fn check_standard_output(&self, first: Option<&Path>) -> Result<()> {
+        let status = rustix::fs::fstat(io::stdout())?;
+        let is_empty = FileType::from_raw_mode(status.st_mode).is_file() && status.st_size == 0;
+        let mut own = self.listed.iter().map(|it| it.name.clone()).chain(first.map(Location::from));
+        let real = Vec::from_iter(self.redirected().map(|it| it.name.display().to_string()));
+        ensure!(
+            !is_empty || real.is_empty() || own.any(|it| it.leads_to(Inode::of(&status))),
+            "its output is in {}, and not in this command's: `tessellate status` only asks how it ended",
+            real.join(" and ")
+        );
+        Ok(())
     }
 }
 

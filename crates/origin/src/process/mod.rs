@@ -119,6 +119,10 @@ pub(crate) fn serve(
             job.files.take_kept(caller);
             job.update(|table| table.separate(caller, layout, job.events.now())).into()
         }
+        ProcessCall::Send(target, message) => reply(
+            send::log_if_outside(job, caller, target, message)
+                .and_then(|()| job.update(|table| send::send(table, caller, target, message))),
+        ),
         ProcessCall::Semaphores(call) => serve_semaphores(job, caller, call, cancel)?,
         ProcessCall::ProcessGone(_) if own == job.pid => {
             job.end_program()?;
@@ -174,7 +178,6 @@ fn serve_from_table(
             table.process(own).swap_action(signal, new, blocked).into()
         }
         UseAction(signal) => table.process(own).actions.consume(signal).into(),
-        Send(target, message) => reply(send::send(table, caller, target, message)),
         Take(allowed) => reply(table.take(caller, allowed)),
         Accept(wanted) => table.accept(caller, wanted).into(),
         Pending => table.process(own).pending_for(caller.thread).into(),
@@ -211,18 +214,26 @@ fn serve_semaphores(
     cancel: &Cancel,
 ) -> Result<ProcessReply, Interrupted> {
     let (mut table, now) = (job.table.lock(), job.events.now());
-    if table.semaphores.is_left_behind(&call) {
+    // The caller gets no answer, so no checkpoint has it go on from here.
+    let halt = |table, why: &str| {
         drop(table);
-        job.events.halt(
+        job.events.halt(why);
+        Err(Interrupted)
+    };
+    if table.semaphores.is_left_behind(&call) {
+        return halt(
+            table,
             "the program wants a System V semaphore set that stayed behind when it was adopted: \
              start it again, under `tessellate run`",
         );
-        return Err(Interrupted);
     }
     let semaphores = &mut table.semaphores;
     let answer = match call {
         SemaphoreCall::Get { key, count, flags } => {
-            reply(semaphores.get((key, count, flags), host::effective_ids(), now))
+            match semaphores.get_reserved((key, count, flags), host::effective_ids(), now) {
+                Ok(set) => reply(set),
+                Err(why) => return halt(table, &why.to_string()),
+            }
         }
         SemaphoreCall::Describe(set) => reply(semaphores.describe(set)),
         SemaphoreCall::SetValues { set, first, values } => {

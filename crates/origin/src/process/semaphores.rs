@@ -1,15 +1,18 @@
-//! System V semaphores. Like the rest of the table, this is plain data.
+//! System V semaphores. Like the rest of the table, this is plain data. No other program can share a
+//! set, so its key is reserved on the launching machine.
 //!
 //! Whoever changes a value also completes the operations that were waiting for that, so a waiter
 //! for zero cannot miss one that lasts only a moment.
 
 use std::collections::BTreeMap;
 
+use anyhow::{anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
     Caller, MOST_IN_SEMAPHORE, Operation, Permissions, Semaphore, SemaphoreCall, SemaphoreSet,
 };
+use tessellate_sys::process::semaphore_keys;
 use tessellate_types::{JobTime, Tid};
 
 use crate::NativeSet;
@@ -99,6 +102,14 @@ impl Set {
     }
 }
 
+fn taken(key: i32) -> String {
+    format!(
+        "the program wants the System V semaphores with key {key:#010x}, which this machine has \
+         already, and a job cannot share them: wait for the program that uses them, or remove them \
+         with `ipcrm -S {key:#010x}`"
+    )
+}
+
 impl Semaphores {
     /// Whether a call is meant for a set that the job could not take along.
     pub fn is_left_behind(&self, call: &SemaphoreCall) -> bool {
@@ -110,8 +121,34 @@ impl Semaphores {
         })
     }
 
+    /// Reserves the keys of these sets, and no others.
+    pub fn reserve_keys(&self) -> anyhow::Result<()> {
+        let keys = self.sets.values().map(|set| set.shown.key);
+        let keys = keys.filter(|&key| key != libc::IPC_PRIVATE).collect();
+        semaphore_keys::hold_only(&keys).map_err(|(key, error)| match error.raw_os_error() {
+            Some(libc::EEXIST | libc::EAGAIN) => anyhow!(taken(key)),
+            _ => anyhow!("cannot reserve the semaphore key {key:#010x} on this machine: {error}"),
+        })
+    }
+
+    /// As `get`. The outer error is for a key that another program has, or that cannot be reserved.
+    pub fn get_reserved(
+        &mut self,
+        call @ (key, ..): (i32, i32, i32),
+        ids: [u32; 2],
+        now: JobTime,
+    ) -> anyhow::Result<Result<i32, Errno>> {
+        if key == libc::IPC_PRIVATE || self.sets.values().any(|it| it.shown.key == key) {
+            return Ok(self.get(call, ids, now));
+        }
+        ensure!(!semaphore_keys::is_taken(key), taken(key));
+        let made = self.get(call, ids, now);
+        self.reserve_keys().inspect_err(|_| _ = made.map(|id| self.sets.remove(&id)))?;
+        Ok(made)
+    }
+
     /// As `semget`, for a caller with these effective ids.
-    pub fn get(
+    fn get(
         &mut self,
         (key, count, flags): (i32, i32, i32),
         [uid, gid]: [u32; 2],
@@ -205,6 +242,8 @@ impl Semaphores {
     pub fn remove(&mut self, id: i32) -> Result<(), Errno> {
         let waiting = self.sets.remove(&id).ok_or(Errno::EINVAL)?.waiting;
         self.outcomes.extend(waiting.iter().map(|it| (it.0.thread, Err(Errno(libc::EIDRM)))));
+        // The others are held already, so this only gives one up.
+        let _ = self.reserve_keys();
         Ok(())
     }
 

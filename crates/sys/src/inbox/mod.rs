@@ -38,6 +38,11 @@ impl Inbox {
         Inbox::of_blocked(set)
     }
 
+    /// For a process that has every signal blocked, and so needs no handler.
+    pub fn of_all_blocked() -> io::Result<Inbox> {
+        Inbox::of_blocked(catchable())
+    }
+
     pub(crate) fn of_blocked(set: u64) -> io::Result<Inbox> {
         let flags = libc::SFD_NONBLOCK | libc::SFD_CLOEXEC;
         // SAFETY: the pointer is to a signal set of the size that we name, and the descriptor is new.
@@ -79,7 +84,7 @@ impl AsFd for Inbox {
 }
 
 /// All but `SIGKILL`, `SIGSTOP` and those that the C library keeps for itself.
-pub fn catchable() -> u64 {
+fn catchable() -> u64 {
     let all = (1..=libc::SIGSYS).chain(libc::SIGRTMIN()..=libc::SIGRTMAX());
     all.fold(0, |set, signal| set | bit(signal)) & !bit(libc::SIGKILL) & !bit(libc::SIGSTOP)
 }

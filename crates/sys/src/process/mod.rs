@@ -1,6 +1,7 @@
 //! What `/proc` says of a process, and whether it has ended, to whoever shares its kernel.
 
 pub mod first_thread;
+pub mod semaphore_keys;
 
 use std::fmt::Display;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
