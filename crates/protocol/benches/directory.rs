@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use tessellate_protocol::coherence::{Action, Body, Goal, Host, Message, NoRoom, Shard};
+use tessellate_protocol::coherence::{Action, Body, Goal, Host, Message, NoRoom, Shard, Shootdown};
 use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page, PageSet};
 
 const ROUNDS: usize = 50;
@@ -20,10 +20,9 @@ impl Host for Post {
     fn reserve(&mut self, _: u32, most: u32) -> Result<u32, NoRoom> { Ok(most) }
     fn unreserve(&mut self, _: u32) {}
     fn install(&mut self, _: Extent, _: PageSet, _: &(), _: Access) {}
-    fn protect(&mut self, _: Extent, _: PageSet) {}
+    fn shoot_down(&mut self, _: Shootdown) {}
     fn unprotect(&mut self, _: Extent, _: PageSet) {}
     fn copy(&mut self, _: Extent, _: PageSet) {}
-    fn remove(&mut self, _: Extent, _: PageSet) {}
     fn add(&mut self, _: Addr, _: u8, _: u64) -> Option<u64> {
         None
     }

@@ -35,7 +35,7 @@ pub fn drop_copies(
             let tried = *pages;
             *pages =
                 memory.step(*extent, |shard, host| shard.drop_copies(host, *extent, tried, pins));
-            memory.shard(*extent).splitting().on_file_changed(*extent, tried);
+            memory.shard(*extent).policy.splitting.on_file_changed(*extent, tried);
             !pages.is_empty()
         });
         left.is_empty()

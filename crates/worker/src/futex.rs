@@ -7,7 +7,7 @@ use tessellate_policy::contention::CONTENDED;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step};
 use tessellate_trace::{self as trace, Event};
-use tessellate_types::{Access, Addr, JobTime, Tid};
+use tessellate_types::{Addr, JobTime, Tid};
 
 use crate::faults::direct::{Declined, access_directly, access_word};
 use crate::faults::{Faults, copy_in};
@@ -109,20 +109,8 @@ impl Futexes<'_> {
         let _stalled = self.mailbox.status.stall();
         let _shown = self.mailbox.status.show(Doing::Page, word);
         let (memory, ticket) = (self.memory, self.mailbox.ticket());
-        let is_convoy = memory.with_actions(|actions| {
-            let mut shard = memory.shard(word.page().extent());
-            let neighbours_first = shard.contention().may_wake_locally();
-            let place = shard.place_of(word);
-            let is_hot_mutex =
-                count == 1 && shard.contention().on_wake(place, |it| memory.peek(it));
-            let wake = Op::Wake { count, bitset, neighbours_first };
-            shard.step(actions, |shard, host| shard.futex(host, ticket, word, wake));
-            if actions.wakes() > 0 {
-                shard.contention().on_resume(place.page(), Access::Write, self.link.now());
-                shard.contention().on_handover(place, self.link.now());
-            }
-            is_hot_mutex && actions.wakes() == 0
-        });
+        let is_convoy = memory
+            .enter(word.page().extent(), |pager, cx| pager.wake(cx, ticket, word, count, bitset));
         let woken = self.await_wake();
         // A mutex wakes one waiter at a time, and on other nodes each would take a trip of its page.
         if is_convoy && woken > 0 {
@@ -168,18 +156,6 @@ impl Futexes<'_> {
     }
 
     fn send_futex(&self, ticket: Ticket, word: Addr, op: Op) {
-        self.memory.with_actions(|actions| {
-            let mut shard = self.memory.shard(word.page().extent());
-            if let Op::Wait { expected, .. } = op {
-                let place = shard.place_of(word);
-                if let Some(first) =
-                    shard.splitting().group_of_mutex(word).filter(|_| expected == CONTENDED)
-                {
-                    shard.contention().add_group(first);
-                }
-                shard.contention().on_wait(place, expected, self.link.now());
-            }
-            shard.step(actions, |shard, host| shard.futex(host, ticket, word, op));
-        });
+        self.memory.enter(word.page().extent(), |pager, cx| pager.on_futex(cx, ticket, word, op));
     }
 }

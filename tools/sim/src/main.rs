@@ -27,6 +27,9 @@ enum Command {
         /// Includes the scenarios that take minutes
         #[arg(long)]
         large: bool,
+        /// Puts off every recall's changes to the page tables, in every scenario
+        #[arg(long)]
+        delay_shootdowns: bool,
     },
 }
 
@@ -48,14 +51,15 @@ fn run(command: Command) -> Result<(), Failure> {
             println!("{seeds} seeds from {first}, no violation, {:.1?}", start.elapsed());
         }
         Command::Replay { seed } => print!("{}", simulate::run(seed, true)?),
-        Command::Exhaust { names, large } => {
-            let is_chosen = |scenario: &&exhaust::Scenario| match names.is_empty() {
+        Command::Exhaust { names, large, delay_shootdowns } => {
+            let is_chosen = |scenario: &exhaust::Scenario| match names.is_empty() {
                 true => large || !scenario.large,
                 false => names.iter().any(|name| name == scenario.name),
             };
-            for scenario in exhaust::scenarios().iter().filter(is_chosen) {
+            for mut scenario in exhaust::scenarios().into_iter().filter(is_chosen) {
+                scenario.delays_shootdowns |= delay_shootdowns;
                 let (start, name) = (Instant::now(), scenario.name);
-                let exhaust::Report { states, transitions, missed } = exhaust::check(scenario)?;
+                let exhaust::Report { states, transitions, missed } = exhaust::check(&scenario)?;
                 let time = start.elapsed();
                 println!("{name:<32}{states:>11} states{transitions:>12} transitions {time:>8.1?}");
                 if !missed.is_empty() {

@@ -91,9 +91,11 @@ impl<C> Shard<C> {
         stable.map(|it| it.last_cut.write_tracked & it.has.writable).unwrap_or_default()
     }
 
-    /// As if there had been that store.
-    pub fn stop_tracking(&mut self, host: &mut impl Host<Content = C>, extent: Extent) {
-        self.with_extent(host, extent, ExtentState::stop_tracking);
+    /// All of the extent was such, and the host has unprotected it by itself. It counts as changed.
+    pub fn note_unprotected(&mut self, extent: Extent) {
+        assert_eq!(self.tracked_and_preserved(extent), PageSet::ALL);
+        let last_cut = &mut self.stable_states.get_mut(&extent).expect("it is held").last_cut;
+        (last_cut.write_tracked, last_cut.changed) = (PageSet::EMPTY, true);
     }
 }
 

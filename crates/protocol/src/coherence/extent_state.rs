@@ -3,11 +3,12 @@
 use tessellate_types::{Access, PageSet};
 
 use super::cut::LastCut;
+use super::departure::Departure;
 use super::holder::PendingRecall;
 use super::message::{Goal, Need, Recall};
 use super::requester::Transfer;
 use super::tree::PendingBranch;
-use super::{Context, Host, NoRoom};
+use super::{Context, Host, NoRoom, Revocation, Shootdown};
 use crate::Ticket;
 use crate::futex::Queue;
 
@@ -80,6 +81,8 @@ pub(super) struct ExtentState<C> {
     pub transfers: Vec<Transfer<C>>,
     /// Waiting for a pin or a hold to end.
     pub recalls: Vec<PendingRecall>,
+    /// Recalls that are being served, each with what it waits for. No two share a page.
+    pub departures: Vec<(Shootdown, Departure<C>)>,
     /// Recalls of pages that have yet to come.
     pub forwarded_recalls: Vec<Recall>,
     pub pending_branches: Vec<PendingBranch>,
@@ -95,6 +98,7 @@ impl<C> Default for ExtentState<C> {
             waiting: Vec::new(),
             transfers: Vec::new(),
             recalls: Vec::new(),
+            departures: Vec::new(),
             forwarded_recalls: Vec::new(),
             pending_branches: Vec::new(),
             last_cut: LastCut::default(),
@@ -125,7 +129,9 @@ impl<C> ExtentState<C> {
     pub fn drop_spares<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) -> PageSet {
         let in_use = self.in_use();
         let spare = pages & (self.has.held - self.has.owned - in_use);
-        self.invalidate(cx, spare);
+        let mapped = self.give_up(cx, spare);
+        cx.shoot_down(Revocation::Drop, mapped);
+        cx.unreserve(mapped);
         let unpopulateded = pages & (self.has.clean - in_use);
         self.drop_frames(cx, unpopulateded);
         spare | unpopulateded
@@ -155,14 +161,14 @@ impl<C> ExtentState<C> {
     ) -> PageSet {
         let pages = (pages & self.has.dirty() & self.has.framed()) - self.in_use();
         // Protect before looking, or a store could land in a page that is about to be dropped.
-        self.stop_writes(cx, pages);
+        cx.shoot_down(Revocation::Protect, self.forbid_writes(pages));
         let unwritten = self.content(cx, pages).map_or(pages, |(_, it)| pages & as_mapped(&it));
         self.drop_frames(cx, unwritten);
         unwritten
     }
 
     fn in_use(&self) -> PageSet {
-        self.asked() | self.pins.iter().map(|pin| pin.pages).collect()
+        self.asked() | self.pins.iter().map(|pin| pin.pages).collect() | self.departing()
     }
 
     /// Puts content in held pages, using frames that the caller has reserved.
@@ -202,42 +208,47 @@ impl<C> ExtentState<C> {
         self.has.clean -= pages;
     }
 
-    pub fn stop_writes<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
+    /// Changes only the books. Returns the pages that must be protected.
+    pub fn forbid_writes(&mut self, pages: PageSet) -> PageSet {
         let exposed = (pages - self.last_cut.write_tracked) & self.has.writable & self.has.framed();
-        if !exposed.is_empty() {
-            cx.host.protect(cx.extent, exposed);
-        }
         self.has.writable -= pages;
         self.last_cut.write_tracked -= pages;
+        exposed
     }
 
     fn drop_frames<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
         let resident = pages & self.has.resident;
-        if !resident.is_empty() {
-            self.vacate(cx, resident);
-            cx.unreserve(resident);
-        }
+        self.vacate(cx, resident);
+        cx.unreserve(resident);
     }
 
     /// Makes resident pages unpopulated. Their frames stay reserved.
     pub fn vacate<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
+        let mapped = self.unpopulate(cx, pages);
+        cx.shoot_down(Revocation::Drop, mapped);
+    }
+
+    /// The same, but returns the pages that must be dropped.
+    fn unpopulate<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) -> PageSet {
         self.before_change(cx, pages);
-        let (framed, markers) = (pages - self.has.split, pages & self.has.split);
-        if !framed.is_empty() {
-            cx.host.remove(cx.extent, framed);
-        }
+        let markers = pages & self.has.split;
         if !markers.is_empty() {
             cx.host.mark_split(cx.extent, markers, false);
         }
         let Holdings { resident, clean, split, .. } = &mut self.has;
         [resident, clean, split].into_iter().for_each(|set| *set -= pages);
+        pages - markers
     }
 
-    pub fn invalidate<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
-        self.drop_frames(cx, pages);
+    /// Stops holding the pages. Returns those that must be dropped, whose frames stay reserved.
+    pub fn give_up<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) -> PageSet {
+        let resident = pages & self.has.resident;
+        let mapped = self.unpopulate(cx, resident);
+        cx.unreserve(resident - mapped);
         let Holdings { held, owned, writable, .. } = &mut self.has;
         [held, owned, writable].into_iter().for_each(|set| *set -= pages);
         self.last_cut.write_tracked -= pages;
+        mapped
     }
 
     /// The pages that transfers under way have asked for.
@@ -260,6 +271,7 @@ impl<C> ExtentState<C> {
         self.waiting.is_empty()
             && self.transfers.is_empty()
             && self.recalls.is_empty()
+            && self.departures.is_empty()
             && self.forwarded_recalls.is_empty()
             && self.pending_branches.is_empty()
     }
@@ -275,6 +287,7 @@ impl<C> ExtentState<C> {
             waiting: _,
             transfers: _,
             recalls: _,
+            departures: _,
             forwarded_recalls: _,
             pending_branches: _,
         } = self;
@@ -297,8 +310,14 @@ impl<H: Host> Context<'_, H> {
     }
 
     pub(super) fn unreserve(&mut self, pages: PageSet) {
-        if !self.extent.is_parts() {
+        if !self.extent.is_parts() && !pages.is_empty() {
             self.host.unreserve(pages.count());
+        }
+    }
+
+    pub(super) fn shoot_down(&mut self, revocation: Revocation, pages: PageSet) {
+        if !pages.is_empty() {
+            self.host.shoot_down(Shootdown { extent: self.extent, pages, revocation });
         }
     }
 }

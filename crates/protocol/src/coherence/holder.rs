@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use tessellate_types::PageSet;
 
+use super::departure::Departure;
 use super::extent_state::ExtentState;
-use super::message::{Body, Goal, Recall, Response};
+use super::message::{Goal, Recall, Response};
 use super::{Action, Context, Host};
 
 /// Whatever policy says, a recall is held back for no longer than this in all.
@@ -47,7 +48,7 @@ impl PendingRecall {
 }
 
 impl<C> ExtentState<C> {
-    /// Answers every recall that no pin and no hold stands in the way of.
+    /// Serves every recall that no pin, no hold and no other recall stands in the way of.
     pub fn serve_recalls<H: Host<Content = C>>(&mut self, cx: &mut Context<H>) {
         let mut index = 0;
         while let Some(&PendingRecall { recall, is_held, .. }) = self.recalls.get(index) {
@@ -55,6 +56,7 @@ impl<C> ExtentState<C> {
             let needed = recall.pages & recall.grant.need & self.has.held;
             let may_hold = !self.is_upgrade_waiting(needed);
             if pinned.overlaps(recall.grant.need)
+                || recall.pages.overlaps(self.departing())
                 || may_hold && (is_held || self.recalls[index].start_hold(cx, needed))
             {
                 index += 1;
@@ -101,24 +103,6 @@ impl<C> ExtentState<C> {
         let mut response = Response::empty(grant);
         response.refused = kept & self.has.owned;
         response.still_shared = kept - self.has.owned;
-
-        // Protect before copying, or a store could land in a copy that is about to be dropped.
-        let send = pages & recall.send;
-        self.stop_writes(cx, send);
-        response.content = self.content(cx, send);
-        response.split = self.has.split & if grant.goal == Goal::Discard { pages } else { send };
-
-        if grant.goal != Goal::Read {
-            self.invalidate(cx, pages);
-            let queue = self.queue.take_pages(pages);
-            match grant.goal {
-                Goal::Discard => _ = cx.wake(queue.into_waiters()),
-                _ => response.queue = queue,
-            }
-        }
-        match self.pending_branches.iter().any(|pending| pending.grant == grant) {
-            true => self.on_ack(cx, grant, response.still_shared),
-            false => cx.send(grant.requester, Body::Response(response)),
-        }
+        self.depart(cx, Departure { pages, send: pages & recall.send, response });
     }
 }

@@ -27,12 +27,10 @@ pub trait Host {
 
     /// Makes absent pages appear, with no moment at which they allow more than `access`.
     fn install(&mut self, extent: Extent, pages: PageSet, content: &Self::Content, access: Access);
-    /// Once this returns, no thread can store to the pages.
-    fn protect(&mut self, extent: Extent, pages: PageSet);
+    /// For an eviction, a split or a join, whose thread waits anyway. It is done when this returns.
+    fn shoot_down(&mut self, shootdown: Shootdown);
     fn unprotect(&mut self, extent: Extent, pages: PageSet);
     fn copy(&mut self, extent: Extent, pages: PageSet) -> Self::Content;
-    /// Once this returns, no thread can load from the pages.
-    fn remove(&mut self, extent: Extent, pages: PageSet);
     /// The word is in an installed page or [part](Addr::in_parts).
     fn load(&mut self, word: Addr) -> u32;
     /// Adds atomically to such a word, which is writable, and returns what it was. The host may refuse.
@@ -61,7 +59,7 @@ pub trait Host {
     fn hold(&mut self, extent: Extent, needed: PageSet, goal: Goal) -> Duration;
 }
 
-/// What follows from a step, besides changes to the page tables.
+/// What follows from a step, besides what the [`Host`] does at once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action<C> {
     /// Perhaps to this node.
@@ -72,6 +70,24 @@ pub enum Action<C> {
     Answer(Ticket, Answer),
     /// Call [`Shard::on_timer`](super::Shard::on_timer) after this long.
     SetTimer(Extent, Duration),
+    /// Carry it out, and then call [`Shard::on_shootdown`](super::Shard::on_shootdown).
+    Shootdown(Shootdown),
+}
+
+/// A change to the page tables that every core must have seen before it counts as done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Shootdown {
+    pub extent: Extent,
+    pub pages: PageSet,
+    pub revocation: Revocation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Revocation {
+    /// No thread can store to the pages.
+    Protect,
+    /// No thread can load from them either, and their frames are gone.
+    Drop,
 }
 
 /// How an `acquire` ended.

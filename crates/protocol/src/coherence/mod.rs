@@ -25,6 +25,8 @@
 //! A request names pages of one extent: some that it *needs*, and more that it *wants*, which the
 //! home or a holder may leave out.
 //!
+//! A holder answers only once its page tables have changed, which may take a while: see `departure`.
+//!
 //! No node deals with every sharer of a widely read page: they are recalled over a `tree`, and they
 //! `supply` further readers. [`FanOut`] sets the limits.
 //!
@@ -45,6 +47,7 @@
 //! *hold* a recall back on a timer. That waits for nothing else, and ends within [`LONGEST_HOLD`].
 
 mod cut;
+mod departure;
 mod directory;
 mod extent_state;
 mod futex;
@@ -68,7 +71,7 @@ use directory::{Entry, Lists};
 pub use extent_state::Holdings;
 use extent_state::{ExtentState, StableState};
 pub use holder::LONGEST_HOLD;
-pub use host::{Action, Host, NoRoom, Outcome};
+pub use host::{Action, Host, NoRoom, Outcome, Revocation, Shootdown};
 pub use message::{Body, Goal, Message, Need, Request};
 use migration::ServedHomes;
 pub use migration::{CENTRAL, HomeEntries, towards};
@@ -183,6 +186,14 @@ impl<C> Shard<C> {
         self.with_extent(host, extent, |state, cx| state.fill(cx, need, want, content))
     }
 
+    /// The host has filled all of a writable, unpopulated extent by itself, in frames that it reserved.
+    pub fn note_filled(&mut self, host: &mut impl Host<Content = C>, extent: Extent) {
+        self.with_extent(host, extent, |state, _| {
+            assert_eq!(state.has.unpopulated() & state.has.writable, PageSet::ALL);
+            state.has.resident = PageSet::ALL;
+        });
+    }
+
     /// Gives up the right to write those of `pages` that are unpopulated, so that they are clean once
     /// they are filled. A store to one then costs a request.
     pub fn expect_only_reads(
@@ -289,6 +300,15 @@ impl<C> Shard<C> {
     /// Follows an [`Action::SetTimer`]. An early call only shortens a hold.
     pub fn on_timer(&mut self, host: &mut impl Host<Content = C>, extent: Extent) {
         self.with_extent(host, extent, |state, _| state.end_holds());
+    }
+
+    /// An [`Action::Shootdown`] has been carried out.
+    pub fn on_shootdown(&mut self, host: &mut impl Host<Content = C>, done: Shootdown) {
+        self.with_extent(host, done.extent, |state, cx| state.on_shootdown(cx, done));
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.me
     }
 
     pub fn holdings(&self, extent: Extent) -> Holdings {

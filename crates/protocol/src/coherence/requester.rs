@@ -35,8 +35,9 @@ impl<C> ExtentState<C> {
         }
         // No new pins on a page that another node is waiting for, or it might wait for ever.
         let due = self.recalls.iter().filter(|it| !it.is_held);
-        let leaving: PageSet = due.map(|it| it.recall.pages).collect();
-        let mut blocked = self.asked() | self.recalls.iter().map(|it| it.recall.pages).collect();
+        let leaving = self.departing() | due.map(|it| it.recall.pages).collect();
+        let recalled = self.recalls.iter().map(|it| it.recall.pages).collect();
+        let mut blocked = self.asked() | self.departing() | recalled;
 
         let mut waiting = std::mem::take(&mut self.waiting);
         waiting.retain(|&(ticket, need)| {
@@ -75,7 +76,8 @@ impl<C> ExtentState<C> {
 
     pub fn prefetch<H: Host>(&mut self, cx: &mut Context<H>, need: Need) -> PageSet {
         let awaited = self.waiting.iter().map(|(_, need)| need.pages).collect();
-        let pages = (need.pages | need.want) - self.has.meeting(need.goal) - self.asked() - awaited;
+        let busy = self.asked() | self.departing() | awaited;
+        let pages = (need.pages | need.want) - self.has.meeting(need.goal) - busy;
         let needed = if need.pages.is_empty() { pages.take(1) } else { pages & need.pages };
         if needed.is_empty() {
             return needed;

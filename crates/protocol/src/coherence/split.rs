@@ -28,7 +28,7 @@ use tessellate_types::{Addr, EXTENT_PAGES, Extent, Page, PageSet};
 
 use super::extent_state::{ExtentState, Pin};
 use super::message::{Body, Goal, Need};
-use super::{Context, Host, Shard};
+use super::{Context, Host, Revocation, Shard};
 use crate::Ticket;
 use crate::futex::{FutexRequest, Queue};
 
@@ -140,7 +140,7 @@ impl<C> ExtentState<C> {
         pages: PageSet,
     ) -> (C, Queue) {
         assert!((self.has.writable & self.has.framed()).covers(pages), "they are not pinned");
-        cx.host.protect(cx.extent, pages);
+        cx.shoot_down(Revocation::Protect, pages);
         let content = cx.host.copy(cx.extent, pages);
         self.vacate(cx, pages);
         (content, self.queue.take_pages(pages))

@@ -41,7 +41,7 @@ pub fn adopt(memory: &'static Memory, offered: Batch, urgency: Urgency) -> Batch
 
 /// Those of the adopted pages that this node is still waiting for.
 pub fn still_to_come(memory: &'static Memory, adopted: Batch) -> Batch {
-    let asked = |(extent, pages)| (extent, pages & memory.shard(extent).asked(extent));
+    let asked = |(extent, pages)| (extent, pages & memory.shard(extent).protocol.asked(extent));
     adopted.into_iter().map(asked).filter(|(_, pages)| !pages.is_empty()).collect()
 }
 
@@ -73,9 +73,9 @@ impl Offloader {
             let taken = self.ask(peer, Peer::Offer { asker, pages: batch.clone(), urgency });
             if !taken.is_empty() {
                 self.await_departure(&taken);
-                taken
-                    .iter()
-                    .for_each(|&(extent, pages)| memory.shard(extent).on_evicted(extent, pages));
+                taken.iter().for_each(|&(extent, pages)| {
+                    memory.shard(extent).policy.extents.on_evicted(extent, pages)
+                });
                 let count = taken.iter().map(|(_, pages)| pages.count()).sum();
                 self.under_way.push_back((peer, taken));
                 return count;

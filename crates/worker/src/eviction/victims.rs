@@ -68,13 +68,18 @@ impl Iterator for Victims<'_> {
         let has = shard.holdings(extent);
         let victims = match self.oldest {
             Some(_) => has.resident,
-            None => shard.worth(extent).visit(extent, self.hand.lap, has.resident, has.dirty()),
+            None => shard.policy.extents.worth(extent).visit(
+                extent,
+                self.hand.lap,
+                has.resident,
+                has.dirty(),
+            ),
         };
         drop(shard);
         let dropped =
             self.memory.step(extent, |shard, host| shard.drop_spares(host, extent, victims));
         let dropped = dropped | drop_zeroes(self.memory, extent, victims & has.dirty());
-        self.memory.shard(extent).on_evicted(extent, dropped);
+        self.memory.shard(extent).policy.extents.on_evicted(extent, dropped);
         Some(Victim { extent, dropped, dirty: (victims & has.dirty()) - dropped })
     }
 }

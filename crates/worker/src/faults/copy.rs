@@ -6,12 +6,14 @@ use std::ops::Range;
 
 use tessellate_linux::Errno;
 use tessellate_linux::calls::DirectAccess;
+use tessellate_pager::Form;
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::{PageFault, PartialCopy};
 use tessellate_types::{Addr, PageSet, Span};
 
 use super::direct::{Declined, access_directly, access_word};
 use super::{Faults, Miss};
+use crate::mailbox::Patience;
 use crate::memory::MOST_NEEDED_PAGES;
 
 pub fn copy_in(faults: &mut Faults, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
@@ -116,7 +118,10 @@ pub fn read_touched_pages(faults: &mut Faults, piece: Span) -> Result<Vec<(Addr,
         let need = Need { extent, goal: Goal::Read, pages, want: left };
         left -= pages;
 
-        let _pins = faults.pinner.pin_whole_as_is(need).or(Err(Errno::EFAULT))?;
+        let _pins = faults
+            .pinner
+            .pin(&[need], Form::WholeAsIs, Patience::UntilDone)
+            .or(Err(Errno::EFAULT))?;
         let touched: PageSet = pages & memory.holdings(extent).resident;
         for span in touched.runs().map(|run| extent.span_of(run)) {
             let mut bytes = vec![0; span.len() as usize];

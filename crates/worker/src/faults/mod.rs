@@ -20,12 +20,13 @@ pub use copy::{
     Originals, compare_exchange, copy_in, copy_to, copy_touched_pages, read_touched_pages,
 };
 pub use miss::{Miss, Refusal};
-use pins::Pinner;
 pub use pins::Pins;
+use pins::{Pinner, Wait};
 use split::pin_parts;
 use stall::Stall;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Caller;
+use tessellate_pager::Form;
 use tessellate_policy::contention::Pace;
 use tessellate_policy::spin::has_pause;
 use tessellate_policy::splitting::{Strides, jumps_through_slot};
@@ -116,20 +117,20 @@ impl Faults {
             return Ok(());
         }
         // Nothing has changed since the thread's last fault, or it is next to a `pause`.
-        self.pinner.is_spinning = self.stall.is_repeat(registers) || has_pause(&code);
-        let served = self.serve(registers, fault);
-        self.pinner.is_spinning = false;
+        let is_spinning = self.stall.is_repeat(registers) || has_pause(&code);
+        let wait = Wait { patience: Patience::UntilWanted, is_spinning };
+        let served = self.serve(registers, fault, wait);
         if !fault.fetch && jumps_through_slot(&code[CODE_REACH..]) {
             self.parts.splitter.on_jump_slot_miss(fault.addr);
         }
         served.inspect(|()| self.stall.on_fault(registers, fault))
     }
 
-    fn serve(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
+    fn serve(&mut self, registers: &Registers, fault: PageFault, wait: Wait) -> Result<(), Miss> {
         let region = self.pinner.region_allowing(fault.addr, fault.access, fault.fetch)?;
         direct::check_not_direct(self, region)?;
         if let Some(span) = self.missing_parts(fault) {
-            if split::serve(self, registers, fault, span, region)? {
+            if split::serve(self, registers, fault, span, region, wait)? {
                 return Ok(());
             }
         } else if self.is_overtaken(fault) || split::split_neighbour(self, registers, fault)? {
@@ -138,7 +139,7 @@ impl Faults {
         self.speculate_on_block(fault, region);
         let plan = self.prefetcher.plan_fault(registers, fault, region);
         let access = if plan.need.goal == Goal::Read { Access::Read } else { Access::Write };
-        let pins = self.fault_in(fault, region, &plan, Patience::UntilWanted)?;
+        let pins = self.fault_in(fault, region, &plan, wait)?;
         let (has_waited, is_fought) = (!pins.waited.is_zero(), pins.are_fought);
         pins.resume(&[(fault.addr.page(), access)]);
         if has_waited {
@@ -159,12 +160,12 @@ impl Faults {
         fault: PageFault,
         region: Region,
         plan: &FaultPlan,
-        patience: Patience,
+        wait: Wait,
     ) -> Result<Pins, Miss> {
         let (Parts { memory, splitter, .. }, page) = (self.parts, fault.addr.page());
         let pins = match self.needs_whole_page(fault) {
-            true => self.pinner.pin_whole(&[plan.need], patience)?,
-            false => self.pinner.pin_filled_while(&[plan.need], patience, &|| {
+            true => self.pinner.pin_while(&[plan.need], Form::Whole, wait, &|| ())?,
+            false => self.pinner.pin_while(&[plan.need], Form::Filled, wait, &|| {
                 self.prefetcher.while_waiting(plan)
             })?,
         };
@@ -174,7 +175,7 @@ impl Faults {
         if fault.access == Access::Write {
             self.undo.before_store(self.parts.memory, fault.addr.page(), region);
         }
-        self.prefetcher.on_arrival(plan, !pins.waited.is_zero(), pins.were_unpopulated);
+        self.prefetcher.on_arrival(plan, !pins.waited.is_zero(), pins.were_unpopulated());
         Ok(pins)
     }
 
@@ -200,7 +201,7 @@ impl Faults {
         direct::check_not_direct(self, region)?;
         if let Some(missing) = self.missing_parts(fault) {
             if let Some(pins) =
-                pin_parts(self, missing, [fault.access; 2], None, Patience::UntilDone)?
+                pin_parts(self, missing, [fault.access; 2], None, Patience::UntilDone.into())?
             {
                 return Ok(Some(pins));
             }
@@ -209,7 +210,7 @@ impl Faults {
         }
         self.speculate_on_block(fault, region);
         let plan = self.prefetcher.plan_access(fault, region, span);
-        self.fault_in(fault, region, &plan, Patience::UntilDone).map(Some)
+        self.fault_in(fault, region, &plan, Patience::UntilDone.into()).map(Some)
     }
 
     /// A forked child's undo log keeps whole pages.
@@ -249,7 +250,8 @@ impl Faults {
         has_lease: impl Fn() -> bool,
     ) -> Trap {
         // If a page has been unmapped, the instruction finds that out for itself.
-        let Ok(pins) = self.pinner.pin_filled(&self.stall.needs(), Patience::UntilWanted) else {
+        let Ok(pins) = self.pinner.pin(&self.stall.needs(), Form::Filled, Patience::UntilWanted)
+        else {
             self.stall.reset();
             return Trap::Kicked;
         };
@@ -274,7 +276,7 @@ impl Faults {
     /// The thread has changed the protection of `span`, and may be about to touch it.
     pub fn on_protect(&mut self, span: Span, prot: Prot) {
         if let Some(need) = self.prefetcher.foresee_growth(span, prot) {
-            let _ = self.pinner.pin_filled(&[need], Patience::UntilWanted);
+            let _ = self.pinner.pin(&[need], Form::Filled, Patience::UntilWanted);
         }
     }
 
@@ -293,7 +295,7 @@ impl Faults {
     pub fn own(&mut self, words: &[Addr]) -> Result<Pins, Errno> {
         words.iter().try_for_each(|&word| self.check_readable(word))?;
         let needs = PinSet::needs(words.iter().map(|word| (word.page(), Goal::Write)));
-        self.pinner.pin_whole(&needs, Patience::UntilDone).or(Err(Errno::EFAULT))
+        self.pinner.pin(&needs, Form::Whole, Patience::UntilDone).or(Err(Errno::EFAULT))
     }
 
     /// Whether the thread's stores are being recorded in its [`undo`] log.

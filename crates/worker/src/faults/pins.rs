@@ -1,4 +1,4 @@
-//! Getting pages to this node and keeping them here.
+//! Doing what a [`Fault`] asks for, and waiting, until its pages are here and pinned.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -8,8 +8,9 @@ use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::{Call, Caller, FileReply, Reply};
 use tessellate_linux::files::{mapped_bytes, read_mapped};
+use tessellate_pager::{Clues, Fault, Form, Next};
 use tessellate_policy::contention::Streak;
-use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome, PinSet};
+use tessellate_protocol::coherence::{Need, NoRoom};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, Backing, Extent, FileId, Page, PageSet, Prot, Region};
 
@@ -28,12 +29,11 @@ use crate::stats::Stats;
 
 const LONGEST_ROOM_RETRY: Duration = Duration::from_millis(20);
 
-/// Pages that stay on this node until this is dropped. See [`PinSet`] for what its thread may not do.
+/// Pages that stay on this node until this is dropped. Until then, its thread must not wait for other
+/// pages, for room, or for a change of mapping.
 pub struct Pins {
     memory: &'static Memory,
-    set: PinSet,
-    /// Whether any of them had to be filled or, if they are parts, have been joined.
-    pub were_unpopulated: bool,
+    fault: Fault,
     /// How long they took to come from other nodes.
     pub waited: Duration,
     /// Whether any of them keeps coming back.
@@ -41,21 +41,19 @@ pub struct Pins {
 }
 
 impl Pins {
+    /// Whether any of them had to be filled or, if they are parts, have been joined.
+    pub fn were_unpopulated(&self) -> bool {
+        self.fault.were_unpopulated()
+    }
+
     /// The thread is about to run with these pages, so their minimum residence begins.
     pub fn resume(mut self, pages: &[(Page, Access)]) {
         self.release(pages);
     }
 
     fn release(&mut self, used: &[(Page, Access)]) {
-        let memory = self.memory;
-        while let Some((extent, ticket)) = self.set.pop() {
-            memory.with_actions(|actions| {
-                let mut shard = memory.shard(extent);
-                for &(page, access) in used.iter().filter(|(page, _)| page.extent() == extent) {
-                    shard.contention().on_resume(page, access, memory.now());
-                }
-                shard.release(actions, extent, ticket, !used.is_empty());
-            });
+        while let Some(pin @ (extent, _)) = self.fault.pop_pin() {
+            self.memory.enter(extent, |pager, cx| pager.release(cx, pin, used));
         }
     }
 }
@@ -66,9 +64,25 @@ impl Drop for Pins {
     }
 }
 
+/// How a thread waits for pages.
+#[derive(Clone, Copy)]
+pub struct Wait {
+    pub patience: Patience,
+    /// Whether its fault is part of a loop that only waits for another node's store.
+    pub is_spinning: bool,
+}
+
+impl From<Patience> for Wait {
+    fn from(patience: Patience) -> Wait {
+        Wait { patience, is_spinning: false }
+    }
+}
+
 /// Why one attempt to pin pages failed.
 enum Setback {
     NoRoom,
+    /// The page must be whole, and is not.
+    Split(Page),
     /// A page's mapping was revoked meanwhile.
     Remapped,
     Final(Miss),
@@ -87,11 +101,8 @@ pub struct Pinner {
     /// Names the thread to the origin.
     caller: Caller,
     streak: Streak,
+    /// Where the thread's own code last faulted.
     pub(super) last_fault: Addr,
-    /// Whether the fault being served is part of a loop that only waits for another node's store.
-    pub(super) is_spinning: bool,
-    /// Whether it is for parts, and the thread would simply miss them again if they had gone.
-    pub(super) shares_pins: bool,
     /// Those that were direct when the thread last used them.
     pub(super) direct_files: BTreeSet<FileId>,
 }
@@ -111,8 +122,6 @@ impl Pinner {
             caller,
             streak: Streak::default(),
             last_fault: Addr::NULL,
-            is_spinning: false,
-            shares_pins: false,
             direct_files: BTreeSet::new(),
         }
     }
@@ -142,124 +151,71 @@ impl Pinner {
             .ok_or(Refusal::Forbidden)
     }
 
-    /// Pins all the pages at once, with their content. `needs` is in ascending order of extent.
-    pub fn pin_filled(&mut self, needs: &[Need], patience: Patience) -> Result<Pins, Miss> {
-        self.pin(needs, patience, true, &|| ())
+    /// Pins all the pages at once. `needs` is in ascending order of extent.
+    pub fn pin(&mut self, needs: &[Need], form: Form, patience: Patience) -> Result<Pins, Miss> {
+        self.pin_while(needs, form, patience.into(), &|| ())
     }
 
     /// The same, and calls `meanwhile` if it has to wait, once the request has gone.
-    pub fn pin_filled_while(
+    pub fn pin_while(
         &mut self,
         needs: &[Need],
-        patience: Patience,
-        meanwhile: &dyn Fn(),
-    ) -> Result<Pins, Miss> {
-        self.pin(needs, patience, true, meanwhile)
-    }
-
-    /// The same, and joins those that are split.
-    pub fn pin_whole(&mut self, needs: &[Need], patience: Patience) -> Result<Pins, Miss> {
-        self.pin_joined(needs, patience, true)
-    }
-
-    /// The same, but pages that were never touched stay unpopulated.
-    pub fn pin_whole_as_is(&mut self, need: Need) -> Result<Pins, Miss> {
-        self.pin_joined(&[need], Patience::UntilDone, false)
-    }
-
-    fn pin_joined(
-        &mut self,
-        needs: &[Need],
-        patience: Patience,
-        fills: bool,
-    ) -> Result<Pins, Miss> {
-        loop {
-            let pins = self.pin(needs, patience, fills, &|| ())?;
-            let split =
-                |it: &Need| pages(it.extent, it.pages & self.memory.holdings(it.extent).split);
-            let Some(page) = needs.iter().flat_map(split).next() else { return Ok(pins) };
-            drop(pins);
-            self.splitter.join(&self.mailbox, page, patience)?;
-        }
-    }
-
-    fn pin(
-        &mut self,
-        needs: &[Need],
-        patience: Patience,
-        fills: bool,
+        form: Form,
+        wait: Wait,
         meanwhile: &dyn Fn(),
     ) -> Result<Pins, Miss> {
         let mut first_refusal = None;
         loop {
-            let (set, were_unpopulated, waited, are_fought) = Default::default();
-            let mut pins = Pins { memory: self.memory, set, were_unpopulated, waited, are_fought };
-            let attempt = needs.iter().try_for_each(|&need| {
-                if self.acquire(need, &mut pins, patience, meanwhile)? && fills {
-                    pins.were_unpopulated |= need.extent.is_parts() || self.fill_all(need)?;
-                }
-                Ok(())
-            });
-            let Err(setback) = attempt else { return Ok(pins) };
-            drop(pins);
-            match setback {
-                Setback::NoRoom => {
+            match self.attempt(Fault::new(needs, form), wait, meanwhile) {
+                Ok(pins) => return Ok(pins),
+                Err(Setback::NoRoom) => {
                     // Hundreds of threads that kept asking would leave the evictor no core.
                     let _stalled = self.mailbox.status.stall();
                     let _shown = self.mailbox.status.show(Doing::Page, self.last_fault);
                     let pause =
                         (self.link.now().since(*first_refusal.get_or_insert(self.link.now())) / 2)
                             .clamp(ROOM_RETRY, LONGEST_ROOM_RETRY);
-                    self.mailbox.sleep(patience, Some(self.link.now() + pause))?
+                    self.mailbox.sleep(wait.patience, Some(self.link.now() + pause))?
                 }
-                Setback::Remapped => {
+                Err(Setback::Split(page)) => {
+                    self.splitter.join(&self.mailbox, page, wait.patience)?;
+                    first_refusal = None;
+                }
+                Err(Setback::Remapped) => {
                     for page in needs.iter().flat_map(|need| pages(need.extent, need.pages)) {
                         self.region_allowing(page.addr().in_guest(), Access::Read, false)?;
                     }
                 }
-                Setback::Final(miss) => return Err(miss),
+                Err(Setback::Final(miss)) => return Err(miss),
             }
         }
     }
 
-    /// Returns whether any of the pages may be unpopulated.
-    fn acquire(
-        &mut self,
-        need: Need,
-        pins: &mut Pins,
-        patience: Patience,
-        meanwhile: &dyn Fn(),
-    ) -> Result<bool, Setback> {
-        let Pinner { link, memory, stats, .. } = *self;
-        let (ticket, began) = (self.mailbox.ticket(), self.link.now());
-        pins.set.add(need.extent, ticket);
+    fn attempt(&mut self, fault: Fault, wait: Wait, meanwhile: &dyn Fn()) -> Result<Pins, Setback> {
+        let memory = self.memory;
+        let mut pins = Pins { memory, fault, waited: Duration::ZERO, are_fought: false };
+        loop {
+            match pins.fault.next(|extent| memory.holdings(extent)) {
+                Next::Miss => self.miss(&mut pins, wait, meanwhile).map_err(Setback::Final)?,
+                Next::AllowParts(extent, parts) => memory.shard(extent).allow_parts(extent, parts),
+                Next::Fill { page, want, unpopulated } => self.fill(page, want, unpopulated)?,
+                Next::MakeRoom => return Err(Setback::NoRoom),
+                Next::Join(page) => return Err(Setback::Split(page)),
+                Next::Run => return Ok(pins),
+            }
+        }
+    }
 
-        let access = if need.goal == Goal::Read { Access::Read } else { Access::Write };
-        let is_fought = memory.with_actions(|actions| {
-            let mut shard = memory.shard(need.extent);
-            shard.heat_mut(need.extent).on_fault(need.pages, access, began);
-            // The parts of one access come and go together, so one stands for all.
-            let touched = self.last_fault.part();
-            let counted = match need.extent.is_parts() {
-                true if touched.extent() == need.extent && need.pages.contains(touched.slot()) => {
-                    touched.as_set()
-                }
-                true => need.pages.take(1),
-                false => need.pages,
-            };
-            for page in pages(need.extent, counted) {
-                // Among many threads one always misses a counter at once, however seldom each uses
-                // it. A longer residence would let only one node work, which a split is meant to end.
-                let is_casual = page.is_part() && !shard.contention().has_hot_mutex(page);
-                let wanted_since = self.streak.on_miss(page, began);
-                let wanted_since = (!self.is_spinning && !is_casual).then_some(wanted_since);
-                shard.contention().on_miss(page, wanted_since, began);
-            }
-            if self.shares_pins {
-                shard.share_pin(ticket, need);
-            }
-            shard.step(actions, |shard, host| shard.acquire(host, ticket, need));
-            shard.contention().hot_pages(need.extent).overlaps(need.pages)
+    /// Gives the fault's next miss to its pager, and waits for the outcome.
+    fn miss(&mut self, pins: &mut Pins, wait: Wait, meanwhile: &dyn Fn()) -> Result<(), Miss> {
+        let Pinner { link, memory, stats, last_fault: touched, .. } = *self;
+        let (ticket, began, streak) = (self.mailbox.ticket(), link.now(), &mut self.streak);
+        let clues = Clues { now: began, touched, is_spinning: wait.is_spinning, streak };
+        let miss = pins.fault.miss(ticket, clues);
+        let need = miss.need;
+        let is_fought = memory.enter(need.extent, |pager, cx| {
+            pager.on_miss(cx, &miss);
+            pager.is_fought(need)
         });
 
         let mail = match self.mailbox.take() {
@@ -270,11 +226,9 @@ impl Pinner {
                 let doing = if is_fought { Doing::FoughtPage } else { Doing::Page };
                 let _shown = self.mailbox.status.show(doing, self.exactly(page).in_guest());
                 meanwhile();
-                let mail = self
-                    .mailbox
-                    .wait_with(patience)
-                    .map_err(|Interrupted| Setback::Final(Miss::Interrupted))?;
-                let (thread, addr) = (self.caller.thread, self.exactly(page));
+                let mail = self.mailbox.wait_with(wait.patience)?;
+                let (thread, addr, access) =
+                    (self.caller.thread, self.exactly(page), miss.access());
                 trace::since(began, || Event::Miss { thread, addr, access, ticket: ticket.0 });
                 let ended = link.now();
                 self.streak.on_arrival(page, ended);
@@ -286,31 +240,13 @@ impl Pinner {
                 mail
             }
         };
-        if need.extent.is_parts() {
-            memory.shard(need.extent).allow_parts(need.extent, need.pages);
-        }
-        match unpack!(mail, Mail::Pages(outcome) => outcome) {
-            Outcome::NoRoom => Err(Setback::NoRoom),
-            outcome => unpack!(outcome, Outcome::Pinned { is_populated } => Ok(!is_populated)),
-        }
+        pins.fault.on_outcome(unpack!(mail, Mail::Pages(outcome) => outcome));
+        Ok(())
     }
 
     /// Which byte of `page` is wanted, if that is known, so that a report can name a variable.
     fn exactly(&self, page: Page) -> Addr {
         if self.last_fault.page() == page { self.last_fault } else { page.addr() }
-    }
-
-    /// Returns whether any page was unpopulated.
-    fn fill_all(&mut self, need: Need) -> Result<bool, Setback> {
-        let mut any = false;
-        for page in pages(need.extent, need.pages) {
-            let unpopulated = self.memory.holdings(need.extent).unpopulated();
-            if unpopulated.contains(page.slot()) {
-                self.fill(page, need.want, unpopulated)?;
-                any = true;
-            }
-        }
-        Ok(any)
     }
 
     /// Gives a pinned, unpopulated page what its mapping says, and some of its neighbours too.

@@ -39,11 +39,12 @@ pub fn try_add(
     let is_sent = memory.with_actions(|actions| {
         let mut shard = memory.shard(extent);
         // With a copy here the owner would decline, and one that is on its way saves the trouble.
-        let is_near = (shard.holdings(extent).held | shard.asked(extent)).contains(page.slot());
+        let is_near =
+            (shard.holdings(extent).held | shard.protocol.asked(extent)).contains(page.slot());
         let owner = match is_at_random {
             true if rand::random() => Some(NodeId(rand::random_range(0..link.plan.nodes))),
-            false if shard.contention().sends(page, began) && !is_near => {
-                shard.contention().counter(page).and_then(|counter| counter.owner)
+            false if shard.policy.contention.sends(page, began) && !is_near => {
+                shard.policy.contention.counter(page).and_then(|counter| counter.owner)
             }
             _ => return false,
         };
@@ -64,7 +65,7 @@ pub fn try_add(
     meter.iter().for_each(|meter| meter.on_repeat(ended.since(began)));
 
     let mut shard = memory.shard(extent);
-    let counter = shard.contention().counter(page);
+    let counter = shard.policy.contention.counter(page);
     let Answer::Added { old, owner } = answer else {
         counter.into_iter().for_each(|counter| counter.on_doubt());
         return false;

@@ -1,12 +1,12 @@
 //! A miss on parts of a split page, and the misses on whole pages that lead to a split.
 
-use smallvec::SmallVec;
-use tessellate_policy::splitting::{Stride, neighbours};
-use tessellate_protocol::coherence::{Goal, Need};
+use tessellate_pager::Form;
+use tessellate_policy::splitting::Stride;
+use tessellate_protocol::coherence::Goal;
 use tessellate_sys::{Cause, PageFault};
-use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, Page, PageSet, Region, Registers, Span};
+use tessellate_types::{Access, Addr, PAGE_SIZE, Page, PageSet, Region, Registers, Span};
 
-use super::{Faults, Miss, Parts, Pins};
+use super::{Faults, Miss, Parts, Pins, Wait};
 use crate::mailbox::Patience;
 use crate::memory::Locked;
 use crate::splitter::Ahead;
@@ -21,6 +21,7 @@ pub fn serve(
     fault: PageFault,
     span: Span,
     region: Region,
+    wait: Wait,
 ) -> Result<bool, Miss> {
     let access = match region.mapping.prot.allows(Access::Write) {
         true => faults.prefetcher.foresee_store(Addr(registers.rip), fault),
@@ -37,7 +38,7 @@ pub fn serve(
         region,
         is_shared,
     });
-    let pins = pin_parts(faults, span, [fault.access, access], ahead, Patience::UntilWanted)?;
+    let pins = pin_parts(faults, span, [fault.access, access], ahead, wait)?;
     Ok(pins.map(|pins| pins.resume(&[(part, access)])).is_some())
 }
 
@@ -93,7 +94,12 @@ pub fn split_neighbour(
         return Ok(false);
     }
     let first = other.page().part_extents()[0];
-    memory.shard(first).part_use(first).into_iter().for_each(|used| used.is_for_straddle = true);
+    memory
+        .shard(first)
+        .policy
+        .part_use(first)
+        .into_iter()
+        .for_each(|used| used.is_for_straddle = true);
     Ok(true)
 }
 
@@ -101,36 +107,23 @@ pub fn split_neighbour(
 /// stores straddles every boundary, and would otherwise split all of its array.
 fn is_only_passed_through(shard: &mut Locked, page: Page) -> bool {
     let extents = page.part_extents();
-    shard.part_use(extents[0]).is_some_and(|used| used.is_for_straddle)
+    shard.policy.part_use(extents[0]).is_some_and(|used| used.is_for_straddle)
         && extents.iter().all(|&extent| shard.holdings(extent).writable == PageSet::ALL)
 }
 
-/// The access that was `made` may be served as another. `span` lies in one page.
+/// The first of the `accesses` was made, and is served as the second. `span` lies in one page.
 /// Returns `None` if that has been joined or discarded.
 pub fn pin_parts(
     faults: &mut Faults,
     span: Span,
-    [made, access]: [Access; 2],
+    accesses: [Access; 2],
     ahead: Option<Ahead>,
-    patience: Patience,
+    wait: Wait,
 ) -> Result<Option<Pins>, Miss> {
     let (Parts { memory, splitter, .. }, page) = (faults.parts, span.start.page());
-    let (mut shard, mut is_repeat) = (memory.shard(page.extent()), false);
+    let (mut shard, reach) = (memory.shard(page.extent()), ahead.map(|it| it.stride.reach()));
     let has_marker = shard.holdings(page.extent()).split.contains(page.slot());
-    let need = |(extent, pages): (Extent, PageSet)| {
-        let missing = pages - shard.holdings(extent).meeting(access.into());
-        let used = shard.part_use(extent).filter(|_| !missing.is_empty());
-        let (want, again) =
-            used.map(|it| it.on_miss(missing, [made, access], memory.now())).unwrap_or_default();
-        is_repeat |= again;
-        let want = ahead.map_or(want, |it| want & neighbours(pages, it.stride.reach()));
-        let group = shard.contention().group(extent);
-        match group.covers(pages) {
-            true => Need { extent, goal: Goal::Write, pages: group, want: PageSet::EMPTY },
-            false => Need { extent, goal: access.into(), pages, want: want - group },
-        }
-    };
-    let needs: SmallVec<[Need; 2]> = span.parts().map(need).collect();
+    let (needs, is_repeat) = shard.parts_to_ask(span, accesses, reach, memory.now());
     drop(shard);
 
     // Without it the shadow would go with the last part, and the next miss would be for the page.
@@ -138,15 +131,13 @@ pub fn pin_parts(
         memory.prefetch(page.extent(), Goal::Read, page.as_set());
     }
     // An instruction that keeps missing them stalls, and is then given pins of its own.
-    faults.pinner.shares_pins = patience == Patience::UntilWanted && needs.len() == 1;
+    let form = if wait.patience == Patience::UntilWanted { Form::Fleeting } else { Form::Filled };
     let fetch_ahead = || ahead.into_iter().for_each(|ahead| splitter.fetch_ahead(ahead));
-    let pins = faults.pinner.pin_filled_while(&needs, patience, &fetch_ahead);
-    faults.pinner.shares_pins = false;
-    let pins = pins?;
+    let pins = faults.pinner.pin_while(&needs, form, wait, &fetch_ahead)?;
     if pins.waited.is_zero() {
         fetch_ahead();
     } else if is_repeat && ahead.is_none() {
         splitter.on_part_wait(page, pins.waited);
     }
-    Ok((!pins.were_unpopulated).then_some(pins))
+    Ok((!pins.were_unpopulated()).then_some(pins))
 }

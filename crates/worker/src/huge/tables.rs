@@ -26,7 +26,7 @@ pub fn free_page_tables(memory: &'static Memory) {
             if shards.iter().all(is_empty) {
                 memory.window.drop_pages(block);
                 for (shard, group) in &mut shards {
-                    group.iter().for_each(|&extent| shard.splitting().forget(extent));
+                    group.iter().for_each(|&extent| shard.policy.splitting.forget(extent));
                 }
             }
         }

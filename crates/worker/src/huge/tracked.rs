@@ -19,7 +19,7 @@ pub(super) fn stop_tracking(memory: &'static Memory, block: Span) {
     memory.with_actions(|actions| {
         let mut shards = lock_block(memory, block);
         let is_ready = |(shard, group): &(Locked, Vec<Extent>)| {
-            group.iter().all(|&extent| shard.tracked_and_preserved(extent) == PageSet::ALL)
+            group.iter().all(|&extent| shard.protocol.tracked_and_preserved(extent) == PageSet::ALL)
         };
         if shards.iter().all(is_ready) {
             memory.window.unprotect(block);

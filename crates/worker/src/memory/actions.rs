@@ -1,8 +1,6 @@
 //! What follows from steps of the protocol, kept until their shards are unlocked.
 
-use smallvec::SmallVec;
 use tessellate_protocol::coherence::Action;
-use tessellate_protocol::futex::Answer;
 
 use super::copies::Debt;
 use super::timers::Timers;
@@ -13,16 +11,11 @@ use crate::messages::{Content, Peer};
 /// See [`Memory::with_actions`](super::Memory::with_actions).
 #[derive(Default)]
 pub struct Actions {
-    pub(super) list: SmallVec<[Action<Content>; 4]>,
+    pub(super) list: tessellate_pager::Actions<Content>,
     pub(super) debt: Option<Debt>,
 }
 
 impl Actions {
-    /// How many of this node's threads they wake from a futex wait.
-    pub fn wakes(&self) -> usize {
-        self.list.iter().filter(|it| matches!(it, Action::Answer(_, Answer::Woken))).count()
-    }
-
     /// Each peer is written to once, and on a saturated node not before the next poll.
     pub(super) fn carry_out(self, link: &Link, mailboxes: &Mailboxes, timers: &Timers) {
         for action in self.list {
@@ -30,6 +23,7 @@ impl Actions {
                 Action::Resolve(ticket, outcome) => mailboxes.deliver(ticket, Mail::Pages(outcome)),
                 Action::Answer(ticket, answer) => mailboxes.deliver(ticket, Mail::Futex(answer)),
                 Action::SetTimer(extent, time) => timers.set(extent, time),
+                Action::Shootdown(_) => unreachable!("each is done within its step"),
                 Action::Send(to, message) => {
                     let message = Peer::Coherence(message);
                     link.mesh.queue(to, message.lane(), &message);

@@ -1,8 +1,7 @@
-//! The node's pages: the coherence protocol, driven against the window and the network.
+//! The node's pages: its pagers, driven against the window and the network.
 //!
-//! - Each step runs in a locked [`shard`], and the [`driver`] carries out what it asks for.
+//! - Each step runs in a locked [`shard`], and changes page tables through the [`machine`].
 //! - The [`cached_mappings`] say which addresses may be touched, and [`frames`] how many pages may be here.
-//! - The parts of split pages are kept in [`shadows`].
 //! - What else follows from a step are its [`actions`], among them [`timers`].
 //! - A message about many pages waits its turn in the [`bulk`] queue.
 //! - While a checkpoint is being saved, a step may force [`copies`].
@@ -11,9 +10,8 @@ mod actions;
 mod bulk;
 mod cached_mappings;
 mod copies;
-mod driver;
 mod frames;
-mod shadows;
+mod machine;
 mod shard;
 mod timers;
 mod unsettled;
@@ -28,16 +26,16 @@ use bulk::BulkQueue;
 use cached_mappings::CachedMappings;
 use copies::Copies;
 pub use copies::Saver;
-pub use driver::Driver;
 use frames::Frames;
-pub use shard::Locked;
-use shard::ShardState;
+use machine::Machine;
+use shard::Pager;
+pub use shard::{Driver, Locked};
+use tessellate_pager::{Context, Notes};
 use tessellate_policy::Lap;
-use tessellate_policy::contention::FREE;
 use tessellate_protocol::coherence::{Goal, Holdings, Message, Shard};
 use tessellate_sys::Window;
 use tessellate_trace::Work;
-use tessellate_types::{Addr, Extent, JobTime, NodeId, PAGE_SIZE, Page, PageSet, Region};
+use tessellate_types::{Extent, JobTime, NodeId, PAGE_SIZE, Page, PageSet, Region};
 use tessellate_wire::{Placement, Plan};
 use timers::Timers;
 use unsettled::Unsettled;
@@ -66,7 +64,7 @@ pub struct Memory {
     link: &'static Link,
     mailboxes: &'static Mailboxes,
     stats: &'static Stats,
-    shards: Vec<Mutex<ShardState>>,
+    shards: Vec<Mutex<Pager>>,
     timers: Timers,
     /// So that no transfer starts while a cut is being made. Read under a shard's lock.
     refusing_offers: AtomicBool,
@@ -93,7 +91,7 @@ impl Memory {
         let shard = |_| {
             let protocol = Shard::new(link.id, plan.nodes, plan.fan_out);
             let protocol = if starts_centralized(plan) { protocol.centralized() } else { protocol };
-            Mutex::new(ShardState { protocol, notes: Default::default() })
+            Mutex::new(Pager::new(protocol, Notes::default()))
         };
         Memory {
             window,
@@ -115,7 +113,7 @@ impl Memory {
 
     pub fn shard(&'static self, extent: Extent) -> Locked {
         let _span = tracing::work(Work::LockShard, extent);
-        Locked { memory: self, state: self.shards[shard_index(extent)].lock() }
+        Locked { memory: self, pager: self.shards[shard_index(extent)].lock() }
     }
 
     /// The shards of two extents. The second is `None` if it is the same as the first.
@@ -135,13 +133,22 @@ impl Memory {
         result
     }
 
+    /// One call of an extent's pager, and its actions.
+    pub fn enter<T>(
+        &'static self,
+        extent: Extent,
+        call: impl FnOnce(&mut Pager, &mut Context<Machine>) -> T,
+    ) -> T {
+        self.with_actions(|actions| self.shard(extent).enter(actions, call))
+    }
+
     /// One step of the protocol, and its actions.
     pub fn step<T>(
         &'static self,
         extent: Extent,
         step: impl FnOnce(&mut Shard<Content>, &mut Driver) -> T,
     ) -> T {
-        self.with_actions(|actions| self.shard(extent).step(actions, step))
+        self.enter(extent, |pager, cx| pager.step(cx, step))
     }
 
     /// Starts to fetch pages that nobody waits for yet. Returns those that it asked for.
@@ -180,12 +187,12 @@ impl Memory {
 
     pub fn handle(&'static self, actions: &mut Actions, from: NodeId, message: Message<Content>) {
         let _span = tracing::handling(from, &message);
-        self.shard(message.extent).step(actions, |shard, host| shard.receive(host, from, message));
+        self.shard(message.extent).enter(actions, |pager, cx| pager.on_message(cx, from, message));
     }
 
     pub fn on_alarm(&'static self, actions: &mut Actions) {
         while let Some(extent) = self.timers.next_expired() {
-            self.shard(extent).step(actions, |shard, host| shard.on_timer(host, extent));
+            self.shard(extent).enter(actions, |pager, cx| pager.on_timer(cx, extent));
         }
     }
 
@@ -203,8 +210,7 @@ impl Memory {
         for shard in &self.shards {
             let shard = shard.lock();
             picked.extend(shard.protocol.all_holdings().filter_map(|(extent, has)| {
-                let heat = shard.notes.heat.get(&extent).copied().unwrap_or_default();
-                pick(extent, has, heat.last_fault())
+                pick(extent, has, shard.policy.extents.heat(extent).last_fault())
             }));
         }
         picked
@@ -219,7 +225,7 @@ impl Memory {
 
     pub fn forget_stale_worth(&self, lap: Lap) {
         for shard in &self.shards {
-            shard.lock().notes.worth.retain(|_, worth| !worth.is_stale(lap));
+            shard.lock().policy.extents.forget_stale_worth(lap);
         }
     }
 
@@ -230,12 +236,7 @@ impl Memory {
         self.link.plan.shortcuts.ranked_eviction
             && frames.reserved() > frames.marks.tight()
             && (region.span.len() > self.link.plan.memory_budget_bytes
-                || self.shard(extent).state.notes.worth.contains_key(&extent))
-    }
-
-    /// For policy, to which a mutex that cannot be read is as good as free.
-    pub fn peek(&self, word: Addr) -> u32 {
-        self.window.try_load_u32(word.in_guest()).unwrap_or(FREE)
+                || self.shard(extent).policy.extents.has_worth(extent))
     }
 
     /// For pages that no thread here asked for. Returns `None` while a cut is being made.

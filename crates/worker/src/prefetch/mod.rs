@@ -99,11 +99,12 @@ impl Prefetcher {
         }
 
         let (extent, now) = (page.extent(), self.link.now());
-        let mut shard = self.memory.shard(extent);
-        let hot = shard.contention().bouncing_pages(extent);
+        let shard = self.memory.shard(extent);
+        let hot = shard.policy.contention.bouncing_pages(extent);
         let access =
-            if shard.contention().has_hot_mutex(page) { Access::Write } else { fault.access };
-        let (heat, is_on_its_way) = (shard.heat(extent), shard.asked(extent).contains(page.slot()));
+            if shard.policy.contention.has_hot_mutex(page) { Access::Write } else { fault.access };
+        let (heat, is_on_its_way) =
+            (shard.policy.extents.heat(extent), shard.protocol.asked(extent).contains(page.slot()));
         let (has, tables_fit) = (shard.holdings(extent), shard.has_room_for_whole_extents(access));
         drop(shard);
 
@@ -174,11 +175,11 @@ impl Prefetcher {
     /// A load from a part may be served as the store that is about to follow it.
     pub fn foresee_store(&mut self, instruction: Addr, fault: PageFault) -> Access {
         let (page, mut shard) = (fault.addr.part(), self.memory.shard(fault.addr.page().extent()));
-        if shard.contention().has_hot_mutex(page) {
+        if shard.policy.contention.has_hot_mutex(page) {
             return Access::Write;
         }
         let is_first =
-            !shard.part_use(page.extent()).is_some_and(|it| it.has_missed(page.as_set()));
+            !shard.policy.part_use(page.extent()).is_some_and(|it| it.has_missed(page.as_set()));
         drop(shard);
         // A load that a store to its page follows need not have one to its part follow it.
         let touch = Touch { instruction: instruction.in_parts(), page, access: fault.access };
@@ -248,7 +249,8 @@ impl Prefetcher {
     /// nothing should keep them from following it.
     pub fn take_working_set(&mut self) -> Vec<Page> {
         let pages = Vec::from(std::mem::take(&mut self.working_set));
-        arrival::by_extent(&pages).for_each(|(extent, _)| self.memory.shard(extent).forget(extent));
+        arrival::by_extent(&pages)
+            .for_each(|(extent, _)| self.memory.shard(extent).policy.forget(extent));
         pages
     }
 

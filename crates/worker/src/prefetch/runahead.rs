@@ -70,11 +70,11 @@ impl Runahead<'_> {
     fn fetch(&self, Miss { instruction, access, extent, pages, is_stream }: Miss) -> bool {
         let (mut shard, now) = (self.memory.shard(extent), self.link.now());
         // Nodes queue for a hot page, so one that came too soon would have held them all up.
-        let hot = shard.contention().bouncing_pages(extent);
-        let here = shard.holdings(extent).meeting(access.into()) | shard.asked(extent);
+        let hot = shard.policy.contention.bouncing_pages(extent);
+        let here = shard.holdings(extent).meeting(access.into()) | shard.protocol.asked(extent);
         let mut pages = pages - here - hot;
         let Some(page) = pages.slots().next().map(|slot| extent.page(slot)) else { return false };
-        let visit = shard.heat_mut(extent).foresee(page.slot(), access, now);
+        let visit = shard.foresee(page, access, now);
         let frames = &self.memory.frames;
         let is_full = frames.reserved() >= frames.marks.tight();
         let visit = match visit {

@@ -58,7 +58,7 @@ pub fn fetch(memory: &'static Memory, all: impl IntoIterator<Item = Wanted>) {
         for Wanted { extent, parts, stride, access } in all {
             let mut shard = memory.shard(extent);
             // Unless its page is split, there are no parts to fetch.
-            let Some(used) = shard.part_use(extent) else { continue };
+            let Some(used) = shard.policy.part_use(extent) else { continue };
             match stride.is_interleaved {
                 true => used.expected |= parts,
                 false => shard.allow_parts(extent, parts),

@@ -93,25 +93,29 @@ impl Splitter {
         let is_read = self.memory.window.try_read(page.addr(), &mut bytes).is_ok();
         let mut shard = self.memory.shard(page.extent());
         // A mutex mostly comes back as it left.
-        let is_bystander = match shard.contention().is_mutex(addr) {
+        let is_bystander = match shard.policy.contention.is_mutex(addr) {
             true => Some(false),
-            false => shard.splitting().is_bystander(addr, &bytes).filter(|_| is_read),
+            false => shard.policy.splitting.is_bystander(addr, &bytes).filter(|_| is_read),
         };
         let usual = Duration::from_nanos(self.usual_wait_ns.load(Relaxed));
-        shard.splitting().on_page_wait(addr, [waited, usual], is_bystander, self.link.now())
+        shard.policy.splitting.on_page_wait(addr, [waited, usual], is_bystander, self.link.now())
     }
 
     /// A thread has waited for parts that this node has missed before.
     pub fn on_part_wait(&self, page: Page, waited: Duration) {
         let (now, usual) =
             (self.link.now(), Duration::from_nanos(self.usual_wait_ns.load(Relaxed)));
-        if self.memory.shard(page.extent()).splitting().on_part_wait(page, [waited, usual], now) {
+        if self.memory.shard(page.extent()).policy.splitting.on_part_wait(
+            page,
+            [waited, usual],
+            now,
+        ) {
             self.suggest(Join(page));
         }
     }
 
     pub fn on_jump_slot_miss(&self, slot: Addr) {
-        self.memory.shard(slot.page().extent()).splitting().on_jump_slot_miss(slot);
+        self.memory.shard(slot.page().extent()).policy.splitting.on_jump_slot_miss(slot);
     }
 
     /// Fetches the parts that a thread is striding towards, after splitting their pages if need be.
@@ -124,13 +128,13 @@ impl Splitter {
             return;
         }
         for wanted in others {
-            let (page, mut shard) = (wanted.page(), memory.shard(wanted.page().extent()));
+            let (page, shard) = (wanted.page(), memory.shard(wanted.page().extent()));
             let has = shard.holdings(page.extent());
             // Beyond the array's end there may be a table that all nodes read.
             if (has.held - has.writable).contains(page.slot()) {
                 break;
             }
-            let has_failed = shard.splitting().has_failed(page, link.now());
+            let has_failed = shard.policy.splitting.has_failed(page, link.now());
             drop(shard);
             if !has_failed {
                 self.suggestions.lock().entry(Split(page)).or_default().push(wanted);
@@ -171,7 +175,7 @@ impl Splitter {
         let pages = std::mem::take(&mut *self.without_terms.lock());
         terms.extend(pages.into_iter().map(|page| (page, self.begin_term(page, true))));
         let outlasts =
-            |page: Page| self.memory.shard(page.extent()).splitting().outlasts_term(page, now);
+            |page: Page| self.memory.shard(page.extent()).policy.splitting.outlasts_term(page, now);
         let ended = terms.iter().filter(|&(&page, &end)| ends_all || end <= now && !outlasts(page));
         ended.for_each(|(&page, _)| self.suggest(Join(page)));
     }
@@ -232,7 +236,7 @@ impl Splitter {
     fn begin_term(&self, page: Page, is_long: bool) -> JobTime {
         self.stats.split_pages.add(1);
         let term = match self.link.plan.shortcuts.split_on_evidence {
-            true => self.memory.shard(page.extent()).splitting().term(page, is_long),
+            true => self.memory.shard(page.extent()).policy.splitting.term(page, is_long),
             false => TICK.mul_f64(2.0 * rand::random::<f64>()),
         };
         self.link.now() + term

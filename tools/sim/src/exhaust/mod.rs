@@ -216,4 +216,13 @@ impl Driver for Choices<'_> {
     fn dawdles(&mut self) -> bool {
         false
     }
+
+    /// Handling it next is one of the orders that are tried.
+    fn loops_back(&mut self) -> bool {
+        false
+    }
+
+    fn delays_shootdown(&mut self) -> bool {
+        self.scenario.delays_shootdowns
+    }
 }

@@ -10,6 +10,8 @@ pub struct Scenario {
     pub name: &'static str,
     /// Too slow for every test run.
     pub large: bool,
+    /// Whether anything may happen before a shootdown is carried out, and before its pager hears of that.
+    pub delays_shootdowns: bool,
     pub(super) plan: Plan,
     /// How many of the threads come first, each running alone until it ends or sleeps.
     pub(super) setting_up: usize,
@@ -33,6 +35,7 @@ impl Scenario {
         Scenario {
             name,
             large: false,
+            delays_shootdowns: false,
             plan: Plan { budgets: vec![u32::MAX; nodes], pages, ..Plan::default() },
             setting_up: 0,
             preparations: Vec::new(),
@@ -100,6 +103,10 @@ impl Scenario {
 
     pub(super) fn holding(self) -> Scenario {
         Scenario { holds: true, ..self }
+    }
+
+    pub(super) fn delaying_shootdowns(self) -> Scenario {
+        Scenario { delays_shootdowns: true, ..self }
     }
 
     pub(super) fn without_rights(self) -> Scenario {

@@ -1,6 +1,6 @@
 //! The checks that look inside the nodes, and across them.
 
-use tessellate_protocol::coherence::{Goal, Holdings};
+use tessellate_protocol::coherence::{Goal, Holdings, Outcome};
 use tessellate_types::{Access, Extent, NodeId, Page, PageSet};
 
 use super::page::{Words, index_of, word};
@@ -13,11 +13,14 @@ impl Step<'_> {
     /// Unpopulated copies have no frames, so only the protocol's own books show whether they conflict.
     pub(super) fn check_holdings(&mut self, me: NodeId, extent: Extent, had: Holdings) {
         let node = &self.nodes[me.index()];
-        let has = node.shard.holdings(extent);
+        let has = node.pager.holdings(extent);
 
         let allowing = |access| -> PageSet {
             let frames = node.memory.frames.range(extent.page(0)..=extent.page(63));
-            frames.filter(|(_, frame)| frame.access >= access).map(|(at, _)| at.as_set()).collect()
+            frames
+                .filter(|(_, frame)| frame.due_access() >= Some(access))
+                .map(|(at, _)| at.as_set())
+                .collect()
         };
         let mapped = has.framed();
         let (modified, exposed) = (mapped & has.writable, allowing(Access::Write));
@@ -26,9 +29,11 @@ impl Step<'_> {
             && (exposed == modified || node.checkpointer.has_cut && modified.covers(exposed));
         require!(self.oracle, agree, "the frames of {me} are not what it believes: {has:?}");
 
-        for claim in node.claims.values().filter(|claim| claim.need.extent == extent) {
+        for (&ticket, claim) in node.claims.iter().filter(|(_, it)| it.need.extent == extent) {
+            let is_pinned = matches!(claim.outcome, Some(Outcome::Pinned { .. }))
+                && (!claim.is_shared || node.pager.protocol.is_pinned(extent, ticket));
             let met = has.meeting(claim.need.goal).covers(claim.need.pages);
-            require!(self.oracle, met || !claim.pinned, "{me} lost a pinned page");
+            require!(self.oracle, met || !is_pinned, "{me} lost a pinned page");
         }
 
         if had.held.covers(has.held)
@@ -38,7 +43,7 @@ impl Step<'_> {
             return;
         }
         for other in NodeId::all(self.node_count()).filter(|other| *other != me) {
-            let its = self.nodes[other.index()].shard.holdings(extent);
+            let its = self.nodes[other.index()].pager.holdings(extent);
             let one_owner = !has.owned.overlaps(its.owned);
             require!(self.oracle, one_owner, "{me} and {other} own the same page");
             let one_writer = !has.writable.overlaps(its.held) && !its.writable.overlaps(has.held);
@@ -70,11 +75,14 @@ impl Cluster {
             return Err(format!("thread {id} never finishes: {:?}", self.threads[id]));
         }
         for (index, node) in self.nodes.iter().enumerate() {
-            if !node.shard.is_settled() || !node.claims.is_empty() {
+            if !node.pager.is_settled() || !node.claims.is_empty() {
                 return Err(format!("a request at node {index} never finishes"));
             }
             if node.memory.reserved as usize != node.memory.residents().count() {
                 return Err(format!("node {index} has leaked frames"));
+            }
+            if !node.memory.shadows.iter().all(|page| node.pager.protocol.uses_parts(*page)) {
+                return Err(format!("node {index} has leaked a shadow"));
             }
         }
         for (page, latest) in self.oracle.written() {
@@ -95,7 +103,7 @@ impl Cluster {
         let copy = |unit: Page| {
             let mut nodes = self.nodes.iter();
             let owner =
-                nodes.find(|node| node.shard.holdings(unit.extent()).owned.contains(unit.slot()));
+                nodes.find(|node| node.pager.holdings(unit.extent()).owned.contains(unit.slot()));
             Some(owner?.memory.frames.get(&unit)?.words)
         };
         copy(page).or_else(|| {

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{HomeEntries, Message, Need};
+use tessellate_protocol::coherence::{HomeEntries, Message, Need, Shootdown};
 use tessellate_protocol::mapping::{Asker, Reply, Request};
 use tessellate_types::{Extent, NodeId, Page, PageSet, Span};
 
@@ -43,6 +43,10 @@ pub enum Event {
     Unpin(NodeId, Ticket),
     /// The protocol asked for it.
     Timer(NodeId, Extent),
+    /// A node gets round to a shootdown that it has put off.
+    ShootDown(NodeId, Shootdown),
+    /// Its pager hears of that.
+    ShotDown(NodeId, Shootdown),
     TimeOut(Ticket),
     /// A node takes the launcher's next step in a checkpoint round.
     Order(NodeId),
@@ -104,6 +108,10 @@ pub trait Driver {
     fn races(&mut self) -> bool;
     /// Whether a pin may be released before the thread has retried its instruction.
     fn dawdles(&mut self) -> bool;
+    /// Whether a node handles a message to itself within the step that made it.
+    fn loops_back(&mut self) -> bool;
+    /// Whether a shootdown is put off until after its step.
+    fn delays_shootdown(&mut self) -> bool;
 
     fn note_if(&mut self, happened: bool, mark: Mark) {
         if happened {

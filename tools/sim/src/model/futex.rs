@@ -46,12 +46,12 @@ impl Step<'_> {
 
     pub(super) fn send_increment(&mut self, id: ThreadId, word: Addr, guess: Option<NodeId>) {
         let (node, ticket) = (self.threads[id].node, ticket(id, ONE_ANSWER));
-        let is_split = self.nodes[node.index()].shard.uses_parts(word.page());
+        let is_split = self.nodes[node.index()].pager.protocol.uses_parts(word.page());
         let place = if is_split { word.in_parts() } else { word };
         // There may be fewer nodes after a restart.
         let guess = guess.filter(|guess| guess.0 < self.node_count());
         if let Some(guess) = guess {
-            let has = self.nodes[guess.index()].shard.holdings(place.page().extent());
+            let has = self.nodes[guess.index()].pager.holdings(place.page().extent());
             let is_right = has.owned.contains(place.page().slot());
             self.driver.note(if is_right { Mark::OwnerGuessed } else { Mark::OwnerMisguessed });
         }
@@ -79,10 +79,10 @@ impl Step<'_> {
             let counts = shard.begin_requeue(host, requeue).map(|(woken, waiters)| {
                 let moved = waiters.len();
                 shard.finish_requeue(host, to, waiters);
-                host.driver.note_if(moved > 0, Mark::Requeued);
+                host.machine.driver.note_if(moved > 0, Mark::Requeued);
                 (woken, moved)
             });
-            host.oracle.on_requeue(requeue, to, counts);
+            host.machine.oracle.on_requeue(requeue, to, counts);
         });
         self.retire(id);
     }
@@ -161,7 +161,7 @@ impl Step<'_> {
     fn futex(&mut self, ticket: Ticket, word: Addr, op: Op) {
         let node = self.threads[owner_of(ticket)].node;
         self.oracle.on_futex(node, ticket, word, op);
-        self.call(node, &[word.page().extent()], |shard, host| shard.futex(host, ticket, word, op));
+        self.enter(node, &[word.page().extent()], |pager, cx| pager.on_futex(cx, ticket, word, op));
     }
 
     fn wait_ticket(&self, id: ThreadId) -> Ticket {

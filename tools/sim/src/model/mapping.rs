@@ -110,10 +110,10 @@ impl Step<'_> {
             Note::Revoked(ticket) => self.on_acknowledged(owner_of(ticket)),
             Note::IsTouched(asker, extent, pages) => {
                 let home = extent.home(count);
-                if !node.shard.keeps(home) {
+                if !node.pager.protocol.keeps(home) {
                     return self.tell(me, towards(home, me), Note::IsTouched(asker, extent, pages));
                 }
-                let touched = node.shard.touched(extent, extent).next().is_some();
+                let touched = node.pager.protocol.touched(extent, extent).next().is_some();
                 self.driver.note_if(!touched, Mark::DiscardSkipped);
                 self.tell(me, asker.node, Note::Touched(asker.ticket, extent, pages, touched));
             }
@@ -223,9 +223,9 @@ impl Step<'_> {
     }
 
     pub(super) fn on_discarded(&mut self, id: ThreadId, extent: Extent, pages: PageSet) {
-        let held = self.nodes.iter().any(|node| node.shard.holdings(extent).held.overlaps(pages));
+        let held = self.nodes.iter().any(|node| node.pager.holdings(extent).held.overlaps(pages));
         require!(self.oracle, !held, "a copy of {pages:?} in {extent:?} outlived its discard");
-        let is_used = |page| self.nodes.iter().any(|node| node.shard.uses_parts(page));
+        let is_used = |page| self.nodes.iter().any(|node| node.pager.protocol.uses_parts(page));
         let has_parts = super::page::pages_of(extent, pages).any(is_used);
         require!(self.oracle, !has_parts, "a part of {pages:?} in {extent:?} outlived its discard");
         self.oracle.on_discarded(extent, pages);

@@ -1,11 +1,11 @@
-//! A cluster that drives the protocols as the worker does, one [`Event`] at a time.
+//! A cluster that drives its pagers and protocols as the worker does, one [`Event`] at a time.
 //!
 //! It is a plain value, with no clock and no randomness: all choices are its [`Driver`]'s.
 
 mod audit;
 mod event;
-mod fault;
 mod futex;
+mod machine;
 mod mapping;
 mod memo;
 mod node;
@@ -15,24 +15,31 @@ mod restart;
 mod round;
 mod split;
 mod thread;
+mod trap;
 
 use std::collections::BTreeMap;
 
 pub use event::{Disturbance, Driver, Event, Note, ThreadId};
+use machine::{Arbitrary, ModelMachine};
 pub use memo::Memo;
-use node::{ModelHost, Node};
+use node::Node;
 use page::{Content, first_content};
 use program::Op;
 use restart::Loader;
 pub use round::Fate;
 use round::Launcher;
 use split::Conversion;
-use tessellate_protocol::coherence::{Action, Body, CENTRAL, Goal, Message, Need, Shard};
-use tessellate_types::{Addr, Extent, FanOut, NodeId, Page, PageSet, WINDOW};
+use tessellate_pager::{Actions, Context, Machine, Pager};
+use tessellate_protocol::coherence::{
+    Action, Body, CENTRAL, Goal, Message, Need, Revocation, Shard,
+};
+use tessellate_types::{Addr, Extent, FanOut, JobTime, NodeId, Page, PageSet, WINDOW};
 use thread::{Thread, owner_of};
 
 use crate::coverage::Mark;
 use crate::oracle::{Oracle, require};
+
+type ModelHost<'a, 'b> = tessellate_pager::Driver<'a, ModelMachine<'b>, Arbitrary>;
 
 /// What a cluster is to do.
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -121,6 +128,8 @@ impl Cluster {
             | Event::Adopt { to, .. } => to,
             Event::Unpin(node, _)
             | Event::Timer(node, _)
+            | Event::ShootDown(node, _)
+            | Event::ShotDown(node, _)
             | Event::Order(node)
             | Event::Convert(node)
             | Event::Preserve(node, _)
@@ -144,7 +153,9 @@ impl Step<'_> {
     fn apply(&mut self, event: Event) {
         match event {
             Event::Coherence { from, to, message } => self.receive(from, to, message),
-            Event::HomeEntries { to, batch, .. } => self.nodes[to.index()].shard.take_over(batch),
+            Event::HomeEntries { to, batch, .. } => {
+                self.nodes[to.index()].pager.protocol.take_over(batch)
+            }
             Event::Mapping { to, note, .. } => self.on_note(to, note),
             Event::Adopt { to, extent, pages, .. } => {
                 self.prefetch(
@@ -153,9 +164,16 @@ impl Step<'_> {
                 );
             }
             Event::Run(id) => self.run(id),
-            Event::Unpin(node, ticket) => self.release(node, ticket),
+            Event::Unpin(node, ticket) => self.release(node, ticket, true),
             Event::Timer(node, extent) => {
-                self.call(node, &[extent], |shard, host| shard.on_timer(host, extent));
+                self.enter(node, &[extent], |pager, cx| pager.on_timer(cx, extent));
+            }
+            Event::ShootDown(node, shootdown) => {
+                self.enter(node, &[shootdown.extent], |_, cx| cx.machine.shoot_down(shootdown));
+                self.driver.post(Event::ShotDown(node, shootdown));
+            }
+            Event::ShotDown(node, done) => {
+                self.enter(node, &[done.extent], |pager, cx| pager.on_shootdown(cx, done));
             }
             Event::TimeOut(ticket) => self.time_out(ticket),
             Event::Order(node) => self.take_order(node),
@@ -184,7 +202,7 @@ impl Step<'_> {
 
     fn receive(&mut self, from: NodeId, to: NodeId, message: Message<Content>) {
         let extent = message.extent;
-        let had = self.nodes[to.index()].shard.holdings(extent);
+        let had = self.nodes[to.index()].pager.holdings(extent);
         node::note_paths(self.driver, had, &message.body);
         if let Body::Response(part) = &message.body {
             let most = u32::from(self.plan.fan_out.recalls) + part.grant.pages.count();
@@ -200,20 +218,22 @@ impl Step<'_> {
         }
         let is_recall = matches!(message.body, Body::Recall(_));
 
-        self.call(to, &[extent], |shard, host| shard.receive(host, from, message));
+        self.enter(to, &[extent], |pager, cx| pager.on_message(cx, from, message));
 
-        let Node { shard, claims, .. } = &*self.nodes[to.index()];
-        let lost = had.held - shard.holdings(extent).held;
-        let mut waiting =
-            claims.values().filter(|claim| !claim.pinned && claim.need.goal == Goal::Write);
+        let Node { pager, claims, .. } = &*self.nodes[to.index()];
+        let lost = had.held - pager.holdings(extent).held;
+        let mut waiting = claims
+            .values()
+            .filter(|claim| claim.outcome.is_none() && claim.need.goal == Goal::Write);
         let upgrading =
             waiting.any(|claim| claim.need.extent == extent && claim.need.pages.overlaps(lost));
         self.driver.note_if(upgrading, Mark::UpgradeLostItsCopy);
-        self.driver.note_if(is_recall && shard.is_contended(extent), Mark::RecallHeldUpByPin);
+        self.driver
+            .note_if(is_recall && pager.protocol.is_contended(extent), Mark::RecallHeldUpByPin);
     }
 
     fn hand_over(&mut self, from: NodeId) {
-        for (to, batch) in self.nodes[from.index()].shard.hand_over() {
+        for (to, batch) in self.nodes[from.index()].pager.protocol.hand_over() {
             self.driver.note_if(!batch.is_settled(), Mark::EntriesMovedInTransfer);
             self.driver.post(Event::HomeEntries { from, to, batch });
         }
@@ -230,7 +250,7 @@ impl Step<'_> {
     }
 
     fn drop_spares(&mut self, node: NodeId, extent: Extent, pages: PageSet) {
-        let had = self.nodes[node.index()].shard.holdings(extent);
+        let had = self.nodes[node.index()].pager.holdings(extent);
         let rights = &self.nodes[node.index()].memory.rights;
         let first = |slot| {
             let page: Page = extent.page(slot);
@@ -250,19 +270,30 @@ impl Step<'_> {
         self.driver.note_if(!dropped.is_empty(), Mark::SpareDropped);
     }
 
-    /// Calls the protocol about some extents, checks what it did, and carries out its actions.
+    /// Takes a step of the protocol.
     fn call<T>(
         &mut self,
         me: NodeId,
         extents: &[Extent],
         call: impl FnOnce(&mut Shard<Content>, &mut ModelHost) -> T,
     ) -> T {
-        let Node { shard, memory, .. } = &mut *self.nodes[me.index()];
-        let before: Vec<_> = extents.iter().map(|extent| shard.holdings(*extent)).collect();
+        self.enter(me, extents, |pager, cx| pager.step(cx, call))
+    }
+
+    /// Calls a node's pager about some extents, checks what it did, and carries out its actions.
+    fn enter<T>(
+        &mut self,
+        me: NodeId,
+        extents: &[Extent],
+        call: impl FnOnce(&mut Pager<Content, Arbitrary>, &mut Context<ModelMachine>) -> T,
+    ) -> T {
+        let Node { pager, memory, claims, .. } = &mut *self.nodes[me.index()];
+        let before: Vec<_> = extents.iter().map(|extent| pager.holdings(*extent)).collect();
+        let is_discarding = claims.values().any(|claim| claim.need.goal == Goal::Discard);
         let (oracle, driver) = (&mut *self.oracle, &mut *self.driver);
-        let mut host = ModelHost { me, memory, oracle, driver, actions: Vec::new() };
-        let result = call(shard, &mut host);
-        let actions = host.actions;
+        let machine = ModelMachine { me, memory, oracle, driver, is_discarding };
+        let mut actions = Actions::new();
+        let result = call(pager, &mut Context { machine, now: JobTime(0), actions: &mut actions });
 
         self.check_stray_wakes();
         actions.into_iter().for_each(|action| self.act(me, action));
@@ -280,6 +311,13 @@ impl Step<'_> {
             Action::SetTimer(extent, _) => {
                 self.driver.note(Mark::RecallHeldByPolicy);
                 self.driver.post(Event::Timer(me, extent));
+            }
+            Action::Shootdown(shootdown) => {
+                self.driver.note(match shootdown.revocation {
+                    Revocation::Protect => Mark::ProtectionPutOff,
+                    Revocation::Drop => Mark::DropPutOff,
+                });
+                self.driver.post(Event::ShootDown(me, shootdown));
             }
         }
     }

@@ -1,26 +1,25 @@
-//! A pretend node: frames with protections, a budget, and the protocol's [`Host`] on top of them.
+//! A pretend node: a pager, frames with protections, and a budget.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
+use tessellate_pager::Pager;
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{
-    Action, Body, Goal, Holdings, Host, Message, Need, NoRoom, Shard,
-};
+use tessellate_protocol::coherence::{Body, Goal, Holdings, Need, Outcome, Revocation, Shard};
 use tessellate_protocol::futex::Queue;
 use tessellate_protocol::mapping::{Authority, Regions};
-use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page, PageSet};
+use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page};
 
-use super::page::{self, Content, RACED_WORD, Words, clip, index_of, pages_of, whole, word};
+use super::machine::Arbitrary;
+use super::page::{Content, Words, index_of};
 use super::round::{Checkpointer, SavedPages};
 use super::split::Converter;
 use super::{Driver, Memo};
 use crate::coverage::Mark;
-use crate::oracle::{Oracle, require};
+use crate::oracle::Oracle;
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Node {
-    pub shard: Shard<Content>,
+    pub pager: Pager<Content, Arbitrary>,
     pub memory: Memory,
     /// Every `acquire` that has not been released.
     pub claims: BTreeMap<Ticket, Claim>,
@@ -34,7 +33,7 @@ impl Node {
     pub fn cluster(budgets: &[u32], fan_out: FanOut) -> Vec<Memo<Node>> {
         let count = budgets.len() as u16;
         let nodes = NodeId::all(count).zip(budgets).map(|(me, &budget)| Node {
-            shard: Shard::new(me, count, fan_out),
+            pager: Pager::new(Shard::new(me, count, fan_out), Arbitrary),
             memory: Memory { budget, ..Memory::default() },
             claims: BTreeMap::new(),
             authority: None,
@@ -54,6 +53,7 @@ pub struct Memory {
     /// Of pages and of parts.
     pub frames: BTreeMap<Page, Frame>,
     pub markers: BTreeSet<Page>,
+    pub shadows: BTreeSet<Page>,
     pub reserved: u32,
     pub budget: u32,
     /// No other node takes pages while a cut is prepared, so a join must not wait for room.
@@ -69,12 +69,31 @@ pub struct Memory {
 pub struct Frame {
     pub words: Words,
     pub access: Access,
+    /// A shootdown that has been asked for, and not yet carried out.
+    pub pending: Option<Revocation>,
+}
+
+impl Frame {
+    pub fn new(words: Words, access: Access) -> Frame {
+        Frame { words, access, pending: None }
+    }
+
+    /// What it will allow once that has been.
+    pub fn due_access(&self) -> Option<Access> {
+        match self.pending {
+            None => Some(self.access),
+            Some(Revocation::Protect) => Some(Access::Read),
+            Some(Revocation::Drop) => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Claim {
     pub need: Need,
-    pub pinned: bool,
+    pub outcome: Option<Outcome>,
+    /// Another thread's release may end its pin.
+    pub is_shared: bool,
 }
 
 impl Memory {
@@ -120,188 +139,6 @@ impl Memory {
             oracle.on_store(word, new);
         }
         old
-    }
-}
-
-pub struct ModelHost<'a> {
-    pub me: NodeId,
-    pub memory: &'a mut Memory,
-    pub oracle: &'a mut Oracle,
-    pub driver: &'a mut dyn Driver,
-    pub actions: Vec<Action<Content>>,
-}
-
-impl ModelHost<'_> {
-    /// Another thread of this node stores to each of these pages that it can.
-    fn race(&mut self, extent: Extent, pages: PageSet) {
-        if self.memory.halted {
-            return;
-        }
-        let raced = |unit: Page| {
-            Some(word(whole(unit), RACED_WORD)).filter(|word| unit.guest_span().contains(*word))
-        };
-        for word in pages_of(extent, pages).filter_map(raced) {
-            let write = Access::Write;
-            if self.memory.is_usable(word, write) && self.memory.has_right(word, write) {
-                self.memory.access(self.oracle, word, |old| Some(old + 1));
-                self.driver.note(Mark::StoreBetweenHostCalls);
-            }
-        }
-    }
-
-    fn maybe_race(&mut self, extent: Extent) {
-        if self.driver.races() {
-            self.race(extent, PageSet::ALL);
-        }
-    }
-
-    /// Takes frames out of the page tables, and puts back what `change` makes of them.
-    fn remap(&mut self, extent: Extent, pages: PageSet, change: impl Fn(Frame) -> Option<Frame>) {
-        require!(self.oracle, !pages.is_empty(), "{} was given no pages", self.me);
-        self.maybe_race(extent);
-        for page in pages_of(extent, pages) {
-            let Some(old) = self.memory.frames.remove(&page) else {
-                return self.oracle.fail(format!("{} has no frame for {page:?}", self.me));
-            };
-            self.oracle.on_unmap(page, old.access);
-            change(old).into_iter().for_each(|new| self.map(page, new));
-        }
-        self.maybe_race(extent);
-    }
-
-    fn map(&mut self, page: Page, frame: Frame) {
-        let replaced = self.memory.frames.insert(page, frame);
-        require!(self.oracle, replaced.is_none(), "{} installed {page:?} twice", self.me);
-        self.oracle.on_map(page, frame.words, frame.access);
-    }
-
-    fn check_budget(&mut self) {
-        let paid_for = self.memory.residents().count() <= self.memory.reserved as usize;
-        require!(self.oracle, paid_for, "{} uses frames that it has not reserved", self.me);
-    }
-}
-
-impl Host for ModelHost<'_> {
-    type Content = Content;
-
-    const PARTS: &'static [PageSet] = page::PARTS;
-
-    fn act(&mut self, action: Action<Content>) {
-        if let Action::Send(_, Message { body: Body::Answer(tickets, answer), .. }) = &action {
-            tickets.iter().for_each(|ticket| self.oracle.on_answer(*ticket, *answer));
-        }
-        if let Action::Send(_, Message { extent, .. }) = action {
-            self.maybe_race(extent);
-        }
-        self.actions.push(action);
-    }
-
-    fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
-        let room = self.memory.budget.saturating_sub(self.memory.reserved);
-        let most = most.min(if self.memory.may_overdraw { room.max(least) } else { room });
-        let extra = most.checked_sub(least).ok_or(NoRoom)?;
-        // Other shards draw on the same budget, so there may be less than there seems to be.
-        let frames = most - self.driver.pick(extra as usize + 1) as u32;
-        self.memory.reserved += frames;
-        Ok(frames)
-    }
-
-    fn unreserve(&mut self, frames: u32) {
-        let had = self.memory.reserved;
-        require!(self.oracle, frames <= had, "{} gave back frames that it never had", self.me);
-        self.memory.reserved = had.saturating_sub(frames);
-        self.check_budget();
-    }
-
-    fn install(&mut self, extent: Extent, pages: PageSet, content: &Content, access: Access) {
-        let mut missing = pages;
-        for &(slot, words) in content.iter().filter(|(slot, _)| pages.contains(*slot)) {
-            self.map(extent.page(slot), Frame { words, access });
-            missing -= PageSet::single(slot);
-        }
-        require!(self.oracle, missing.is_empty(), "{} has no content for {missing:?}", self.me);
-        self.check_budget();
-        self.maybe_race(extent);
-    }
-
-    fn protect(&mut self, extent: Extent, pages: PageSet) {
-        self.remap(extent, pages, |frame| Some(Frame { access: Access::Read, ..frame }));
-    }
-
-    fn unprotect(&mut self, extent: Extent, pages: PageSet) {
-        self.remap(extent, pages, |frame| Some(Frame { access: Access::Write, ..frame }));
-    }
-
-    fn copy(&mut self, extent: Extent, pages: PageSet) -> Content {
-        let frame = |slot| Some((slot, self.memory.frames.get(&extent.page(slot))?.words));
-        let content = pages.slots().filter_map(frame).collect();
-        // This is the worst moment for a store, so it is not left to chance.
-        self.race(extent, pages);
-        content
-    }
-
-    fn remove(&mut self, extent: Extent, pages: PageSet) {
-        self.remap(extent, pages, |_| None);
-    }
-
-    fn preserve(&mut self, extent: Extent, pages: PageSet) {
-        self.maybe_race(extent);
-        let content = self.copy(extent, pages);
-        let earlier = self.memory.saving.as_mut().map(|part| part.insert(extent, content));
-        require!(
-            self.oracle,
-            earlier == Some(None),
-            "{} preserved {extent:?} out of turn",
-            self.me
-        );
-    }
-
-    fn load(&mut self, word: Addr) -> u32 {
-        let frame = self.memory.frames.get(&word.page());
-        require!(self.oracle, frame.is_some(), "{} loaded {word:?} from no frame", self.me);
-        frame.map_or(0, |frame| frame.words[index_of(word.in_guest())])
-    }
-
-    fn add(&mut self, place: Addr, _: u8, amount: u64) -> Option<u64> {
-        let (word, frame) = (place.in_guest(), self.memory.frames.get(&place.page()));
-        let is_writable = frame.is_some_and(|frame| frame.access == Access::Write);
-        require!(self.oracle, is_writable, "{} added to {word:?}, which it cannot write", self.me);
-        if frame.is_none() || !self.memory.has_right(word, Access::Write) {
-            self.driver.note(Mark::AdditionWithoutRights);
-            return None;
-        }
-        self.driver.note(if word == place { Mark::AddedToPage } else { Mark::AddedToPart });
-        self.driver.note_if(self.memory.halted, Mark::AddedAtStoppedNode);
-        self.driver.note_if(self.memory.saving.is_some(), Mark::AddedWhileSaving);
-        let old = self.memory.access(self.oracle, word, |old| Some(old + amount as u32));
-        self.oracle.on_addition(word, old);
-        Some(old.into())
-    }
-
-    fn mark_split(&mut self, extent: Extent, pages: PageSet, is_marked: bool) {
-        for page in pages_of(extent, pages) {
-            let markers = &mut self.memory.markers;
-            let changed = if is_marked { markers.insert(page) } else { markers.remove(&page) };
-            require!(self.oracle, changed, "{} marked {page:?} twice", self.me);
-        }
-        self.check_budget();
-    }
-
-    fn parts_from_page(page: &Content, parts: Extent) -> Content {
-        (0..2).map(|slot| (slot, clip(parts.page(slot), page[0].1))).collect()
-    }
-
-    fn page_from_parts(page: Page, parts: Vec<Content>) -> Content {
-        let word = |index: usize| parts.iter().flatten().map(|(_, words)| words[index]).sum();
-        vec![(page.slot(), std::array::from_fn(word))]
-    }
-
-    fn withhold(&mut self, _: Extent, wanted: PageSet, _: Goal) -> PageSet {
-        wanted & self.driver.withhold()
-    }
-
-    fn hold(&mut self, _: Extent, _: PageSet, _: Goal) -> Duration {
-        self.driver.hold()
     }
 }
 

@@ -72,14 +72,14 @@ impl Step<'_> {
             return self.acquire(node, ticket, need);
         };
 
-        let has = self.nodes[node.index()].shard.holdings(extent);
+        let has = self.nodes[node.index()].pager.holdings(extent);
         require!(self.oracle, !has.resident.overlaps(left), "a page was loaded twice");
         let (need, want) = (claim.need.pages, left & has.writable);
         let content = self.loaders[index].content.clone();
         let filled = self
             .call(node, &[extent], |shard, host| shard.fill(host, extent, need, want, &content));
-        self.loaders[index].left -= self.nodes[node.index()].shard.holdings(extent).resident;
-        self.release(node, ticket);
+        self.loaders[index].left -= self.nodes[node.index()].pager.holdings(extent).resident;
+        self.release(node, ticket, false);
 
         match self.loaders[index].left.is_empty() {
             true => self.start_if_loaded(),
@@ -88,6 +88,9 @@ impl Step<'_> {
     }
 
     pub(super) fn on_loader_resolved(&mut self, index: usize, outcome: Outcome) {
+        if outcome == Outcome::NoRoom {
+            self.release(self.loaders[index].node, self.loaders_ticket(index), false);
+        }
         self.go_on_loading(index, outcome == Outcome::NoRoom);
     }
 

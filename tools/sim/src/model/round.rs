@@ -114,9 +114,10 @@ impl Step<'_> {
     pub(super) fn answer_if_ready(&mut self, me: NodeId) {
         let Some(order) = self.nodes[me.index()].checkpointer.unanswered else { return };
         let is_whole = order == Order::Settle && self.join_for_cut(me);
-        let Node { shard, authority, .. } = &*self.nodes[me.index()];
-        let settled =
-            is_whole && shard.awaits_nothing() && authority.iter().all(|it| it.is_settled());
+        let Node { pager, authority, .. } = &*self.nodes[me.index()];
+        let settled = is_whole
+            && pager.protocol.awaits_nothing()
+            && authority.iter().all(|it| it.is_settled());
         let parked = |id: &usize| self.threads[*id].state == State::Parked;
         if (order == Order::Settle && !settled) || !self.threads_on(me).iter().all(parked) {
             return;
@@ -156,9 +157,9 @@ impl Step<'_> {
 
     fn cut(&mut self, me: NodeId) {
         let base = self.launcher.committed.as_ref().map(|image| image.round);
-        let Node { checkpointer, shard, memory, claims, authority, .. } =
+        let Node { checkpointer, pager, memory, claims, authority, .. } =
             &mut *self.nodes[me.index()];
-        self.driver.note_if(!shard.is_settled(), Mark::CutBeforeDone);
+        self.driver.note_if(!pager.protocol.is_settled(), Mark::CutBeforeDone);
         self.driver.note_if(!claims.is_empty(), Mark::CutDuringHold);
 
         let previous = checkpointer.last_saved.take().filter(|(round, _)| Some(*round) == base);
@@ -167,7 +168,7 @@ impl Step<'_> {
         kept.retain(|_, _| self.driver.pick(4) < 3);
 
         checkpointer.has_cut = true;
-        checkpointer.snapshots = shard.cut(
+        checkpointer.snapshots = pager.protocol.cut(
             |extent| kept.contains_key(&extent),
             |extent| memory.protect_all(self.oracle, extent),
         );

@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use tessellate_protocol::coherence::{Outcome, PinSet, conversion_needs};
 use tessellate_types::{Backing, NodeId, Page};
 
-use super::node::{ModelHost, Node};
+use super::node::Node;
 use super::thread::State;
-use super::{Event, Step, ThreadId};
+use super::{Event, ModelHost, Step, ThreadId};
 use crate::coverage::Mark;
 
 /// Whose tickets a converter uses. It is above every thread and loader.
@@ -47,7 +47,7 @@ impl Step<'_> {
         if !node.converter.queue.is_empty() {
             return false;
         }
-        let Some(page) = node.shard.owned_markers().next() else { return true };
+        let Some(page) = node.pager.protocol.owned_markers().next() else { return true };
         self.driver.note(Mark::JoinedForCut);
         self.enqueue(me, Conversion::Join(page));
         false
@@ -88,10 +88,10 @@ impl Step<'_> {
 
     /// Only content can be split. If there is no room for it, the page stays as it is.
     fn fill_to_split(&mut self, me: NodeId, page: Page) {
-        let Node { shard, memory, .. } = &*self.nodes[me.index()];
+        let Node { pager, memory, .. } = &*self.nodes[me.index()];
         let region = memory.rights.at(page.addr());
         if region.is_some_and(|region| region.mapping.backing == Backing::Zeroes)
-            && shard.holdings(page.extent()).unpopulated().contains(page.slot())
+            && pager.holdings(page.extent()).unpopulated().contains(page.slot())
         {
             let is_filled = self.fill(me, page.extent(), page.as_set()).is_ok();
             self.driver.note_if(is_filled, Mark::FilledToSplit);
@@ -103,14 +103,13 @@ impl Step<'_> {
             return self.driver.post(Event::Convert(me));
         }
         // Whoever needs the join asks again.
-        self.nodes[me.index()].converter.pins.pop();
         self.end_conversion(me);
         self.evict(me, &[]);
     }
 
     fn end_conversion(&mut self, me: NodeId) {
         while let Some((_, pin)) = self.nodes[me.index()].converter.pins.pop() {
-            self.release(me, pin);
+            self.release(me, pin, false);
         }
         let queue = &mut self.nodes[me.index()].converter.queue;
         queue.pop_front();

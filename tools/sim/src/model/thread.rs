@@ -1,9 +1,9 @@
 //! Guest threads: running an instruction, and moving to another node.
 
+use tessellate_pager::Fault;
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::PinSet;
 use tessellate_protocol::futex::Sleeper;
-use tessellate_types::{Access, Addr, NodeId, Page};
+use tessellate_types::{Access, Addr, NodeId};
 
 use super::mapping::Change;
 use super::program::Op;
@@ -17,9 +17,8 @@ pub struct Thread {
     pub next: usize,
     pub register: u32,
     pub saved: u32,
-    pub pins: PinSet,
-    /// While it has pins: the pages that it takes to be split.
-    pub split: Vec<Page>,
+    /// While it has pins, or waits for one.
+    pub fault: Option<Fault>,
     /// How many futex waits it has ended.
     pub waits: u32,
     /// Its wait was answered `Unpopulated`, or its addition `Declined`.
@@ -47,15 +46,13 @@ pub enum State {
 
 impl Thread {
     pub fn new(node: NodeId) -> Thread {
-        let (state, pins) = (State::Ready, PinSet::default());
         Thread {
             node,
-            state,
+            state: State::Ready,
             next: 0,
             register: 0,
             saved: 0,
-            pins,
-            split: Vec::new(),
+            fault: None,
             waits: 0,
             must_fetch: false,
         }
@@ -87,7 +84,7 @@ impl<'a> Step<'a> {
         let words = op.words();
 
         if let Some(&(word, access)) = words.iter().find(|(at, how)| !memory.has_right(*at, *how)) {
-            self.driver.note_if(!thread.pins.is_empty(), Mark::RightsLostInFault);
+            self.driver.note_if(thread.fault.is_some(), Mark::RightsLostInFault);
             // The authority may be waiting for a discard, and the discard for these pins.
             self.release_pins(id);
             return self.ask_for_rights(id, word, access);
@@ -97,7 +94,7 @@ impl<'a> Step<'a> {
             Op::Wait { .. } | Op::Wake { .. } => thread.must_fetch,
             _ => !words.iter().all(|(word, access)| memory.is_usable(*word, *access)),
         };
-        let has_pins = !thread.pins.is_empty();
+        let has_pins = thread.fault.is_some();
         if let Op::RemoteIncrement(word, guess) = *op
             && faults
             && !thread.must_fetch
@@ -105,12 +102,10 @@ impl<'a> Step<'a> {
             return self.send_increment(id, word, guess);
         }
         if faults || has_pins {
-            if !self.pin_pages(id) {
+            if !self.serve_fault(id) {
                 return;
             }
-            self.driver.note_if(self.threads[id].pins.len() > 1, Mark::InstructionAcrossExtents);
             self.hold_pins(id);
-            self.threads[id].split.clear();
             if !op.is_futex() && self.driver.dawdles() {
                 self.driver.note(Mark::PinReleasedBeforeUse);
                 return self.make_ready(id);
@@ -212,7 +207,7 @@ impl<'a> Step<'a> {
         }
         match &mut thread.state {
             State::Ready => {
-                self.driver.note_if(!thread.pins.is_empty(), Mark::MigratedHoldingPins);
+                self.driver.note_if(thread.fault.is_some(), Mark::MigratedHoldingPins);
                 self.release_pins(id);
                 self.threads[id].node = to;
             }

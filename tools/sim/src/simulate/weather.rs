@@ -44,6 +44,8 @@ struct Climate {
     hold: f64,
     race: f64,
     dawdle: f64,
+    loop_back: f64,
+    slow_shootdown: f64,
     migrate: f64,
     prefetch: f64,
     evict: f64,
@@ -79,6 +81,8 @@ impl Climate {
             withhold: chance(1.0),
             race: chance(0.3),
             dawdle: chance(0.3),
+            loop_back: chance(1.0),
+            slow_shootdown: chance(1.0),
             migrate: chance(0.05),
             prefetch: chance(0.1),
             evict: chance(0.1),
@@ -265,5 +269,13 @@ impl Driver for Weather {
 
     fn dawdles(&mut self) -> bool {
         self.storm_left > 0 && self.random.random_bool(self.climate.dawdle)
+    }
+
+    fn loops_back(&mut self) -> bool {
+        self.random.random_bool(self.climate.loop_back)
+    }
+
+    fn delays_shootdown(&mut self) -> bool {
+        self.random.random_bool(self.climate.slow_shootdown)
     }
 }

@@ -5,6 +5,7 @@
 mod additions;
 mod checkpoints;
 mod crowds;
+mod shootdowns;
 mod split_pages;
 
 use tessellate_protocol::coherence::{CENTRAL, Goal, Need};
@@ -35,6 +36,7 @@ pub fn scenarios() -> Vec<Scenario> {
         futexes(),
         directory_migration(),
         crowds::all(),
+        shootdowns::all(),
         checkpoints::all(),
         split_pages::all(),
         additions::all(),

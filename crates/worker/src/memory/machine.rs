@@ -1,0 +1,167 @@
+//! The pager's machine: this node's page tables, and its budget of frames.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use smallvec::SmallVec;
+use tessellate_pager::Glimpse;
+use tessellate_policy::contention::FREE;
+use tessellate_protocol::coherence::{Action, Message, NoRoom, Revocation, Shootdown};
+use tessellate_trace::Work;
+use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet, Span};
+
+use super::Memory;
+use super::copies::Debt;
+use crate::messages::Content;
+use crate::tracing;
+
+pub struct Machine<'a> {
+    pub(super) memory: &'static Memory,
+    pub(super) debt: &'a mut Option<Debt>,
+}
+
+impl Glimpse for Machine<'_> {
+    fn peek(&self, word: Addr) -> u32 {
+        self.memory.window.try_load_u32(word.in_guest()).unwrap_or(FREE)
+    }
+
+    fn read_page(&self, page: Page, bytes: &mut [u8]) {
+        self.memory.window.copy_out(page.addr(), bytes);
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.memory.is_refusing_offers()
+    }
+}
+
+impl tessellate_pager::Machine for Machine<'_> {
+    type Content = Content;
+
+    /// No thread gathers shootdowns, so none would gain by waiting.
+    fn is_prompt(&mut self, _: &Action<Content>) -> bool {
+        true
+    }
+
+    fn on_send(&mut self, to: NodeId, message: &Message<Content>) {
+        let Memory { link, stats, .. } = self.memory;
+        tracing::sent(link.id, to, message);
+        match to == link.id {
+            true => stats.note_arrival(message),
+            false => stats.page_transfers.add(message.content_pages()),
+        }
+    }
+
+    fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
+        match self.memory.is_refusing_offers() {
+            // No node takes pages off another before a cut, so a join cannot wait for room.
+            true => Ok(self.memory.frames.overdraw(least)),
+            false => self.memory.frames.reserve(least, most),
+        }
+    }
+
+    fn unreserve(&mut self, frames: u32) {
+        self.memory.frames.unreserve(frames);
+    }
+
+    fn install(&mut self, extent: Extent, pages: PageSet, content: &Content, access: Access) {
+        let _span = tracing::work(Work::Install, extent);
+        let Memory { window, frames, unsettled, .. } = self.memory;
+        if extent.is_parts() {
+            return content.install_parts(window.split(), extent, pages);
+        }
+        frames.occupy(pages.count());
+        content.install(window, extent, pages, access);
+        if access == Access::Write {
+            unsettled.note(extent);
+        }
+    }
+
+    fn unprotect(&mut self, extent: Extent, pages: PageSet) {
+        let _span = tracing::work(Work::Unprotect, extent);
+        if extent.is_parts() {
+            return self.allow(extent, pages, Access::Write);
+        }
+        extent.guest_spans(pages).for_each(|span| self.memory.window.unprotect(span));
+        self.memory.unsettled.note(extent);
+    }
+
+    fn shoot_down(&mut self, Shootdown { extent, pages, revocation }: Shootdown) {
+        let work = if revocation == Revocation::Protect { Work::Protect } else { Work::Remove };
+        let _span = tracing::work(work, extent);
+        let Memory { window, frames, .. } = self.memory;
+        let spans: SmallVec<[Span; 4]> = extent.guest_spans(pages).collect();
+        match (revocation, extent.is_parts()) {
+            (Revocation::Protect, true) => window.split().revoke(&spans, Some(Access::Read)),
+            (Revocation::Protect, false) => spans.iter().for_each(|&it| window.write_protect(it)),
+            (Revocation::Drop, true) => window.split().revoke(&spans, None),
+            (Revocation::Drop, false) => {
+                window.drop_many(&spans);
+                frames.vacate(pages.count());
+            }
+        }
+    }
+
+    fn copy(&mut self, extent: Extent, pages: PageSet) -> Content {
+        let _span = tracing::work(Work::Copy, extent);
+        match extent.is_parts() {
+            true => Content::copy_parts(self.memory.window.split(), extent, pages),
+            false => Content::copy(self.memory.window, extent, pages),
+        }
+    }
+
+    fn load(&mut self, word: Addr) -> u32 {
+        // One load, since other threads may be storing to the word. If the host's protection is
+        // in the way they cannot be, and a copy is as good.
+        let window = self.memory.window;
+        window.try_load_u32(word.in_guest()).unwrap_or_else(|_| {
+            let mut bytes = [0; 4];
+            match word.page().is_part() {
+                true => window.split().read(word.in_guest(), &mut bytes),
+                false => window.copy_out(word, &mut bytes),
+            }
+            u32::from_ne_bytes(bytes)
+        })
+    }
+
+    fn add(&mut self, word: Addr, len: u8, amount: u64) -> Option<u64> {
+        let (window, span) = (self.memory.window, Span::at(word.in_guest(), len.into()));
+        if word.page().is_part() {
+            window.split().allow(span, Access::Write);
+        }
+        window.try_add(span, amount).ok()
+    }
+
+    fn mark_split(&mut self, _: Extent, pages: PageSet, is_marked: bool) {
+        match is_marked {
+            true => self.memory.frames.occupy(pages.count()),
+            false => self.memory.frames.vacate(pages.count()),
+        }
+    }
+
+    fn set_shadow(&mut self, page: Page, exists: bool) {
+        let split = self.memory.window.split();
+        match exists {
+            true => split.add(page).expect("all nodes can split pages, and none splits too many"),
+            false => split.remove(page),
+        }
+    }
+
+    fn allow(&mut self, extent: Extent, parts: PageSet, access: Access) {
+        extent.guest_spans(parts).for_each(|span| self.memory.window.split().allow(span, access));
+    }
+
+    fn parts_from_page(page: &Content, parts: Extent) -> Content {
+        page.to_parts(parts)
+    }
+
+    fn page_from_parts(page: Page, parts: Vec<Content>) -> Content {
+        Content::joined(page, parts)
+    }
+
+    fn preserve(&mut self, extent: Extent, pages: PageSet) {
+        *self.debt = self.memory.copies.add(extent, pages, self.copy(extent, pages));
+    }
+
+    fn doubts_copies(&self) -> bool {
+        self.memory.doubts.load(SeqCst) > 0
+    }
+}
