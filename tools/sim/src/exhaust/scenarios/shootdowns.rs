@@ -31,6 +31,17 @@ pub fn all() -> Vec<Scenario> {
             .total(P, 2)
             .total(Q, 1)
             .reaching([DropPutOff, OwnerWithheld]),
+        // Node 0 has decided to give up its copy of `Q`, whose owner may keep its own. An upgrade
+        // that claimed that copy would bring no data.
+        Scenario::new("upgrade-during-a-shootdown", 3, &[P, Q])
+            .first(2, [Increment(Q)])
+            .first(0, [Increment(P), Load(Q)])
+            .wanting(P_AND_Q)
+            .disturbed(prefetch_pages(0, Goal::Write, Q.page().as_set()))
+            .thread(1, [Increment(P)])
+            .total(P, 2)
+            .total(Q, 1)
+            .reaching([ProtectionPutOff, OwnerWithheld]),
         Scenario::new("wait-during-a-shootdown", 2, &[P])
             .first(0, [Swap(P, 0)])
             .thread(0, [wait(P, 0)])
