@@ -39,3 +39,18 @@ the program had taken one. The hashing threads now have a table of descriptors o
 
 The ctime is still of use, but only as proof that nothing has happened. A hash stands for what the job read only if the ctime is the same from the first `open` to the last piece.
 A recovery under the same launcher reads no file whose ctime stands. If a file cannot be hashed, as when it keeps changing, its checkpoint says so, and accepts only that very file.
+
+## What it costs
+
+One input of 2.7 GB, with the launcher and two nodes on four cores of a busy AMD EPYC host. Seconds; three runs of each build, in turn.
+
+| | Cached, before | Cached, now | From disk, before | From disk, now |
+|---|--:|--:|--:|--:|
+| From the `open` to the first checkpoint | 0.07 to 0.09 | 0.20 to 0.21 | 0.06 to 0.09 | 0.75 to 2.4 |
+| `resume`, to the program's end | 0.13 to 0.16 | 0.27 to 0.36 | 0.11 to 0.20 | 0.94 to 1.3 |
+| The program reads it all | 0.40 to 0.50 | 0.36 to 0.47 | 1.0 to 5.2 | 0.79 to 0.85 |
+
+The `open` itself takes under a millisecond. From the cache, hashing runs at over 10 GB/s, so the disk sets the pace: `cat` took 3.8 s on this one, which others were using too.
+By arithmetic, 200 GB on a file server of 1 GB/s delays the first checkpoint and each resumption by 200 s. We expected a program that reads the file to lose some time, but from disk the hashing reads ahead for it.
+
+With each read slowed so that hashing took a minute, the checkpoint and `resume` waited that out. A node that was killed meanwhile cost 2 s, and the program's end did not wait.

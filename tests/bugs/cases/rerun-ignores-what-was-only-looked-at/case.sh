@@ -10,6 +10,9 @@ try 125 'ln -sfn b in' 'resolve in'
 try 125 'echo longer >a' 'size a'
 try 0 'cp -p b c; mv c b' 'size b' 'size out' 'size made' 'size to-made' 'run echo more >>made' 'resolve in'
 begin 'size run.log'; stop; echo more >>run.log; refused run.log 0
+begin 'size run.log' 'wait ../later' 'size run.log'; echo more >>run.log; touch ../later
+within 20 awk '/waiting/ { seen++ } END { exit seen < 2 }' "$dir/err" || unsure "the job did not look again"
+stop; refused run.log 10
 begin 'size b'; stop; touch -d yesterday b; refused /b 4
 try 125 'echo longer >b' 'size in'
 try 0 : 'run ls -l; du -s .'

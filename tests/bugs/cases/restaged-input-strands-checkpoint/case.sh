@@ -11,7 +11,7 @@ for way in resume requeue again; do
   begin 'size in' 'read in' 'lock guard'; stop; cp in staged; mv staged in; $way
   [ "$outcome" = 0:314572800old ] || bug "$way gave $outcome, with the same bytes"
 done
-touch -r in then; begin 'read in'; stop
-printf x | dd of=in bs=1 seek=$((300 * 1048576 - 1)) conv=notrunc status=none; touch -r then in
+touch -r in dated; begin 'read in'; stop
+printf x | dd of=in bs=1 seek=$((300 * 1048576 - 1)) conv=notrunc status=none; touch -r dated in
 is_refused "/in has changed" "$ts" resume "$dir/job"
 holds "only other bytes were refused"

@@ -14,7 +14,7 @@ use crate::undo::{Location, SHORTCUT, is_left_by_restore};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Searches {
-    /// By the last look.
+    /// By the last look, but with the first length and time.
     names: Arc<BTreeMap<Location, Finding>>,
     /// By the first.
     listings: BTreeMap<Location, Arc<BTreeSet<OsString>>>,
@@ -72,7 +72,7 @@ impl Searches {
     pub fn note(&mut self, name: &Location, finding: Finding) {
         match (self.finding(name), finding) {
             (Some(_), Finding::Lacking) => self.note(name, Finding::NotYet),
-            (Some(Finding::There(_)), Finding::There(None)) => {}
+            (Some(Finding::There(Some(_))), Finding::There(_)) => {}
             (known, _) if known == Some(finding) => {}
             _ => drop(Arc::make_mut(&mut self.names).insert(name.clone(), finding)),
         }
