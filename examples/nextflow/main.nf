@@ -21,12 +21,13 @@ process ASSEMBLE {
     output:
     path "${sample}.fa"
 
+    // Nextflow pipes a task's output through `tee`, but it does see the status.
     script:
     """
     mkdir -p '${params.jobs}/${sample}'
     (
         cd '${params.jobs}/${sample}'
-        exec tessellate run --stdout-is-log -- skesa --reads '${reads[0]},${reads[1]}' --contigs_out contigs.fa
+        exec tessellate run --stdout-is-log --script-checks-status -- skesa --reads '${reads[0]},${reads[1]}' --contigs_out contigs.fa
     )
     mv '${params.jobs}/${sample}/contigs.fa' '${sample}.fa'
     """

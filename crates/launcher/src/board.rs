@@ -110,6 +110,7 @@ impl Board {
             stall: scene.stall.clone(),
             nodes,
             command: record.recipe.args.iter().map(|it| it.to_string_lossy().into()).collect(),
+            script: record.recipe.script.clone(),
             launcher_host: crate::host_name(),
             slurm_job: std::env::var("SLURM_JOB_ID").ok(),
             time_s: UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs()),

@@ -25,6 +25,8 @@ pub struct Recipe {
     pub redirected_inputs: Vec<(OsString, OsString)>,
     /// What tells it from others with that command: its task in an array, or its place in a script.
     pub instance: Vec<u8>,
+    /// Stands for the command of the script that last came to this run, under `--binary`.
+    pub script: Option<String>,
     /// The file on standard output, unless that is only a log.
     pub output: Option<OsString>,
     /// Set if it was adopted, and so cannot be started: the addresses that it has above the window.

@@ -146,7 +146,7 @@ pub(crate) fn rerun(
     if let Some(saved) = record.standing.saved {
         (recipe.key, recipe.memory_per_node) = (now.key, now.memory_per_node);
         (recipe.checkpoint_every, recipe.rerun_children) = (checkpoint_every, now.rerun_children);
-        recipe.reset_connections = now.reset_connections;
+        (recipe.reset_connections, recipe.script) = (now.reset_connections, now.script);
         recipe.kill_idle_children = now.kill_idle_children;
         tell_user(format_args!("going on from {}, in {job_dir}", saved.checkpoint));
     } else {

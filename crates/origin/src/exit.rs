@@ -111,7 +111,10 @@ impl Tail {
 
     /// All at once, since one reader may be waiting on several.
     pub fn release(&self) -> Result<()> {
-        self.outputs.values().for_each(|(output, end)| output.commit(*end));
+        for (output, end) in self.outputs.values() {
+            output.close_archive();
+            output.commit(*end);
+        }
         let outputs = self.outputs.values().map(|(output, _)| output);
         self.host.as_ref().map_or(Ok(()), |host| host.streams.await_release(outputs))
     }

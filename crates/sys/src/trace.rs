@@ -31,6 +31,8 @@ pub struct Tracee(pub i32);
 
 pub enum Stop {
     Ended(ExitStatus),
+    /// After [`Tracee::divert`]: it is about to end, and nobody can tell until it is resumed.
+    Ending(ExitStatus),
     /// It has loaded a new program, and run none of it.
     Executed,
     /// It is about to take this signal.
@@ -72,6 +74,9 @@ pub(crate) fn await_stop() -> io::Result<Option<(Tracee, Stop)>> {
         (0, signal) if signal == libc::SIGTRAP | 0x80 => Stop::AtCall,
         (0, signal) => Stop::Signalled(signal),
         (libc::PTRACE_EVENT_EXEC, _) => Stop::Executed,
+        (libc::PTRACE_EVENT_EXIT, _) => {
+            Tracee(id).status_to_come().map_or(Stop::Other, Stop::Ending)
+        }
         (libc::PTRACE_EVENT_STOP, signal) if signal != libc::SIGTRAP => Stop::Suspended,
         _ => Stop::Other,
     };
@@ -213,7 +218,16 @@ impl Tracee {
         let (entry, code) = (registers.rip as usize, u64::from_ne_bytes(EXECVE));
         // SAFETY: the address is the tracee's, and the word is passed by value.
         checked(unsafe { libc::ptrace(libc::PTRACE_POKETEXT, self.0, entry, code) })?;
-        self.request(libc::PTRACE_SETOPTIONS, DIE_WITH_US)
+        self.request(libc::PTRACE_SETOPTIONS, DIE_WITH_US | libc::PTRACE_O_TRACEEXIT)
+    }
+
+    fn status_to_come(self) -> io::Result<ExitStatus> {
+        let mut status = 0_u64;
+        // SAFETY: the pointer is to a live word.
+        checked(unsafe {
+            libc::ptrace(libc::PTRACE_GETEVENTMSG, self.0, 0_usize, &raw mut status)
+        })?;
+        Ok(ExitStatus::from_raw(status as i32))
     }
 
     pub(crate) fn request(self, request: Request, number: c_int) -> io::Result<()> {

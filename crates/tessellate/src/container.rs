@@ -31,6 +31,7 @@ impl Launching {
         command.args(&words[1..]).arg(env::current_exe()?).args(own.next());
         command
             .args(slurm::logs().iter().flat_map(|log| ["--slurm-log".as_ref(), log.as_os_str()]));
+        command.args(self.guard.iter().flat_map(|name| ["--guard", name]));
         let error = command.args(["--agent", &tessellate_hosts::start_agent()?]).args(own).exec();
         Err(error).with_context(|| format!("cannot run {} (put it on the PATH)", words[0]))
     }

@@ -10,7 +10,7 @@ use std::{env, fs};
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use tessellate_launcher::{
-    DEFAULT_JOB_DIRS, State, Status, is_job, is_own_job, known_jobs, status, tell_user,
+    DEFAULT_JOB_DIRS, State, Status, is_job, is_own_job, known_jobs, last_status, status, tell_user,
 };
 use tessellate_report::{fit, host_list};
 use tessellate_types::{OWN_FAILURE, Size};
@@ -191,6 +191,14 @@ pub fn find(name: Option<PathBuf>, wanted: Wanted) -> Result<PathBuf> {
 
 fn all() -> Vec<Job> {
     examine([in_or_under(".".as_ref()), known_jobs()].concat())
+}
+
+/// The jobs that runs of this script have left, as they last described themselves. No launcher is
+/// asked, since one may be held at its end.
+pub fn of_script(script: &str, job_dir: Option<&Path>) -> Vec<(PathBuf, Status)> {
+    let directories = [in_or_under(job_dir.unwrap_or(".".as_ref())), known_jobs()].concat();
+    let jobs = directories.into_iter().filter_map(|it| Some((it.clone(), last_status(&it).ok()?)));
+    jobs.filter(|(_, status)| status.script.as_deref() == Some(script)).collect()
 }
 
 /// None if it is not a number.

@@ -6,6 +6,7 @@ mod doctor;
 mod jobs;
 mod key_file;
 mod manual;
+mod pipeline;
 mod places;
 mod run;
 mod top;
@@ -121,6 +122,7 @@ fn execute(command: Command) -> Result<u8> {
         Command::Agent { launcher, detach } => {
             match tessellate_hosts::serve_agent(launcher, detach)? {}
         }
+        Command::GuardPipeline { line, detach } => slurm::serve_guard(&line, detach)?,
         Command::Sweep { doomed, status } => {
             venue::sweep(&doomed);
             return Ok(status);

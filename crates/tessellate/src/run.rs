@@ -12,25 +12,34 @@ use tessellate_origin::resolve_program;
 use tessellate_types::{FanOut, OWN_FAILURE};
 
 use crate::cli::{ResumeArguments, RunArguments, usage};
-use crate::{credentials, jobs, key_file, venue, wrapper};
+use crate::{credentials, jobs, key_file, pipeline, venue, wrapper};
 
 pub fn run(mut arguments: RunArguments) -> Result<u8> {
     report_panics();
+    if let Some(run) = wrapper::enter(&mut arguments) {
+        arguments.launching.enter_container()?;
+        return launch(arguments, Some(run));
+    }
+    pipeline::guard(&arguments.stopping, &mut arguments.launching)?;
     arguments.launching.enter_container()?;
-    let (binary, place) = wrapper::enter(&mut arguments).unzip();
-    if binary.is_none() {
-        usage::warn_of_late_options(&arguments.command);
-        arguments.key.as_deref().inspect(|key| key_file::warn_if_exposed(key));
+    usage::warn_of_late_options(&arguments.command);
+    arguments.key.as_deref().inspect(|key| key_file::warn_if_exposed(key));
+    match arguments.binary.is_empty() {
+        true => pipeline::settle(launch(arguments, None)),
+        false => wrapper::run(&arguments),
     }
-    if binary.is_none() && !arguments.binary.is_empty() {
-        return wrapper::run(&arguments);
-    }
+}
+
+fn launch(arguments: RunArguments, run: Option<wrapper::Run>) -> Result<u8> {
+    let binary = run.as_ref().map(|it| &it.binary);
     let mut site = site(&arguments)?;
     let is_one_of_many = binary.is_some();
-    let program = resolve_program(binary.as_ref().unwrap_or(&arguments.command[0]))?;
+    let program = resolve_program(binary.unwrap_or(&arguments.command[0]))?;
     let mut recipe = recipe(arguments, program.into())?;
     let shared_dir = venue::job_dir_for(&recipe, site.job_dir.as_deref());
+    let (script, place) = run.map(|it| (it.script, it.place)).unzip();
     recipe.instance = [venue::array_task(), place.unwrap_or_default()].concat();
+    recipe.script = script;
     recipe.output = venue::redirected_output().filter(|_| !site.output_is_log);
     let is_hired = matches!(recipe.nodes, Nodes::Hired(_));
     if is_hired || recipe.nodes.count() > 1 {
@@ -54,7 +63,11 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
         jobs::warn_of_stopped_siblings(&job_dir, &recipe.args);
     }
     site.job_dir = Some(job_dir.clone());
-    tessellate_launcher::run(recipe, &site).inspect(|status| venue::discard(&job_dir, Some(status)))
+    let status = tessellate_launcher::run(recipe, &site)?;
+    // What follows may not return.
+    pipeline::dismiss_guard();
+    venue::discard(&job_dir, Some(&status));
+    Ok(status)
 }
 
 pub fn adopt(mut arguments: RunArguments) -> Result<u8> {
@@ -107,8 +120,9 @@ fn site(arguments: &RunArguments) -> Result<Site> {
     })
 }
 
-pub fn resume(arguments: ResumeArguments) -> Result<u8> {
+pub fn resume(mut arguments: ResumeArguments) -> Result<u8> {
     report_panics();
+    pipeline::guard(&arguments.stopping, &mut arguments.launching)?;
     arguments.launching.enter_container()?;
     let may_be_new = arguments.from_copies || arguments.standby || arguments.record.is_some();
     let job_dir = match arguments.job_dir {
@@ -151,7 +165,7 @@ pub fn resume(arguments: ResumeArguments) -> Result<u8> {
             _ => Source::Record,
         },
     };
-    tessellate_launcher::resume(&resumption, &site)
+    pipeline::settle(tessellate_launcher::resume(&resumption, &site))
 }
 
 pub fn remove(job_dir: &Path) -> Result<()> {
@@ -202,6 +216,7 @@ fn recipe(arguments: RunArguments, program: OsString) -> Result<Recipe> {
         working_directory: env::current_dir().context("the working directory is gone")?.into(),
         redirected_inputs: venue::redirected_inputs(),
         instance: Vec::new(),
+        script: None,
         output: None,
         adopted_spans: None,
         original: None,

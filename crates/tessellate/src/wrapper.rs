@@ -4,32 +4,95 @@ use std::env;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::Read;
-use std::path::Path;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use tessellate_launcher::tell_user;
+use anyhow::{Result, bail};
+use tessellate_launcher::{State, Status, status, tell_user};
 use tessellate_origin::resolve_program;
-use tessellate_wrap::Choice;
+use tessellate_report::fit;
+use tessellate_wrap::{Choice, StandIn};
 
 use crate::cli::RunArguments;
+use crate::pipeline::{self, NO_READER};
 use crate::places::Places;
+use crate::{jobs, venue};
 
-/// Each run is given all of our own options again.
+/// The runs of one script.
+struct Runs {
+    /// All of our own, which each run is given again.
+    options: Vec<OsString>,
+    directory: PathBuf,
+    job_dir: Option<PathBuf>,
+    /// The same whenever this command is given. Each run's job bears it.
+    script: String,
+    places: Places,
+}
+
+impl Runs {
+    fn new(arguments: &RunArguments) -> Result<Runs> {
+        let mut options = Vec::from_iter(env::args_os().skip(1));
+        options.truncate(options.len() - arguments.command.len());
+        options.pop_if(|last| last == "--");
+        let directory = env::current_dir()?;
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&venue::array_task()).update(directory.as_os_str().as_bytes());
+        arguments.command.iter().for_each(|word| _ = hasher.update(&[0]).update(word.as_bytes()));
+        let (script, job_dir) =
+            (hasher.finalize().to_hex()[..32].into(), arguments.job_dir.clone());
+        Ok(Runs { options, directory, job_dir, script, places: Places::default() })
+    }
+
+    fn unfinished(&self) -> impl Iterator<Item = (PathBuf, Status)> {
+        let jobs = jobs::of_script(&self.script, self.job_dir.as_deref()).into_iter();
+        jobs.filter(|(_, it)| it.state != State::Finished && it.exit_status != Some(NO_READER))
+    }
+
+    /// The script may have taken what such a job has written so far for its result.
+    fn ensure_none_lies_stopped(&self) -> Result<()> {
+        let has_ended = |it: &Path| {
+            status(it).is_ok_and(|it| matches!(it.state, State::Stopped | State::Halted))
+        };
+        let mut jobs = self.unfinished().filter(|(_, it)| it.checkpoints_committed > 0);
+        let Some((job_dir, job)) = jobs.find(|(job_dir, _)| has_ended(job_dir)) else {
+            return Ok(());
+        };
+        bail!(
+            "the script has ended without finishing its run of `{}`, and may have used half an \
+             output: `tessellate resume {job_dir}` finishes that run, and `tessellate remove \
+             {job_dir}` discards it; then make again whatever came of it",
+            fit(&job.command.join(" "), 60),
+            job_dir = job_dir.display()
+        )
+    }
+}
+
+impl StandIn for Runs {
+    fn arguments(&mut self, binary: &Path, number: u32, pid: i32) -> Vec<OsString> {
+        let (place, number) = (self.places.next(pid).into(), number.to_string().into());
+        let (binary, directory) = (binary.into(), self.directory.clone().into());
+        let script = self.script.clone().into();
+        let inner = ["--inside".into(), binary, directory, number, script, place, "--".into()];
+        [&self.options[..], &inner].concat()
+    }
+
+    fn is_unfinished(&self, pid: i32) -> bool {
+        self.unfinished().any(|(_, it)| it.launcher_pid == pid as u32)
+    }
+}
+
+/// One run of the binary.
+pub struct Run {
+    pub binary: OsString,
+    pub script: String,
+    pub place: Vec<u8>,
+}
+
 pub fn run(arguments: &RunArguments) -> Result<u8> {
     resolve_program(&arguments.command[0])?;
-    let (choice, directory) = (Choice::new(&arguments.binary)?, env::current_dir()?);
-    let mut options = Vec::from_iter(env::args_os().skip(1));
-    options.truncate(options.len() - arguments.command.len());
-    options.pop_if(|last| last == "--");
-    let mut places = Places::default();
-    let stand_in = |binary: &Path, number: u32, pid: i32| {
-        let (place, number) = (places.next(pid).into(), number.to_string().into());
-        let (binary, directory) = (binary.into(), directory.clone().into());
-        let inner = ["--inside".into(), binary, directory, number, place, "--".into()];
-        [&options[..], &inner].concat()
-    };
+    let (choice, mut runs) = (Choice::new(&arguments.binary)?, Runs::new(arguments)?);
     let stop_signals = arguments.stopping.signals();
-    let outcome = tessellate_wrap::run(&arguments.command, &choice, &stop_signals, stand_in)?;
+    let outcome = tessellate_wrap::run(&arguments.command, &choice, &stop_signals, &mut runs)?;
     if outcome.runs == 0 {
         tell_user(format_args!(
             "warning: nothing was spread, since {} never ran: give --binary one of {}",
@@ -37,13 +100,18 @@ pub fn run(arguments: &RunArguments) -> Result<u8> {
             Vec::from_iter(outcome.others).join(", ")
         ));
     }
+    if let Some(status) = outcome.status_after_stop {
+        return Ok(status);
+    } else if outcome.status == 0 {
+        runs.ensure_none_lies_stopped()?;
+    }
+    pipeline::dismiss_guard();
     Ok(outcome.status)
 }
 
-/// For one run: returns its binary, and its place in the script. That may have left the directory
-/// where paths were given.
-pub fn enter(arguments: &mut RunArguments) -> Option<(OsString, Vec<u8>)> {
-    let [binary, directory, number, place] =
+/// For one run. Its script may have left the directory where paths were given.
+pub fn enter(arguments: &mut RunArguments) -> Option<Run> {
+    let [binary, directory, number, script, place] =
         std::mem::take(&mut arguments.inside).try_into().ok()?;
     let RunArguments { key, job_dir, stats, launching, watching, .. } = arguments;
     stats.iter_mut().for_each(|stats| _ = stats.add_extension(&number));
@@ -55,7 +123,7 @@ pub fn enter(arguments: &mut RunArguments) -> Option<(OsString, Vec<u8>)> {
     {
         *path = path.take().map(|path| Path::new(&directory).join(path));
     }
-    Some((binary, place.into_encoded_bytes()))
+    Some(Run { binary, script: script.to_string_lossy().into(), place: place.into_encoded_bytes() })
 }
 
 /// Otherwise only the interpreter is spread, and what it starts runs on this machine.

@@ -3,6 +3,9 @@
 //! Scripts find their binaries in every way there is, so we watch for the `exec` itself. The process
 //! that made it becomes the launcher. It keeps its id, descriptors, directory and environment, so the
 //! script waits for it, pipes to it and signals it as it would the binary.
+//!
+//! A run that stops has not failed: natively, the script would have been ended with it. So the script
+//! gets `SIGTERM` before it can see that run's end, and `make` deletes the target that is half made.
 
 mod choice;
 mod signals;
@@ -13,7 +16,7 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 use std::{env, fs};
 
@@ -28,26 +31,37 @@ use signals::Audience;
 const STOPPED: u8 = 128 + libc::SIGTERM as u8;
 
 pub struct Outcome {
-    /// The script's, as a shell would give it; or 143, if it or one of the runs was stopped.
+    /// The script's, as a shell would give it.
     pub status: u8,
+    /// 143 if it was told to stop, or else the status of the first run that was left unfinished.
+    pub status_after_stop: Option<u8>,
     pub runs: u32,
     /// The names of the other binaries that it ran.
     pub others: BTreeSet<String>,
 }
 
-/// `stand_in` gives Tessellate's arguments for a binary, the number of its run and its process. The
-/// binary's own, with its name first, will follow them. Returns when all that the script started has ended.
+/// What a run of the binary becomes.
+pub trait StandIn {
+    /// Tessellate's arguments for this run. The binary's own, with its name first, will follow them.
+    fn arguments(&mut self, binary: &Path, number: u32, pid: i32) -> Vec<OsString>;
+
+    /// Whether the run that is ending in this process has left its job unfinished.
+    fn is_unfinished(&self, pid: i32) -> bool;
+}
+
+/// Returns when all that the script started has ended.
 pub fn run(
     script: &[OsString],
     choice: &Choice,
     stop_signals: &[i32],
-    mut stand_in: impl FnMut(&Path, u32, i32) -> Vec<OsString>,
+    stand_in: &mut impl StandIn,
 ) -> Result<Outcome> {
     let (tessellate, script) = (env::current_exe()?, start(script)?);
-    let audience = Arc::new(Mutex::new(Audience::new(script)));
+    let audience = Arc::new(Mutex::new(Audience::new(script, stop_signals)));
     signals::pass_on(audience.clone(), stop_signals)?;
-    let mut outcome = Outcome { status: 0, runs: 0, others: BTreeSet::new() };
-    let mut has_unfinished_run = false;
+    let mut outcome =
+        Outcome { status: 0, status_after_stop: None, runs: 0, others: BTreeSet::new() };
+    let mut held = Vec::new();
     while let Some((tracee, stop)) = trace::next_stop()? {
         let stop = match stop {
             Stop::Signalled(signal)
@@ -62,22 +76,33 @@ pub fn run(
         // These fail only if it has just been killed, which we will hear of.
         let _ = match stop {
             Stop::Ended(status) => {
-                // A script that overlooks this must not pass for finished.
-                has_unfinished_run |=
-                    audience.launchers.contains(&tracee) && status.code() == Some(STOPPED.into());
                 audience.forget(tracee);
                 if tracee == script {
-                    let by_signal = status.signal().map(|signal| 128 + signal);
-                    outcome.status = status.code().or(by_signal).expect("it has ended") as u8;
+                    outcome.status = as_a_shell_gives_it(status);
                 }
                 Ok(())
+            }
+            Stop::Ending(status) => {
+                // One that was stopped as it began has no job yet.
+                let is_stopped = status.code() == Some(STOPPED.into());
+                if is_stopped || !status.success() && stand_in.is_unfinished(tracee.0) {
+                    audience.note_stop(tracee, as_a_shell_gives_it(status));
+                    held.push(tracee);
+                    Ok(())
+                } else {
+                    tracee.resume(0)
+                }
             }
             Stop::Executed => {
                 let binary = fs::read_link(format!("/proc/{}/exe", tracee.0)).unwrap_or_default();
                 if binary != tessellate && choice.matches(&binary) {
                     outcome.runs += 1;
-                    divert(tracee, &tessellate, &stand_in(&binary, outcome.runs, tracee.0))?;
-                    audience.launchers.insert(tracee);
+                    divert(
+                        tracee,
+                        &tessellate,
+                        &stand_in.arguments(&binary, outcome.runs, tracee.0),
+                    )?;
+                    audience.add_launcher(tracee);
                 } else {
                     outcome.others.extend(binary.file_name().map(|it| it.display().to_string()));
                 }
@@ -87,11 +112,16 @@ pub fn run(
             Stop::Suspended => tracee.leave_suspended(),
             Stop::AtCall | Stop::Other => tracee.resume(0),
         };
+        if audience.launchers.is_empty() {
+            held.drain(..).for_each(|launcher| _ = launcher.resume(0));
+        }
     }
-    if has_unfinished_run || audience.lock().was_stopped {
-        outcome.status = STOPPED;
-    }
+    outcome.status_after_stop = audience.lock().status_after_stop;
     Ok(outcome)
+}
+
+fn as_a_shell_gives_it(status: ExitStatus) -> u8 {
+    status.code().or(status.signal().map(|signal| 128 + signal)).expect("it has ended") as u8
 }
 
 /// Starts [`await_tracer`], so that not even the script's own `exec` is missed.

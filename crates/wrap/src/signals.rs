@@ -13,6 +13,8 @@ use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use tessellate_sys::child::kill;
 use tessellate_sys::trace::Tracee;
 
+use crate::STOPPED;
+
 /// A signal that was sent to the whole job reaches us too within this time.
 const OWN_COPY_PATIENCE: Duration = Duration::from_millis(200);
 
@@ -20,13 +22,39 @@ pub struct Audience {
     script: Option<Tracee>,
     pub everyone: BTreeSet<Tracee>,
     pub launchers: BTreeSet<Tracee>,
-    pub was_stopped: bool,
+    /// Set once the script is being stopped.
+    pub status_after_stop: Option<u8>,
+    /// What stops a run.
+    stop_signal: i32,
 }
 
 impl Audience {
-    pub fn new(script: Tracee) -> Audience {
+    pub fn new(script: Tracee, stop_signals: &[i32]) -> Audience {
         let (everyone, launchers) = ([script].into(), BTreeSet::new());
-        Audience { script: Some(script), everyone, launchers, was_stopped: false }
+        let stop_signal = stop_signals.iter().copied().max().unwrap_or(SIGTERM);
+        Audience { script: Some(script), everyone, launchers, status_after_stop: None, stop_signal }
+    }
+
+    fn was_stopped(&self) -> bool {
+        self.status_after_stop.is_some()
+    }
+
+    /// A stop that is under way takes it in, or that would wait for its whole run.
+    pub fn add_launcher(&mut self, launcher: Tracee) {
+        if self.was_stopped() && !self.launchers.is_empty() {
+            send([&launcher], SIGTERM);
+        }
+        self.launchers.insert(launcher);
+    }
+
+    /// One run has stopped, so the others must, and then the script.
+    pub fn note_stop(&mut self, launcher: Tracee, status: u8) {
+        self.launchers.remove(&launcher);
+        if !self.was_stopped() {
+            self.status_after_stop = Some(status);
+            send(&self.launchers, self.stop_signal);
+        }
+        self.end_script_if_due();
     }
 
     pub fn forget(&mut self, tracee: Tracee) {
@@ -38,8 +66,8 @@ impl Audience {
     }
 
     fn hear(&mut self, signal: i32, is_stop: bool) {
-        self.was_stopped |= is_stop;
         if is_stop {
+            self.status_after_stop = Some(STOPPED);
             send(&self.launchers, signal);
             self.end_script_if_due();
         } else if [SIGUSR1, SIGUSR2].contains(&signal) {
@@ -52,7 +80,7 @@ impl Audience {
 
     /// Not before the runs have stopped: they may be writing to it, and would die of `SIGPIPE`.
     fn end_script_if_due(&self) {
-        if self.was_stopped && self.launchers.is_empty() {
+        if self.was_stopped() && self.launchers.is_empty() {
             send(&self.everyone, SIGTERM);
         }
     }
@@ -64,10 +92,10 @@ pub fn must_wait(audience: &Mutex<Audience>, tracee: Tracee, signal: i32, stops:
     if !stops.contains(&signal) || launchers.is_empty() || launchers.contains(&tracee) {
         return false;
     }
-    if !audience.lock().was_stopped {
+    if !audience.lock().was_stopped() {
         thread::sleep(OWN_COPY_PATIENCE);
     }
-    audience.lock().was_stopped
+    audience.lock().was_stopped()
 }
 
 fn send<'a>(tracees: impl IntoIterator<Item = &'a Tracee>, signal: i32) {

@@ -8,6 +8,7 @@ pub const STEPS: &[Step] = &[
     // The record and the stores.
     Add("JobRecord", "lacks_facts", || Bool(true)),
     Remove("Ledger", &["altered"]),
+    Add("Recipe", "script", || Zero),
     // The origin.
     Remove("SavedFeed", &["acted_at"]),
     // The job's inputs.

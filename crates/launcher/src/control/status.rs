@@ -28,6 +28,9 @@ pub struct Status {
     pub launcher_host: String,
     #[serde(default)]
     pub slurm_job: Option<String>,
+    /// Stands for the command of the script that it is a run of, under `--binary`.
+    #[serde(default)]
+    pub script: Option<String>,
     /// When all this was so, in seconds since 1970.
     #[serde(default)]
     pub time_s: u64,

@@ -27,9 +27,7 @@ pub(super) fn keep(output: &Output, index: usize, fence: &Fence) {
     let path = fence.own(format!("{OUTPUT_COPY}{index}"));
     let copy = || {
         let copy = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
-        let disk = fstatvfs(&copy)?;
-        let free = (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize));
-        if !fits(output.len, free) {
+        if !can_grow(&copy, output.len)? {
             return Err(io::ErrorKind::StorageFull.into());
         }
         fill(&copy, &File::open(&*output.name)?, output.len).and_then(|()| fence.sync_directory())
@@ -38,6 +36,13 @@ pub(super) fn keep(output: &Output, index: usize, fence: &Fence) {
     if copy().is_err() {
         let _ = fs::remove_file(&path);
     }
+}
+
+/// Whether a copy that the job can do without may become this long.
+pub fn can_grow(copy: &File, len: u64) -> io::Result<bool> {
+    let (disk, own) = (fstatvfs(copy)?, copy.metadata()?.len());
+    let free = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(own);
+    Ok(fits(len, (disk.f_blocks > 0).then_some(free)))
 }
 
 /// Other jobs need room too. And a write beyond `ulimit -f` would kill us.

@@ -2,6 +2,7 @@
 //!
 //! Positions count bytes since the job began: `released <= committed <= end`.
 
+use std::fmt::Display;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
 
@@ -14,14 +15,16 @@ use rustix::pipe::{PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
 use tessellate_types::Block;
 
+use super::archive::Archive;
 use super::progress::Progress;
 use super::release::Release;
 use super::spool::Spool;
-use super::{Alarm, PAUSE, becomes_ready, events_now};
+use super::{Alarm, PAUSE, becomes_ready, events_now, stream_name};
 use crate::files::reopen;
 use crate::image::{Sink, Source};
-use crate::start_thread;
+use crate::terminal::tell;
 use crate::undo::Fence;
+use crate::{disk, start_thread};
 
 pub(super) const BLOCK: u64 = 1 << 20;
 const OPENING_LEN: usize = 64;
@@ -56,6 +59,10 @@ pub(super) struct State {
     pub fence: Arc<Fence>,
     /// The guest has had the error that Linux gives, so what it does about that stands.
     pub knows_of_loss: bool,
+    /// For the user, once something is released.
+    pub notice: Option<String>,
+    /// It has all that the spool has forgotten.
+    archive: Option<Archive>,
     opening: Vec<u8>,
     /// A save is reading the spool from here on.
     saving_from: Option<u64>,
@@ -99,10 +106,10 @@ impl HeldOutput {
         saved: &SavedOutput,
         released: u64,
         spool: Spool,
+        archive: Option<Archive>,
     ) -> Result<Arc<HeldOutput>> {
         ensure!(real.is_some() || released == saved.end, super::lacks(number));
-        let mut progress = Progress::create(fence, number)?;
-        progress.note(released, released, released)?;
+        let progress = Progress::create(fence, number)?;
         let state = State {
             spool,
             released,
@@ -112,6 +119,8 @@ impl HeldOutput {
             release: Release::Idle,
             fence: fence.clone(),
             knows_of_loss: false,
+            notice: None,
+            archive,
             saving_from: None,
             is_flowing: false,
             inlet: Inlet::None,
@@ -188,9 +197,14 @@ impl HeldOutput {
 
     pub fn save(&self, end: u64, sink: &mut dyn Sink) -> Result<SavedOutput> {
         let mut state = self.state.lock();
-        let start = self.needed_from(&state).min(end);
+        let start = self.needed_from(&state).max(state.spool.start()).min(end);
         state.saving_from = Some(start);
+        self.forget_released(&mut state);
+        let archive = state.archive.as_ref().map(|it| it.file.clone());
         drop(state);
+        if let Some(Err(error)) = archive.filter(|_| start > 0).map(disk::sync) {
+            self.give_up_archive(&mut self.state.lock(), &error);
+        }
         let blocks = (start..end).step_by(BLOCK as usize).map(|at| {
             let bytes = self.state.lock().spool.read(at, BLOCK.min(end - at))?;
             sink.append(&bytes)
@@ -204,7 +218,28 @@ impl HeldOutput {
     }
 
     pub(super) fn forget_released(&self, state: &mut State) {
-        state.spool.forget_before(state.saving_from.unwrap_or(self.needed_from(state)));
+        let end = state.saving_from.unwrap_or(self.needed_from(state));
+        let archive = state.archive.as_ref().filter(|_| end > state.spool.start());
+        if let Some(Err(error)) = archive.map(|it| it.extend(&state.spool, end)) {
+            self.give_up_archive(state, &error);
+        }
+        state.spool.forget_before(end);
+    }
+
+    /// The job goes on without it. If it cannot be removed, a newer launcher has it, or the disk has failed.
+    fn give_up_archive(&self, state: &mut State, why: &dyn Display) {
+        if state.archive.take().is_some_and(|it| it.discard(&state.fence).is_ok()) {
+            tell(&format!(
+                "warning: no copy of {} is kept any more ({why}), so after a stop only `tessellate \
+                 resume` can go on",
+                stream_name(self.number)
+            ));
+        }
+    }
+
+    /// For when no later checkpoint will be taken, which might lack what is released from now on.
+    pub fn close_archive(&self) {
+        self.state.lock().archive = None;
     }
 
     pub fn commit(self: &Arc<Self>, end: u64) {
@@ -234,7 +269,10 @@ fn collect(output: &Weak<HeldOutput>, inlet: &Weak<OwnedFd>) -> Option<()> {
     if !is_ready {
         return Some(());
     }
-    let room = state.spool.make_room().map_err(|full| alarm.tell_of(output.number, full));
+    let room = state.spool.make_room().map_err(|full| {
+        output.give_up_archive(&mut state, &full.error);
+        alarm.tell_of(output.number, full);
+    });
     let is_behind = state.committed - state.released > MOST_BEHIND;
     if room.is_err() || is_behind && state.release == Release::UnderWay {
         output.has_released.wait_for(&mut state, PAUSE);

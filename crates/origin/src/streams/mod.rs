@@ -3,18 +3,19 @@
 //! The guest gets a pipe of ours in place of each. Whatever it does with that (reopens it as
 //! `/dev/stdout`, polls it, hands it to a child), the bytes pass through here.
 
+mod archive;
 mod held;
 mod log;
 mod progress;
 mod release;
 mod replayed;
 mod spool;
+mod takeover;
 mod tap;
 mod transcript;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::io::IsTerminal;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -28,10 +29,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::fstat;
 pub use spool::Spool;
 
-use self::progress::Progress;
 use self::spool::Full;
-use self::transcript::Transcript;
-use crate::files::{Inode, Kind, is_out_of_reach};
+use crate::files::Inode;
 use crate::given::Role;
 use crate::image::{OriginImage, Source};
 use crate::undo::Fence;
@@ -139,7 +138,7 @@ impl Streams {
     /// For when the job's command is to be run again. If it has a new pipe, then whatever is at the
     /// far end has started again too.
     pub fn forget(fence: &Fence, is_new: impl Fn(i32) -> bool) -> std::io::Result<()> {
-        for prefix in [replayed::WAS_TAKEN, progress::PREFIX, transcript::PREFIX] {
+        for prefix in [replayed::WAS_TAKEN, progress::PREFIX, transcript::PREFIX, archive::PREFIX] {
             let number = |name: &String| name.split('-').next()?.parse().ok();
             for name in fence.list(prefix)?.iter().filter(|it| number(it).is_some_and(&is_new)) {
                 std::fs::remove_file(fence.own(format!("{prefix}{name}")))?;
@@ -197,65 +196,6 @@ impl Host {
         let inodes = pipes.iter().map(|(&number, pipe)| Ok((Inode::of(&fstat(pipe)?), number)));
         *self.streams.numbers.lock() = inodes.collect::<Result<_>>()?;
         Ok(pipes)
-    }
-
-    pub(crate) fn take_output_over(
-        &self,
-        number: i32,
-        fence: &Arc<Fence>,
-        saved: &SavedOutput,
-        source: Option<&mut (dyn Source + '_)>,
-    ) -> Result<Arc<HeldOutput>> {
-        let spool = saved.load(fence, source)?;
-        let released = Progress::find_released(fence, number, saved, &spool, &self.settings)?;
-        let real = self.given.output(number);
-        let is_shown = |real: &Arc<OwnedFd>| {
-            real.is_terminal() || fstat(real).is_ok_and(|it| Kind::of(&it) == Kind::Device)
-        };
-        let is_log = self.settings.output_is_log && number == libc::STDOUT_FILENO
-            || real.as_ref().is_some_and(is_shown);
-        let is_slurms = is_log && self.settings.submission.is_some();
-        let transcript = match real.as_ref().filter(|_| is_slurms) {
-            Some(log) => self.refill_log(fence, number, log, released)?,
-            None => None,
-        };
-        // Any other file that the shell has emptied gets the whole output again.
-        let is_emptied = |file: &Arc<OwnedFd>| {
-            is_out_of_reach(file) && fstat(file).is_ok_and(|it| (it.st_size as u64) < released)
-        };
-        ensure!(
-            is_log || !real.as_ref().is_some_and(is_emptied),
-            "{} is a file that you may not read, and lacks the {released} bytes that went out \
-             before: add --stdout-is-log if that will do",
-            stream_name(number)
-        );
-        let output = HeldOutput::take_over(number, real, fence, saved, released, spool)?;
-        output.progress.lock().transcript = transcript;
-        ensure!(
-            !self.settings.is_rerun || is_log || released == 0,
-            "{} would lack the {} bytes that went down its pipe before: add --stdout-is-log if \
-             that will do, or append the rest with `tessellate resume`",
-            stream_name(number),
-            released
-        );
-        Ok(output)
-    }
-
-    fn refill_log(
-        &self,
-        fence: &Fence,
-        number: i32,
-        log: &OwnedFd,
-        released: u64,
-    ) -> Result<Option<Transcript>> {
-        let Some(mut transcript) = Transcript::open(fence, number, log)? else { return Ok(None) };
-        let lacking = transcript.refill(log, released)?;
-        ensure!(
-            lacking == 0 || !self.settings.is_rerun,
-            "the log has been emptied, and lacks {lacking} bytes of the program's output: go on \
-             with `tessellate resume` if that will do"
-        );
-        Ok(Some(transcript))
     }
 
     fn streams_at_start<T: Default>(&self, role: Role) -> BTreeMap<i32, T> {

@@ -40,7 +40,7 @@ impl Note {
     fn released(&self, spool: &Spool) -> Range<u64> {
         let has_crashed = self.boot_id != boot_id();
         let most = if has_crashed { self.limit } else { self.attempt };
-        let is_held = (spool.start()..=spool.end()).contains(&most);
+        let is_held = (spool.first()..=spool.end()).contains(&most);
         let log = self.log.as_ref().filter(|_| is_held && self.done < most);
         match log.and_then(|log| log.reached(spool, most).ok()) {
             Some(reached) if has_crashed || reached > self.done => reached..reached,
@@ -84,7 +84,7 @@ impl Progress {
                     Some(note) => note.released(spool),
                     None => saved.start..saved.end,
                 };
-                let (least, most) = (saved.start.max(noted.start), noted.end);
+                let (least, most) = (spool.first().max(noted.start), noted.end);
                 let span = if settings.was_adopted { "since the adoption" } else { "in all" };
                 ensure!(
                     least == most,
@@ -96,9 +96,9 @@ impl Progress {
             }
         };
         ensure!(
-            (saved.start..=saved.end).contains(&released),
+            (spool.first()..=saved.end).contains(&released),
             "{name} cannot go on from byte {released}: the checkpoint holds bytes {} to {}",
-            saved.start,
+            spool.first(),
             saved.end
         );
         Ok(released)

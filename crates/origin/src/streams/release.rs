@@ -19,7 +19,7 @@ use rustix::pipe::{
 use super::held::{BLOCK, HeldOutput, State};
 use super::{PAUSE, becomes_ready, events_now, stream_name};
 use crate::files::reopen;
-use crate::terminal::{inode_of, make_way};
+use crate::terminal::{inode_of, make_way, tell};
 use crate::undo::Fence;
 use crate::{disk, start_thread};
 
@@ -115,6 +115,9 @@ impl HeldOutput {
 
     fn release(&self) {
         let mut state = self.state.lock();
+        if let Some(notice) = state.notice.take() {
+            MutexGuard::unlocked(&mut state, || tell(&notice));
+        }
         while state.release == Release::UnderWay {
             let (from, limit, fence) = (state.released, state.committed, state.fence.clone());
             if from == limit {
@@ -167,7 +170,7 @@ impl HeldOutput {
 
     /// The first byte that the reader may not have. What is still in its pipe would go with it.
     pub(super) fn needed_from(&self, state: &State) -> u64 {
-        state.released.saturating_sub(self.unread()).max(state.spool.start())
+        state.released.saturating_sub(self.unread()).max(state.spool.first())
     }
 
     /// For a launcher that stops, and so may never try another write.

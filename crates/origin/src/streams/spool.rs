@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use rustix::fs::{FallocateFlags, fallocate};
 
@@ -25,6 +26,8 @@ pub struct Spool {
     memory_start: u64,
     memory: Vec<u8>,
     was_full: bool,
+    /// It has all that came before `start`.
+    front: Option<Arc<File>>,
 }
 
 /// The disk takes no more for now.
@@ -37,7 +40,25 @@ pub struct Full {
 impl Spool {
     pub fn new(file: File, start: u64) -> Spool {
         let (file_start, memory_start) = (start, start);
-        Spool { file, start, file_start, memory_start, memory: Vec::new(), was_full: false }
+        Spool {
+            file,
+            start,
+            file_start,
+            memory_start,
+            memory: Vec::new(),
+            was_full: false,
+            front: None,
+        }
+    }
+
+    /// Until anything is forgotten, the bytes before the start can be read from `front`.
+    pub fn reach_back(&mut self, front: Arc<File>) {
+        self.front = Some(front);
+    }
+
+    /// The first byte that can be read.
+    pub fn first(&self) -> u64 {
+        if self.front.is_some() { 0 } else { self.start }
     }
 
     pub fn start(&self) -> u64 {
@@ -74,7 +95,13 @@ impl Spool {
     }
 
     pub fn read(&self, at: u64, len: u64) -> io::Result<Vec<u8>> {
-        assert!(self.start <= at && at + len <= self.end(), "only what is kept is read");
+        assert!(self.first() <= at && at + len <= self.end(), "only what is kept is read");
+        if let Some(front) = self.front.as_ref().filter(|_| at < self.start) {
+            let mut bytes = vec![0; len.min(self.start - at) as usize];
+            front.read_exact_at(&mut bytes, at)?;
+            bytes.extend(self.read(self.start, len - bytes.len() as u64)?);
+            return Ok(bytes);
+        }
         let mut bytes = vec![0; self.memory_start.saturating_sub(at).min(len) as usize];
         self.file.read_exact_at(&mut bytes, at.saturating_sub(self.file_start))?;
         let in_memory = |position: u64| position.saturating_sub(self.memory_start) as usize;
@@ -95,7 +122,7 @@ impl Spool {
         if start <= self.start {
             return;
         }
-        self.start = start;
+        (self.start, self.front) = (start, None);
         if start >= self.memory_start {
             self.memory.drain(..(start - self.memory_start) as usize);
             (self.file_start, self.memory_start) = (start, start);

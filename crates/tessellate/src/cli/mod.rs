@@ -136,6 +136,12 @@ Its output goes where it did, and whoever is waiting for it gets the job's exit 
         detach: bool,
     },
     #[command(hide = true)]
+    GuardPipeline {
+        line: Vec<i32>,
+        #[arg(long)]
+        detach: bool,
+    },
+    #[command(hide = true)]
     TryKernel,
     #[command(hide = true)]
     AwaitTracer {

@@ -139,8 +139,8 @@ fn a_changed_command_says_which_job_it_does_not_go_on_with() {
 }
 
 #[test]
-fn a_pipe_that_would_miss_its_start_is_refused() {
-    let (desk, line) = (Desk::new(), format!("{RUN} -n 2 {ACCOUNTS} | cat >> out"));
+fn a_new_reader_gets_the_whole_output_and_a_log_only_the_rest() {
+    let (desk, line) = (Desk::new(), format!("{RUN} -n 2 {ACCOUNTS} | cat > out"));
     // An audit is printed and then logged, and a stop can come between the two.
     let is_all_out = || {
         let (out, log) = (desk.read("out"), desk.read("log"));
@@ -148,6 +148,10 @@ fn a_pipe_that_would_miss_its_start_is_refused() {
     };
     stop(&desk, &line, 2);
     assert!(is_all_out());
+    stop(&desk, &line, 2);
+    assert!(is_all_out() && desk.read("stderr").contains("from its first byte"));
+    desk.succeed(&format!("rm {JOB}/undo*/piped-1"));
+    let line = line.replace(" > ", " >> ");
     desk.assert_refuses(&line, &["standard output", "--stdout-is-log"]);
     let line = line.replace(" -n ", " --stdout-is-log -n ");
     stop(&desk, &line, 2);

@@ -1,5 +1,8 @@
 //! The Slurm allocation that this process is in.
 
+mod pipeline;
+mod srun;
+
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
@@ -10,25 +13,11 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use tessellate_sys::trace::Held;
+pub use pipeline::{dismiss_guard, serve_guard, start_guard};
+use procfs::process::{Process, Stat};
+pub(crate) use srun::{command, deafen};
 
 use crate::{Access, Host, Venue, hostlist};
-
-/// `srun` takes variables that begin like this for options. They describe the user's own tasks.
-const TASK_OPTIONS: [&str; 12] = [
-    "SLURM_NTASKS",
-    "SLURM_NPROCS",
-    "SLURM_CPUS_PER_",
-    "SLURM_TRES_PER_TASK",
-    "SLURM_MEM_",
-    "SLURM_CPU_BIND",
-    "SLURM_DISTRIBUTION",
-    "SLURM_HOSTFILE",
-    "SLURM_LABELIO",
-    "SLURM_UNBUFFEREDIO",
-    "SLURM_STD",
-    "SRUN_",
-];
 
 const GRACE_POLL: Duration = Duration::from_secs(2);
 
@@ -41,18 +30,22 @@ pub fn has_several_nodes() -> bool {
     is_in_allocation() && names.is_some_and(|names| names.len() > 1)
 }
 
+/// This process and its ancestors, up to the batch script. `None` if that is not among them.
+fn line_to_script() -> Option<Vec<Stat>> {
+    env::var_os("ENVIRONMENT").filter(|it| it == "BATCH" && is_in_allocation())?;
+    let mut line = vec![Process::myself().ok()?.stat().ok()?];
+    loop {
+        let parent = Process::new(line.last()?.ppid).ok()?.stat().ok()?;
+        if parent.comm == "slurmstepd" {
+            return Some(line);
+        }
+        line.push(parent);
+    }
+}
+
 /// `None` unless this process is a batch script, or has one among its ancestors.
 pub fn script_began() -> Option<Instant> {
-    env::var_os("ENVIRONMENT").filter(|it| it == "BATCH" && is_in_allocation())?;
-    let mut pid = String::from("self");
-    let hundredths: f64 = loop {
-        let status = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        let mut fields = status.rsplit_once(") ")?.1.split(' ');
-        pid = fields.nth(1)?.into();
-        if fs::read(format!("/proc/{pid}/comm")).ok()? == b"slurmstepd\n" {
-            break fields.nth(17)?.parse().ok()?;
-        }
-    };
+    let hundredths = line_to_script()?.last()?.starttime as f64;
     let uptime: f64 = fs::read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?;
     // Both are rounded, and the clock that stamps files may be a tick behind.
     let age = Duration::try_from_secs_f64(uptime - hundredths / 100.0 + 0.03).ok()?;
@@ -151,14 +144,19 @@ fn ending_without_script(job: &str, first_nodes: &str) -> Option<Vec<String>> {
     if !is_batch || !has_script(first_nodes)? || has_script(field("NodeList")?)? {
         return None;
     }
-    let id = match field("ArrayJobId").zip(field("ArrayTaskId")) {
-        Some((array, task)) => format!("{array}_{task}"),
-        None => field("JobId")?.into(),
-    };
+    let id = sole_id(job)?;
     Some(match field("Requeue")? {
         "0" => vec!["scancel".into(), id],
         _ => vec!["scontrol".into(), "requeue".into(), id],
     })
+}
+
+/// A name for the job that takes in no other task of its array.
+fn sole_id(job: &str) -> Option<String> {
+    match field(job, "ArrayJobId").zip(field(job, "ArrayTaskId")) {
+        Some((array, task)) => Some(format!("{array}_{task}")),
+        None => field(job, "JobId").map(Into::into),
+    }
 }
 
 /// Slurm requeues a job that it ends, and not one that ends by itself in its grace time.
@@ -216,34 +214,6 @@ fn addresses(list: &str) -> BTreeMap<String, String> {
     let listing = String::from_utf8_lossy(&listing);
     let pairs = listing.lines().filter_map(|line| line.trim().split_once(' '));
     pairs.map(|(name, address)| (name.into(), address.into())).collect()
-}
-
-/// A step for each node, so that none shares another's fate.
-pub(crate) fn command(host: &Host, executable: &Path) -> Command {
-    let mut srun = Command::new("srun");
-    srun.args(["--nodes=1", "--ntasks=1", "--nodelist", &host.name]);
-    srun.args(host.cores.map(|cores| format!("--cpus-per-task={cores}")));
-    srun.args(["--overlap", "--mem=0", "--no-kill", "--kill-on-bad-exit=0", "--mpi=none"]);
-    srun.args(["--job-name=tessellate", "--export=ALL", "--chdir=/", "--quiet"]).arg(executable);
-    for (name, _) in env::vars_os() {
-        if TASK_OPTIONS.iter().any(|option| name.to_string_lossy().starts_with(option)) {
-            srun.env_remove(name);
-        }
-    }
-    srun
-}
-
-/// `srun` answers `SIGTERM` by killing its step, just when the last checkpoint needs that. It cannot
-/// be made to ignore the signal, which one of its threads waits for. So we hold that thread still.
-/// Where that is not allowed, a job that gets such a signal goes back to its previous checkpoint.
-pub(crate) fn deafen(srun: u32) -> Option<Held> {
-    let waits_for_signals = |thread: &i32| {
-        let call = fs::read_to_string(format!("/proc/{srun}/task/{thread}/syscall"));
-        call.is_ok_and(|call| call.starts_with(&format!("{} ", libc::SYS_rt_sigtimedwait)))
-    };
-    let threads = fs::read_dir(format!("/proc/{srun}/task")).ok()?.flatten();
-    let threads = threads.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    Held::new(threads.filter(|&thread| thread != srun as i32).find(waits_for_signals)?).ok()
 }
 
 #[cfg(test)]

@@ -1,0 +1,71 @@
+//! A copy of all that a pipe has been given, for a reader that starts again.
+//!
+//! It gets each byte as the spool forgets it, and is synced before a checkpoint that lacks the byte.
+//! So with the checkpoint it makes up the whole output. One that cannot be kept whole is removed.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+
+use super::held::BLOCK;
+use super::spool::Spool;
+use crate::files::examine;
+use crate::host::boot_id;
+use crate::output::copies::can_grow;
+use crate::undo::Fence;
+
+pub const PREFIX: &str = "piped-";
+
+pub struct Archive {
+    pub file: Arc<File>,
+    name: String,
+}
+
+impl Archive {
+    /// `None` unless it has the bytes before `start`. Without `may_make`, no new one is begun.
+    pub fn open(fence: &Fence, number: i32, start: u64, may_make: bool) -> Result<Option<Archive>> {
+        let name = format!("{PREFIX}{number}");
+        let mut options = File::options();
+        options.read(true).write(true).create(may_make && start == 0).mode(0o600);
+        let archive = match options.open(fence.own(&name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            file => Archive { file: file?.into(), name },
+        };
+        if archive.file.metadata()?.len() < start {
+            archive.discard(fence)?;
+            return Ok(None);
+        }
+        Ok(Some(archive))
+    }
+
+    /// Takes what `spool` has before `end`.
+    pub fn extend(&self, spool: &Spool, end: u64) -> Result<()> {
+        ensure!(can_grow(&self.file, end)?, "it would take over half of the free room");
+        for at in (spool.start()..end).step_by(BLOCK as usize) {
+            self.file.write_all_at(&spool.read(at, BLOCK.min(end - at))?, at)?;
+        }
+        Ok(())
+    }
+
+    pub fn discard(&self, fence: &Fence) -> io::Result<()> {
+        fs::remove_file(fence.own(&self.name))?;
+        fence.sync_directory()
+    }
+
+    /// Notes that the output now goes to `pipe`, and says whether it never has before.
+    pub fn meet(&self, fence: &Fence, pipe: &OwnedFd) -> Result<bool> {
+        let it = examine(pipe)?;
+        let (device, born) = ((it.stx_dev_major, it.stx_dev_minor), it.stx_btime);
+        let identity = format!("{:?}", (boot_id(), device, it.stx_ino, born.tv_sec, born.tv_nsec));
+        let name =
+            format!("{}-to-{}", self.name, &blake3::hash(identity.as_bytes()).to_hex()[..32]);
+        match File::create_new(fence.own(name)) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+            made => Ok(made.map(|_| true)?),
+        }
+    }
+}
