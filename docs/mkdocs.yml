@@ -27,6 +27,7 @@ nav:
   - What it is: README.md
   - Start here:
       - docs/installing.md
+      - docs/upgrading.md
       - docs/first-run.md
       - docs/report.md
       - docs/comparison.md

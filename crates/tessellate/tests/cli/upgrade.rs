@@ -125,6 +125,8 @@ impl Job {
             names.map(|it| self.read(it)),
             ["3", "2", "1", "01", "0", "1", "first\nsecond\n"]
         );
+        // A store that cannot read its ledger only warns.
+        assert!(!self.read("../said").contains("damaged"), "{}", self.read("../said"));
         assert!(!self.path("moved").exists() && !self.path("deleted").exists());
     }
 }

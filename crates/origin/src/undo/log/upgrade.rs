@@ -76,3 +76,60 @@ fn convert_log(fence: &Fence, name: &str) -> Result<()> {
     }
     log::replace(fence, name, &[frame(&records), frame(&Vec::<Record>::new())].concat())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+    use std::path::{Path, PathBuf};
+
+    use tessellate_types::Epoch;
+
+    use super::*;
+
+    fn sample(format: u32) -> PathBuf {
+        tessellate_harness::repository().join(format!("tests/samples/{format}/undo"))
+    }
+
+    fn copy_of_sample(format: u32) -> tempfile::TempDir {
+        let directory = tempfile::tempdir().unwrap();
+        for file in fs::read_dir(sample(format)).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), directory.path().join(file.file_name())).unwrap();
+        }
+        directory
+    }
+
+    /// The job had overwritten one file and appended to another, and each had held a zero.
+    fn assert_has_both_copies(directory: &Path) {
+        let fence = Fence::raise(directory, Epoch(1), false, None).unwrap();
+        let mut contents = Vec::new();
+        for record in log::seal_since(&fence, log::floor(&fence).unwrap().unwrap()).unwrap() {
+            if let Record::Did(key, Deed::Copied) = record {
+                let (copy, len, _) = kept::open_copy(&fence, key).unwrap();
+                contents.push(vec![0; len as usize]);
+                copy.read_exact_at(contents.last_mut().unwrap(), 0).unwrap();
+            }
+        }
+        assert_eq!(contents, [b"0", b"0"]);
+    }
+
+    #[test]
+    fn the_log_and_copies_of_every_released_format_are_read() {
+        (1..=2).for_each(|format| assert_has_both_copies(copy_of_sample(format).path()));
+    }
+
+    #[test]
+    fn a_conversion_that_was_cut_short_is_finished() {
+        let directory = copy_of_sample(1);
+        let [old, new] =
+            [OLD_COPY, NEW_COPY].map(|it| directory.path().join(format!("kept-0-3{it}")));
+        // Before the floor is replaced.
+        fs::create_dir(&new).unwrap();
+        assert!(Fence::raise(directory.path(), Epoch(1), false, None).is_err());
+        fs::remove_dir(&new).unwrap();
+        assert_has_both_copies(directory.path());
+        // And after.
+        fs::rename(&old, new).unwrap();
+        fs::copy(sample(1).join("kept-0-3.copy"), old).unwrap();
+        assert_has_both_copies(directory.path());
+    }
+}
