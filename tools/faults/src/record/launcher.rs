@@ -139,7 +139,8 @@ impl Job {
         } else if asks_for_reset(last_words) && is_talking && again(ASKS_FOR_RESET).is_none() {
             resume(&[ASKS_FOR_RESET], ASKS_FOR_REMOVAL)?;
         } else if asks_for_trust(last_words) && again(ASKS_FOR_TRUST).is_none() {
-            self.resume(&Vec::from_iter(given.iter().map(String::as_str).chain([ASKS_FOR_TRUST])))?;
+            let options = given.iter().map(String::as_str).skip_while(|it| *it != "--from-copies");
+            self.resume(&Vec::from_iter(options.chain([ASKS_FOR_TRUST])))?;
         } else if last_words.contains(ASKS_FOR_REMOVAL) {
             // They are quoted for a shell.
             let script = r#"eval "path=$1 old=$2"; [[ $path = "$3"/* ]] || exit 0
