@@ -36,7 +36,7 @@ Of the recovery model's million seeds from 7000000, four broke a promise so: 712
 |---|---|
 | Refuse stores that are copies | Kept, but a snapshot keeps its inodes. And in two of the seeds the store was emptied, not rolled back, which [an earlier page](../reviews/tests.md) got wrong |
 | The epoch in an extended attribute of the working directory | Not every directory can have one. Deleted |
-| **Every store of the record, or `--trust-copy`** | The four seeds pass, and fail again with the seeded bug `trusts-majority`. Kept |
+| **Every store of the record, or `--trust-copy`** | All of the million pass, and those four fail again with the seeded bug `trusts-majority`. Kept |
 
 The state directory is still asked first, so that nobody is invited to vouch for nodes that are known to be behind.
 

@@ -134,7 +134,6 @@ impl Origin {
         let (image, mut source) = from.unzip();
 
         let fence = Arc::new(host.raise_fence(epoch)?);
-        fence.events.get_or_init(|| Arc::downgrade(&events));
         let mark = host.mark(epoch);
         mark.kill_all()?;
         let descriptors = image.map(|image| &image.process.descriptors);

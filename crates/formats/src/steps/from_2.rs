@@ -11,6 +11,8 @@ pub const STEPS: &[Step] = &[
     Add("Recipe", "script", || Zero),
     // The origin.
     Remove("SavedFeed", &["acted_at"]),
+    Add("SavedFile", "is_own", || Bool(false)),
+    Add("SavedFile", "was_read", || Bool(true)),
     // The job's inputs.
     Edit("Version", version),
     Edit("Finding::There", |it| *it.at("0") = Zero),

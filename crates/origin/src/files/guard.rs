@@ -17,6 +17,7 @@ use super::request::Outcome;
 use super::resolve::Name;
 use super::{Description, Files};
 use crate::epoch::Rollback;
+use crate::given::Role;
 use crate::undo::{EVERYTHING, Held, Ledger, Location, Renaming, Tail, Tracker, Translation};
 
 /// What a call does with a name.
@@ -87,7 +88,8 @@ impl Files {
         if how.contains(OFlags::TMPFILE) && file.file_type.is_file() {
             // The kernel does not tell afterwards.
             let held = tracker.or_halt(|| file.hold(tracker))?;
-            held.state.lock().can_be_linked = !how.contains(OFlags::EXCL);
+            let mut state = held.state.lock();
+            (state.can_be_linked, state.is_own) = (!how.contains(OFlags::EXCL), true);
         }
         if file.file_type == FileType::Fifo
             && host.given.passed(file.inode).is_none()
@@ -97,6 +99,18 @@ impl Files {
             tracker.unrepeatable(format!("has used the named pipe {}", name.display()))?;
             // No checkpoint will release output, which its other end may be waiting for.
             host.streams.let_flow(true);
+        }
+        Ok(())
+    }
+
+    /// A file that the job was given open to write may be its input too.
+    pub fn will_use_content(&self, file: &Description) -> Result<(), Errno> {
+        let Some((number, Rollback { host, tracker })) = file.given.zip(self.rollback.as_ref())
+        else {
+            return Ok(());
+        };
+        if host.given.get(number).is_ok_and(|it| it.role == Role::Written) {
+            tracker.or_halt(|| file.hold(tracker))?.state.lock().was_read = true;
         }
         Ok(())
     }
@@ -214,8 +228,23 @@ impl Files {
     }
 
     pub fn truncate(&self, file: &Description, len: u64) -> Outcome<u64> {
+        self.on_length(file, len, || fs::ftruncate(file, len))
+    }
+
+    fn on_length(
+        &self,
+        file: &Description,
+        len: u64,
+        change: impl FnOnce() -> rustix::io::Result<()>,
+    ) -> Outcome<u64> {
         let extent = || Ok(Extent::Bytes(len..EVERYTHING.end));
-        self.on_content(file, extent, || fs::ftruncate(file, len).map(|()| 0))
+        self.on_content(file, extent, || change().map(|()| 0))?;
+        if let Some((tracker, tracked)) =
+            self.tracker().zip(self.ready_to_write(file)?).filter(|_| len == 0)
+        {
+            tracker.or_halt(|| tracker.ledger.lock().has_emptied(tracked))?;
+        }
+        Ok(0)
     }
 
     /// For a file that need not be open for writing. To open it so and close it again would
@@ -226,8 +255,7 @@ impl Files {
         // A file that the guest may not write must not be taken for one that it wrote.
         fs::accessat(fs::CWD, &path, Access::WRITE_OK, AtFlags::EACCESS)?;
         self.track_writes(&place, || true)?;
-        let extent = || Ok(Extent::Bytes(len..EVERYTHING.end));
-        self.on_content(&place, extent, || truncate_by_path(&path, len).map(|()| 0))
+        self.on_length(&place, len, || truncate_by_path(&path, len))
     }
 
     /// Lets `change` alter names, which it must reach by the paths that it is given.
@@ -243,7 +271,7 @@ impl Files {
                 .inspect(|_| self.has_changed_names(&places));
         };
         let mut ledger = tracker.ledger.lock();
-        let places = places();
+        let (places, was_irreversible) = (places(), ledger.is_irreversible);
         let (renaming, usual) = tracker.or_halt(|| {
             let mut usual = Vec::new();
             for (place, intent) in places.clone() {
@@ -258,6 +286,9 @@ impl Files {
             let renaming = record(&mut ledger, &usual)?;
             ledger.log.flush().map(|()| (renaming, usual))
         })?;
+        if ledger.is_irreversible && !was_irreversible {
+            tracker.hasten_checkpoint();
+        }
         let mut each_place = places.iter();
         let result = change(names.map(|(name, intent)| match each_place.next() {
             Some((Some(location), _)) => fenced(tracker, name, location, intent),
@@ -273,7 +304,7 @@ impl Files {
             ledger.inputs.was_altered(location);
         }
         tracker.or_halt(|| match &usual[..] {
-            [(Some(location), Intent::Create)] => ledger.was_born(location),
+            [(Some(location), Intent::Create)] => ledger.has_made(location),
             [_, (Some(location), Intent::Link)] => ledger.look(location).map(drop),
             all if all.iter().all(|(place, it)| place.is_some() || *it == Intent::Alter) => Ok(()),
             _ => {

@@ -56,6 +56,7 @@ impl Files {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
         self.check_is_real(file)?;
         self.will_move_offset(file)?;
+        self.will_use_content(file)?;
         self.feeds.top_up(file);
         if file.kind == Kind::Stream {
             host.streams

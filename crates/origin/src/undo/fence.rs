@@ -10,7 +10,6 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::sync::{OnceLock, Weak};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -22,7 +21,7 @@ use tessellate_types::Epoch;
 
 use super::saved::{Location, is_silly_name};
 use super::spare::Spare;
-use crate::{Events, disk};
+use crate::disk;
 
 const PREFIX: &str = "epoch-";
 /// No job's program is shown such a name: in a container, its launcher may have the same id as ours.
@@ -40,8 +39,6 @@ pub struct Fence {
     /// Whether a launcher might need the directory after this machine has lost power.
     pub is_durable: bool,
     pub spare: Mutex<Spare>,
-    /// Set if a program is to run in this epoch.
-    pub events: OnceLock<Weak<dyn Events>>,
     directory: PathBuf,
     /// The same. Its log says what the next rollback writes, so nobody else may put another in its place.
     held: Held,
@@ -64,17 +61,8 @@ impl Fence {
         let gate = held.path.join(format!("{PREFIX}{}", epoch.0));
         let root = gate.join(PathBuf::from_iter(directory.iter().map(|_| "..")));
         let (directory, spare) = (directory.to_owned(), Spare::at(spare).into());
-        let mut fence = Fence {
-            epoch,
-            is_durable,
-            spare,
-            events: OnceLock::new(),
-            directory,
-            held,
-            gate,
-            root,
-            open_root: None,
-        };
+        let mut fence =
+            Fence { epoch, is_durable, spare, directory, held, gate, root, open_root: None };
         match fs::create_dir(&fence.gate) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             made => made.with_context(|| format!("making {}", fence.gate.display()))?,

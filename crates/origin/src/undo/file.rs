@@ -52,6 +52,10 @@ pub struct State {
     reader: Reader,
     pub generation: Mark,
     pub is_written: bool,
+    /// Whether the job has made it or emptied it.
+    pub is_own: bool,
+    /// Whether the job has read it, mapped it or passed it on, by a descriptor that it was given.
+    pub was_read: bool,
     /// It was open at a cut by a name that had gone, so only an image can bring it back.
     pub is_orphan: bool,
     /// Whether this generation's log has it.
@@ -238,6 +242,8 @@ impl State {
             len,
             attributes,
             is_written,
+            is_own: self.is_own,
+            was_read: self.was_read,
             content: None,
             is_appended: self.tail.is_some(),
             is_shared: self.shared_tail.is_some(),

@@ -17,6 +17,7 @@ use rustix::io::Errno;
 
 use super::fence::{Fence, remove_if_there};
 use super::file::{BLOCK, Tracked, each_block_with_data};
+use super::identity::Time;
 use super::saved::{Key, Location, Mark};
 use crate::disk;
 use crate::files::{Inode, forget_times, is_write_only, magic_link, unnoticed};
@@ -40,6 +41,8 @@ pub struct Kept {
     files: BTreeMap<Key, Item>,
     /// When each was last needed.
     nodes: BTreeMap<Inode, Mark>,
+    /// The special files that the job has made in this epoch, and their births.
+    pub own_nodes: BTreeMap<Inode, Time>,
 }
 
 #[derive(Default)]
@@ -109,7 +112,7 @@ fn checksum(len: u64, hashes: &Hashes) -> [u8; 32] {
 
 impl Kept {
     pub fn new(fence: Arc<Fence>) -> Kept {
-        Kept { fence, files: BTreeMap::new(), nodes: BTreeMap::new() }
+        Kept { fence, files: BTreeMap::new(), nodes: BTreeMap::new(), own_nodes: BTreeMap::new() }
     }
 
     /// An earlier epoch kept it.
@@ -165,11 +168,15 @@ impl Kept {
         !self.nodes.is_empty()
     }
 
+    pub fn node_links(&self) -> io::Result<Vec<PathBuf>> {
+        nodes(&self.fence)
+    }
+
     pub fn has_node(&self, inode: Inode) -> bool {
         self.nodes.contains_key(&inode)
     }
 
-    /// If it cannot be linked, a restore makes another like it.
+    /// It does nothing if it cannot, as between file systems.
     pub fn link_node(&mut self, inode: Inode, open: BorrowedFd, now: Mark) -> io::Result<()> {
         let link = self.fence.own(format!("{NODE}{}-{}", inode.device, inode.number));
         if self.has_node(inode) || self.make_link(open, link)? {

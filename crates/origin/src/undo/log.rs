@@ -61,6 +61,8 @@ pub enum Deed {
     /// The job has only ever appended to it.
     Appended,
     Wrote,
+    /// The job has cut it to nothing.
+    Emptied,
 }
 
 pub struct Log {

@@ -7,16 +7,17 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use anyhow::Result;
-use rustix::fs::{Access, AtFlags, CWD, FileType, accessat, fstat};
+use rustix::fs::{Access, AtFlags, CWD, FileType, Statx, accessat, fstatfs};
 
+use super::Tracker;
 use super::file::{State, Tracked};
 use super::identity::time;
 use super::kept::Form;
 use super::ledger::{Found, Ledger};
 use super::log::{Deed, Record};
-use super::saved::{Location, is_silly_name};
+use super::saved::{Entry, Location, is_silly_name};
 use crate::disk;
-use crate::files::{Inode, Kind};
+use crate::files::{Inode, Kind, examine, examine_at};
 
 /// What a call will have done to names, if it succeeds.
 #[derive(Default)]
@@ -26,10 +27,15 @@ pub struct Renaming {
     loser: Option<Arc<Tracked>>,
     /// The file that it moves or alters, and where that will be.
     subject: Option<(Arc<Tracked>, Location)>,
-    /// The name that it moves onto another of the same file, which should do nothing.
-    idle_name: Option<Location>,
     /// The name that it makes, if that has just been logged as absent.
     new_name: Option<Location>,
+}
+
+impl Tracker {
+    /// Only a checkpoint ends the time in which a failure would halt the job.
+    pub fn hasten_checkpoint(&self) {
+        self.events.wants_checkpoint();
+    }
 }
 
 impl Ledger {
@@ -58,6 +64,21 @@ impl Ledger {
         Ok(())
     }
 
+    /// What has this name is the job's own.
+    pub fn has_made(&mut self, name: &Location) -> Result<()> {
+        self.was_born(name)?;
+        let Some(status) = name.examine()? else { return Ok(()) };
+        let inode = Inode::of_statx(&status);
+        match FileType::from_raw_mode(status.stx_mode.into()) {
+            FileType::Directory | FileType::Symlink => {}
+            FileType::RegularFile => {
+                self.known(inode, Some(name)).inspect(|it| it.state.lock().is_own = true);
+            }
+            _ => drop(self.kept.own_nodes.insert(inode, time(status.stx_btime))),
+        }
+        Ok(())
+    }
+
     pub fn will_alter(
         &mut self,
         name: &Location,
@@ -67,6 +88,14 @@ impl Ledger {
         renaming.subject = self.touch(name)?.map(|(file, _)| (file, name.clone()));
         if !is_link && renaming.subject.as_ref().is_some_and(|it| !it.0.state.lock().is_written) {
             self.log.want_spare(None);
+        }
+        Ok(())
+    }
+
+    pub fn has_emptied(&mut self, file: &Tracked) -> Result<()> {
+        if !std::mem::replace(&mut file.state.lock().is_own, true) {
+            self.will_do(file, Deed::Emptied);
+            self.log.flush()?;
         }
         Ok(())
     }
@@ -100,12 +129,36 @@ impl Ledger {
     /// Another like it would not do if it has other names, or if a process serves it.
     fn keep_node(&mut self, name: &Location) -> Result<()> {
         let Some(found) = name.find()? else { return Ok(()) };
-        let status = fstat(&found)?;
-        let file_type = FileType::from_raw_mode(status.st_mode);
-        if !file_type.is_dir() && (status.st_nlink > 1 || !file_type.is_symlink()) {
-            self.kept.link_node(Inode::of(&status), found.as_fd(), self.log.mark)?;
+        let status = examine(&found)?;
+        let (inode, file_type) =
+            (Inode::of_statx(&status), FileType::from_raw_mode(status.stx_mode.into()));
+        if !file_type.is_dir() && (status.stx_nlink > 1 || !file_type.is_symlink()) {
+            self.kept.link_node(inode, found.as_fd(), self.log.mark)?;
+            if !self.kept.has_node(inode) && self.is_irreplaceable(&status) {
+                self.irreversible(format!(
+                    "removed the special file or link {} from a file system on which it cannot be kept",
+                    name.display()
+                ));
+            }
+        }
+        if status.stx_nlink == 1 {
+            self.kept.own_nodes.remove(&inode);
         }
         Ok(())
+    }
+
+    /// Nobody serves a symbolic link, so that can be made anew if all of its names are known.
+    fn is_irreplaceable(&self, status: &Statx) -> bool {
+        let inode = Inode::of_statx(status);
+        if !FileType::from_raw_mode(status.stx_mode.into()).is_symlink() {
+            return self.kept.own_nodes.get(&inode) != Some(&time(status.stx_btime));
+        }
+        let older = self.names.iter().filter(|(name, entry)| {
+            matches!(entry, Entry::Symlink(..)) && !self.touched.contains(name)
+        });
+        let known = self.touched.iter().chain(older.map(|it| it.0)).filter(|it| it.leads_to(inode));
+        let links = status.stx_nlink as usize - usize::from(self.kept.has_node(inode));
+        self.is_irreversible || known.take(links).count() < links
     }
 
     pub fn will_rename(
@@ -122,10 +175,7 @@ impl Ledger {
         match is_exchange {
             true => self.will_move(to, from, renaming).map(drop),
             false => self.will_unlink(to, renaming),
-        }?;
-        let both = renaming.subject.as_ref().zip(renaming.loser.as_ref());
-        renaming.idle_name = both.filter(|(a, b)| a.0.key == b.key).map(|_| from.clone());
-        Ok(())
+        }
     }
 
     /// The name is about to stop leading to what it does.
@@ -136,6 +186,12 @@ impl Ledger {
             self.irreversible(format!("moved or removed {name}, which it was given open"));
         }
         if !file.state.lock().is_written {
+            // Its lower layer's links part when one changes, and no restore can make such links.
+            if file.state.lock().links > 1 && fstatfs(&found)?.f_type == libc::OVERLAYFS_SUPER_MAGIC
+            {
+                let name = name.display();
+                self.irreversible(format!("moved or removed {name}, a hard link on overlayfs"));
+            }
             self.log.want_spare(None);
             self.will_do(&file, Deed::Moved);
         }
@@ -174,15 +230,7 @@ impl Ledger {
     }
 
     pub fn has_renamed(&mut self, renaming: Renaming) -> Result<()> {
-        let Renaming { gained, loser, subject, idle_name, .. } = renaming;
-        if let Some(name) = idle_name
-            && name.find()?.is_none()
-        {
-            // A restore would make them true links, and then the same call would do nothing.
-            let name = name.display();
-            self.irreversible(format!("moved {name} over a link that overlayfs keeps apart"));
-            self.log.flush()?;
-        }
+        let Renaming { gained, loser, subject, .. } = renaming;
         for (file, name) in gained.into_iter().filter(|(file, name)| name.leads_to(file.inode)) {
             // Only to forget the name that it had.
             file.find();
@@ -229,6 +277,15 @@ impl Ledger {
     /// A child would count our links, and may delete a file that the job has only moved.
     pub fn prepare_for_child(&mut self, may_run_again: bool) -> Result<Vec<Arc<Tracked>>> {
         if self.kept.has_nodes() {
+            for link in self.kept.node_links()? {
+                let status = examine_at(CWD, &link, AtFlags::SYMLINK_NOFOLLOW)?;
+                if status.stx_nlink > 1 && self.is_irreplaceable(&status) {
+                    self.irreversible(
+                        "removed one name of a special file or link, and then ran a command".into(),
+                    );
+                }
+            }
+            self.log.flush()?;
             self.kept.unlink_nodes(|_, links| links > 1)?;
         }
         let mut needless = Vec::new();

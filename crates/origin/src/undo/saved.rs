@@ -161,6 +161,10 @@ pub struct SavedFile {
     pub attributes: Attributes,
     /// Whether the job had written it by then. If not, it may be the only copy of someone's data.
     pub is_written: bool,
+    /// Whether the job had made it or emptied it. If not, others may be writing parts of it.
+    pub is_own: bool,
+    /// Whether the job had read it, mapped it or passed it on, by a descriptor that it was given.
+    pub was_read: bool,
     pub content: Option<Arc<Blocks>>,
     /// Whether the job had only appended to it, as others may do too.
     pub is_appended: bool,

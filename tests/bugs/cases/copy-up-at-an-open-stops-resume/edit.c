@@ -1,4 +1,4 @@
-// After a checkpoint, tries to move a directory, which overlayfs refuses. Then it adds one to the first byte of a file there.
+// After a checkpoint, tries to link a file to a name that is taken. Then it adds one to the first byte of that file.
 #include <fcntl.h>
 #include <stdio.h>
 #include <unistd.h>
@@ -6,7 +6,8 @@ static void await(const char *done, const char *go) { fprintf(stderr, "%s\n", do
 int main(void) {
   char byte;
   await("one", "go");
-  int fd = open(rename("image/old", "image/new") ? "image/old/data" : "image/new/data", O_RDWR);
+  if (!link("image/old/data", "image/old")) return 1;
+  int fd = open("image/old/data", O_RDWR);
   if (pread(fd, &byte, 1, 0) != 1 || (byte++, pwrite(fd, &byte, 1, 0)) != 1) return 1;
   await("two", "end");
 }

@@ -1,25 +1,30 @@
 # Class: wrong answer
 # Promise: docs/failures.md: "A failure costs time, and never the right answer"
 # Shows: overlayfs treats two hard links of its lower layer as two files, once either is changed. The job renames one over the other. A rollback brings both back as true
-#   hard links, so the rename would then do nothing. The job halts instead, if it is seen that such a rename did something.
-# Cause: both names show one inode, so the ledger takes them for one file. No call can put a name back in the lower layer.
-# Tried: opening both names for writing before a rename is logged, so that overlayfs parts them first. This case then holds, but that was not kept: it changes
-#   files before the log has them, even if the rename fails, and the `close` would release the job's `fcntl` locks. It also leaves out `unlink`, and files that
-#   the ledger knows already. The ledger needs a key for each such name, so that a restore builds a copy for each. `inotify_add_watch` tells them from true
-#   links with no change: it gave two watches for two lower names with index=off, and one for upper links and with index=on.
+#   hard links, so the rename would then do nothing. So a job that fails before its next checkpoint must halt, and one that reaches it must go on.
 # Limit: 90
 if [ $$ != 1 ]; then
   needs_root; needs unshare
   exec unshare --pid --fork --mount-proc --kill-child bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
 fi
-. "$here/steps.sh"
+here=$here/../lost-log-and-home-lose-what-job-first-changed; . "$here/steps.sh"
 mkdir layers image && mount -t tmpfs layers layers && mkdir layers/{lower,upper,work} || unsure "cannot mount"
-echo A >layers/lower/data; ln layers/lower/{data,twin}
+for set in mv rm saved; do echo A >layers/lower/$set; ln layers/lower/$set{,-twin}; done
 mount -t overlay -o lowerdir=layers/lower,upperdir=layers/upper,workdir=layers/work,index=off image image || unsure "needs overlayfs"
-begin 'say one' 'await ../go' 'mv image/twin image/data' 'say two' 'await ../end'
+for change in 'rm image/rm-twin' 'mv image/mv-twin image/mv'; do
+  begin 'say one' 'await ../go' bar-checkpoints "$change" 'say two' 'await ../end'
+  said two
+  before=$(ls -i image)
+  kill_launcher
+  resume
+  [ $status = 125 ] && grep -q 'hard link on overlayfs' "$dir/resumed" || bug "status $status after $change, and no refusal"
+  [ "$(ls -i image)" = "$before" ] || bug "the refusal changed a name"
+done
+begin 'say one' 'await ../go' 'mv image/saved-twin image/saved' 'say two' 'await ../end'
 said two
 before=$(ls image | xargs)
+checkpoint || unsure "no checkpoint"
 kill_launcher
 resume
 [ "$status $(ls image | xargs)" = "0 $before" ] || bug "status $status, and there are" $(ls image)
-holds "it did as before"
+holds "it halted, but not after a checkpoint"

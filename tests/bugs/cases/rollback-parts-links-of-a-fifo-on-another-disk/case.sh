@@ -1,12 +1,26 @@
 # Class: wrong answer
 # Promise: docs/files-and-failures.md: names that the job touched return.
-# Shows: rollback-parts-older-links-of-a-fifo, on another file system than the job's directory. So it is if the job has started a child since it removed the name.
-# Cause: no link to the FIFO can be kept in the undo directory, and nothing else leads to an inode whose other names are unknown. A child would count that link, so it is given up.
-# Tried: the link. One beside the FIFO would show to other processes, and keep its directory from being removed. A halt would lose jobs that delete a tree from `cp -al`.
-#   Also looking for the inode beside the lost name. This case then held, but not with the other name in another directory, where `cp -al` puts it, so that was not kept.
-#   Only a walk of the whole file system would find every name, and a file handle needs CAP_DAC_READ_SEARCH.
+# Shows: rollback-parts-older-links-of-a-fifo, on another file system than the job's directory. The FIFO cannot be kept, so the job must halt, unless it has reached a checkpoint.
 needs_root; needs unshare
 [ -n "${IS_PRIVATE:-}" ] || IS_PRIVATE=1 exec unshare -m bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
 mount -t tmpfs fifos "$PWD" && cd "$PWD" || unsure "cannot mount"
-here=$here/../rollback-parts-older-links-of-a-fifo
-. "$here/case.sh"
+here=$here/../lost-log-and-home-lose-what-job-first-changed; . "$here/steps.sh"
+mkfifo a c; ln a b; ln c d
+begin 'say one' 'await ../go' bar-checkpoints 'rm a' 'say two' 'await ../end'
+said two; kill_launcher; resume
+[ $status = 125 ] && grep -q 'cannot be undone' "$dir/resumed" && [ ! -e a ] || bug "status $status, and there are" $(ls -i)
+
+# It asks for that checkpoint by itself.
+begin 'say one' 'await ../go' 'rm c' 'say two' 'await ../end'
+is_saved() { [ "$(status "s['checkpoints_committed']")" = 2 ]; }
+said two; within 60 is_saved || bug "no checkpoint followed"
+kill_launcher; resume
+[ "$status $(ls | xargs)" = "0 b d" ] || bug "status $status after a checkpoint"
+
+# A link that can be kept is given up when a command starts.
+cd "$dir"; mkdir near; cd near; mkfifo a; ln a b
+options=--rerun-children begin 'say one' 'await ../go' bar-checkpoints 'rm a' 'sh touch ../running; until [ -e ../end ]; do sleep .1; done'
+within 30 test -e ../running || unsure "the command did not run"
+kill_launcher; resume
+[ $status = 125 ] && grep -q 'cannot be undone' "$dir/resumed" && [ ! -e a ] || bug "status $status after a command, and there are" $(ls -i)
+holds "it halted, but not after a checkpoint"

@@ -27,6 +27,7 @@ impl Request<'_> {
             return Ok(FileReply::NeedsSweep);
         }
         self.will_change(file.kind)?;
+        self.files.will_use_content(&file)?;
         // A private mapping starts as a copy of the file, stores so far included.
         if !shared {
             self.settle(file.kind, false, || Ok(0..u64::MAX))?;

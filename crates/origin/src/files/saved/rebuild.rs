@@ -38,6 +38,8 @@ impl Files {
             if slot.role == Role::Written && slot.leader == number {
                 let tracked = tracker.was_given(&file, number)?;
                 host.given.update(number, |slot| slot.key = Some(tracked.key));
+                // The shell has made it or emptied it for the job.
+                tracked.state.lock().is_own = file.len()? == 0;
                 let _ = file.held.set(tracked);
             }
             table.put(Fd(number), file, false);

@@ -1,7 +1,8 @@
 //! Getting each file's content ready, before anything is destroyed.
 //!
 //! A file goes back in its own inode, and so keeps its owner, its other links and whoever has it
-//! open. It gets a new one only if that has gone, or if an earlier launcher might still write to it.
+//! open. It gets a new one only if that has gone, if an earlier launcher might still write to it,
+//! or if it cannot be cut while others may be appending.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -14,6 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fstat, memfd_create};
 
 use super::patch::{Patch, sync_restored};
+use super::shorten::InUse;
 use super::survey::{Survivor, regular};
 use super::{Plan, Wanted};
 use crate::files::{Description, Inode, Kind, reopen, reopen_as_owner};
@@ -91,8 +93,13 @@ impl Plan<'_> {
         // All that is needed can be read, so now old content may go.
         outcome = outcome.and_then(|()| {
             self.files.iter().try_for_each(|(key, wanted)| {
-                let done = self.complete(*key, staged.get(key), source.as_deref_mut(), events);
-                done.with_context(|| wanted.restoring())
+                match self.complete(*key, staged.get(key), source.as_deref_mut(), events) {
+                    Err(error) if error.is::<InUse>() => self
+                        .replace_file_in_use(*key, &staged[key], source.as_deref_mut(), events)
+                        .map(|new| drop(staged.insert(*key, new))),
+                    done => done,
+                }
+                .with_context(|| wanted.restoring())
             })
         });
         for (&key, wanted) in self.files.iter().filter(|_| outcome.is_err()) {
@@ -232,8 +239,12 @@ impl Plan<'_> {
             wanted.saved.attributes.close_up(&file);
             return self.apply(patch, &file, (key, wanted), source, events);
         }
+        if self.is_unwritten(wanted) {
+            return Ok(());
+        }
         let survivor = self.survivors.get(&key).and_then(|it| it.name.as_ref());
-        let has_others = self.may_end_in_others_bytes(key, wanted);
+        let has_others = self.may_end_in_others_bytes(key, wanted)
+            || wanted.may_hold_others_writes() && !wanted.is_only_copy();
         let Some(name) = survivor.or(wanted.names.first()).filter(|_| has_others) else {
             return Ok(());
         };
@@ -242,8 +253,12 @@ impl Plan<'_> {
         if !is_anothers && staged.is_none_or(|staged| staged.inode != old) {
             let old = name.find()?.context("it has just gone")?;
             let old = File::from(reopen_as_owner(old, OFlags::RDONLY)?);
-            let may_be_rewritten = wanted.is_appended && !wanted.is_new();
+            let may_be_rewritten =
+                wanted.is_appended && !wanted.is_new() || wanted.may_hold_others_writes();
             let patch = may_be_rewritten.then(|| self.compare(&old, key, wanted)).transpose()?;
+            if let Some(patch) = &patch {
+                self.spare_doubtful_bytes(&old, patch, (key, wanted), events)?;
+            }
             let len = old.metadata()?.len();
             // Those on other machines show only by what they have appended.
             let is_shared =
@@ -255,6 +270,24 @@ impl Plan<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The old inode stays whole, for those who have it open.
+    fn replace_file_in_use(
+        &self,
+        key: Key,
+        old: &Staged,
+        source: Option<&mut (dyn Source + '_)>,
+        events: &dyn Events,
+    ) -> Result<Staged> {
+        let new = self.build(key, &self.files[&key], source, events).context(InUse)?;
+        if let Some(name) = self.survivors.get(&key).and_then(|it| it.name.as_ref()) {
+            let links = || anyhow::Ok(fstat(old.way.open()?)?.st_nlink);
+            let before = links()?;
+            self.keep_for_others(name, key, events)?;
+            ensure!(links()? > before, InUse);
+        }
+        Ok(new)
     }
 
     /// A new inode, which no old writer has open.

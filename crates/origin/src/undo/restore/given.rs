@@ -8,16 +8,15 @@ use rustix::fs::{AtFlags, CWD, OFlags, fcntl_getfl, fstat, linkat};
 use rustix::stdio::{dup2_stderr, stderr};
 
 use super::content::{Staged, Way, has_directory};
+use super::survey::regular;
 use super::{Plan, Wanted};
 use crate::Events;
 use crate::files::{Inode, examine, magic_link, reopen};
 use crate::given::Role;
 use crate::image::Source;
+use crate::undo::inputs::PUT_BACK;
 use crate::undo::kept::{self, Form};
 use crate::undo::saved::Key;
-
-/// Room for a process number, a host's name and a date.
-const MOST_LOCK_FILE_BYTES: u64 = 256;
 
 impl Plan<'_> {
     /// Whether the job was given this file open, and has done nothing to it since the cut. Others
@@ -37,7 +36,8 @@ impl Plan<'_> {
         let Some(number) = wanted.saved.given.filter(|_| !wanted.is_only_copy()) else {
             return Ok(None);
         };
-        if !self.is_recovery && self.may_be_input(number, wanted) {
+        let is_for_update = number == libc::STDIN_FILENO || self.host.given.was_for_update(number);
+        if !self.is_recovery && is_for_update && wanted.saved.was_read {
             self.refuse_edited_input(key, wanted)?;
         }
         let slot = self.host.given.get(number).ok().filter(|slot| slot.role == Role::Written);
@@ -45,11 +45,12 @@ impl Plan<'_> {
             match (self.image, wanted.names.first()) {
                 (None, _) => {}
                 (Some(_), None) => bail!("descriptor {number} must be a file, as it was before"),
+                (Some(_), Some(_)) if self.is_unwritten(wanted) => {}
                 (Some(_), Some(name)) => {
                     events.warn(&format!("the program's output goes on into {}", name.display()));
                 }
             }
-            return Ok(None);
+            return self.stage_unwritten(wanted);
         };
         let status = examine(&slot.file)?;
         let mut is_same =
@@ -67,7 +68,10 @@ impl Plan<'_> {
             !is_new_to_us || is_same || had_name || status.stx_size == 0,
             "descriptor {number} must be that same file, or an empty one"
         );
-        let mut staged = if had_name || is_new_to_us && is_same && !self.host.is_only_launcher()? {
+        let is_unwritten = self.is_unwritten(wanted);
+        let may_have_rival =
+            had_name || is_new_to_us && is_same && !self.host.is_only_launcher()?;
+        let mut staged = if may_have_rival && !is_unwritten {
             let Some(name) = wanted.names.first() else {
                 bail!(
                     "an earlier launcher may still write to descriptor {number}: give an empty file"
@@ -89,7 +93,7 @@ impl Plan<'_> {
                     )
                 })?;
             }
-            if !(self.is_recovery && self.is_left_alone(wanted)) {
+            if !(self.is_recovery && self.is_left_alone(wanted) || is_unwritten && is_same) {
                 self.fill(&file, key, wanted, source.as_deref_mut(), events)?;
             }
             Staged::held_open(file)?
@@ -106,7 +110,9 @@ impl Plan<'_> {
             self.host.given.update(slot.leader, |it| (it.file, it.inode) = (file.clone(), inode));
             self.host.given.update(slot.leader, |slot| slot.key = Some(key));
         } else if !is_same && !wanted.names.is_empty() && has_directory(&wanted.names[0])? {
-            staged.twin = Some(Box::new(self.build(key, wanted, source, events)?));
+            let twin = self.stage_unwritten(wanted)?;
+            staged.twin =
+                Some(twin.map_or_else(|| self.build(key, wanted, source, events), Ok)?.into());
         }
         Ok(Some(Staged { given: Some(slot.leader), ..staged }))
     }
@@ -118,15 +124,17 @@ impl Plan<'_> {
             && self.is_left_alone(wanted)
     }
 
-    /// A script may write its own number in the file that it locks, each time that it is run.
-    fn may_be_input(&self, number: i32, wanted: &Wanted) -> bool {
-        let given = &self.host.given;
-        let is_lock_file = wanted.saved.len <= MOST_LOCK_FILE_BYTES
-            && given.get(number).is_ok_and(|slot| given.came_locked(slot.inode));
-        number == libc::STDIN_FILENO || given.was_for_update(number) && !is_lock_file
+    /// One that the job was given and has never written is not restored: what has its name stays.
+    pub(super) fn stage_unwritten(&self, wanted: &Wanted) -> Result<Option<Staged>> {
+        match wanted.names.first().filter(|_| self.is_unwritten(wanted)) {
+            Some(name) if regular(name)?.is_some() => {
+                Staged::new(Way::Name(name.to_path_buf())).map(Some)
+            }
+            _ => Ok(None),
+        }
     }
 
-    /// After `<>`, a file that the job has never written is its input. Others' edits must stay.
+    /// After `<>`, a file that the job has read and never written is its input.
     fn refuse_edited_input(&self, key: Key, wanted: &Wanted) -> Result<()> {
         let is_input = self.is_unwritten(wanted);
         for name in wanted.names.iter().filter(|it| is_input && it.is_file()) {
@@ -134,7 +142,7 @@ impl Plan<'_> {
             ensure!(
                 file.metadata()?.len() == wanted.saved.len
                     && self.compare(&file, key, wanted)?.is_empty(),
-                "the job's inputs are not as they were: {} has changed",
+                "the job's inputs are not as they were: {} has changed; {PUT_BACK}",
                 name.display()
             );
         }

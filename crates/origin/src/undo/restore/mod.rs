@@ -328,7 +328,7 @@ impl<'a> Plan<'a> {
             let Wanted { saved, names, .. } = &self.files[&key];
             let mut state = State::default();
             state.is_written = saved.content.is_some() && !self.is_unwritten(&self.files[&key]);
-            state.given = given;
+            (state.given, state.is_own, state.was_read) = (given, saved.is_own, saved.was_read);
             (state.names, state.status) = (names.clone(), (saved.len, saved.attributes.clone()));
             (state.links, state.tail) =
                 (saved.links, saved.is_appended.then(|| Tail::at(saved.len)));
@@ -338,7 +338,8 @@ impl<'a> Plan<'a> {
             ledger.named.insert(key, file.clone());
             ledger.restored.extend(saved.content.is_none().then(|| file.clone()));
             let mut attributes = saved.attributes.clone();
-            if self.is_left_alone(&self.files[&key]) && self.is_recovery {
+            let wanted = &self.files[&key];
+            if self.is_left_alone(wanted) && self.is_recovery || self.is_unwritten(wanted) {
                 attributes = Attributes::of(&examine(way.open()?)?, &Translation::default())
                     .with_acls(way.open()?)?;
                 attributes.identity = saved.attributes.identity;

@@ -9,6 +9,7 @@ use rustix::io::Errno;
 
 use super::Plan;
 use super::content::{Staged, Way, has_directory};
+use super::survey::regular;
 use crate::Events;
 use crate::files::{Kind, magic_link};
 use crate::undo::saved::{Entry, Key, Location};
@@ -68,7 +69,10 @@ impl Plan<'_> {
         if is_elsewhere || name.try_leads_to(file.inode)? {
             return Ok(());
         }
-        self.clear(name, events)?;
+        // A draft replaces a file in one step. Others would make a missing name again, to append.
+        if !matches!(file.way, Way::Draft(_)) || regular(name)?.is_none() {
+            self.clear(name, events)?;
+        }
         let fenced = self.fence.through(name);
         if let Way::Draft(draft) = &file.way {
             fs::rename(draft, &fenced)?;

@@ -1,6 +1,7 @@
-//! Making a file's bytes what they were, and sparing those that others have appended.
+//! Making a file's bytes what they were, and sparing those that may be others'.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -8,7 +9,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, statx};
 
-use super::shorten::shorten_shared;
+use super::shorten::{InUse, shorten_shared};
 use super::{Plan, Wanted};
 use crate::image::Source;
 use crate::terminal::inode_of;
@@ -129,6 +130,7 @@ impl Plan<'_> {
         source: Option<&mut (dyn Source + '_)>,
         events: &dyn Events,
     ) -> Result<()> {
+        self.spare_doubtful_bytes(file, patch, (key, wanted), events)?;
         let mut aside = None;
         // Others may go on appending meanwhile.
         let mut spare = || {
@@ -147,14 +149,24 @@ impl Plan<'_> {
             }
             anyhow::Ok(())
         };
-        spare()?;
-        if patch.changes_len {
-            match wanted.is_appended && file.metadata()?.len() > 0 {
-                true => shorten_shared(file, patch.len, spare)?,
-                false => spare().and_then(|()| Ok(file.set_len(patch.len)?))?,
+        if patch.changes_len && wanted.is_appended && file.metadata()?.len() > 0 {
+            match shorten_shared(file, patch.len, &mut spare) {
+                // Whoever gave it would go on writing to the old inode.
+                Err(error) if error.is::<InUse>() && wanted.saved.given.is_some() => {
+                    spare()?;
+                    file.set_len(patch.len)?;
+                }
+                shortened => shortened?,
             }
-            aside.map(disk::sync).transpose()?;
+        } else {
+            spare()?;
+            // Once more, for what came during the copy's sync.
+            patch
+                .changes_len
+                .then(|| spare().and_then(|()| Ok(file.set_len(patch.len)?)))
+                .transpose()?;
         }
+        aside.map(disk::sync).transpose()?;
         for &index in &patch.surplus {
             file.write_all_at(&vec![0; block_len(index, patch.len)], index * BLOCK)?;
         }
@@ -201,40 +213,90 @@ impl Plan<'_> {
             return Ok(None);
         };
         let Some(name) = Location::of(file) else { return Ok(None) };
-        let beside = self.scratch.aside(&name, key);
-        // A temporary directory would take it along when it goes.
-        let in_job_dir = (self.fence.is_durable)
-            .then(|| self.scratch.aside(&self.fence.directory().into(), key));
-        // Those that are most likely the job's own do not belong among its results.
         let are_likely_ours = !self.has_log || self.child_ran && wanted.is_shared();
-        let (first, second) = match in_job_dir {
-            Some(it) if are_likely_ours => (it, Some(beside)),
-            other => (beside, other),
+        let copy_end = |mut copy: &File| {
+            (&*file).seek(SeekFrom::Start(start))?;
+            io::copy(&mut &*file, &mut copy).map(drop)
         };
-        let keep = |aside: Location| self.copy_end(file, start, &aside).map(|open| (aside, open));
-        let kept = keep(first).or_else(|error| second.map_or(Err(error), keep));
-        let (aside, open) =
-            kept.context("others have appended to it, and that cannot be set aside")?;
+        let (aside, open) = (self.copy_aside(&name, key, are_likely_ours, copy_end))
+            .context("others have appended to it, and that cannot be set aside")?;
         let warning = format!(
             "others may have appended to {}, so the end that it loses is kept in {}",
             name.display(),
             aside.display()
         );
+        self.warn_about(file, warning, events);
+        Ok(Some(open))
+    }
+
+    /// Keeps all that `patch` will overwrite or cut, at the same offsets. The end of a file that the
+    /// job adds to is left to [`Plan::spare_others_bytes`], which knows whose it is.
+    pub(super) fn spare_doubtful_bytes(
+        &self,
+        file: &File,
+        patch: &Patch,
+        (key, wanted): (Key, &Wanted),
+        events: &dyn Events,
+    ) -> Result<()> {
+        let len = file.metadata()?.len();
+        let mut blocks = BTreeSet::from_iter(patch.missing.iter().chain(&patch.surplus).copied());
+        if patch.changes_len && len > patch.len && !wanted.is_shared() {
+            blocks.extend(patch.len / BLOCK..len.div_ceil(BLOCK));
+        }
+        blocks.retain(|index| index * BLOCK < len);
+        let is_needed = wanted.may_hold_others_writes() && !blocks.is_empty();
+        let Some(name) = Location::of(file).filter(|_| is_needed) else { return Ok(()) };
+        let copy_blocks = |copy: &File| {
+            each_block_with_data(file, len, |index, bytes| match blocks.contains(&index) {
+                true => copy.write_all_at(bytes, index * BLOCK),
+                false => Ok(()),
+            })?;
+            copy.set_len(len)
+        };
+        let (aside, _) = (self.copy_aside(&name, format!("{key}-blocks"), true, copy_blocks))
+            .context("others may have written to it, and that cannot be set aside")?;
+        let warning = format!(
+            "others may have written to {}, so the blocks that go back are kept, at the same offsets, in {}",
+            name.display(),
+            aside.display()
+        );
+        self.warn_about(file, warning, events);
+        Ok(())
+    }
+
+    fn warn_about(&self, file: &File, warning: String, events: &dyn Events) {
         match inode_of(file) == inode_of(io::stderr()) {
             true => self.late_warnings().push(warning),
             false => events.warn(&warning),
         }
-        Ok(Some(open))
     }
 
-    fn copy_end(&self, mut file: &File, start: u64, aside: &Location) -> io::Result<File> {
-        file.seek(SeekFrom::Start(start))?;
-        let fenced = self.fence.through(aside);
-        let mut copy = File::options().write(true).create_new(true).mode(0o600).open(&fenced)?;
-        let copied = io::copy(&mut file, &mut copy).and_then(|_| disk::sync(&copy));
-        copied.inspect_err(|_| drop(std::fs::remove_file(&fenced)))?;
-        self.fence.sync_directories(&aside.parent().map(Location::from).into_iter().collect())?;
-        Ok(copy)
+    /// Bytes that are most likely the job's own do not belong among its results.
+    fn copy_aside(
+        &self,
+        name: &Location,
+        label: impl Display,
+        are_likely_ours: bool,
+        write: impl Fn(&File) -> io::Result<()>,
+    ) -> io::Result<(Location, File)> {
+        let beside = self.scratch.aside(name, &label);
+        // A temporary directory would take it along when it goes.
+        let in_job_dir = (self.fence.is_durable)
+            .then(|| self.scratch.aside(&self.fence.directory().into(), &label));
+        let (first, second) = match in_job_dir {
+            Some(it) if are_likely_ours => (it, Some(beside)),
+            other => (beside, other),
+        };
+        let keep = |aside: Location| {
+            let fenced = self.fence.through(&aside);
+            let copy = File::options().write(true).create_new(true).mode(0o600).open(&fenced)?;
+            let copied = write(&copy).and_then(|()| disk::sync(&copy));
+            copied.inspect_err(|_| drop(std::fs::remove_file(&fenced)))?;
+            self.fence
+                .sync_directories(&aside.parent().map(Location::from).into_iter().collect())?;
+            Ok((aside, copy))
+        };
+        keep(first).or_else(|error| second.map_or(Err(error), keep))
     }
 }
 

@@ -2,7 +2,9 @@
 //!
 //! No call cuts a file only if it has not grown. So we keep others out with a lease, or, if one has
 //! the file open, take out a range of known bytes, which leaves whatever follows in the file.
+//! If neither can be done, the file is not cut.
 
+use std::fmt;
 use std::fs::File;
 use std::io::{self, ErrorKind, Seek, Write};
 use std::os::fd::AsFd;
@@ -10,7 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fstatvfs};
 use rustix::io::Errno;
 use tessellate_sys::lease::Lease;
@@ -21,10 +23,23 @@ use crate::files::reopen_as_owner;
 const MOST_TRIES_FOR_LEASE: usize = 20;
 const MOST_TRIES_FOR_PADDING: usize = 100;
 
-/// `spare` keeps what is worth keeping, up to the file's present end.
+/// Somebody may be appending to the file, so it still has all its bytes.
+#[derive(Debug)]
+pub struct InUse;
+
+impl fmt::Display for InUse {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("its end cannot be taken off while others may be appending")
+    }
+}
+
+/// `spare` keeps what is worth keeping, up to the file's present end. It may fail with [`InUse`].
 pub fn shorten_shared(file: &File, len: u64, mut spare: impl FnMut() -> Result<()>) -> Result<()> {
-    let lease = have_alone(file);
-    if lease.is_none() && len > 0 && can_collapse(file) {
+    if let Some(_lease) = have_alone(file) {
+        spare()?;
+        return Ok(file.set_len(len)?);
+    }
+    if len > 0 && can_collapse(file) {
         for _ in 0..MOST_TRIES_FOR_PADDING {
             let end = file.metadata()?.len();
             spare()?;
@@ -36,8 +51,7 @@ pub fn shorten_shared(file: &File, len: u64, mut spare: impl FnMut() -> Result<(
             }
         }
     }
-    spare()?;
-    Ok(file.set_len(len)?)
+    bail!(InUse)
 }
 
 /// `None` if somebody keeps it open.
@@ -106,8 +120,12 @@ fn only_the_end_goes_whatever_the_lengths() {
         for end in [len + 1, 12_288, 20_000] {
             let mut other = tempfile::NamedTempFile::new().unwrap();
             other.write_all(&text[..end]).unwrap();
-            shorten_shared(&other.reopen().unwrap(), len as u64, || Ok(())).unwrap();
-            assert!(std::fs::read(other.path()).unwrap() == text[..len], "{end} to {len}");
+            let file = other.reopen().unwrap();
+            let left = match shorten_shared(&file, len as u64, || Ok(())) {
+                Err(error) if error.is::<InUse>() && !can_collapse(&file) => end,
+                cut => cut.map(|()| len).unwrap(),
+            };
+            assert!(std::fs::read(other.path()).unwrap() == text[..left], "{end} to {len}");
         }
     }
 }

@@ -59,6 +59,12 @@ impl Wanted {
         (self.saved.given.is_some() || self.saved.is_shared) && !self.is_appended
     }
 
+    /// Whether any byte of it may be another's, and nothing says which.
+    pub fn may_hold_others_writes(&self) -> bool {
+        let is_own = self.saved.is_own || self.deeds.contains(&Deed::Emptied) || self.is_new();
+        !is_own && !self.is_appended
+    }
+
     pub fn has_copy(&self) -> bool {
         self.deeds.contains(&Deed::Copied)
     }

@@ -144,6 +144,8 @@ fn a_later_copy_in_the_spare_log_does_not_pass_for_one_that_had_no_room() {
         job.kill_launcher();
         fs::remove_dir_all(job.undo.path()).unwrap();
         if fits {
+            assert_fails(job.resume(Vec::new()), "--keep-new-files");
+            job.settings.keep_new_files = true;
             job.resume(Vec::new()).unwrap();
             assert_eq!(job.text("input"), "\0".repeat(5));
         } else {

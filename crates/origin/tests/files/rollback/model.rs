@@ -235,6 +235,9 @@ fn what_the_job_wrote_comes_back_without_the_disk_or_the_log() {
     job.kill_launcher();
     fs::remove_dir_all(job.at("out")).unwrap();
     fs::remove_dir_all(job.undo.path()).unwrap();
+    assert_fails(job.resume(Vec::new()), "--keep-new-files");
+    assert!(!job.at("out").exists());
+    job.settings.keep_new_files = true;
     job.resume(Vec::new()).unwrap();
     job.put(fd, b"TT");
     assert_eq!(job.content("out/contigs"), b"ACGTTT");

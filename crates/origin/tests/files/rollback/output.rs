@@ -96,6 +96,7 @@ fn without_a_note_of_what_was_released_the_user_must_say() {
     job.save_and_record();
     job.kill_launcher();
     fs::remove_dir_all(job.undo.path()).unwrap();
+    job.settings.keep_new_files = true;
     assert_fails(job.resume(piped().1), "between 0 and 6 bytes");
     let (second, given) = piped();
     job.settings.output_received = Some(3);

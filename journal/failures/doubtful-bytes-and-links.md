@@ -1,0 +1,44 @@
+# A rollback destroys no doubtful byte, and imitates no link
+
+Five cases lost data or gave a wrong answer, each because a restore guessed. The rule now is that bytes which may be another's are kept first,
+and that a change which cannot be undone exactly is not undone at all.
+
+| Case | The guess | Now |
+|---|---|---|
+| `rollback-erases-others-write-in-place` | A file that the job writes is all its own | Only one that it made or emptied is. For any other, each block that goes back is set aside |
+| `line-appended-by-holder-is-lost-on-other-file-systems` | Nobody appends between the last copy and `ftruncate` | With no lease and no collapse, the name gets a new inode, and the old one is kept |
+| `resume-undoes-edit-to-a-small-locked-input` | A locked file of up to 256 bytes is no input | A given file that the job never wrote is never restored. One saved bit says whether it was read |
+| `rollback-parts-links-of-a-fifo-on-another-disk` | Another FIFO will do | If no link can be kept to a node that the job did not make, its removal is irreversible |
+| `rollback-joins-links-that-overlayfs-would-part` | Only a rename that is seen to take effect matters | Moving or removing any unwritten file with several links on overlayfs is irreversible |
+
+An irreversible change asks for a checkpoint, which begins a second after the last at the earliest. Only a failure before that commits halts the job.
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| Note which bytes the job writes, and set aside only the others | Another may write the same bytes later, and stores through a mapping or by a child are not seen. To keep whole blocks needs no such knowledge |
+| Refuse any change to a given file that was never written, with no bit | It stops every script that writes its process number to its lock file |
+| Keep a FIFO's link beside it | Other processes would see it, and its directory could not be removed |
+| Look for a FIFO's other names | Only a walk of the whole file system finds them all |
+| Open both names on overlayfs, to part them first | It changes files before the log has them, releases the job's `fcntl` locks, and leaves out `unlink` |
+
+The blocks go to the job's directory, since they are nearly always the job's own. That costs their room at each rollback, for older files that are updated in place.
+Outputs that the job makes or opens with `O_TRUNC` cost nothing, but for one more synced record when an older file is first emptied.
+Which special files the job made is not saved, so after a rollback its own count as others'. That errs towards a halt.
+
+**A wrong guess:** that symbolic links could go by the same rule. The rollback model then halted over one that the job had linked and unlinked. Nobody serves a symbolic link,
+so it is irreversible only if it has a name that the job does not know.
+
+## What is left: an inherited `>>`
+
+Such a file can never be leased, since the shell has it open. Where no range can be collapsed (not ext4 or XFS, or the file is to become empty), it is still cut with `ftruncate`,
+right after its end has been set aside. A line that another process appends between those two calls is lost: `line-appended-to-inherited-output-is-lost`, which is open.
+Two ways out were weighed, and neither was built:
+
+| Option | Why not |
+|---|---|
+| A new inode, as for other files | The shell keeps the old one. With `script >>results`, one lost node would send all later steps' output to the kept file, with status 0 |
+| Hold the output like a log, so that it is never cut | `resume` with `>`, or with no redirection, restores such a file today, and would then leave it short with status 0. Each later launcher must first be held to the first one's file, and know it from Slurm's log |
+
+The second is the right one, once the record says which held outputs are such files.
