@@ -96,7 +96,11 @@ fn a_finished_job_is_not_run_again() {
     let first = tessellate(["run", "-n", "2", "--job-dir", job_dir, "sh", "-c", "echo hi; exit 3"]);
     assert_eq!(first.stdout, "hi\n", "{first}");
     assert!(!scratch.path().join("node-0").exists());
-    assert_refused(&tessellate(["resume", job_dir]), 3, &["already finished"]);
+    // Its standard output is another, empty file.
+    let refused = tessellate(["resume", job_dir]);
+    assert_refused(&refused, 125, &["already finished, with status 3", "its output is in"]);
+    let piped = Command::new(TESSELLATE).args(["resume", job_dir]).output().unwrap();
+    assert_eq!((piped.status.code(), piped.stdout.len()), (Some(3), 0), "{piped:?}");
 }
 
 #[test]

@@ -54,11 +54,6 @@ impl Feeds {
         }
     }
 
-    /// For when the guest's ends have been closed, which the feeds would hear of only later.
-    pub fn catch_up(&self) {
-        self.running().iter().for_each(|(_, feed)| _ = feed.pump());
-    }
-
     pub fn take_room(&self) -> bool {
         !self.running().is_empty()
     }
