@@ -4,7 +4,7 @@ use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{AtFlags, CWD, OFlags, fcntl_getfl, fstat, linkat};
+use rustix::fs::{AtFlags, CWD, OFlags, SeekFrom, fcntl_getfl, fstat, linkat, seek};
 use rustix::stdio::{dup2_stderr, stderr};
 
 use super::content::{Staged, Way, has_directory};
@@ -115,6 +115,19 @@ impl Plan<'_> {
                 Some(twin.map_or_else(|| self.build(key, wanted, source, events), Ok)?.into());
         }
         Ok(Some(Staged { given: Some(slot.leader), ..staged }))
+    }
+
+    /// For a file that has just been cut. If the restore fails, whoever shares a descriptor with us
+    /// writes on from its offset, and would leave a hole.
+    pub(super) fn bring_offsets_within(&self, file: &File) -> Result<()> {
+        let status = fstat(file)?;
+        let (inode, len) = (Inode::of(&status), status.st_size as u64);
+        for slot in
+            self.host.given.slots().values().filter(|it| it.inode == inode && it.is_past(len))
+        {
+            seek(&slot.file, SeekFrom::Start(len))?;
+        }
+        Ok(())
     }
 
     /// Whether it was given besides standard output, and the job has yet to write it.

@@ -451,7 +451,7 @@ impl Restored {
     }
 
     pub fn finish(mut self) -> Result<()> {
-        self.late_warnings.iter().for_each(|text| self.tracker.events.warn(text));
+        self.give_late_warnings();
         self.tracker.fence.check()?;
         for (_, way, attributes) in std::mem::take(&mut self.files).into_values() {
             let found = way.open()?;
@@ -462,7 +462,18 @@ impl Restored {
             let applied = location.find()?.map(|found| self.remade(found, attributes)).transpose();
             applied.with_context(|| format!("restoring the mode of {}", location.display()))?;
         }
-        self.tracker.ledger.lock().translation = self.translation.unwrap_or_default().into();
+        self.tracker.ledger.lock().translation = self.translation.take().unwrap_or_default().into();
         Ok(())
+    }
+
+    fn give_late_warnings(&mut self) {
+        self.late_warnings.drain(..).for_each(|text| self.tracker.events.warn(&text));
+    }
+}
+
+/// A restore that is refused must still say where the end of the log has been put.
+impl Drop for Restored {
+    fn drop(&mut self) {
+        self.give_late_warnings();
     }
 }

@@ -166,6 +166,9 @@ impl Plan<'_> {
                 .then(|| spare().and_then(|()| Ok(file.set_len(patch.len)?)))
                 .transpose()?;
         }
+        if patch.changes_len {
+            self.bring_offsets_within(file)?;
+        }
         aside.map(disk::sync).transpose()?;
         for &index in &patch.surplus {
             file.write_all_at(&vec![0; block_len(index, patch.len)], index * BLOCK)?;
