@@ -4,10 +4,10 @@
 #   a resubmission. The job goes on, and ends with status 0 and only the end of its result. Slurm is imitated.
 # Control: a log that is appended to gets no line twice, and a new one gets only the rest (part of this case).
 mkdir "$dir/bin"; PATH=$dir/bin:$PATH
-printf '#!/bin/sh\necho "   StdOut=$LOG"\n' >"$dir/bin/scontrol"; chmod +x "$dir/bin/scontrol"
-export SLURM_JOB_ID=7 SLURM_JOB_NODELIST=n1 LOG
+printf '#!/bin/sh\necho "   StdOut=$(cat %s/log-name)"\n' "$dir" >"$dir/bin/scontrol"; chmod +x "$dir/bin/scontrol"
+export SLURM_JOB_ID=7 SLURM_JOB_NODELIST=n1
 script='for n in 1 2 3; do echo "line $n"; : >../at.$n; until [ -e ../go.$n ]; do :; done; done'
-submit() { LOG=$PWD/$1; { echo header; exec "$ts" run -n 2 --job-dir "$dir/job" -- bash -c "$script"; } >>"$LOG" 2>&1 & job=$!; }
+submit() { LOG=$PWD/$1; echo "$LOG" >"$dir/log-name"; { echo header; exec "$ts" run -n 2 --job-dir "$dir/job" -- bash -c "$script"; } >>"$LOG" 2>&1 & job=$!; }
 stop_at() { within 20 test -e ../at.$1 && kill -TERM $job && ends 20 $job && [ $status = 143 ] || unsure "the job did not stop"; touch ../go.$1; }
 # try SECOND-LOG STEP THIRD-LOG STEP LINES: each step is taken before a submission.
 try() {
