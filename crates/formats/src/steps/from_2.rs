@@ -2,7 +2,7 @@
 
 use super::Step::{self, Add, Edit, Remove};
 use crate::value::Value::{self, Bool, Zero};
-use crate::value::variant;
+use crate::value::{structure, variant};
 
 pub const STEPS: &[Step] = &[
     // The record and the stores.
@@ -17,6 +17,7 @@ pub const STEPS: &[Step] = &[
     Edit("Version", version),
     Edit("Finding::There", |it| *it.at("0") = Zero),
     Edit("Listing", |it| *it = it.take("names")),
+    Edit("SavedDescription", listing),
 ];
 
 fn version(version: &mut Value) {
@@ -27,4 +28,11 @@ fn version(version: &mut Value) {
     };
     version.add("digest", digest);
     version.add("changed", Zero);
+}
+
+/// No earlier place in a listing is known, so `seekdir` to one halts.
+fn listing(description: &mut Value) {
+    let (rest, yes) = (description.take("listing"), || Bool(true));
+    let fields = [("has_begun", yes()), ("is_restored", yes()), ("rest", rest), ("passed", Zero)];
+    description.add("listing", structure(fields));
 }

@@ -143,13 +143,13 @@ impl Request<'_> {
         if to != SeekFrom::Current(0) {
             self.files.will_move_offset(&file)?;
         }
-        let before = file.restored_listing.lock().as_ref().map(|_| fs::tell(&file));
+        let before = (file.file_type.is_dir() && file.made_up.is_none()).then(|| fs::tell(&file));
         let offset = fs::seek(&file, to)?;
         if matches!(to, SeekFrom::End(_)) {
             self.settle_size(file.kind)?;
         }
         if before.is_some_and(|before| before != Ok(offset)) {
-            *file.restored_listing.lock() = None;
+            self.has_sought(&file, offset)?;
         }
         Ok(FileReply::Number(offset))
     }

@@ -14,7 +14,7 @@ use serde_bytes::ByteBuf;
 use tessellate_types::NodeId;
 
 use super::epoll::Disarmed;
-use super::listing::Rest;
+use super::listing::RestoredListing;
 use super::loans::Habit;
 use super::made_up::MadeUpFile;
 use super::named_pipes::OpenPipe;
@@ -30,8 +30,8 @@ pub struct Description {
     /// Bytes that were taken from a stream, but that the guest's buffer could not take.
     pub unread: Mutex<Vec<u8>>,
     pub late_error: LateError,
-    /// Takes the place of a directory's own entries, until the guest seeks.
-    pub restored_listing: Mutex<Option<Rest>>,
+    /// Takes the place of a directory's own entries after a restore.
+    pub restored_listing: Mutex<RestoredListing>,
     pub made_up: Option<MadeUpFile>,
     pub inode: Inode,
     pub file_type: FileType,

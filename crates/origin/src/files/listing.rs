@@ -1,13 +1,15 @@
-//! Listing directories.
+//! RestoredListing directories.
 //!
 //! An offset in a directory means nothing after a restore, which makes files again and so may move
-//! their entries. So a checkpoint holds the rest of each listing that is under way.
+//! their entries. So a checkpoint holds a copy of each listing that is under way, and `seekdir` finds
+//! its place in that.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
 
 use rustix::fs::{FileType, OFlags, RawDir, SeekFrom, seek, tell};
+use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Entry, Fd, FileReply};
 
@@ -17,8 +19,33 @@ use crate::undo::{Location, SHORTCUT, Tracker, is_left_by_restore};
 
 const BUFFER_BYTES: usize = 64 << 10;
 
-/// The entries that the guest has yet to get.
-pub type Rest = VecDeque<Entry>;
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct RestoredListing {
+    /// The guest may know offsets in the directory.
+    has_begun: bool,
+    /// It may know some from before a restore.
+    is_restored: bool,
+    /// What it has yet to get, in place of the directory's own entries, until it goes back to the start.
+    rest: Option<VecDeque<Entry>>,
+    /// What comes before that.
+    passed: Vec<Entry>,
+}
+
+impl RestoredListing {
+    /// Returns whether it is known what the offset stands for.
+    fn move_to(&mut self, offset: u64) -> bool {
+        if offset == 0 || !self.is_restored {
+            (self.rest, self.passed) = (None, Vec::new());
+            return true;
+        }
+        let Some(rest) = &mut self.rest else { return false };
+        let mut all = self.passed.iter().chain(&*rest);
+        let Some(last) = all.position(|it| it.next == offset) else { return false };
+        self.passed.extend(rest.drain(..));
+        *rest = self.passed.split_off(last + 1).into();
+        true
+    }
+}
 
 impl Request<'_> {
     pub fn list(&self, fd: Fd, room: u32) -> Outcome {
@@ -28,28 +55,56 @@ impl Request<'_> {
             return self.list_made_up(&directory, room);
         }
         self.files.will_list(&directory);
-        Ok(FileReply::Entries(match &mut *directory.restored_listing.lock() {
-            Some(rest) => take(&directory, rest, room)?,
+        let RestoredListing { has_begun, rest, passed, .. } =
+            &mut *directory.restored_listing.lock();
+        *has_begun = true;
+        Ok(FileReply::Entries(match rest {
+            Some(rest) => {
+                take(&directory, rest, room).inspect(|it| passed.extend_from_slice(it))?
+            }
             None => directory.list_shown(&directory, room, self.files.tracker())?,
         }))
+    }
+
+    /// The guest has moved the directory's offset.
+    pub fn has_sought(&self, directory: &Description, offset: u64) -> Outcome<()> {
+        if directory.restored_listing.lock().move_to(offset) {
+            return Ok(());
+        }
+        Err(self.halt(&format!(
+            "the program seeks to a place in the directory {} that may have moved in the rollback: \
+             remove the job, and run it again",
+            directory.path().unwrap_or_default().escape_ascii()
+        )))
     }
 }
 
 impl Description {
-    /// `None` if no listing is under way.
-    pub fn rest_of_listing(&self, tracker: &Tracker) -> anyhow::Result<Option<Rest>> {
+    /// As it is to be after a restore.
+    pub fn copy_listing(&self, tracker: &Tracker) -> anyhow::Result<RestoredListing> {
         let is_listable = self.kind == Kind::Directory && self.made_up.is_none();
         let offset = is_listable.then(|| tell(self).ok()).flatten().filter(|&it| it != 0);
-        let restored = self.restored_listing.lock().clone();
-        let (None, Some(offset)) = (&restored, offset) else { return Ok(restored) };
-        let (own, mut rest) = (reopen_as_owner(self, OFlags::RDONLY)?, Rest::new());
-        seek(&own, SeekFrom::Start(offset))?;
-        loop {
-            match self.list_shown(&own, BUFFER_BYTES, Some(tracker))? {
-                entries if entries.is_empty() => return Ok(Some(rest)),
-                entries => rest.extend(entries),
+        let listing = self.restored_listing.lock();
+        let (None, Some(offset)) = (&listing.rest, offset) else {
+            return Ok(RestoredListing { is_restored: listing.has_begun, ..listing.clone() });
+        };
+        let own = reopen_as_owner(self, OFlags::RDONLY)?;
+        let entries_from = |offset| -> rustix::io::Result<Vec<Entry>> {
+            seek(&own, SeekFrom::Start(offset))?;
+            let mut all = Vec::new();
+            loop {
+                match self.list_shown(&own, BUFFER_BYTES, Some(tracker))? {
+                    entries if entries.is_empty() => return Ok(all),
+                    entries => all.extend(entries),
+                }
             }
-        }
+        };
+        let rest = entries_from(offset)?;
+        let names = HashSet::<_>::from_iter(rest.iter().map(|it| &it.name));
+        // Offsets from before an earlier restore could be mistaken for these.
+        let mut passed = if listing.is_restored { Vec::new() } else { entries_from(0)? };
+        passed.retain(|it| !names.contains(&it.name));
+        Ok(RestoredListing { has_begun: true, is_restored: true, rest: Some(rest.into()), passed })
     }
 
     /// The next entries that the guest is to see, through a descriptor of this directory.
@@ -102,7 +157,7 @@ fn list_once(directory: impl AsFd, room: usize) -> rustix::io::Result<Vec<Entry>
     Ok(entries)
 }
 
-fn take(directory: &Description, rest: &mut Rest, room: usize) -> Outcome<Vec<Entry>> {
+fn take(directory: &Description, rest: &mut VecDeque<Entry>, room: usize) -> Outcome<Vec<Entry>> {
     let mut used = 0;
     let fits = |entry: &&Entry| {
         used += entry.encoded_len();

@@ -141,7 +141,7 @@ impl Capture<'_> {
             attributes: Attributes::of(&examine(file)?, &self.translation),
             offset: tell(file).ok(),
             unread: file.unread.lock().clone().into(),
-            listing: file.rest_of_listing(&self.rollback.tracker)?,
+            listing: file.copy_listing(&self.rollback.tracker)?,
             locks: if may_have_locks { Info::of(file)?.locks()? } else { Vec::new() },
         })
     }

@@ -57,7 +57,7 @@ struct SavedDescription {
     attributes: Attributes,
     offset: Option<u64>,
     unread: ByteBuf,
-    listing: Option<super::listing::Rest>,
+    listing: super::listing::RestoredListing,
     locks: Vec<Lock>,
 }
 
