@@ -20,6 +20,7 @@ at step 646 goes on at 647. Two other stores each hold three parts where they he
 Three things had to hold for a roll to change within an epoch.
 
 - **A swap that seemed to fail may have worked.** A successor would then mark half of a roll that later marks do not name. So the leader keeps every roll that it has tried to swap in.
+  That was found by reasoning, and has no seeded bug.
 - **A store that is left out is not dismissed.** The order to empty itself may arrive after the store has been taken back and given a copy. That is the seeded bug `DismissesLeftOut`.
   The exhaustive search finds it with three stores. 20,000 random seeds did not.
 - **The stores no longer speak for every worker.** A successor skips the wait for leases if all the stores of the roll show that their workers have ended. So the record
@@ -58,3 +59,6 @@ bytes of the committed checkpoint, and each machine's other bytes are held to th
 | One grows from 20 to 200 MB with garbage, and another falls as far | fails | **passes** | fails |
 | 180 MB of live copies move from one to another | **fails** | passes | passes |
 | One's live copies grow from 20 to 200 MB | fails | fails | fails |
+
+Two real runs on four nodes of one host, of 4 and 5.5 minutes with 5 and 7 faults, gave the native answer. Each store's other bytes were 0 MB in the first third and in the last.
+Both runs failed the check all the same, on the older rows for memory and for the ranked stores. With a fault every 42 s, a node is out for much of a third, and the others carry its share.
