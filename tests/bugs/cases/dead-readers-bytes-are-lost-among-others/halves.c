@@ -1,1 +1,1 @@
-../bytes-left-in-a-dead-readers-pipe-are-lost/halves.c
+../../common/printed-halves.c

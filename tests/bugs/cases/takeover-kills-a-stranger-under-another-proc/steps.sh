@@ -1,1 +1,1 @@
-../rollback-deletes-others-file-from-new-directory/steps.sh
+../../common/steps.sh
