@@ -7,7 +7,7 @@ command=("$ts" run --nodes 2 --job-dir "$dir/job" --checkpoint-every 1000h -- "$
 said one; kill_launcher; rm -r "$dir"/job/undo-*
 resume; refused
 "${command[@]}" >/dev/null 2>"$dir/resumed"; status=$?; refused
-[ "$(xargs <file)" = line ] || bug "the file has" $(cat file)
+[ "$(xargs <file)" = line ] || bug "the file has $(xargs <file)"
 rm file; resume --keep-new-files
 [ "$status $(xargs <file)" = "0 line" ] || bug "status $status, on the user's word"
 holds "it halted, and went on when told to"

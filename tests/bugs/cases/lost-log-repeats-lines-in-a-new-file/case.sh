@@ -10,5 +10,5 @@ said two
 kill_launcher
 [ -n "${CONTROL:-}" ] || rm -r "$dir"/job/undo-*
 resume
-[ "$(xargs <../results/file)" = line ] || bug "status $status, and the file has" $(cat ../results/file)
+[ "$(xargs <../results/file)" = line ] || bug "status $status, and the file has $(xargs <../results/file)"
 holds "the line is there once, and the status is $status"

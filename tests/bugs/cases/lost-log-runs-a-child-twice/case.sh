@@ -10,5 +10,5 @@ within 30 test -e ../running || unsure "the commands did not run"
 kill_launcher
 [ -n "${CONTROL:-}" ] || rm -r "$dir"/job/undo-*
 resume
-[ "$(xargs <../elsewhere/file)" = paid ] || bug "status $status, and the file has" $(cat ../elsewhere/file)
+[ "$(xargs <../elsewhere/file)" = paid ] || bug "status $status, and the file has $(xargs <../elsewhere/file)"
 holds "the command ran once, and the status is $status"
