@@ -31,7 +31,8 @@ after two bytes that postcard never writes. Without that label, format 2 is trie
 - **Types with one name.** Eight names in format 2 mean two types each. The tracer now adds a prime. The released files could not be edited, so a second file beside each says which is which.
 - **Format 1's undo directory** is the one thing that is converted on disk. A kept copy had no checksum, and was known only by being there. The fence was a link, and is a directory.
   New copies are made beside the old, the floor is replaced, and then they are renamed. Telling a converted copy by its valid checksum was dropped: a read error would then add a second one.
-- **An empty list can be a claim.** No ACLs means "remove any that the file has", and no original descriptors means "start with none". Each needed a value for "unknown".
+- **An empty list can be a claim.** No ACLs means "remove any that the file has", and no original descriptors means "start with none". And no submission refused a requeue, after the files had gone back.
+  Each needed a value for "unknown".
 - **Whether a file is mapped for writing** decides how format 2 ends a job. With `false`, it would not save its mappings then. The step finds it in the list of mapped files.
 - **The guest's memory.** The window, the extent size, the vDSO and the allocator's `prctl` are the same in all three formats, and a test demands a step for any that changes.
   The runtime reads the allocator's tables only to guard its heaps, which it looks for at format 2's fixed address. Format 1's are elsewhere, so they are as unguarded as they were.

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use tessellate_types::CHECKPOINT_FORMAT;
 
 use crate::schema::{Schema, Type};
-pub use crate::steps::UNKNOWN_ACLS;
+pub use crate::steps::UNKNOWN;
 
 /// Comes before the format's number. It is a zero in two bytes, which postcard never writes.
 const LABEL: [u8; 2] = [0x80, 0];

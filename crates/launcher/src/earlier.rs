@@ -133,8 +133,9 @@ impl JobRecord {
 fn refuse_unknown_facts(earlier: &JobRecord, now: &Recipe, job_dir: &Path) -> Result<()> {
     let [before, now] =
         [&earlier.recipe, now].map(|it| it.env.iter().find(|it| it.0 == "SLURM_JOB_ID"));
-    let is_requeue =
-        now.is_some() && now == before && std::env::var_os("SLURM_RESTART_COUNT").is_some();
+    let is_requeue = now.is_some()
+        && now == before
+        && std::env::var_os("SLURM_RESTART_COUNT").is_some_and(|it| it != "0");
     ensure!(
         !earlier.lacks_facts || earlier.standing.saved.is_none() || is_requeue,
         "an earlier release began the unfinished job in {}, so nothing shows that its inputs are \

@@ -4,13 +4,17 @@ use super::Step::{self, Add, Edit, In, Zeroes};
 use crate::value::Value::{self, Bool, List, Number, Zero};
 use crate::value::{some, structure, text, variant};
 
-/// Among a file's ACLs, this name says that they were not noted.
-pub const UNKNOWN_ACLS: &str = "unknown";
+/// Says that a fact was not noted, where an empty value would be a claim: as the name of one of a
+/// file's ACLs, or as the scheduler's number for the job.
+pub const UNKNOWN: &str = "unknown";
 
 pub const STEPS: &[Step] = &[
     // The record and the stores.
     Zeroes("JobRecord", &["has_lost_reader", "originals"]),
-    Add("JobRecord", "may_have_rival", || Bool(true)),
+    Edit("JobRecord", |it| {
+        let may_have_taken_over = *it.at("standing.epoch.0") != Number(0);
+        it.add("may_have_rival", Bool(may_have_taken_over));
+    }),
     Add("JobRecord", "outputs", unknown_outputs),
     Add("Ending'", "outputs", unknown_outputs),
     Zeroes("Recipe", &["instance", "output", "original", "kill_idle_children"]),
@@ -74,7 +78,7 @@ fn attributes(attributes: &mut Value) {
     attributes.add("user", owner.at("0").clone());
     attributes.add("group", owner.at("1").clone());
     attributes.add("links", Number(1));
-    attributes.add("acls", List(vec![List(vec![text(UNKNOWN_ACLS), Zero])]));
+    attributes.add("acls", List(vec![List(vec![text(UNKNOWN), Zero])]));
     // They differ only if a restore gave it another inode. Then the next gives it a third.
     let identity = attributes.at("identity").clone();
     attributes.add("real", identity);
@@ -90,8 +94,9 @@ fn inputs(files: &mut Value) {
     let unseen = some(text("it was begun by a release that did not note them all"));
     let mut inputs = structure([("files", files.take("inputs")), ("unseen", unseen)]);
     let of_files = ["links", "former_files", "former_links", "used_up", "searches", "awaited"];
-    for name in of_files.into_iter().chain(["children", "named_pipe", "submission"]) {
+    for name in of_files.into_iter().chain(["children", "named_pipe"]) {
         inputs.add(name, Zero);
     }
+    inputs.add("submission", some(variant("Unix", [text(UNKNOWN)])));
     files.add("inputs", inputs);
 }

@@ -7,7 +7,7 @@
 mod from_1;
 mod from_2;
 
-pub use self::from_1::UNKNOWN_ACLS;
+pub use self::from_1::UNKNOWN;
 use crate::schema::Name;
 use crate::value::Value;
 

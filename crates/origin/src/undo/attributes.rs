@@ -136,7 +136,7 @@ impl Attributes {
 
     /// A new file may have inherited some from its directory.
     fn set_acls(&self, file: impl AsFd, now: Attributes) -> Result<()> {
-        if self.acls.contains_key(tessellate_formats::UNKNOWN_ACLS) {
+        if self.acls.contains_key(tessellate_formats::UNKNOWN) {
             return Ok(());
         }
         let (present, path) = (now.with_acls(&file)?.acls, magic_link(&file));

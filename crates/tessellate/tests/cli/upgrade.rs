@@ -33,6 +33,8 @@ struct Job {
     root: TempDir,
     release: PathBuf,
     command: String,
+    /// How often Slurm has started its submission again.
+    restarts: u32,
 }
 
 impl Job {
@@ -40,7 +42,7 @@ impl Job {
         let command = format!(
             "run --job-dir DIR -n 2 --placement spread --checkpoint-every 1h {options} -- {program}"
         );
-        let job = Job { root: TempDir::new().unwrap(), release, command };
+        let job = Job { root: TempDir::new().unwrap(), release, command, restarts: 0 };
         fs::create_dir(job.path("")).unwrap();
         job
     }
@@ -83,6 +85,7 @@ impl Job {
         let mut command = Command::new(binary.as_ref());
         command.args(line.split_whitespace().map(word)).current_dir(self.path(""));
         command.env("XDG_STATE_HOME", self.root.path().join("state")).stdin(Stdio::null());
+        command.env("SLURM_JOB_ID", "70001").env("SLURM_RESTART_COUNT", self.restarts.to_string());
         command.stdout(append(if is_launcher { "out" } else { "../said" }));
         Owned(command.stderr(append("../said")).spawn().unwrap())
     }
@@ -166,6 +169,16 @@ fn the_same_command_is_refused_and_resume_undoes_the_files() {
         job.kill(launcher);
         job.write("stop", "");
         job.succeed(TESSELLATE, "resume DIR");
+        job.assert_edited_once();
+    }
+}
+
+#[test]
+fn a_requeue_goes_on() {
+    for release in released() {
+        let job = Job { restarts: 1, ..Job::of_editor(release, "") };
+        job.write("stop", "");
+        assert!(job.succeed(TESSELLATE, &job.command).contains("going on from checkpoint 1"));
         job.assert_edited_once();
     }
 }

@@ -20,7 +20,9 @@ impl Plan<'_> {
         awaited: Option<BTreeSet<Location>>,
     ) -> Result<()> {
         let (settings, given) = (&self.host.settings, self.host.given.slots());
-        let is_same_submission = settings.submission == image.inputs.submission;
+        // The launcher has held a job that noted none to the submission in its first environment.
+        let is_same_submission = settings.submission == image.inputs.submission
+            || image.inputs.submission == Some(tessellate_formats::UNKNOWN.into());
         let occasion = match settings.is_rerun {
             _ if self.is_recovery => Occasion::Recovery,
             true if settings.is_requeued && is_same_submission => Occasion::Requeue,
