@@ -30,15 +30,16 @@ Which special files the job made is not saved, so after a rollback its own count
 **A wrong guess:** that symbolic links could go by the same rule. The rollback model then halted over one that the job had linked and unlinked. Nobody serves a symbolic link,
 so it is irreversible only if it has a name that the job does not know.
 
-## What is left: an inherited `>>`
+## An inherited `>>`
 
-Such a file can never be leased, since the shell has it open. Where no range can be collapsed (not ext4 or XFS, or the file is to become empty), it is still cut with `ftruncate`,
-right after its end has been set aside. A line that another process appends between those two calls is lost: `line-appended-to-inherited-output-is-lost`, which is open.
-Two ways out were weighed, and neither was built:
+We first thought that such a file could never be leased, since the shell has it open. But a lease belongs to a description, and the shell shares ours.
+So it is taken on the inherited one, with our own closed, and the file is cut only if its length is still the one that was spared.
 
-| Option | Why not |
+| If the lease is refused | Result |
 |---|---|
-| A new inode, as for other files | The shell keeps the old one. With `script >>results`, one lost node would send all later steps' output to the kept file, with status 0 |
-| Hold the output like a log, so that it is never cut | `resume` with `>`, or with no redirection, restores such a file today, and would then leave it short with status 0. Each later launcher must first be held to the first one's file, and know it from Slurm's log |
+| A new inode, as for other files | Kept, unless the launcher's parent has the file open. With `script >>results`, later steps' output would go to the kept file, with status 0 |
+| Halt | Kept for that case |
+| Hold the output like a log, so that it is never cut | Not built as a default. `resume` with `>`, or with no redirection, restores such a file, and would then leave it short with status 0. Output would also appear only at checkpoints. `--stdout-is-log` gives it to those who want it |
 
-The second is the right one, once the record says which held outputs are such files.
+Linux has no call that cuts a file only if it has not grown. A lease keeps out neither a process that shares the description nor another machine,
+and to halt every job that appends to a file on NFS would cost far more nights than it saves lines. That is stated as a limit.

@@ -235,9 +235,9 @@ impl Plan<'_> {
     ) -> Result<()> {
         let wanted = &self.files[&key];
         if let Some(Staged { way, patch: Some(patch), .. }) = staged {
-            let file = reopen_as_owner(way.open()?, OFlags::RDWR)?.into();
+            let mut file = reopen_as_owner(way.open()?, OFlags::RDWR)?.into();
             wanted.saved.attributes.close_up(&file);
-            return self.apply(patch, &file, (key, wanted), source, events);
+            return self.apply(patch, &mut file, (key, wanted), source, events);
         }
         if self.is_unwritten(wanted) {
             return Ok(());
@@ -273,7 +273,7 @@ impl Plan<'_> {
     }
 
     /// The old inode stays whole, for those who have it open.
-    fn replace_file_in_use(
+    pub(super) fn replace_file_in_use(
         &self,
         key: Key,
         old: &Staged,
@@ -308,11 +308,11 @@ impl Plan<'_> {
         }
         let draft = draft.map(|it| self.fence.through(&it));
         let mut options = File::options();
-        let file = match &draft {
+        let mut file = match &draft {
             None => self.nameless(&wanted.saved)?,
             Some(it) => options.read(true).write(true).create_new(true).mode(0o600).open(it)?,
         };
-        self.fill(&file, key, wanted, source, events)?;
+        self.fill(&mut file, key, wanted, source, events)?;
         if let Some(seals) = wanted.saved.seals.filter(|_| draft.is_none()) {
             // A seal may fix the mode. Files on tmpfs have one already, and take no more.
             wanted.saved.attributes.apply(&file)?;

@@ -8,6 +8,7 @@ use rustix::fs::{AtFlags, CWD, OFlags, SeekFrom, fcntl_getfl, fstat, linkat, see
 use rustix::stdio::{dup2_stderr, stderr};
 
 use super::content::{Staged, Way, has_directory};
+use super::shorten::InUse;
 use super::survey::regular;
 use super::{Plan, Wanted};
 use crate::Events;
@@ -84,7 +85,7 @@ impl Plan<'_> {
             self.build(key, wanted, source.as_deref_mut(), events)?
         } else {
             self.host.given.update(slot.leader, |slot| slot.key = Some(key));
-            let file = File::from(reopen(&slot.file, OFlags::RDWR)?);
+            let mut file = File::from(reopen(&slot.file, OFlags::RDWR)?);
             if wanted.saved.can_be_linked && self.names.keys().any(|it| it.leads_to(slot.inode)) {
                 self.keep_linkable(key, &file).with_context(|| {
                     format!(
@@ -93,10 +94,22 @@ impl Plan<'_> {
                     )
                 })?;
             }
-            if !(self.is_recovery && self.is_left_alone(wanted) || is_unwritten && is_same) {
-                self.fill(&file, key, wanted, source.as_deref_mut(), events)?;
+            let stays = self.is_recovery && self.is_left_alone(wanted) || is_unwritten && is_same;
+            let fill = || self.fill(&mut file, key, wanted, source.as_deref_mut(), events);
+            let filled = (!stays).then(fill).transpose();
+            let staged = Staged::held_open(file)?;
+            match filled {
+                Err(error) if error.is::<InUse>() => {
+                    // Whoever gave it to us would go on writing to the old inode.
+                    ensure!(
+                        wanted.names.first().is_some_and(|it| !self.is_written_by_parent(it)),
+                        "another process has it open, so its end cannot be taken off safely: go on \
+                         once that has closed it"
+                    );
+                    self.replace_file_in_use(key, &staged, source.as_deref_mut(), events)?
+                }
+                filled => filled.map(|_| staged)?,
             }
-            Staged::held_open(file)?
         };
         if let Way::Draft(_) = staged.way {
             let flags = fcntl_getfl(&slot.file)? & (OFlags::ACCMODE | OFlags::APPEND);

@@ -7,10 +7,12 @@ use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, statx};
+use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, fstat, statx};
 
-use super::shorten::{InUse, shorten_shared};
+use super::shorten::shorten_shared;
 use super::{Plan, Wanted};
+use crate::files::Inode;
+use crate::given::Role;
 use crate::image::Source;
 use crate::terminal::inode_of;
 use crate::undo::appends::Tail;
@@ -125,7 +127,7 @@ impl Plan<'_> {
     pub(super) fn apply(
         &self,
         patch: &Patch,
-        file: &File,
+        file: &mut File,
         (key, wanted): (Key, &Wanted),
         source: Option<&mut (dyn Source + '_)>,
         events: &dyn Events,
@@ -133,7 +135,7 @@ impl Plan<'_> {
         self.spare_doubtful_bytes(file, patch, (key, wanted), events)?;
         let mut aside = None;
         // Others may go on appending meanwhile.
-        let mut spare = || {
+        let mut spare = |file: &File| {
             match &mut aside {
                 Some(copy) => drop(io::copy(&mut &*file, copy)?),
                 None => {
@@ -150,21 +152,16 @@ impl Plan<'_> {
             anyhow::Ok(())
         };
         if patch.changes_len && wanted.is_appended && file.metadata()?.len() > 0 {
-            match shorten_shared(file, patch.len, &mut spare) {
-                // Whoever gave it would go on writing to the old inode.
-                Err(error) if error.is::<InUse>() && wanted.saved.given.is_some() => {
-                    spare()?;
-                    file.set_len(patch.len)?;
-                }
-                shortened => shortened?,
-            }
+            let (inode, slots) = (Inode::of(&fstat(&*file)?), self.host.given.slots());
+            let given = slots.values().find(|it| it.inode == inode && it.role == Role::Written);
+            shorten_shared(file, given.map(|it| &*it.file), patch.len, &mut spare)?;
         } else {
-            spare()?;
-            // Once more, for what came during the copy's sync.
-            patch
-                .changes_len
-                .then(|| spare().and_then(|()| Ok(file.set_len(patch.len)?)))
-                .transpose()?;
+            spare(file)?;
+            if patch.changes_len {
+                // Once more, for what came during the copy's sync.
+                spare(file)?;
+                file.set_len(patch.len)?;
+            }
         }
         if patch.changes_len {
             self.bring_offsets_within(file)?;
@@ -180,7 +177,7 @@ impl Plan<'_> {
     /// Writes only the blocks that the file does not have already.
     pub(super) fn fill(
         &self,
-        file: &File,
+        file: &mut File,
         key: Key,
         wanted: &Wanted,
         source: Option<&mut (dyn Source + '_)>,

@@ -70,12 +70,12 @@ impl Descriptor {
         let info = fs::read_to_string(self.link.to_string_lossy().replace("/fd/", "/fdinfo/"));
         info.is_ok_and(|info| info.lines().any(|line| line.starts_with("lock:")))
     }
+}
 
-    fn parent(&self) -> Option<Pid> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.process)).ok()?;
-        let number = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
-        Pid::from_raw(number.trim().parse().ok()?)
-    }
+fn parent_of(process: Pid) -> Option<Pid> {
+    let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+    let number = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
+    Pid::from_raw(number.trim().parse().ok()?)
 }
 
 fn own_number() -> Option<Pid> {
@@ -141,9 +141,17 @@ impl Plan<'_> {
         let mut launchers = Vec::from_iter(self.earlier_launchers().map(|it| it.0.process));
         launchers.extend(own_number());
         let is_ours = |it: &Descriptor| {
-            launchers.contains(&it.process) || it.parent().is_none_or(|it| launchers.contains(&it))
+            launchers.contains(&it.process)
+                || parent_of(it.process).is_none_or(|it| launchers.contains(&it))
         };
         !self.descriptors.get_or_init(Descriptors::list).writers(name).all(is_ours)
+    }
+
+    /// As by a script that was itself started with `>>`.
+    pub(super) fn is_written_by_parent(&self, name: &Location) -> bool {
+        let parent = own_number().and_then(parent_of);
+        let mut writers = self.descriptors.get_or_init(Descriptors::list).writers(name);
+        parent.is_none() || writers.any(|it| Some(it.process) == parent)
     }
 
     /// Each by the descriptor that locks its sign of life.

@@ -6,8 +6,8 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::{self, ErrorKind, Seek, Write};
-use std::os::fd::AsFd;
+use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::Duration;
@@ -33,16 +33,22 @@ impl fmt::Display for InUse {
     }
 }
 
-/// `spare` keeps what is worth keeping, up to the file's present end. It may fail with [`InUse`].
-pub fn shorten_shared(file: &File, len: u64, mut spare: impl FnMut() -> Result<()>) -> Result<()> {
-    if let Some(_lease) = have_alone(file) {
-        spare()?;
+/// `spare` keeps what is worth keeping, up to the file's present end. `given` is the description
+/// that the launcher was started with, if it has one. It may fail with [`InUse`].
+pub fn shorten_shared(
+    file: &mut File,
+    given: Option<&OwnedFd>,
+    len: u64,
+    mut spare: impl FnMut(&File) -> Result<()>,
+) -> Result<()> {
+    if let Some(_lease) = given.is_none().then(|| have_alone(file)).flatten() {
+        spare(file)?;
         return Ok(file.set_len(len)?);
     }
     if len > 0 && can_collapse(file) {
         for _ in 0..MOST_TRIES_FOR_PADDING {
             let end = file.metadata()?.len();
-            spare()?;
+            spare(file)?;
             match pad(file, len, end) {
                 Ok(Some(cut)) if cut.collapse(file)? => return Ok(()),
                 Ok(None) => {}
@@ -51,11 +57,48 @@ pub fn shorten_shared(file: &File, len: u64, mut spare: impl FnMut() -> Result<(
             }
         }
     }
+    match given {
+        // Nothing keeps other machines out, and a new inode would be lost on whoever gave us this one.
+        Some(_) if disk::may_be_remote(&*file) => {
+            spare(file)?;
+            Ok(file.set_len(len)?)
+        }
+        Some(given) => shorten_given(file, given, len, spare),
+        None => bail!(InUse),
+    }
+}
+
+/// Only `given` can have the lease, since we cannot close it. It need not be open for reading, so
+/// the end is spared first, and cut only if it is still the end.
+fn shorten_given(
+    file: &mut File,
+    given: &OwnedFd,
+    len: u64,
+    mut spare: impl FnMut(&File) -> Result<()>,
+) -> Result<()> {
+    for _ in 0..MOST_TRIES_FOR_LEASE {
+        let end = file.metadata()?.len();
+        spare(file)?;
+        let offset = file.stream_position()?;
+        *file = given.try_clone()?.into();
+        let cut = |_lease| {
+            let is_as_spared = file.metadata()?.len() == end;
+            is_as_spared.then(|| file.set_len(len)).transpose().map(|_| is_as_spared)
+        };
+        let was_cut = have_alone(given).map(cut).transpose()?;
+        *file = reopen_as_owner(given, OFlags::RDWR)?.into();
+        file.seek(SeekFrom::Start(offset))?;
+        match was_cut {
+            Some(true) => return Ok(()),
+            Some(false) => {}
+            None => break,
+        }
+    }
     bail!(InUse)
 }
 
 /// `None` if somebody keeps it open.
-fn have_alone(file: &File) -> Option<Lease<'_>> {
+fn have_alone(file: &impl AsFd) -> Option<Lease<'_>> {
     for _ in 0..MOST_TRIES_FOR_LEASE {
         match Lease::take(file.as_fd()) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => sleep(Duration::from_millis(1)),
@@ -120,8 +163,8 @@ fn only_the_end_goes_whatever_the_lengths() {
         for end in [len + 1, 12_288, 20_000] {
             let mut other = tempfile::NamedTempFile::new().unwrap();
             other.write_all(&text[..end]).unwrap();
-            let file = other.reopen().unwrap();
-            let left = match shorten_shared(&file, len as u64, || Ok(())) {
+            let mut file = other.reopen().unwrap();
+            let left = match shorten_shared(&mut file, None, len as u64, |_| Ok(())) {
                 Err(error) if error.is::<InUse>() && !can_collapse(&file) => end,
                 cut => cut.map(|()| len).unwrap(),
             };
