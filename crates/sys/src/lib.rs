@@ -3,6 +3,7 @@
 //!
 //! - [`Window`] is the guest's memory on this node, and [`SplitPages`] the pages that it has in parts.
 //! - [`Vcpu`] runs guest code on the calling thread, and returns when it traps.
+//! - [`stubs`] run its single instructions for the interpreter.
 //! - An [`interrupt`] borrows such a thread for messages and timers.
 //! - [`vdso`] lets it read the clock without trapping, and [`vsyscall`] makes the older way trap.
 //! - [`cpu`] finds what the CPUs of a cluster have in common, and [`memory`] what this machine can spare.
@@ -47,6 +48,7 @@ mod signals;
 mod slate;
 pub mod socket;
 mod split;
+pub mod stubs;
 pub mod thread;
 mod timer;
 pub mod trace;

@@ -9,7 +9,7 @@ use libc::{c_int, siginfo_t, ucontext_t};
 
 use crate::vcpu::switch;
 use crate::window::access;
-use crate::{checked, cpu, fault};
+use crate::{checked, cpu, fault, stubs};
 
 /// Not a real-time signal, so that kicks merge and no queue can overflow.
 pub const KICK: c_int = libc::SIGURG;
@@ -84,6 +84,7 @@ pub extern "C" fn on_host_signal(signal: c_int, info: &siginfo_t, context: &mut 
     let context = &mut context.uc_mcontext;
     if matches!(signal, KICK | INTERRUPT | ARRIVAL)
         || access::recover(info, context)
+        || stubs::recover(info, context)
         || cpu::answer_host(info, context)
     {
         return;

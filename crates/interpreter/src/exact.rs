@@ -1,0 +1,97 @@
+//! Runs a thread's instructions for real, with the same results as the CPU's.
+
+use tessellate_types::{Access, Addr, LONGEST_INSTRUCTION, Registers, VectorState};
+
+use crate::{Bus, Code, Cpu, Stop};
+
+/// Single-stepping and the checking of alignment, which make any instruction do more.
+const TRAPPING_FLAGS: u64 = 1 << 8 | 1 << 18;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refused;
+
+/// An access has at most 64 bytes, at any address. It happens wholly or not at all. If other threads
+/// can reach the bytes, it must tear no aligned word, and keep its order as the CPU's own would.
+pub trait Memory {
+    /// Returns how many bytes there are at `addr` that may be run.
+    fn fetch(&mut self, addr: Addr, into: &mut [u8; LONGEST_INSTRUCTION]) -> usize;
+    /// The access is a write if a store will follow. A masked load asks for the whole of its operand.
+    fn load(&mut self, addr: Addr, into: &mut [u8], access: Access) -> Result<(), Refused>;
+    /// Only those bytes that have a bit in `mask`.
+    fn store(&mut self, addr: Addr, bytes: &[u8], mask: u64) -> Result<(), Refused>;
+    /// Ends a locked instruction, atomically and as a full fence. If the bytes are no longer `old`
+    /// it returns false, and the instruction begins again.
+    fn compare_exchange(&mut self, addr: Addr, old: &[u8], new: &[u8]) -> Result<bool, Refused>;
+    fn fence(&mut self);
+}
+
+pub struct Exact {
+    cpu: Cpu,
+    is_trapping: bool,
+}
+
+impl Exact {
+    pub fn new(registers: &Registers, vectors: &VectorState) -> Exact {
+        let mut cpu = Cpu::new(registers);
+        cpu.set_vectors(vectors);
+        Exact { cpu, is_trapping: registers.rflags & TRAPPING_FLAGS != 0 }
+    }
+
+    /// Runs one instruction, or the next piece of a repeated one. It notices code that has changed.
+    pub fn step(&mut self, code: &mut Code, memory: &mut impl Memory) -> Result<(), Stop> {
+        let (rip, mut bytes) = (self.cpu.rip, [0; LONGEST_INSTRUCTION]);
+        if self.is_trapping || rip >> 47 != 0 {
+            return Err(Stop::Unsupported);
+        }
+        let len = memory.fetch(Addr(rip), &mut bytes);
+        let index = code.find_exactly(rip, &bytes[..len]).ok_or(match len {
+            LONGEST_INSTRUCTION => Stop::Unsupported,
+            _ => refusal(rip + len as u64, 1, Access::Read),
+        })?;
+        self.cpu.execute(code, index, &mut Real(memory)).map(drop)
+    }
+
+    /// Nothing in it is unknown.
+    pub fn cpu(&self) -> &Cpu {
+        &self.cpu
+    }
+}
+
+fn refusal(addr: u64, len: usize, access: Access) -> Stop {
+    Stop::Refused { addr: Addr(addr), len, access }
+}
+
+struct Real<'a, M>(&'a mut M);
+
+impl<M: Memory> Bus for Real<'_, M> {
+    const IS_EXACT: bool = true;
+
+    fn load(&mut self, addr: u64, into: &mut [u8], access: Access) -> Result<bool, Stop> {
+        self.0.load(Addr(addr), into, access).map(|()| true).or(Err(refusal(
+            addr,
+            into.len(),
+            access,
+        )))
+    }
+
+    fn store(&mut self, addr: u64, bytes: &[u8], mask: u64, is_known: bool) -> Result<(), Stop> {
+        assert!(is_known, "an exact run has lost a value");
+        self.0.store(Addr(addr), bytes, mask).or(Err(refusal(addr, bytes.len(), Access::Write)))
+    }
+
+    fn exchange(&mut self, addr: u64, old: &[u8], new: &[u8]) -> Result<bool, Stop> {
+        self.0.compare_exchange(Addr(addr), old, new).or(Err(refusal(
+            addr,
+            new.len(),
+            Access::Write,
+        )))
+    }
+
+    fn fence(&mut self) {
+        self.0.fence();
+    }
+
+    fn skips(&mut self, _: Option<u64>, _: Option<u64>, _: u64) -> bool {
+        false
+    }
+}
