@@ -1,7 +1,8 @@
 //! Signals from outside. Most are the program's; some stop the job so that it can go on later.
 
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
 use std::{fmt, process, thread};
 
 use anyhow::Result;
@@ -10,13 +11,17 @@ use parking_lot::Mutex;
 use tessellate_origin::ignored_signals;
 use tessellate_sys::child::Sent;
 use tessellate_sys::inbox::{Inbox, act_by_default};
-use tessellate_types::{Checkpoint, Tid};
+use tessellate_types::{Checkpoint, OWN_FAILURE, Tid};
 
 use crate::board::{Board, SIGNAL_SPREAD, Wish};
+use crate::record::Deposed;
 use crate::tell_user;
 
 /// Those that ask a process to end.
 const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
+
+/// A record that is out of reach delays a stop by no more than this.
+const RECORD_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The exit status of a job that a scheduler has stopped. Workflow engines try again after it.
 pub const STOPPED: u8 = 128 + SIGTERM as u8;
@@ -188,7 +193,7 @@ pub fn pass_to_child(board: Arc<Board>, child: Tid, sent: Sent) {
 fn stop(board: &Board, rule: &StopRule, signal: i32) {
     // Without a checkpoint the files must be undone, which the driver does once it is free to.
     while board.job().is_none() && board.keeper.record().standing.saved.is_none() {
-        thread::sleep(std::time::Duration::from_millis(10));
+        thread::sleep(Duration::from_millis(10));
     }
     let Some(job) = board.job() else { return cut_short(board, rule, signal) };
     if board.check_bystanders(job.origin()).is_ok() {
@@ -203,6 +208,10 @@ fn stop(board: &Board, rule: &StopRule, signal: i32) {
 fn cut_short(board: &Board, rule: &StopRule, signal: i32) {
     let stopped = rule.verdict(board, status_after(signal));
     let Some(job) = board.job() else {
+        if is_deposed(board) {
+            tell_user(Deposed);
+            process::exit(OWN_FAILURE.into())
+        }
         // Between epochs there is nothing new to save, and a recovery may take too long.
         if stopped.at.is_none() {
             tell_user("warning: the job's files are not undone until the same command is given");
@@ -211,6 +220,13 @@ fn cut_short(board: &Board, rule: &StopRule, signal: i32) {
         process::exit(stopped.status.into())
     };
     job.halt(stopped.into());
+}
+
+/// A launcher that was paused may have been replaced, and must not say that the job has stopped.
+fn is_deposed(board: &Board) -> bool {
+    let (keeper, (answer, answers)) = (board.keeper.clone(), mpsc::channel());
+    thread::spawn(move || answer.send(keeper.update(|_| ()).is_err_and(|it| it.is::<Deposed>())));
+    answers.recv_timeout(RECORD_PATIENCE).unwrap_or(false)
 }
 
 impl fmt::Display for Stopped {
