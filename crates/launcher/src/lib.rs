@@ -39,7 +39,7 @@ pub use adoptee::Adoptee;
 pub use commit::room_in_mirrors;
 pub use control::{
     DEFAULT_JOB_DIRS, NodeStatus, State, Status, check_job_dir, checkpoint, drain, is_job,
-    is_own_job, join, known_jobs, last_status, live, migrate, report, status,
+    is_own_job, join, known_jobs, last_status, live, migrate, place, report, status,
 };
 pub use earlier::refuse_other_format;
 pub use options::{Nodes, Recipe, Site};

@@ -101,6 +101,9 @@ fn execute(command: Command) -> Result<u8> {
                 NodeId(node),
             )?;
         }
+        Command::Place { job, nodes } => {
+            tessellate_launcher::place(&find(Some(job), Wanted::Running)?, nodes)?
+        }
         Command::Checkpoint { job } => {
             show(tessellate_launcher::checkpoint(&find(job, Wanted::Running)?)?)?
         }

@@ -54,6 +54,8 @@ pub enum ToWorker {
     Migrate(Tid, NodeId),
     /// The same, for `--migrate-every`. Also ignored if the thread has had no chance to work.
     RandomMigrate(Tid, NodeId),
+    /// For node 0, from `tessellate place`: use this many nodes, whatever the controller would choose.
+    Place(u16),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -111,6 +111,7 @@ impl Inbox {
                 self.node().threads.send_away(tid, to);
             }
             ToWorker::RandomMigrate(..) => {}
+            ToWorker::Place(width) => *self.node().placer.ordered_width.lock() = Some(width),
         }
     }
 

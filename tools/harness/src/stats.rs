@@ -23,6 +23,8 @@ pub struct Stats {
     pub part_misses: u64,
     #[serde(default)]
     pub remote_additions: u64,
+    #[serde(default)]
+    pub prefetch_requests: u64,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -96,6 +96,11 @@ pub fn migrate(job_dir: &Path, thread: Tid, node: NodeId) -> Result<()> {
     order(job_dir, &Request::Migrate(thread, node)).map(drop)
 }
 
+/// Has the job use its first `nodes` nodes until its next recovery. Threads move soon afterwards.
+pub fn place(job_dir: &Path, nodes: u16) -> Result<()> {
+    order(job_dir, &Request::Place(nodes)).map(drop)
+}
+
 /// Returns once a checkpoint that was cut after this call is committed.
 pub fn checkpoint(job_dir: &Path) -> Result<String> {
     order(job_dir, &Request::Checkpoint)

@@ -18,8 +18,8 @@ use tessellate_sys::ours;
 use tessellate_types::{NodeId, Tid};
 
 pub use client::{
-    checkpoint, drain, is_job, is_own_job, join, known_jobs, last_status, live, migrate, report,
-    status,
+    checkpoint, drain, is_job, is_own_job, join, known_jobs, last_status, live, migrate, place,
+    report, status,
 };
 pub use server::{Control, JobDir};
 pub use status::{NodeStatus, State, Status};
@@ -39,6 +39,7 @@ enum Request {
     Report,
     /// This and the rest are answered with a `Result<String, String>`, once done or given up.
     Migrate(Tid, NodeId),
+    Place(u16),
     Checkpoint,
     Drain(NodeId),
     Join(Option<String>),

@@ -20,7 +20,7 @@ use tessellate_store::Client;
 use tessellate_store::seal;
 use tessellate_sys::ours;
 use tessellate_types::{JobId, NodeId, Tid};
-use tessellate_wire::ToWorker;
+use tessellate_wire::{Placement, ToWorker};
 
 use super::{
     DEFAULT_JOB_DIRS, Directory, LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status,
@@ -200,6 +200,7 @@ impl Control {
             Request::Live => return send(client, &self.board.live()),
             Request::Report => return send(client, &self.board.report()),
             Request::Migrate(thread, node) => self.migrate(thread, node).map(|()| String::new()),
+            Request::Place(nodes) => self.place(nodes).map(|()| String::new()),
             Request::Checkpoint => self.order(Ok(Wish::Checkpoint)),
             Request::Drain(node) => self.order(self.wish_to_drain(node)),
             Request::Join(host) => self.order(self.wish_to_join(host)),
@@ -234,6 +235,15 @@ impl Control {
             }
         }
         Ok(Wish::Join(host))
+    }
+
+    fn place(&self, nodes: u16) -> Result<()> {
+        let job = self.board.job().context("the job is not running just now")?;
+        let (most, placement) = (job.mesh.nodes(), self.board.keeper.record().recipe.placement);
+        ensure!((1..=most).contains(&nodes), "the job can use from 1 to {most} nodes");
+        ensure!(placement != Placement::Spread, "with --placement spread, threads stay put");
+        job.tell(NodeId(0), ToWorker::Place(nodes));
+        Ok(())
     }
 
     /// A request is ignored if the thread has just left or has yet to start, so it is repeated.

@@ -87,6 +87,14 @@ Its output goes where it did, and whoever is waiting for it gets the job's exit 
         /// The node's number, from 0
         node: u16,
     },
+    /// For testing: spread or gather a job's threads, in place of automatic placement
+    #[command(hide = true)]
+    Place {
+        #[arg(help = JOB)]
+        job: PathBuf,
+        /// How many nodes to use
+        nodes: u16,
+    },
     /// Take a checkpoint, and wait until it is committed
     Checkpoint {
         #[arg(help = ANY_JOB)]

@@ -2,16 +2,28 @@
 
 use tessellate_harness::{Build, Run, Stats, repository};
 
+use crate::policy;
 use crate::support::guest;
 
 fn spread(options: &str, command: &str) -> Stats {
     let (name, arguments) = command.split_once(' ').unwrap();
     let source = repository().join("workloads").join(name).with_extension("c");
-    let options = ["--nodes", "4", "--placement", "spread"].into_iter().chain(options.split(' '));
+    let options =
+        ["--nodes", "4", "--placement", "spread"].into_iter().chain(options.split_whitespace());
     let run = Run::tessellate(options, Build::new(source).compile().unwrap());
     let outcome = run.args(arguments.split(' ')).finish().unwrap();
     assert!(outcome.succeeded(), "{outcome}");
     outcome.stats().unwrap()
+}
+
+/// Runs it with cuts and migrations, as the policy would have it, and then with `count` forced up.
+fn assert_survives(command: &str, count: fn(&Stats) -> u64) {
+    let options = "--checkpoint-every 200ms --migrate-every 20ms";
+    let stats = spread(options, command);
+    assert!(stats.checkpoints_committed > 0, "{stats:?}");
+    policy::expect(count(&stats) > 0, stats);
+    let stats = spread(&format!("{options} --split-at-random"), command);
+    assert!(stats.checkpoints_committed > 0 && count(&stats) > 0, "{stats:?}");
 }
 
 #[test]
@@ -28,15 +40,17 @@ fn a_barrier_holds_while_its_threads_migrate() {
 
 #[test]
 fn a_page_of_counters_is_split_and_then_hardly_missed() {
-    let stats = spread("--checkpoint-every never", "hot-page counters 4 2");
-    assert!(stats.split_pages > 0 && stats.part_misses < 50 * stats.split_pages, "{stats:?}");
-    assert_eq!(spread("--no-split-pages", "hot-page counters 4 1").split_pages, 0);
+    let forced = policy::forced_splits();
+    let stats = spread(&format!("{forced} --checkpoint-every never"), "hot-page counters 4 2");
+    assert!(stats.split_pages > 0, "{stats:?}");
+    policy::expect(stats.part_misses < 50 * stats.split_pages, stats);
+    let stats = spread(&format!("{forced} --no-split-pages"), "hot-page counters 4 1");
+    assert_eq!(stats.split_pages, 0);
 }
 
 #[test]
 fn arrays_of_results_survive_cuts_and_migrations() {
-    let stats = spread("--checkpoint-every 200ms --migrate-every 20ms", "results 16 8000 1000");
-    assert!(stats.checkpoints_committed > 0 && stats.split_pages > 0, "{stats:?}");
+    assert_survives("results 16 8000 1000", |stats| stats.split_pages);
 }
 
 #[test]
@@ -45,13 +59,14 @@ fn unaligned_stores_do_not_spread_a_split_through_an_array() {
     let outcome = Run::tessellate(options, guest("sweep-from-split-page")).finish().unwrap();
     assert!(outcome.succeeded(), "{outcome}");
     let stats = outcome.stats().unwrap();
-    assert!((1..100).contains(&stats.split_pages), "{stats:?}");
+    // The array has 1,000 pages.
+    assert!(stats.split_pages < 500, "{stats:?}");
+    policy::expect((1..100).contains(&stats.split_pages), stats);
 }
 
 #[test]
 fn additions_at_a_counters_owner_are_made_once_through_cuts_and_migrations() {
-    let stats = spread("--checkpoint-every 200ms --migrate-every 20ms", "tasks 16 3 1000");
-    assert!(stats.remote_additions > 0 && stats.checkpoints_committed > 0, "{stats:?}");
+    assert_survives("tasks 16 3 1000", |stats| stats.remote_additions);
 }
 
 #[test]

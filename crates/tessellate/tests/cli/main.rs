@@ -20,6 +20,7 @@ mod live;
 mod miss_cost;
 mod pid_namespace;
 mod placement;
+mod policy;
 mod prefetch;
 mod recovery;
 mod resume;

@@ -2,6 +2,7 @@
 
 use tessellate_harness::{Build, Run, Stats, repository};
 
+use crate::policy;
 use crate::support::guest;
 
 fn misses(pattern: &str, count: u64) -> Stats {
@@ -10,20 +11,22 @@ fn misses(pattern: &str, count: u64) -> Stats {
     let outcome = Run::tessellate(options, program).args([pattern, &count.to_string()]).finish();
     let outcome = outcome.unwrap();
     assert!(outcome.succeeded(), "{outcome}");
-    outcome.stats().unwrap()
+    let stats = outcome.stats().unwrap();
+    assert!(stats.prefetch_requests > 0, "{stats:?}");
+    stats
 }
 
 /// Pages that have been asked for may still be waited for, so even this cannot count on none.
 #[test]
 fn a_thread_that_follows_pointers_misses_many_pages_at_once() {
     let stats = misses("slices", 2000);
-    assert!(stats.remote_faults < 2000 && stats.page_transfers < 7000, "{stats:?}");
+    policy::expect(stats.remote_faults < 2000 && stats.page_transfers < 7000, stats);
 }
 
 #[test]
 fn a_table_that_is_read_at_random_comes_by_extents() {
     let stats = misses("table", 20_000);
-    assert!(stats.remote_faults < 2000, "{stats:?}");
+    policy::expect(stats.remote_faults < 2000, stats);
 }
 
 #[test]
@@ -32,5 +35,6 @@ fn a_lone_thread_is_followed_by_its_working_set() {
     let outcome = Run::tessellate(options, guest("scattered-stores")).finish().unwrap();
     assert!(outcome.succeeded(), "{outcome}");
     let stats = outcome.stats().unwrap();
-    assert!(stats.migrations > 5 && stats.remote_faults < 60 * stats.migrations, "{stats:?}");
+    assert!(stats.migrations > 0 && stats.prefetch_requests > 0, "{stats:?}");
+    policy::expect(stats.migrations > 5 && stats.remote_faults < 60 * stats.migrations, stats);
 }

@@ -5,6 +5,7 @@ use std::fs;
 use serde_json::Value;
 use tessellate_harness::{Build, Outcome, Run, repository};
 
+use crate::policy;
 use crate::support::{TESSELLATE, assert_refused, tessellate};
 
 /// Two threads on two nodes, which fight over the variable `hot`.
@@ -12,7 +13,9 @@ fn trace(time_limit: &str, pattern: &str, seconds: &str) -> Outcome {
     let program = Build::new(repository().join("workloads/hot-page.c")).compile().unwrap();
     let run =
         Run::native("timeout").args(["--foreground", "--signal=KILL", time_limit, TESSELLATE]);
-    let run = run.args("run --nodes 2 --placement spread --trace events".split(' '));
+    // The page stays whole, so that it is fought over for the whole run.
+    let run =
+        run.args("run --nodes 2 --placement spread --no-split-pages --trace events".split(' '));
     run.args([program]).args([pattern, "2", seconds]).finish().unwrap()
 }
 
@@ -63,7 +66,9 @@ fn another_file_is_refused() {
 #[test]
 fn an_array_that_threads_stride_through_is_split_ahead_of_them() {
     let program = Build::new(repository().join("workloads/results.c")).compile().unwrap();
-    let run = Run::tessellate("--nodes 4 --placement spread --trace events".split(' '), program);
+    let options =
+        format!("--nodes 4 --placement spread --trace events {}", policy::forced_splits());
+    let run = Run::tessellate(options.split_whitespace(), program);
     let run = run.args(["16", "4000", "2000"]).finish().unwrap();
     assert!(run.succeeded(), "{run}");
     let summary = look(&run, &[]);

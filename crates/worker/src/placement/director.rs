@@ -79,9 +79,13 @@ impl Director {
         let seconds = elapsed.min(WINDOW).as_secs_f64();
         let reading = Reading::of(seconds, &self.latest, &link.plan.capacities);
         trace::emit(|| Event::Placement { nodes: self.width, reading: reading.to_string().into() });
-        let layout = match &mut self.policy {
-            Policy::Measured(it) => it.on_tick(&reading),
-            Policy::Scripted(it) => it.on_tick(&reading),
+        let ordered = *placer.ordered_width.lock();
+        let layout = match (ordered, &mut self.policy) {
+            // Until threads run, some nodes may not be ready for orders.
+            (Some(width), _) => (width != self.width && reading.all.movable > 0)
+                .then(|| Layout { width, reason: "by order".into() }),
+            (None, Policy::Measured(it)) => it.on_tick(&reading),
+            (None, Policy::Scripted(it)) => it.on_tick(&reading),
         };
         let is_new = layout.is_some();
         self.width = layout.as_ref().map_or(self.width, |layout| layout.width);

@@ -44,6 +44,8 @@ pub struct Placer {
     /// Present if placement is automatic, and there is a choice.
     pub meter: Option<Meter>,
     width: AtomicU16,
+    /// What a test has put in the place of the controller's choice.
+    pub ordered_width: Mutex<Option<u16>>,
     /// How often the width has changed.
     era: AtomicU32,
     /// The last era that began with a gathering, or zero.
@@ -68,6 +70,7 @@ impl Placer {
             census: Census(threads),
             meter: (plan.placement != Placement::Spread && plan.nodes > 1).then(Meter::default),
             width: AtomicU16::new(1),
+            ordered_width: Mutex::default(),
             era: AtomicU32::new(0),
             gathered_in: AtomicU32::new(0),
             deserted: AtomicU16::new(1),

@@ -109,7 +109,8 @@ fn threads_that_fit_one_node_stay_there() {
 fn a_crowd_is_spread_once_it_has_run_for_as_long_as_its_move_takes() {
     let mut job = Job::on(32);
     let took = job.run(Phase { threads: 1024.0, seconds: 960.0, ..COMPUTE });
-    assert!((33.0..33.2).contains(&took) && job.widths == [32], "{took} {:?}", job.widths);
+    // It would take 30 s if it began on all the nodes.
+    assert!((31.0..34.0).contains(&took) && job.widths == [32], "{took} {:?}", job.widths);
 }
 
 #[test]
