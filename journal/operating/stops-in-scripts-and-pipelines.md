@@ -41,6 +41,7 @@ It gives way when it would take half of the free room, or when the spool has non
 ## The status of a pipeline
 
 **Rule: in a batch script, a piped command that ends without the program's own status cancels the Slurm job, unless the user says that the script checks.**
+A script that may check is first [left to act](../reviews/same-command-and-outside.md#a-script-that-checks-a-pipeline).
 
 | Option | Result |
 |---|---|

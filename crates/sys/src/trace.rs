@@ -31,7 +31,7 @@ pub struct Tracee(pub i32);
 
 pub enum Stop {
     Ended(ExitStatus),
-    /// After [`Tracee::divert`]: it is about to end, and nobody can tell until it is resumed.
+    /// After [`Tracee::divert`] or [`Tracee::seize_ending`]: it is about to end, and nobody can tell until it is resumed.
     Ending(ExitStatus),
     /// It has loaded a new program, and run none of it.
     Executed,
@@ -117,7 +117,14 @@ impl Tracee {
         tracee.request(libc::PTRACE_SEIZE, DIE_WITH_US | FOLLOW).map(|()| tracee)
     }
 
-    /// The same, for [`Tracee::resume_until_call`]. It stops first, and it outlives us.
+    /// Traces one thread, for [`Stop::Ending`]. It outlives us.
+    pub fn seize_ending(thread: i32) -> io::Result<Tracee> {
+        Tracee(thread)
+            .request(libc::PTRACE_SEIZE, libc::PTRACE_O_TRACEEXIT)
+            .map(|()| Tracee(thread))
+    }
+
+    /// As [`Tracee::seize`], for [`Tracee::resume_until_call`]. It stops first, and it outlives us.
     pub fn seize_calls(process: i32) -> io::Result<()> {
         Tracee(process).request(libc::PTRACE_SEIZE, FOLLOW | libc::PTRACE_O_TRACESYSGOOD)?;
         Tracee(process).interrupt()

@@ -1,6 +1,7 @@
 //! The Slurm allocation that this process is in.
 
 mod pipeline;
+mod script;
 mod srun;
 
 use std::collections::BTreeMap;

@@ -3,7 +3,8 @@
 //! A shell gives `tessellate run ... | gzip` the status of `gzip`, and Slurm gives a job that of its
 //! script. No signal to the script prevents that, since it may have a trap. So a guard process holds
 //! the pipe open, which keeps the shell waiting. If the launcher ends in any way without having
-//! dismissed it, it has Slurm cancel the job.
+//! dismissed it, it has Slurm cancel the job. A script that may see the status is first left to act on
+//! it, and its job is cancelled only if it then ends with 0.
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, OwnedFd};
@@ -17,13 +18,15 @@ use std::{env, fs, io};
 
 use anyhow::{Context, Result, ensure};
 use libc::{SIGCONT, SIGSTOP, SIGTERM};
-use procfs::process::{FDPermissions, FDTarget, Process, all_processes};
+use procfs::process::{FDPermissions, FDTarget, Process, Stat, all_processes};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::stdio::{dup2_stderr, dup2_stdout};
 use tessellate_sys::child::kill;
+use tessellate_sys::trace::Tracee;
 use tessellate_sys::{descriptor, ours, outsiders};
 
+use super::script::{is_about_to_succeed, may_check_status};
 use super::{field, line_to_script, own_job, sole_id};
 
 /// For the readers to pass on what they have had.
@@ -39,12 +42,27 @@ pub fn start_guard() -> Result<Option<String>> {
     if own.session != script.session || outputs(own.pid).is_subset(&outputs(script.pid)) {
         return Ok(None);
     }
-    let name = format!("tessellate-guard-{:016x}", rand::random::<u64>());
-    let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
+    let name = format!("{}-{:016x}", name_of_attempts(script), rand::random::<u64>());
+    let listener = listen(&name)?;
     let mut first = guard_command(&Vec::from_iter(line.iter().map(|it| it.pid)));
     first.arg("--detach").stdin(OwnedFd::from(listener)).process_group(0);
     ensure!(first.status()?.success(), "cannot start a process");
     Ok(Some(name))
+}
+
+/// The same for each attempt that this script makes at this command. A guard's name begins with it.
+fn name_of_attempts(script: &Stat) -> String {
+    let command = (env::current_dir().ok(), Vec::from_iter(env::args_os()));
+    let text = format!("{:?}", (script.pid, script.starttime, command));
+    format!("tessellate-guard-{}", &blake3::hash(text.as_bytes()).to_hex()[..32])
+}
+
+fn attempts_of(guard: &str) -> &str {
+    guard.rsplit_once('-').map_or(guard, |it| it.0)
+}
+
+fn listen(name: &str) -> io::Result<UnixListener> {
+    UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)
 }
 
 fn guard_command(line: &[i32]) -> Command {
@@ -56,7 +74,9 @@ fn guard_command(line: &[i32]) -> Command {
 /// The launcher will end with the program's own status, and a pipeline may hide that as it always does.
 pub fn dismiss_guard(name: &str) {
     // If it has gone, it cancels nothing.
-    let _ = SocketAddr::from_abstract_name(name).and_then(|it| UnixStream::connect_addr(&it));
+    for name in [name, attempts_of(name)] {
+        let _ = SocketAddr::from_abstract_name(name).and_then(|it| UnixStream::connect_addr(&it));
+    }
 }
 
 /// For `tessellate guard-pipeline`. `line` is the launcher and its ancestors, up to the script. It
@@ -68,10 +88,12 @@ pub fn serve_guard(line: &[i32], detaches: bool) -> Result<()> {
         return Ok(guard_command(line).spawn().map(drop)?);
     }
     let (&launcher, ancestors) = line.split_first().context("no launcher")?;
-    if is_dismissed(launcher)? {
+    let listener = UnixListener::from(io::stdin().as_fd().try_clone_to_owned()?);
+    if is_dismissed(&listener, launcher)? {
         return Ok(());
     }
-    let script = outputs(*ancestors.last().context("no script")?);
+    let script_pid = *ancestors.last().context("no script")?;
+    let script = outputs(script_pid);
     let pipes = &outputs(process::id() as i32) - &script;
     let readers = readers(pipes.clone(), &script, ancestors);
     // An ancestor that reads the output gets the status too.
@@ -81,14 +103,25 @@ pub fn serve_guard(line: &[i32], detaches: bool) -> Result<()> {
 
     // Those that write to the pipe themselves are in the pipeline, and its reader waits for them.
     let waiting = Vec::from_iter(ancestors.iter().filter(|&&it| outputs(it).is_disjoint(&pipes)));
+    if waiting.iter().find_map(|&&shell| may_check_status(shell)) == Some(true) {
+        let address = listener.local_addr()?;
+        let name = String::from_utf8_lossy(address.as_abstract_name().unwrap_or_default());
+        match listen(attempts_of(&name)) {
+            // An earlier attempt's guard is watching.
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => return Ok(()),
+            Ok(attempts) if Tracee::seize_ending(script_pid).is_ok() => {
+                return watch_script(&job, attempts);
+            }
+            _ => {}
+        }
+    }
     let send = |signal| waiting.iter().for_each(|&&pid| _ = kill(pid, signal));
     eprintln!(
         "tessellate: cancelling Slurm job {job}, since a pipeline hides that this command has not \
          finished; if the script sees its status all the same, add --script-checks-status"
     );
-    let nowhere = fs::File::options().write(true).open("/dev/null")?;
     send(SIGSTOP);
-    let closed = dup2_stdout(&nowhere).and(dup2_stderr(&nowhere));
+    let closed = close_outputs();
     let began = Instant::now();
     let lives = |&pid: &i32| Process::new(pid).is_ok_and(|it| it.is_alive());
     while closed.is_ok() && readers.iter().any(lives) && began.elapsed() < PATIENCE {
@@ -96,14 +129,40 @@ pub fn serve_guard(line: &[i32], detaches: bool) -> Result<()> {
     }
     // Slurm's own would come only after the script had been let go.
     send(SIGTERM);
-    let cancelled = Command::new("scancel").args(["--state=RUNNING", &job]).status();
+    let cancelled = cancel(&job);
     send(SIGCONT);
-    Ok(cancelled.map(drop)?)
+    cancelled
+}
+
+/// Lets the script go on, which has been seized. A later attempt that finishes calls at `attempts`.
+fn watch_script(job: &str, attempts: UnixListener) -> Result<()> {
+    eprintln!(
+        "tessellate: a pipeline may hide that this command has not finished, so Slurm job {job} \
+         will be cancelled if its script ends with status 0"
+    );
+    close_outputs()?;
+    attempts.set_nonblocking(true)?;
+    if is_about_to_succeed()? && !has_called(&attempts) {
+        running_job().map_or(Ok(()), |job| cancel(&job))?;
+    }
+    Ok(())
+}
+
+fn close_outputs() -> io::Result<()> {
+    let nowhere = fs::File::options().write(true).open("/dev/null")?;
+    Ok(dup2_stdout(&nowhere).and(dup2_stderr(&nowhere))?)
+}
+
+fn cancel(job: &str) -> Result<()> {
+    Ok(Command::new("scancel").args(["--state=RUNNING", job]).status().map(drop)?)
+}
+
+fn has_called(listener: &UnixListener) -> bool {
+    listener.incoming().map_while(Result::ok).any(|caller| ours::is_peer(&caller))
 }
 
 /// Waits until the launcher has called, or has ended.
-fn is_dismissed(launcher: i32) -> Result<bool> {
-    let listener = UnixListener::from(io::stdin().as_fd().try_clone_to_owned()?);
+fn is_dismissed(listener: &UnixListener, launcher: i32) -> Result<bool> {
     listener.set_nonblocking(true)?;
     let launcher = Pid::from_raw(launcher).and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
     loop {
@@ -112,7 +171,7 @@ fn is_dismissed(launcher: i32) -> Result<bool> {
                 .map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
             poll(&mut both, None).is_ok() && !both[0].revents().is_empty()
         });
-        if listener.incoming().map_while(Result::ok).any(|caller| ours::is_peer(&caller)) {
+        if has_called(listener) {
             return Ok(true);
         } else if has_ended {
             return Ok(false);
