@@ -24,6 +24,8 @@ It *is* held to the variables, though that refuses a script which exports the ti
 - Count them only if the output differs, or if the same command has already finished in this submission. That misses a script which takes its next sample from a queue.
 - Count those that a binary mentions, as before. That misses a name that is put together, or read by one of the machine's own programs.
 
+`PATH` and `LD_LIBRARY_PATH` are [compared by what they lead to](../reviews/same-command-and-outside.md#a-requeues-search-paths).
+
 Two lists of variables remain, since no two submissions have the same environment. They are of names that logins and schedulers set, and depend on no program.
 
 ## Hashing at any size

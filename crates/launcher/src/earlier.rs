@@ -131,11 +131,7 @@ impl JobRecord {
 
 /// A requeue is the same submission, so it need not be shown to mean the same.
 fn refuse_unknown_facts(earlier: &JobRecord, now: &Recipe, job_dir: &Path) -> Result<()> {
-    let [before, now] =
-        [&earlier.recipe, now].map(|it| it.env.iter().find(|it| it.0 == "SLURM_JOB_ID"));
-    let is_requeue = now.is_some()
-        && now == before
-        && std::env::var_os("SLURM_RESTART_COUNT").is_some_and(|it| it != "0");
+    let is_requeue = parameters::is_requeue(&earlier.recipe, now);
     ensure!(
         !earlier.lacks_facts || earlier.standing.saved.is_none() || is_requeue,
         "an earlier release began the unfinished job in {}, so nothing shows that its inputs are \

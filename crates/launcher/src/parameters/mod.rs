@@ -3,6 +3,8 @@
 //! A job keeps its first environment, and nothing shows which variables it has read. So its command
 //! goes on only with the same ones, but for those that differ between any two submissions.
 
+mod search_path;
+
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::fs;
@@ -18,8 +20,9 @@ const OF_THE_OCCASION: &str = "_ COLORTERM COLUMNS DBUS_* DISPLAY EDITOR HISTCON
     SBATCH_* SGE_* SHLVL SLURM* SRUN_* SSH_* STY TERM TERMCAP TESSELLATE_* TMOUT TMP TMPDIR TMUX* \
     VISUAL WINDOWID XDG_*";
 /// These follow the allocation, unless a loop sets them.
-const OF_THE_ALLOCATION: &str = "*_CORES *CPUS *THREADS CORES NCORES NUMCORES CUDA_VISIBLE_DEVICES \
-    JOBID *_TMPDIR LOCAL_SCRATCH SCRATCH SCRATCHDIR SCRATCH_DIR TEMPDIR TEMP_DIR TMP_DIR";
+const OF_THE_ALLOCATION: &str = "*_CORES *CPUS *THREADS CORES NCORES NUMCORES *_VISIBLE_DEVICES \
+    GPU_DEVICE_ORDINAL ZE_AFFINITY_MASK JOBID *_TMPDIR LOCAL_SCRATCH SCRATCH SCRATCHDIR SCRATCH_DIR \
+    TEMPDIR TEMP_DIR TMP_DIR";
 
 /// Some names are also plain words, as for a temperature or a host's genome. Then the value decides.
 pub fn may_be_parameter(env: &[(OsString, OsString)], name: &OsStr) -> bool {
@@ -54,7 +57,18 @@ pub(crate) fn that_differ(earlier: &Recipe, now: &Recipe, site: &Site) -> Vec<Os
     let may_be_loop = is_other_file || is_pipe && !site.output_is_log;
     let mut names = differences(&earlier.env, &now.env);
     names.retain(|it| may_be_loop || !is_among(it, OF_THE_ALLOCATION));
+    if is_requeue(earlier, now) && !is_other_file {
+        let values = |name: &OsStr| [earlier, now].map(|it| value(&it.env, name));
+        names.retain(|it| !search_path::finds_the_same(it, values(it)));
+    }
     names
+}
+
+/// Whether Slurm has started the very submission again that began the job.
+pub(crate) fn is_requeue(earlier: &Recipe, now: &Recipe) -> bool {
+    let [old_id, new_id] = [earlier, now].map(|it| value(&it.env, "SLURM_JOB_ID".as_ref()));
+    let restarts = value(&now.env, "SLURM_RESTART_COUNT".as_ref());
+    new_id.is_some() && old_id == new_id && restarts.is_some_and(|it| it != "0")
 }
 
 fn differences(before: &[(OsString, OsString)], after: &[(OsString, OsString)]) -> Vec<OsString> {
