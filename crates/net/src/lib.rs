@@ -7,22 +7,24 @@
 //! - A [`Mesh`] is one process's connections to the rest of its job. It dials them on demand, or is
 //!   handed them by the node's daemon through a [`Hatch`]. On the launcher's machine, a [`Line`] is
 //!   a short cut through shared memory.
+//!
+//! Whoever sends many bytes, in either layer, is paced by [`bulk`].
 
+pub mod bulk;
 mod error;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod hatch;
 mod mesh;
-mod packing;
 mod secure;
 
+pub use bulk::{Packing, pack, unpack};
 pub use error::Error;
 pub use hatch::Hatch;
 pub use mesh::{
     Handler, HungUp, Introduction, IoThreads, Knock, Lane, Limits, Line, Loss, Membership, Mesh,
     Polled, Receiver, Seat, SlowLink, Switchboard, monotonic_now,
 };
-pub use packing::{Packing, pack, unpack};
 pub use secure::{Credentials, Gate, Handover, Key, MAX_MESSAGE_BYTES, Purpose, Session};
 
 /// Reads a message that was sent with [`Mesh::send`]. It may borrow from `bytes`.

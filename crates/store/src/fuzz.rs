@@ -6,13 +6,13 @@
 use std::net::TcpListener;
 use std::thread;
 
-use serde_bytes::Bytes;
+use tessellate_net::bulk::{Priority, Stream};
 use tessellate_net::{Credentials, Gate, Key, Purpose, Session};
 use tessellate_types::{Epoch, JobId};
 
 use crate::client::{Relay, Routine};
 use crate::disk::{Directory, format};
-use crate::request::{Answer, Piece, Request, TRANSFER_PATIENCE};
+use crate::request::{Answer, Request, TRANSFER_PATIENCE};
 use crate::{Cause, Ledger, Machine, Store};
 
 const JOB: JobId = JobId(1);
@@ -103,8 +103,9 @@ fn make(mut session: Session, request: &Request, data: &[u8]) -> Result<(), tess
     match (request, is_granted(&mut session)?) {
         (Request::Draft(_), true) => session.send(&())?,
         (Request::Put { .. }, true) => {
-            session.send(&Some(Bytes::new(data)))?;
-            session.send(&Piece::None)?;
+            let mut stream = Stream::<Cause>::new(session, Priority::Demand);
+            let _ = stream.write(data).and_then(|()| stream.end()).and_then(|()| stream.confirm());
+            return Ok(());
         }
         _ => return Ok(()),
     }

@@ -15,6 +15,7 @@
 //! A store is named by its daemon's `HOST:PORT`.
 
 mod client;
+mod copying;
 mod disk;
 mod error;
 #[cfg(any(test, fuzzing))]

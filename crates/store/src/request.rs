@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 use tessellate_protocol::commit::{Ledger, Mark, Sweep};
 use tessellate_sys::Disk;
 use tessellate_types::{Epoch, JobId, Segment};
@@ -14,8 +13,6 @@ use tessellate_types::{Epoch, JobId, Segment};
 use crate::client::Relay;
 use crate::{Cause, Machine};
 
-/// The most data in one message.
-pub const PIECE_BYTES: usize = 1 << 20;
 /// How long a transfer may make no progress. It covers a sync on a slow disk.
 pub const TRANSFER_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -33,7 +30,7 @@ pub enum Request {
     Witness(JobId, Epoch, u64),
     Collect(JobId, Sweep),
     Forget(JobId, Epoch),
-    /// Answered with the bytes, at most [`PIECE_BYTES`] of them.
+    /// Answered with the bytes, at most a [piece](tessellate_net::bulk::PIECE_BYTES) of them.
     Read {
         segment: Segment,
         offset: u64,
@@ -42,14 +39,13 @@ pub enum Request {
     /// Answered with the path of a draft, for a client on this machine to write and sync. It then
     /// sends `()`, which is answered once the draft is the segment.
     Draft(Segment),
-    /// Answered at once. [`Piece`]s follow, which are answered when they end or fail, and
-    /// whenever one is empty.
+    /// Answered at once. A [stream](tessellate_net::bulk::Stream) of the segment follows.
     Put {
         segment: Segment,
         by: Epoch,
         is_copy: bool,
     },
-    /// Answered with a series of [`Progress`].
+    /// Answered with a series of [`Progress`]. The client paces it: each `()` lets one piece go.
     Copy {
         segment: Segment,
         by: Epoch,
@@ -60,13 +56,12 @@ pub enum Request {
     Trial(JobId),
 }
 
-/// The next bytes of a segment, or `None` after the last.
-pub type Piece = Option<ByteBuf>;
-
 #[derive(Serialize, Deserialize)]
 pub enum Progress {
-    /// A batch has arrived. The next is sent when the client says `()`.
-    Moving,
+    /// The other store is ready for this many bytes.
+    Begun(u64),
+    /// It has this many of them.
+    Arrived(u64),
     Done,
     FailedThere(Cause),
 }

@@ -1,22 +1,24 @@
 //! The daemon's side: one thread for each client.
 
-use std::io::{self, BufReader};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, fs, thread};
 
-use rustix::fs::{Advice, StatVfsMountFlags, fadvise, statvfs};
+use rustix::fs::{StatVfsMountFlags, statvfs};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tessellate_net::bulk::{self, PIECE_BYTES};
 use tessellate_net::{Credentials, Session, encode};
 use tessellate_protocol::commit::Sweep;
 use tessellate_sys::Disk;
 use tessellate_types::{Epoch, JobId, Segment};
 
-use crate::client::{Relay, Routine, Successes, Upload};
-use crate::disk::{Directory, Spool, format, uncache_behind};
-use crate::request::{Answer, PIECE_BYTES, Piece, Progress, Request, TRANSFER_PATIENCE};
+use crate::client::{Relay, Routine, Successes};
+use crate::copying::{self, Stop};
+use crate::disk::{Directory, Spool};
+use crate::request::{Answer, Progress, Request, TRANSFER_PATIENCE};
 use crate::scrub::Scrubber;
 use crate::trial::write_sample;
 use crate::{Cause, Client, Inventory};
@@ -49,18 +51,6 @@ pub struct Store {
     machine: Machine,
     /// For copying to other stores.
     credentials: Credentials,
-}
-
-/// Why a copy stopped.
-enum Stop {
-    Here(Cause),
-    There(Cause),
-}
-
-impl From<Cause> for Stop {
-    fn from(cause: Cause) -> Stop {
-        Stop::Here(cause)
-    }
 }
 
 impl Store {
@@ -141,17 +131,10 @@ impl Store {
                 let outcome = self.lend_draft(session, segment);
                 session.send(&outcome)
             }
-            Request::Put { segment, by, is_copy } => {
-                let outcome = self.take_in(session, segment, by, is_copy);
-                session.send(&outcome)?;
-                // Hanging up on unread pieces would reset the connection, and lose the reason.
-                while outcome.is_err() {
-                    session.receive::<Piece>()?;
-                }
-                Ok(())
-            }
+            Request::Put { segment, by, is_copy } => self.take_in(session, segment, by, is_copy),
             Request::Copy { segment, by, to } => {
-                let outcome = match self.copy(session, segment, by, &to) {
+                let client = Client::new(self.credentials.clone(), segment.job, by);
+                let outcome = match copying::send(&self.directory, session, &client, segment, &to) {
                     Ok(()) => Ok(Progress::Done),
                     Err(Stop::There(cause)) => Ok(Progress::FailedThere(cause)),
                     Err(Stop::Here(cause)) => Err(cause),
@@ -159,7 +142,11 @@ impl Store {
                 if let Err(Cause::Damaged | Cause::Disk(_)) = outcome {
                     self.scrubber.note_damaged(segment);
                 }
-                session.send(&outcome)
+                session.send(&outcome)?;
+                // Hanging up on unread credit would reset the connection, and lose the outcome.
+                loop {
+                    session.receive::<()>()?;
+                }
             }
         }
     }
@@ -219,43 +206,26 @@ impl Store {
         segment: Segment,
         by: Epoch,
         is_copy: bool,
-    ) -> Answer<()> {
+    ) -> Result<(), tessellate_net::Error> {
         let shelf = self.directory.job(segment.job);
-        shelf.admit(segment, by, is_copy)?;
-        let draft = self.directory.draft()?;
-        let spool = Spool::new(draft.reopen()?)?;
-        session.send(&Answer::Ok(()))?;
-        while let Some(piece) = session.receive::<Piece>()? {
-            if piece.is_empty() {
-                session.send(&Answer::Ok(()))?;
-            }
-            spool.append(&piece)?;
-            spool.pace();
-        }
-        spool.finish()?;
-        shelf.publish(draft, segment, by, is_copy)?;
-        self.scrubber.note_new(segment);
-        Ok(())
-    }
-
-    fn copy(&self, asker: &mut Session, segment: Segment, by: Epoch, to: &str) -> Result<(), Stop> {
-        let file = self.directory.open(segment).map_err(Cause::from)?;
-        let client = Client::new(self.credentials.clone(), segment.job, by);
-        let mut upload = Upload::begin(&client, to, segment, true).map_err(Stop::There)?;
-        let _ = fadvise(&file, 0, None, Advice::Sequential);
-        let mut unreported = 0;
-        format::check_while_copying(BufReader::new(&file), |bytes| {
-            upload.write(bytes).map_err(Stop::There)?;
-            unreported += bytes.len();
-            if unreported >= 4 * PIECE_BYTES {
-                unreported = 0;
-                uncache_behind(&file);
-                upload.await_arrival().map_err(Stop::There)?;
-                asker.send(&Answer::Ok(Progress::Moving)).map_err(Cause::from)?;
-                asker.receive::<()>().map_err(Cause::from)?;
-            }
-            Ok::<(), Stop>(())
-        })?;
-        upload.end().and_then(|()| upload.confirm()).map_err(Stop::There)
+        let begin = || -> Answer<_> {
+            shelf.admit(segment, by, is_copy)?;
+            let draft = self.directory.draft()?;
+            Ok((Spool::new(draft.reopen()?)?, draft))
+        };
+        let begun = begin();
+        session.send(&begun.as_ref().map(drop))?;
+        let Ok(begun) = begun else { return Ok(()) };
+        bulk::take_in(
+            session,
+            begun,
+            |(spool, _), piece| spool.append(piece).map(|()| spool.pace()),
+            |(spool, draft)| {
+                spool.finish()?;
+                shelf.publish(draft, segment, by, is_copy)?;
+                self.scrubber.note_new(segment);
+                Ok(())
+            },
+        )
     }
 }

@@ -23,7 +23,6 @@ use tessellate_wire::{
 };
 
 use super::leases::Leases;
-use super::origin::bulk::BulkSender;
 use super::roster::Roster;
 use crate::board::Order;
 use crate::control::NodeStatus;
@@ -81,7 +80,6 @@ pub struct Job {
     pub save_stall: Mutex<Duration>,
     /// Held while a checkpoint is confirmed, so that the end of the epoch does not overlap that.
     is_current: Mutex<bool>,
-    bulk: Arc<BulkSender>,
     leases: Mutex<Leases>,
     watch: Watch,
     warnings: Mutex<Vec<String>>,
@@ -91,7 +89,6 @@ pub struct Job {
 impl Job {
     pub fn new(mesh: Mesh, keeper: Arc<Keeper>, watch: Watch, events: Sender<Event>) -> Job {
         Job {
-            bulk: Arc::new(BulkSender::new(mesh.clone())),
             usage: Mutex::new(vec![Usage::default(); mesh.nodes().into()]),
             leases: Mutex::new(Leases::new(mesh.nodes())),
             mesh,
@@ -251,11 +248,12 @@ impl Job {
     fn on_call(&self, from: NodeId, id: CallId, caller: Caller, call: Call) {
         // We may have been paused, and replaced, since the call was made.
         self.keeper.await_lease();
-        let (mesh, bulk) = (self.mesh.clone(), self.bulk.clone());
+        let mesh = self.mesh.clone();
         self.origin().submit(CallKey(from, id.0), caller, call, move |result| {
             let reply = ToWorker::Reply(id, result);
+            let packed = |packing, bytes, len| ToWorker::Packed { packing, bytes, len };
             match encoded_size(&reply) > LARGEST_URGENT_REPLY {
-                true => bulk.send(from, &reply),
+                true => mesh.send_or_pack(from, &reply, packed),
                 false => mesh.send(from, Lane::Urgent, &reply),
             }
         });

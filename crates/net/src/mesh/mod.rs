@@ -8,9 +8,8 @@
 //! new connection takes up each [stream] where the last left it. So messages arrive once and in
 //! order, and a break is only a delay.
 //!
-//! Lock order: an [`Inbox`], whatever the handler takes, then an [`Outbox`], then the pollers or the backlog.
+//! Lock order: an [`Inbox`], whatever the handler takes, then an [`Outbox`], then the pollers or the credits.
 
-mod backlog;
 mod batch;
 mod clock;
 mod connect;
@@ -21,6 +20,7 @@ mod line;
 mod loss;
 mod membership;
 mod outbox;
+mod packed;
 mod poller;
 mod receiver;
 mod routes;
@@ -47,8 +47,8 @@ pub use membership::{Membership, Seat};
 pub use receiver::{Polled, Receiver};
 pub use slow_link::SlowLink;
 
+use crate::bulk::{Bulk, Packers};
 use crate::{Credentials, Error, Hatch, encoded_size};
-use backlog::Backlog;
 use batch::Unsent;
 use clock::Clock;
 use header::Kind;
@@ -113,7 +113,8 @@ struct Shared {
     unsent: Unsent,
     /// The channels that upkeep has yet to hear of.
     newly_used: Mutex<Vec<usize>>,
-    backlog: Arc<Backlog>,
+    bulk: Arc<Bulk>,
+    packers: Packers,
     /// From when it starts until it is closed.
     pollers: Mutex<Option<Pollers>>,
     closed: AtomicBool,
@@ -140,6 +141,8 @@ struct Channel {
     /// There may be more to read, and no interrupt will say so.
     has_more: AtomicBool,
     tally: Tally,
+    /// For messages that may be packed. Those that are ready together would otherwise all find the link idle.
+    turn: Mutex<()>,
 }
 
 impl Mesh {
@@ -217,9 +220,13 @@ impl Mesh {
         self.0.membership.limits
     }
 
+    pub fn bulk(&self) -> &Arc<Bulk> {
+        &self.0.bulk
+    }
+
     /// Whether work that would send on the bulk lane should be put off.
     pub fn is_congested(&self) -> bool {
-        self.0.backlog.is_full()
+        self.0.bulk.credits.is_full()
     }
 
     /// No earlier than any reading that was taken before a delivered message was sent.
@@ -254,7 +261,7 @@ impl Mesh {
             Some(shaper) => Kind::Delayed(shaper.depart(lane, encoded_size(message))),
         };
         outbox.push(tally, shared.clock.stamp(), kind, message);
-        if lane == Lane::Bulk && shared.backlog.is_half_full() {
+        if lane == Lane::Bulk && shared.bulk.credits.is_half_full() {
             outbox.signal(tally, Kind::Ping);
         }
         shared.demand(route, &mut outbox);
@@ -263,7 +270,7 @@ impl Mesh {
 
     /// How many bytes of the bulk lane have yet to arrive, at all peers together.
     pub fn backlog(&self) -> u64 {
-        self.0.backlog.bytes() + self.0.shaper.as_ref().map_or(0, Shaper::backlog)
+        self.0.bulk.credits.bytes() + self.0.shaper.as_ref().map_or(0, Shaper::backlog)
     }
 
     /// In this epoch, with framing but without what was sent again.

@@ -8,21 +8,21 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{SendFlags, send};
 use serde::Serialize;
 
-use super::backlog::Backlog;
 use super::clock::Stamp;
 use super::header::{Header, Kind};
 use super::inbox::{Feed, Tally};
 use super::poller::Watch;
 use super::stream::Stream;
 use crate::Session;
+use crate::bulk::credits::Credits;
 use crate::secure::frame::Cipher;
 
 #[derive(Default)]
 pub struct Outbox {
     /// Made on first use.
     stream: Option<Stream>,
-    /// Only on the bulk lane, with our part of it.
-    backlog: Option<Arc<Backlog>>,
+    /// Only on the bulk lane, with our part of them.
+    credits: Option<Arc<Credits>>,
     charged: u64,
     /// Where the last frame ends that must be acknowledged.
     awaited: u64,
@@ -66,8 +66,8 @@ struct Connection {
 }
 
 impl Outbox {
-    pub fn new(backlog: Option<Arc<Backlog>>) -> Outbox {
-        Outbox { backlog, ..Outbox::default() }
+    pub fn new(credits: Option<Arc<Credits>>) -> Outbox {
+        Outbox { credits, ..Outbox::default() }
     }
 
     pub fn is_connected(&self) -> bool {
@@ -148,8 +148,8 @@ impl Outbox {
     }
 
     fn set_charge(&mut self, bytes: u64) {
-        if let Some(backlog) = self.backlog.as_ref().filter(|_| bytes != self.charged) {
-            backlog.adjust(std::mem::replace(&mut self.charged, bytes), bytes);
+        if let Some(credits) = self.credits.as_ref().filter(|_| bytes != self.charged) {
+            credits.adjust(std::mem::replace(&mut self.charged, bytes), bytes);
         }
     }
 
@@ -174,7 +174,7 @@ impl Outbox {
     }
 
     fn stream(&mut self) -> &mut Stream {
-        self.stream.get_or_insert_with(|| Stream::new(self.backlog.clone()))
+        self.stream.get_or_insert_with(|| Stream::new(self.credits.clone()))
     }
 
     /// Takes the place of any other connection, and starts again from the last acknowledgement.

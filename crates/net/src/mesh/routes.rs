@@ -6,7 +6,6 @@ use std::sync::{Arc, mpsc};
 use antidote::Mutex;
 use tessellate_types::NodeId;
 
-use super::backlog::Backlog;
 use super::batch::Unsent;
 use super::clock::Clock;
 use super::header::Kind;
@@ -14,6 +13,7 @@ use super::inbox::Tally;
 use super::outbox::Outbox;
 use super::slow_link::Shaper;
 use super::{Channel, Lane, Membership, Route, Shared};
+use crate::bulk::{Bulk, Packers};
 use crate::{Credentials, Hatch, Session};
 
 impl Shared {
@@ -25,8 +25,9 @@ impl Shared {
         hatch: Option<Hatch>,
     ) -> Shared {
         let nodes = membership.addresses.len().try_into().expect("node ids have 16 bits");
-        let backlog = Arc::new(Backlog::new(membership.limits.queued_bytes));
-        let outbox = |lane| Mutex::new(Outbox::new((lane == Lane::Bulk).then(|| backlog.clone())));
+        let bulk = Arc::new(Bulk::new(membership.limits.queued_bytes));
+        let outbox =
+            |lane| Mutex::new(Outbox::new((lane == Lane::Bulk).then(|| bulk.credits.clone())));
         let channels: Vec<_> = NodeId::all(nodes)
             .chain([NodeId::LAUNCHER])
             .flat_map(|peer| Lane::ALL.map(|lane| Route { peer, lane }))
@@ -36,6 +37,7 @@ impl Shared {
                 inbox: Mutex::default(),
                 has_more: AtomicBool::new(false),
                 tally: Tally::default(),
+                turn: Mutex::default(),
             })
             .collect();
         let (to_dial, dial_queue) = mpsc::channel();
@@ -49,7 +51,8 @@ impl Shared {
             unsent: Unsent::new(channels.len()),
             channels,
             newly_used: Mutex::default(),
-            backlog,
+            bulk,
+            packers: Packers::default(),
             pollers: Mutex::default(),
             closed: AtomicBool::new(false),
             hatch,

@@ -10,8 +10,8 @@ use serde::Serialize;
 use serde_bytes::Bytes;
 use tessellate_types::JobTime;
 
-use super::backlog::{Backlog, keep_if_room};
 use super::header::{Header, Kind, Preamble};
+use crate::bulk::credits::{Credits, keep_if_room};
 use crate::encode;
 use crate::secure::frame::{self, Cipher, random_key};
 
@@ -29,13 +29,13 @@ pub struct Stream {
     end: u64,
     spare: Vec<Vec<u8>>,
     /// Where a bulk stream's chunks come from and go.
-    backlog: Option<Arc<Backlog>>,
+    credits: Option<Arc<Credits>>,
 }
 
 impl Stream {
-    pub fn new(backlog: Option<Arc<Backlog>>) -> Stream {
+    pub fn new(credits: Option<Arc<Credits>>) -> Stream {
         let (key, chunks, spare) = (random_key(), VecDeque::new(), Vec::new());
-        Stream { key, sealer: Cipher::new(key), chunks, end: 0, spare, backlog }
+        Stream { key, sealer: Cipher::new(key), chunks, end: 0, spare, credits }
     }
 
     pub fn end(&self) -> u64 {
@@ -60,7 +60,7 @@ impl Stream {
     /// Returns whether the message fitted one frame.
     fn try_push(&mut self, stamp: JobTime, header: Header, message: &impl Serialize) -> bool {
         if self.chunks.back().is_none_or(|(_, chunk)| chunk.len() >= CHUNK_BYTES) {
-            let shared = self.backlog.as_ref().map(|it| it.empty_chunk());
+            let shared = self.credits.as_ref().map(|it| it.empty_chunk());
             self.chunks.push_back((self.end, shared.or(self.spare.pop()).unwrap_or_default()));
         }
         let (_, chunk) = self.chunks.back_mut().expect("there is one now");
@@ -81,8 +81,8 @@ impl Stream {
     pub fn forget_before(&mut self, position: u64) {
         let is_over = |(start, chunk): &mut (u64, Vec<u8>)| *start + chunk.len() as u64 <= position;
         while let Some((_, chunk)) = self.chunks.pop_front_if(is_over) {
-            match &self.backlog {
-                Some(backlog) => backlog.release(chunk),
+            match &self.credits {
+                Some(credits) => credits.release(chunk),
                 None => keep_if_room(&mut self.spare, chunk, SPARE_BYTES),
             }
         }

@@ -1,5 +1,6 @@
 //! Calls to stores. Each has a connection of its own, so a dead store holds up only its callers.
 
+mod copy;
 mod reader;
 mod relay;
 mod upload;
@@ -7,7 +8,7 @@ mod writer;
 
 use std::collections::BTreeSet;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tessellate_net::{Credentials, Limits, Purpose, Session};
@@ -16,10 +17,10 @@ use tessellate_types::{Author, Block, Checkpoint, Epoch, JobId, Segment};
 
 pub use reader::{Catalog, Reader};
 pub use relay::{Relay, Routine, Successes};
-pub use upload::{RemoteWriter, Upload};
+pub use upload::{RemoteWriter, Upload, upload};
 pub use writer::{Home, Writer};
 
-use crate::request::{Answer, Progress, Request, TRANSFER_PATIENCE};
+use crate::request::{Answer, Request, TRANSFER_PATIENCE};
 use crate::{Cause, Error, Inventory};
 
 /// A call whose connection drops is made this many times in all.
@@ -121,40 +122,6 @@ impl Client {
     /// Deletes all of the job's segments. If it had anything there, it can never write there again.
     pub fn forget(&self, store: &str) -> Result<(), Error> {
         self.call(store, &Request::Forget(self.job, self.epoch))
-    }
-
-    /// Has one store send a segment straight to another, and returns once that has synced it.
-    /// A damaged copy is never passed on, and one at `to` is replaced.
-    pub fn copy(&self, segment: Segment, from: &str, to: &str) -> Result<(), Error> {
-        self.copy_paced(segment, from, to, |_| Ok(()))
-    }
-
-    /// The same. `pace` hears how long each batch took to arrive, and nothing is sent until it returns.
-    fn copy_paced(
-        &self,
-        segment: Segment,
-        from: &str,
-        to: &str,
-        pace: impl Fn(Duration) -> Answer<()>,
-    ) -> Result<(), Error> {
-        let attempt = || -> Answer<Result<(), Error>> {
-            let mut session = self.dial(from)?;
-            // Longer than `from` waits for `to`, so that the right one is blamed.
-            wait_up_to(&session, TRANSFER_PATIENCE + self.patience)?;
-            session.send(&Request::Copy { segment, by: self.epoch, to: to.into() })?;
-            loop {
-                let began = Instant::now();
-                match answer(&mut session)? {
-                    Progress::Moving => {
-                        pace(began.elapsed())?;
-                        session.send(&())?;
-                    }
-                    Progress::Done => return Ok(Ok(())),
-                    Progress::FailedThere(cause) => return Ok(Err(cause.at(to))),
-                }
-            }
-        };
-        persist(|| attempt().map_err(|cause| cause.at(from))?)
     }
 
     /// Begins a segment at each of `stores`, for a process that has none of its own.

@@ -1,69 +1,22 @@
 //! Sends segments over the network.
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use serde_bytes::Bytes;
-use tessellate_net::Session;
+use tessellate_net::bulk::{PIECE_BYTES, Priority, Stream};
 use tessellate_types::{Block, Segment};
 
-use super::{Client, answer, ask, wait_up_to};
-use crate::Error;
+use super::{Client, ask, wait_up_to};
 use crate::disk::format;
-use crate::request::{Answer, PIECE_BYTES, Piece, Request};
+use crate::request::{Answer, Request};
+use crate::{Cause, Error};
 
-/// A segment on its way to one store. If this is dropped early, the store keeps nothing.
-pub struct Upload {
-    session: Session,
-    piece: Vec<u8>,
-}
+/// A segment on its way to one store, which confirms once it has synced it. If this is dropped
+/// early, the store keeps nothing.
+pub type Upload = Stream<Cause>;
 
-impl Upload {
-    pub fn begin(client: &Client, store: &str, segment: Segment, is_copy: bool) -> Answer<Upload> {
-        let mut session = client.dial(store)?;
-        ask::<()>(&mut session, &Request::Put { segment, by: client.epoch, is_copy })?;
-        wait_up_to(&session, client.transfer_patience)?;
-        Ok(Upload { session, piece: Vec::new() })
-    }
-
-    pub fn write(&mut self, mut bytes: &[u8]) -> Answer<()> {
-        while !bytes.is_empty() {
-            let (fits, rest) = bytes.split_at(bytes.len().min(PIECE_BYTES - self.piece.len()));
-            self.piece.extend_from_slice(fits);
-            bytes = rest;
-            if self.piece.len() == PIECE_BYTES {
-                self.send_piece()?;
-            }
-        }
-        Ok(())
-    }
-
-    pub fn end(&mut self) -> Answer<()> {
-        if !self.piece.is_empty() {
-            self.send_piece()?;
-        }
-        Ok(self.session.send(&Piece::None)?)
-    }
-
-    /// Waits until the pieces that have been sent are off the network.
-    pub fn await_arrival(&mut self) -> Answer<()> {
-        self.session.send(&Some(Bytes::new(&[])))?;
-        answer(&mut self.session)
-    }
-
-    /// Waits until the store has synced it.
-    pub fn confirm(&mut self) -> Answer<()> {
-        answer(&mut self.session)
-    }
-
-    fn send_piece(&mut self) -> Answer<()> {
-        // A store that answers early has failed.
-        let mut socket = [PollFd::new(&self.session, PollFlags::IN)];
-        if poll(&mut socket, Some(&Timespec::default())) == Ok(1) {
-            self.confirm()?;
-        }
-        self.session.send(&Some(Bytes::new(&self.piece)))?;
-        self.piece.clear();
-        Ok(())
-    }
+pub fn upload(client: &Client, store: &str, segment: Segment, is_copy: bool) -> Answer<Upload> {
+    let mut session = client.dial(store)?;
+    ask::<()>(&mut session, &Request::Put { segment, by: client.epoch, is_copy })?;
+    wait_up_to(&session, client.transfer_patience)?;
+    Ok(Stream::new(session, Priority::Demand))
 }
 
 /// Writes a segment to two stores at once. If it is dropped early, neither keeps anything.
@@ -81,7 +34,7 @@ impl RemoteWriter {
         segment: Segment,
         stores: impl IntoIterator<Item = &'a str>,
     ) -> Result<RemoteWriter, Error> {
-        let begin = |store: &str| match Upload::begin(client, store, segment, false) {
+        let begin = |store: &str| match upload(client, store, segment, false) {
             Ok(upload) => Ok((store.into(), upload)),
             Err(cause) => Err(cause.at(store)),
         };

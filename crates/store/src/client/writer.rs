@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tessellate_net::Session;
+use tessellate_net::bulk::{Burst, Priority};
 use tessellate_sys::ours;
 use tessellate_types::{Author, Block, Checkpoint, NodeId, Segment};
 
@@ -120,7 +120,7 @@ impl Writer {
         }
     }
 
-    /// Ends all pacing, and the second copy after its present batch. Returns the error to report.
+    /// Ends all pacing, and the second copy after its present burst. Returns the error to report.
     pub fn abandon(&self) -> Error {
         self.is_abandoned.store(true, Relaxed);
         if let Draft::Here { spool, .. } = &self.draft {
@@ -132,16 +132,24 @@ impl Writer {
     /// Returns once the first store and `replica` have both synced the segment. If the error names
     /// the replica, it can be called again with another. Nothing may be appended meanwhile or later.
     pub fn finish(&self, replica: &str) -> Result<(), Error> {
-        self.finish_paced(replica, drop)
+        self.finish_with(&Priority::Demand, replica, drop)
     }
 
-    /// The same. `pace` hears how long each batch took to arrive, and nothing is sent until it returns.
-    pub fn finish_paced(&self, replica: &str, pace: impl Fn(Duration)) -> Result<(), Error> {
-        let goes_on = || (!self.is_abandoned.load(Relaxed)).then_some(()).ok_or(Cause::Abandoned);
+    /// The same, with a priority for the second copy. Nothing is sent until `on_burst` returns.
+    pub fn finish_with(
+        &self,
+        priority: &Priority,
+        replica: &str,
+        on_burst: impl Fn(Burst),
+    ) -> Result<(), Error> {
+        let goes_on = || match self.is_abandoned.load(Relaxed) {
+            true => Err(Cause::Abandoned.at(&self.store)),
+            false => Ok(()),
+        };
         self.published.get_or_init(|| self.publish()).clone()?;
-        goes_on().map_err(|cause| cause.at(&self.store))?;
-        self.client.copy_paced(self.segment, &self.store, replica, |took| {
-            pace(took);
+        goes_on()?;
+        self.client.copy_with(priority, self.segment, [&self.store, replica], |burst| {
+            on_burst(burst);
             goes_on()
         })
     }

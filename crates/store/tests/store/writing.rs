@@ -2,9 +2,11 @@ use std::cell::Cell;
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use tessellate_net::bulk::{Bulk, Priority};
 use tessellate_store::{Author, Cause, Checkpoint, Error, Mark, Reader, Routine};
 use tessellate_types::NodeId;
 
@@ -44,6 +46,11 @@ fn a_block_may_be_empty_or_larger_than_any_message() {
     }
 }
 
+/// On a link that is always busy.
+fn background() -> Priority {
+    Priority::Background(Arc::new(Bulk::new(0)))
+}
+
 #[test]
 fn the_second_copy_goes_no_faster_than_its_writer_lets_it() {
     let site = Site::of(2);
@@ -55,7 +62,7 @@ fn the_second_copy_goes_no_faster_than_its_writer_lets_it() {
         assert_eq!(site.segments(1), []);
         batches.set(batches.get() + 1);
     };
-    writer.finish_paced(&site.stores[1], rest).unwrap();
+    writer.finish_with(&background(), &site.stores[1], rest).unwrap();
     assert_eq!((batches.get(), site.segments(1)), (2, vec![writer.segment()]));
 }
 
@@ -74,7 +81,7 @@ fn an_abandoned_copy_ends_with_its_batch() {
     let site = Site::of(2);
     let writer = site.home(0, 0).writer(Checkpoint(1)).unwrap();
     writer.append(&data(1, 9 << 20)).unwrap();
-    let outcome = writer.finish_paced(&site.stores[1], |_| drop(writer.abandon()));
+    let outcome = writer.finish_with(&background(), &site.stores[1], |_| drop(writer.abandon()));
     assert_eq!(outcome, failure(&site.stores[0], Cause::Abandoned));
     site.assert_tidy();
     assert_eq!(site.segments(1), []);

@@ -50,6 +50,8 @@ pub struct Parts {
 
 /// The thread that takes the launcher's steps, one after another.
 pub fn serve(parts: &'static Parts, store: Home, steps: Receiver<Step>) {
+    let Parts { link, memory, .. } = *parts;
+    link.mesh.bulk().watch_demand(|| link.cores.has_free() && memory.frames.awaited() > 0);
     let (round, saving, shares, last_saved) = Default::default();
     let mut checkpointer = Checkpointer { parts, store, round, saving, shares, last_saved };
     steps.into_iter().for_each(|step| checkpointer.take(step));

@@ -1,11 +1,12 @@
+use std::iter;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
-use std::{iter, thread};
 
 use parking_lot::{Condvar, Mutex};
+use tessellate_net::bulk::Priority;
 use tessellate_net::{Packing, pack};
 use tessellate_protocol::coherence::ExtentSnapshot;
 use tessellate_store::{Error, Writer};
@@ -155,13 +156,14 @@ impl Saving {
     }
 
     /// Ends the segment with its `index`, and makes the second copy.
-    fn seal(&self, link: &Link, memory: &Memory, index: &[u8], to: &str) -> Result<Block, Error> {
+    fn seal(&self, link: &Link, index: &[u8], to: &str) -> Result<Block, Error> {
         let block = self.writer.append(index)?;
-        let give_way = |took| {
+        let on_burst = |burst| {
             self.has_advanced.store(true, Relaxed);
-            thread::sleep(self.cost.add_batch(took, wants_link(link, memory)));
+            self.cost.add_burst(burst);
         };
-        self.writer.finish_paced(to, give_way).map(|()| block)
+        let priority = Priority::Background(link.mesh.bulk().clone());
+        self.writer.finish_with(&priority, to, on_burst).map(|()| block)
     }
 
     /// Returns once the node's part is on two machines.
@@ -192,9 +194,7 @@ impl Saving {
 
         let bytes = tessellate_formats::encode(&index);
         let saving = self.clone();
-        link.spawn("save-seal", move || {
-            saving.conclude(saving.seal(link, memory, &bytes, &replica))
-        });
+        link.spawn("save-seal", move || saving.conclude(saving.seal(link, &bytes, &replica)));
         let mut outcome = self.outcome.lock();
         self.has_outcome.wait_while(&mut outcome, |it| it.is_none());
         let block = outcome.take().expect("it was waited for")?;
@@ -221,9 +221,4 @@ impl Saver for Saving {
     fn is_far_behind(&self, copy: u64) -> bool {
         self.waiting.place_of(copy) > 2 * MOST_WAITING
     }
-}
-
-/// A core is idle for want of pages, or other nodes are asking for them faster than they can be sent.
-fn wants_link(link: &Link, memory: &Memory) -> bool {
-    link.cores.has_free() && memory.frames.awaited() > 0 || link.mesh.is_congested()
 }

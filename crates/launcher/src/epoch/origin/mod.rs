@@ -1,5 +1,4 @@
 //! What joins the origin to one epoch's workers.
 
-pub mod bulk;
 pub mod events;
 pub mod lines;

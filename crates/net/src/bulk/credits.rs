@@ -13,16 +13,16 @@ use antidote::Mutex;
 /// allocating.
 const SPARE_BYTES: usize = 6 << 20;
 
-pub struct Backlog {
+pub struct Credits {
     limit: u64,
     /// Sent, and waiting to be acknowledged.
     bytes: AtomicU64,
     spare: Mutex<Vec<Vec<u8>>>,
 }
 
-impl Backlog {
-    pub fn new(limit: u64) -> Backlog {
-        Backlog { limit, bytes: 0.into(), spare: Mutex::default() }
+impl Credits {
+    pub fn new(limit: u64) -> Credits {
+        Credits { limit, bytes: 0.into(), spare: Mutex::default() }
     }
 
     pub fn bytes(&self) -> u64 {
