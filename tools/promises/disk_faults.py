@@ -149,6 +149,6 @@ class DiskFaults:
     def from_copies(self):
         self.confirm(); self.kill_launcher(); shutil.rmtree(self.job)
         if self.random.random() < .6:
-            self.node.down(); self.random.choice([self.node.wipe, self.node.restore])(); self.start_nodes()
+            self.node.down(); self.random.choice([self.node.wipe, self.node.restore])(); self.log('forgot'); self.start_nodes()
         (self.cwd / 'latest.new').unlink(missing_ok=True)
         self.salvaging = True; self.resume('--from-copies'); self.again(); self.salvaging = False

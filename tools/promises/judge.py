@@ -233,6 +233,9 @@ class Judge:
         self.counts['epochs'] += 1
         self.timed()
 
+    def on_forgot(self, e):
+        self.fault['forgot'] = True
+
     def on_struck(self, e):
         self.struck = e
         self.fault.setdefault('struck', e['t'])
@@ -317,7 +320,7 @@ class Judge:
             self.exercised['exec-child'] += 1
         elif '--output-received' in said and self.plan['pipe'] and self.killed or '--keep-new-files' in said and kind == 'from-copies':
             pass
-        elif '--trust-copy' in said and 'cannot rule out a newer' in said and kind == 'from-copies':
+        elif '--trust-copy' in said and 'cannot rule out a newer' in said and kind == 'from-copies' and self.fault.get('forgot'):
             pass
         elif not self.expects('halt'):
             self.broken('finishes', f'it halted: {said}')

@@ -94,6 +94,10 @@ pub enum Event {
         target: String,
         is_second: bool,
     },
+    /// A machine's disk has been emptied, or has gone back to a backup.
+    Forgot {
+        machine: usize,
+    },
     Healed {
         fault: Fault,
     },

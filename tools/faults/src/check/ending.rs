@@ -38,10 +38,13 @@ pub fn check(history: &[Entry], report: &mut Report) -> bool {
                         was_struck(history, |it| it == Fault::OldDirectory)
                     }
                     _ if is_orderly && words.contains(ASKS_FOR_COUNT) => launcher > 0,
-                    _ if is_orderly
-                        && (words.contains(ASKS_FOR_REMOVAL) || asks_for_trust(words)) =>
-                    {
+                    _ if is_orderly && words.contains(ASKS_FOR_REMOVAL) => {
                         was_struck(history, Fault::loses_record)
+                    }
+                    _ if is_orderly && asks_for_trust(words) => {
+                        let has_forgotten = |it: &Entry| matches!(it.event, Event::Forgot { .. });
+                        was_struck(history, Fault::loses_record)
+                            && history[..index].iter().any(has_forgotten)
                     }
                     _ if is_orderly && asks_for_reset(words) => {
                         was_struck(&history[..index], |it| {

@@ -158,6 +158,7 @@ impl Trial {
     }
 
     fn swap_disk(&self, machine: usize, fault: Fault) -> Result<()> {
+        self.job.history.note(Event::Forgot { machine });
         let disk = &self.cluster.machines[machine].disk;
         if fault == OldDisk { disk.restore_backup() } else { disk.erase() }
     }
