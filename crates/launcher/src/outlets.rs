@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use tessellate_origin::{Host, Settings, Trust};
+use tessellate_origin::{Host, Settings, Trust, has_undo_log};
 use tessellate_types::OWN_FAILURE;
 
 use crate::board::Board;
@@ -64,6 +64,9 @@ impl Outlets {
             former.map(|former| refuse_start_without_log(site, former)).transpose()?;
             let host = host(site, keeper, trust)?;
             let standing = keeper.record().standing;
+            if let Some(host) = host.as_ref().filter(|_| standing.saved.is_none()) {
+                host.begin_log(standing.epoch)?;
+            }
             let is_afresh = site.is_rerun && standing.saved.is_none();
             if let Some(host) = host.as_ref().filter(|_| is_afresh) {
                 let undone = host.start_afresh(standing.epoch, warn_user);
@@ -122,7 +125,7 @@ fn refuse_start_without_log(site: &Site, former: &JobRecord) -> Result<()> {
     anyhow::ensure!(
         !(has_begun && starts_again)
             || site.keep_new_files
-            || JobDir::undo_directory(job_dir, former.job).try_exists()?,
+            || has_undo_log(&JobDir::undo_directory(job_dir, former.job))?,
         "the undo log is gone, so nothing shows which files the job has changed, which commands it \
          has run or what it has sent since it started; undo whatever must not happen twice, and \
          use `tessellate resume --keep-new-files`"

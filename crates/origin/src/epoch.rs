@@ -71,6 +71,12 @@ impl Cut {
 }
 
 impl Host {
+    /// For a job with no checkpoint, before anything can fail. From then on a log that is missing
+    /// has been lost.
+    pub fn begin_log(&self, epoch: Epoch) -> Result<()> {
+        undo::begin_log(&self.raise_fence(epoch)?)
+    }
+
     /// Undoes all that a job with no checkpoint has done to files. No origin has had `epoch`.
     /// As with [`Origin::restore`], any earlier one must have retired, and it can be tried again.
     pub fn undo_files(&self, epoch: Epoch, warn: fn(&str)) -> Result<()> {

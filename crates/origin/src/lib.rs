@@ -49,7 +49,7 @@ use tessellate_linux::{Cluster, Interrupted};
 use tessellate_protocol::loan::{Descriptor, Scope, ToBorrower, ToLender};
 use tessellate_sys::child::{Mark, Process, Sent};
 use tessellate_types::{JobTime, NodeId, OWN_FAILURE, Tid, Usage};
-pub use undo::{OUTPUT_LIST, is_set_aside};
+pub use undo::{OUTPUT_LIST, has_undo_log, is_set_aside};
 
 use crate::cancel::Cancel;
 use crate::files::Files;

@@ -1,6 +1,7 @@
 //! Having a file to ourselves for a moment.
 
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::RwLock;
 use std::{io, thread};
 
 use libc::{F_RDLCK, F_SETLEASE, F_UNLCK, F_WRLCK, c_int, fcntl, gettid};
@@ -9,6 +10,15 @@ use crate::{checked, signals};
 
 const F_SETOWN_EX: c_int = 15;
 const F_OWNER_TID: c_int = 0;
+
+/// Shared by the probes that are under way.
+static PROBES: RwLock<()> = RwLock::new(());
+
+/// Does `work` between probes, since one makes an open with `O_NONBLOCK` fail.
+pub fn between_probes<T>(work: impl FnOnce() -> T) -> T {
+    let _alone = PROBES.write();
+    work()
+}
 
 /// While it lasts, nobody else has the file open, and whoever opens it waits. That includes us.
 pub struct Lease<'a>(BorrowedFd<'a>);
@@ -21,6 +31,7 @@ impl Lease<'_> {
 
     /// It would block if anybody has the file open or mapped to write.
     pub fn probe(file: BorrowedFd) -> io::Result<()> {
+        let _probing = PROBES.read();
         Lease::request(file, F_RDLCK, |file| drop(Lease(file)))
     }
 

@@ -9,6 +9,7 @@ use rustix::io::{self, pwrite};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Change, Path, Position, Subject, Timestamp};
 use tessellate_sys::descriptor::set_thread_umask;
+use tessellate_sys::lease::between_probes;
 use tessellate_types::PAGE_SIZE;
 
 use super::description::Kind;
@@ -92,7 +93,14 @@ impl Request<'_> {
 
     fn open_as_is(&self, name: &Name, flags: OFlags, mode: u32) -> Outcome<OwnedFd> {
         let mode = Mode::from_raw_mode(mode);
-        let open = || self.blocking(|| fs::openat(&name.from, &name.path, flags, mode));
+        let attempt = || fs::openat(&name.from, &name.path, flags, mode);
+        let open = || {
+            self.blocking(|| match attempt() {
+                // The lease may have been our own.
+                Err(io::Errno::WOULDBLOCK) => between_probes(attempt),
+                opened => opened,
+            })
+        };
         let creates = flags.contains(OFlags::CREATE) || flags.contains(OFlags::TMPFILE);
         let tracker =
             self.files.tracker().filter(|_| !creates && flags.intersects(OFlags::ACCMODE));

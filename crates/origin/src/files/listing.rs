@@ -1,4 +1,4 @@
-//! RestoredListing directories.
+//! Listing directories.
 //!
 //! An offset in a directory means nothing after a restore, which makes files again and so may move
 //! their entries. So a checkpoint holds a copy of each listing that is under way, and `seekdir` finds

@@ -7,9 +7,9 @@ mod frame;
 mod upgrade;
 
 use std::fs::{self, File};
-use std::io::{Seek, Write};
+use std::io::{self, Seek, Write};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -188,6 +188,19 @@ fn replace(fence: &Fence, name: &str, bytes: &[u8]) -> Result<()> {
 /// `None` if there is no log at all.
 pub fn floor(fence: &Fence) -> Result<Option<Mark>> {
     Ok(read_floor(fence)?.map(|(mark, _)| mark))
+}
+
+/// Whether this undo directory has a log, if only an empty one.
+pub fn has_undo_log(directory: &Path) -> io::Result<bool> {
+    directory.join(FLOOR).try_exists()
+}
+
+/// For a job with no checkpoint.
+pub fn begin_log(fence: &Fence) -> Result<()> {
+    match floor(fence)? {
+        None => set_floor(fence, Mark::default(), |_| true),
+        Some(_) => Ok(()),
+    }
 }
 
 fn set_floor(fence: &Fence, mark: Mark, is_to_stay: impl Fn(&String) -> bool) -> Result<()> {

@@ -40,7 +40,7 @@ pub use file::{EVERYTHING, Held};
 pub use identity::{FileIdentity, Translation};
 pub use inputs::{Finding, Look, Usage, is_name_cache, links_along, possible_names, values_used};
 pub use ledger::Ledger;
-pub use log::{discard_undone, frame, unframe};
+pub use log::{begin_log, discard_undone, frame, has_undo_log, unframe};
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use renaming::Renaming;
 pub use restore::{Plan, Restored, is_left_by_restore, is_set_aside};

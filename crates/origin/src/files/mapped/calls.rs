@@ -62,7 +62,9 @@ impl Request<'_> {
             let mut baselines = mapped.baselines.lock();
             read().inspect(|bytes| baselines.note_read(id, offset, bytes))?
         } else if is_shared && is_watched {
-            mapped.read_pages.read(id, &file, offset, len)?
+            let bytes = mapped.read_pages.read(id, &file, offset, len)?;
+            mapped.note_read(id, self.job);
+            bytes
         } else {
             read()?
         };

@@ -100,12 +100,13 @@ impl Job {
     }
 
     /// Fails if another process has changed one of these pages since the job read it. A child may have,
-    /// since the file is read afresh when that is waited for. No change of the job's is half done.
+    /// if the job has read no newer page: all are read afresh before it hears from that child.
+    /// No change of the job's is half done.
     fn check_read_pages(&self, id: FileId, bytes: Range<u64>) -> Result<()> {
         let mapped = &self.files.mapped;
         if let Some(file) = mapped.reader(id).filter(|_| mapped.read_pages.has_any(id))
             && let Some(since) = mapped.doubted_since(id)
-            && !self.has_had_descendant_since(since)
+            && (mapped.may_be_mixed(id) || !self.has_had_descendant_since(since))
             && let Some(at) = mapped.read_pages.find_changed(id, &file, bytes)
         {
             bail!(changed_under_job(&file, at));

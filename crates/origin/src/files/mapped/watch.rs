@@ -46,6 +46,8 @@ struct Watched {
     is_timed: bool,
     /// When no page that the job had was behind the file.
     right_at: Instant,
+    /// When the job last read a page that may be newer than those that it had.
+    mixed_at: Option<Instant>,
     /// Counts the beginnings and ends of the job's own changes, which spoil a look that they overlap.
     version: u64,
     /// By another process.
@@ -129,6 +131,7 @@ impl MappedFiles {
                 stamp: fstat(&file).ok().map(stamp_of),
                 is_timed: false,
                 right_at: Instant::now(),
+                mixed_at: None,
                 version: 0,
                 is_changed: false,
                 may_be_private: false,
@@ -151,6 +154,24 @@ impl MappedFiles {
         let watch = self.watch.lock();
         let file = watch.files.get(&id)?;
         (!file.is_timed || file.is_changed || file.stamp != stamp).then_some(file.right_at)
+    }
+
+    /// A page of a shared mapping has just been read. Unless the file's times can vouch for the
+    /// others, or no child has lived to change them unseen, the job may now have pages of two ages.
+    pub(super) fn note_read(&self, id: FileId, job: &Job) {
+        let Some(since) = self.doubted_since(id) else { return };
+        let stamp = self.reader(id).and_then(|file| fstat(file).ok()).map(stamp_of);
+        let has_child = job.has_had_descendant_since(since);
+        if let Some(file) = self.watch.lock().files.get_mut(&id)
+            && (has_child || file.is_changed || file.stamp != stamp)
+        {
+            file.mixed_at = Some(Instant::now());
+        }
+    }
+
+    /// Whether it has done so since its pages were last known to be right.
+    pub(super) fn may_be_mixed(&self, id: FileId) -> bool {
+        self.watch.lock().files.get(&id).is_some_and(|it| it.mixed_at >= Some(it.right_at))
     }
 
     /// A thread in its turn has found no private mapping of the file.

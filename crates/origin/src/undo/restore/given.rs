@@ -103,8 +103,9 @@ impl Plan<'_> {
                     // Whoever gave it to us would go on writing to the old inode.
                     ensure!(
                         wanted.names.first().is_some_and(|it| !self.is_written_by_parent(it)),
-                        "another process has it open, so its end cannot be taken off safely: go on \
-                         once that has closed it"
+                        "another process has it open, if only to read it, so its end cannot be taken \
+                         off safely: go on once that has closed it, and with `2>&1` in place of a \
+                         second `>>`"
                     );
                     self.replace_file_in_use(key, &staged, source.as_deref_mut(), events)?
                 }
