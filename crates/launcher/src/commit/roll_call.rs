@@ -12,7 +12,7 @@ use crate::pool::{Member, Name, Pool, is_local};
 use crate::warn_user;
 
 const PATIENCE: Duration = Duration::from_secs(5);
-/// For a node that has been silent for a whole lease already, or has left the job.
+/// For a node that has been silent for a whole lease already, has left the job, or is left out.
 const HASTE: Duration = Duration::from_secs(1);
 
 /// Names the stores of a new job's `members`, or says why they could commit no checkpoint.
@@ -73,7 +73,9 @@ pub fn roll_call(client: &Client, pool: &mut Pool, names: &BTreeSet<Name>) -> An
     // Not over the tree, which would vouch for a node that only we cannot reach.
     let answers = at_each(&names, |name| {
         let (mut client, name) = (client.clone(), name.into());
-        let is_doubtful = pool.silent.contains(&name) || !pool.is_candidate(&name);
+        let is_doubtful = pool.silent.contains(&name)
+            || !pool.is_candidate(&name)
+            || pool.left_out.contains(&name);
         let usual = client.limits.stretch(PATIENCE);
         client.patience = if is_doubtful && pool.is_in_haste { HASTE } else { usual };
         let ask = |address: String| {
