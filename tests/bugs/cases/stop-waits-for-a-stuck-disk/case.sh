@@ -10,7 +10,7 @@ build tick
 mkdir "$dir/s0"
 truncate -s 1G "$dir/disk" && mkfs.ext4 -q "$dir/disk" && mount -o loop "$dir/disk" "$dir/s0" || unsure "cannot mount a loop device"
 trap 'fsfreeze -u "$dir/s0"' EXIT
-start_daemons 3
+start_daemons "${NODES:-3}"
 "$ts" run --hosts "$hosts" --key "$dir/key" --job-dir "$dir/job" --checkpoint-every 1000h -- "$dir/tick" 600 2> >(cat >"$dir/err") & job=$!
 within 30 grep -q tick "$dir/err" || unsure "the program did not start"
 
@@ -22,4 +22,5 @@ fsfreeze -f "$dir/s0" || unsure "cannot freeze the disk"
 ends 120 $job || bug "the job has not stopped 120 s after SIGTERM"
 grep -v tick "$dir/err"
 [ $status = 143 ] || bug "the status was $status"
+[ "${NODES:-3}" = 3 ] || ! grep -q 'left out' "$dir/err" || unsure "the disk was left out"
 holds "the job stopped without that checkpoint"

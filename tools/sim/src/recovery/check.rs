@@ -214,6 +214,7 @@ fn explain(violation: &str, events: &[Event]) -> String {
 mod tests {
     use rayon::prelude::*;
 
+    use super::super::Store;
     use super::super::history::{FORKED, LOST, WENT_BACK};
     use super::*;
 
@@ -302,6 +303,36 @@ mod tests {
         settle(&mut world, Event::Cut(0));
         assert!(world.history.confirmed != first && world.history.violation.is_none());
         assert_eq!(world.stores.directories[0].stores(), [0, 2, 3].into());
+    }
+
+    /// A swap that seemed to fail gives a successor a roll, on which the job then goes on.
+    #[test]
+    fn a_salvage_needs_every_roll_that_a_commit_has_tried() {
+        let budget = Budget { checkpoints: 5, store_changes: 4, timeouts: 100, ..NOTHING };
+        let world = &mut World::new(6, 6, Budget { takeovers: 1, salvages: 1, ..budget }, None);
+        let settle_without = |world: &mut World, event, is_late: &dyn Fn(Option<Store>) -> bool| {
+            world.apply(event);
+            let newest = world.launchers.len() - 1;
+            while let Some(request) = world.launchers[newest].requests.front() {
+                let event = if is_late(request.store()) { Event::TimeOut } else { Event::Serve };
+                world.apply(event(newest));
+            }
+        };
+        let rolls: [&[Store]; 4] = [&[0, 1, 2], &[0, 1], &[1, 2, 3, 4], &[0, 5]];
+        for (turn, roll) in rolls.into_iter().enumerate() {
+            settle(world, Event::UseStores(0, roll.iter().copied().collect()));
+            settle_without(world, Event::Cut(0), &|store| store.is_none() && turn > 1);
+        }
+        world.apply(Event::ServeLate(0));
+        let (before, is_old) = (world.history.confirmed, |it| matches!(it, Some(0 | 1 | 5)));
+        let lead = Event::TakeOver { directory: 0, members: [3, 4].into(), cut_off_from: None };
+        settle_without(world, lead, &is_old);
+        settle_without(world, Event::Cut(1), &is_old);
+        assert!(world.history.confirmed != before && world.history.violation.is_none());
+        settle_without(world, Event::Salvage { cut_off_from: None }, &|it| {
+            matches!(it, Some(2..5))
+        });
+        assert_eq!(world.stores.directories.len(), 1, "it went back past a confirmed checkpoint");
     }
 
     /// The order arrives after that store has been taken back, and has been given a copy.
