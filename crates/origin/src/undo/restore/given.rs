@@ -94,7 +94,10 @@ impl Plan<'_> {
                     )
                 })?;
             }
-            let stays = self.is_recovery && self.is_left_alone(wanted) || is_unwritten && is_same;
+            // The shell's `>` has emptied it for us, and what a script first put there must come back.
+            let was_emptied = !is_for_update && status.stx_size == 0;
+            let stays = self.is_recovery && self.is_left_alone(wanted)
+                || is_unwritten && is_same && !was_emptied;
             let fill = || self.fill(&mut file, key, wanted, source.as_deref_mut(), events);
             let filled = (!stays).then(fill).transpose();
             let staged = Staged::held_open(file)?;
