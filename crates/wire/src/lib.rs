@@ -7,7 +7,6 @@
 //! Then node 0 is told to `Launch` the program.
 
 mod checkpoint;
-mod index;
 mod shortcuts;
 pub mod tree;
 
@@ -17,7 +16,6 @@ pub use checkpoint::{
     Busy, DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, Load, NodeImage, Progress, SavedPages,
     Share, Step, ThreadImage,
 };
-pub use index::{Chunk, Index};
 use serde::{Deserialize, Serialize};
 pub use shortcuts::{Consistency, Placement, Shortcuts};
 use tessellate_linux::calls::{Call, Caller, Reply};

@@ -33,8 +33,10 @@ pub fn drop_copies(
     let mut attempt = move || {
         left.retain_mut(|(extent, pages, pins)| {
             let tried = *pages;
-            *pages =
-                memory.step(*extent, |shard, host| shard.drop_copies(host, *extent, tried, pins));
+            *pages = memory.as_handler(|actions| {
+                let mut shard = memory.shard(*extent);
+                shard.step(actions, |shard, host| shard.drop_copies(host, *extent, tried, pins))
+            });
             memory.shard(*extent).policy.splitting.on_file_changed(*extent, tried);
             !pages.is_empty()
         });
@@ -96,6 +98,7 @@ impl Discarder {
                     self.link.all().collect(),
                 );
                 unpack!(mailbox.peer_reply(), PeerReply::Ack => ());
+                self.memory.copies.await_room();
             }
         }
     }

@@ -30,16 +30,14 @@ pub struct Inbox {
 impl Service for Inbox {
     fn on_timers(&self) {
         let Some(&Node { memory, .. }) = self.node.get().copied() else { return };
-        memory.copies.while_polling(|| memory.with_actions(|actions| memory.on_alarm(actions)));
+        memory.as_handler(|actions| memory.on_alarm(actions));
     }
 
     fn poll(&self, caller: Poller) -> bool {
         let Some(node) = self.node.get() else { return self.receive(None) };
-        node.memory.copies.while_polling(|| {
-            let found = node.memory.with_actions(|actions| self.receive(Some(actions)));
-            node.link.mesh.send_queued();
-            self.do_bulk_work(node.memory, caller) || found
-        })
+        let found = node.memory.as_handler(|actions| self.receive(Some(actions)));
+        node.link.mesh.send_queued();
+        self.do_bulk_work(node.memory, caller) || found
     }
 }
 
@@ -87,7 +85,7 @@ impl Inbox {
         if memory.bulk.has_work() {
             cores.ask_for_help();
         }
-        memory.with_actions(|actions| memory.handle(actions, from, message));
+        memory.as_handler(|actions| memory.handle(actions, from, message));
         true
     }
 
@@ -170,7 +168,7 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
     let Node { link, mappings, threads, .. } = node;
     match message {
         Peer::Coherence(message) => {
-            node.memory.with_actions(|actions| node.memory.on_message(actions, from, message))
+            node.memory.as_handler(|actions| node.memory.on_message(actions, from, message))
         }
         Peer::Down(_) | Peer::Up(_) => unreachable!("the inbox keeps these"),
 

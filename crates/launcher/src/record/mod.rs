@@ -202,7 +202,7 @@ mod tests {
     #[test]
     fn the_format_of_checkpoints_changes_only_with_its_number() {
         let saved = Format::default().of::<JobRecord>().of::<crate::commit::Stage>();
-        let saved = saved.of::<tessellate_wire::Index>().of::<tessellate_store::Ledger>();
+        let saved = saved.of::<tessellate_checkpoint::Index>().of::<tessellate_store::Ledger>();
         // Our allocator and our vDSO are in the guest's memory, so a job keeps those that it began
         // with. What they ask of the runtime must therefore last too.
         saved

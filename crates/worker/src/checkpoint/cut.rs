@@ -3,11 +3,9 @@
 use std::collections::HashSet;
 
 use parking_lot::Mutex;
+use tessellate_checkpoint::{Index, in_parallel};
 use tessellate_protocol::coherence::ExtentSnapshot;
 use tessellate_types::{Addr, Extent, Span};
-use tessellate_wire::Index;
-
-use super::in_parallel;
 
 use crate::memory::Memory;
 use crate::messages::SHARDS;
@@ -20,11 +18,10 @@ const LEAST_PAGES_PER_THREAD: u64 = 1 << 16;
 
 /// What the cut that is about to be made should keep of the `previous`. Only now is it known how much
 /// of each segment is dead.
-pub fn reusable(memory: &Memory, mut previous: Index) -> Index {
+pub fn reusable(memory: &Memory, previous: Index) -> Index {
     let mut unchanged = HashSet::with_capacity(previous.chunks.len());
     (0..SHARDS).for_each(|index| memory.with_shard(index, |it| unchanged.extend(it.unchanged())));
-    previous.chunks.retain(|extent, _| unchanged.contains(extent));
-    previous.worth_keeping()
+    previous.worth_keeping(|extent| unchanged.contains(&extent))
 }
 
 /// See [`tessellate_protocol::coherence::Shard::cut`]. Returns each shard's snapshots.

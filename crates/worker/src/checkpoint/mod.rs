@@ -1,10 +1,7 @@
 //! This node's part in saving and restoring the job: see [`tessellate_wire::Step`].
 
-mod backlog;
-mod cost;
 mod cut;
 mod load;
-mod save;
 
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Weak};
@@ -12,11 +9,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use save::Saving;
+use tessellate_checkpoint::{Changes, Index, Saving};
 use tessellate_store::{Error, Home, Writer};
-use tessellate_types::{Checkpoint, PAGE_SIZE};
+use tessellate_types::{Checkpoint, Extent, PAGE_SIZE};
 use tessellate_wire::{
-    Answer, DRAIN_PATIENCE, DRAINED_BYTES, Index, NodeImage, Progress, Share, Step,
+    Answer, DRAIN_PATIENCE, DRAINED_BYTES, NodeImage, Progress, Share, Step, ToLauncher,
 };
 
 use crate::directory::Directory;
@@ -26,6 +23,7 @@ use crate::link::{Link, Relay};
 use crate::mailbox::Mailboxes;
 use crate::mappings::Mappings;
 use crate::memory::Memory;
+use crate::messages::Content;
 use crate::splitter::Splitter;
 use crate::threads::ThreadTable;
 use crate::usage::Accounting;
@@ -48,6 +46,27 @@ pub struct Parts {
     pub hosts: &'static HostThreads,
 }
 
+impl tessellate_checkpoint::Node for Parts {
+    fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'static) {
+        self.link.spawn(name, work);
+    }
+
+    fn preserve(&self, extent: Extent) {
+        self.memory.step(extent, |shard, host| shard.preserve(host, extent));
+    }
+
+    fn on_room(&self) {
+        // Handlers may have put messages off.
+        if self.memory.bulk.has_work() && !self.memory.copies.are_piling_up() {
+            self.link.cores.ask_for_help();
+        }
+    }
+
+    fn on_stall(&self, idle: Duration) {
+        self.link.tell_launcher(&ToLauncher::SaveStalled(idle));
+    }
+}
+
 /// The thread that takes the launcher's steps, one after another.
 pub fn serve(parts: &'static Parts, store: Home, steps: Receiver<Step>) {
     let Parts { link, memory, .. } = *parts;
@@ -63,7 +82,7 @@ struct Checkpointer {
     /// From `Begin` until `Cut`.
     round: Option<(Checkpoint, Result<Writer, Error>)>,
     /// The last cut, for as long as it is on its way to disk.
-    saving: Weak<Saving>,
+    saving: Weak<Saving<Content>>,
     /// From `Shares` until `Load`.
     shares: Vec<Share>,
     /// Emptied by each cut, and set again if saving it succeeds.
@@ -132,11 +151,12 @@ impl Checkpointer {
         let previous = self.last_saved.lock().take().filter(|(saved, _)| Some(*saved) == base);
         let previous = previous.map(|(_, index)| cut::reusable(memory, index)).unwrap_or_default();
 
+        let (parts, cores) = (self.parts, link.cores.allowed().len());
         let started = writer.map(|writer| {
-            let saving = Arc::new(Saving::new(writer, link));
+            let saving = Arc::new(Saving::new(writer, cores));
             memory.copies.begin(saving.clone());
             self.saving = Arc::downgrade(&saving);
-            (saving, cut::cut(memory, link.cores.allowed().len(), &previous))
+            (saving, cut::cut(memory, cores, &previous))
         });
         let (regions, heap) = mappings.authority.lock().save();
         let huge = self.parts.huge.advice.spans();
@@ -148,9 +168,11 @@ impl Checkpointer {
         link.spawn("saver", move || {
             let saved = started.and_then(|(saving, snapshots)| {
                 let ((_until_saved, over), watched) = (mpsc::channel(), saving.clone());
-                link.spawn("save-watch", move || watched.watch(link, patience, over));
-                let snapshots = snapshots.concat();
-                let (index, part) = saving.finish(link, memory, &snapshots, previous, replica)?;
+                link.spawn("save-watch", move || watched.watch(parts, patience, over));
+                let changes = Changes { snapshots: snapshots.concat(), previous };
+                saving.write_all(parts, &changes);
+                memory.copies.end();
+                let (index, part) = saving.finish(parts, changes, link.mesh.bulk(), replica)?;
                 *last_saved.lock() = Some((checkpoint, index));
                 Ok(part)
             });
@@ -178,28 +200,4 @@ fn probe_in_turn(link: &Link, checkpoint: Checkpoint) {
 
 fn report(relay: &Relay, progress: Progress) {
     relay.answer(Answer::Checkpoint(progress));
-}
-
-fn in_parallel<T: Sync>(threads: usize, items: &[T], work: impl Fn(&T) + Sync) {
-    let work = |item: &T| {
-        work(item);
-        Ok(())
-    };
-    try_in_parallel(threads, items, work).expect("the work cannot fail");
-}
-
-/// Does `work` for each item on several threads, this among them, and stops at an error.
-fn try_in_parallel<T: Sync>(
-    threads: usize,
-    items: &[T],
-    work: impl Fn(&T) -> Result<(), String> + Sync,
-) -> Result<(), String> {
-    let next = Mutex::new(items.iter());
-    let take = || next.lock().next();
-    thread::scope(|scope| {
-        let run = || std::iter::from_fn(take).try_for_each(&work);
-        let others: Vec<_> = (1..threads).map(|_| scope.spawn(run)).collect();
-        run()?;
-        others.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
-    })
 }

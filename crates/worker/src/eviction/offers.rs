@@ -34,7 +34,8 @@ pub fn adopt(memory: &'static Memory, offered: Batch, urgency: Urgency) -> Batch
     let adopt = |(extent, pages): (Extent, PageSet)| {
         let room = frames.marks.adoption_limit(urgency).saturating_sub(frames.reserved());
         let pages = pages.take(room.try_into().unwrap_or(u32::MAX));
-        (extent, memory.take_offer(extent, Goal::Adopt, pages).unwrap_or_default())
+        let taken = memory.as_handler(|it| memory.take_offer(it, extent, Goal::Adopt, pages));
+        (extent, taken.unwrap_or_default())
     };
     offered.into_iter().map(adopt).filter(|(_, pages)| !pages.is_empty()).collect()
 }

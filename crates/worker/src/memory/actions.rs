@@ -2,7 +2,7 @@
 
 use tessellate_protocol::coherence::Action;
 
-use super::copies::Debt;
+use super::copies::Stepper;
 use super::timers::Timers;
 use crate::link::Link;
 use crate::mailbox::{Mail, Mailboxes};
@@ -12,7 +12,7 @@ use crate::messages::{Content, Peer};
 #[derive(Default)]
 pub struct Actions {
     pub(super) list: tessellate_pager::Actions<Content>,
-    pub(super) debt: Option<Debt>,
+    pub(super) stepper: Stepper,
 }
 
 impl Actions {
@@ -33,6 +33,5 @@ impl Actions {
         if !link.cores.is_coalescing() {
             link.mesh.send_queued();
         }
-        self.debt.into_iter().for_each(Debt::pay);
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use smallvec::SmallVec;
+use tessellate_checkpoint::Pages;
 use tessellate_pager::Glimpse;
 use tessellate_policy::contention::FREE;
 use tessellate_protocol::coherence::{Action, Message, NoRoom, Revocation, Shootdown};
@@ -10,13 +11,13 @@ use tessellate_trace::Work;
 use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet, Span};
 
 use super::Memory;
-use super::copies::Debt;
+use super::copies::Stepper;
 use crate::messages::Content;
 use crate::tracing;
 
 pub struct Machine<'a> {
     pub(super) memory: &'static Memory,
-    pub(super) debt: &'a mut Option<Debt>,
+    pub(super) stepper: &'a mut Stepper,
 }
 
 impl Glimpse for Machine<'_> {
@@ -158,7 +159,9 @@ impl tessellate_pager::Machine for Machine<'_> {
     }
 
     fn preserve(&mut self, extent: Extent, pages: PageSet) {
-        *self.debt = self.memory.copies.add(extent, pages, self.copy(extent, pages));
+        let bytes = self.copy(extent, pages);
+        let copy = Pages { extent, pages, stored: bytes.stored(), bytes };
+        self.memory.copies.add(copy, self.stepper);
     }
 
     fn doubts_copies(&self) -> bool {

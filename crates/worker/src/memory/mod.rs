@@ -24,8 +24,7 @@ pub use actions::Actions;
 use antidote::Mutex;
 use bulk::BulkQueue;
 use cached_mappings::CachedMappings;
-use copies::Copies;
-pub use copies::Saver;
+use copies::{Copies, Stepper};
 use frames::Frames;
 use machine::Machine;
 use shard::Pager;
@@ -126,10 +125,24 @@ impl Memory {
     }
 
     /// Does `work`, which may lock shards and take steps, and then carries out their actions.
+    /// That may wait for a checkpoint's disk, as may [`Memory::enter`] and all that is built on it.
     pub fn with_actions<T>(&self, work: impl FnOnce(&mut Actions) -> T) -> T {
-        let mut actions = Actions::default();
+        self.act(Stepper::Thread, work)
+    }
+
+    /// The same, but it never waits. Whatever handles a message or a timer takes its steps in this.
+    pub fn as_handler<T>(&self, work: impl FnOnce(&mut Actions) -> T) -> T {
+        self.act(Stepper::Handler, work)
+    }
+
+    fn act<T>(&self, stepper: Stepper, work: impl FnOnce(&mut Actions) -> T) -> T {
+        let mut actions = Actions { stepper, ..Actions::default() };
         let result = work(&mut actions);
+        let must_wait = actions.stepper == Stepper::ThreadThatCopied;
         actions.carry_out(self.link, self.mailboxes, &self.timers);
+        if must_wait {
+            self.copies.await_room();
+        }
         result
     }
 
@@ -153,10 +166,22 @@ impl Memory {
 
     /// Starts to fetch pages that nobody waits for yet. Returns those that it asked for.
     pub fn prefetch(&'static self, extent: Extent, goal: Goal, pages: PageSet) -> PageSet {
+        self.with_actions(|actions| self.prefetch_with(actions, extent, goal, pages))
+    }
+
+    pub fn prefetch_with(
+        &'static self,
+        actions: &mut Actions,
+        extent: Extent,
+        goal: Goal,
+        pages: PageSet,
+    ) -> PageSet {
         if self.is_draining() {
             return PageSet::EMPTY;
         }
-        let asked = self.step(extent, |shard, host| shard.prefetch(host, extent, goal, pages));
+        let asked = self
+            .shard(extent)
+            .step(actions, |shard, host| shard.prefetch(host, extent, goal, pages));
         self.stats.prefetch_requests.add((!asked.is_empty()).into());
         asked
     }
@@ -242,11 +267,12 @@ impl Memory {
     /// For pages that no thread here asked for. Returns `None` while a cut is being made.
     pub fn take_offer(
         &'static self,
+        actions: &mut Actions,
         extent: Extent,
         goal: Goal,
         pages: PageSet,
     ) -> Option<PageSet> {
-        self.step(extent, |shard, host| {
+        self.shard(extent).step(actions, |shard, host| {
             (!self.is_refusing_offers()).then(|| shard.prefetch(host, extent, goal, pages))
         })
     }

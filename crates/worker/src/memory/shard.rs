@@ -25,10 +25,10 @@ impl Locked {
     /// Lends the pager this node's page tables, and tells it the time.
     pub fn enter<T>(
         &mut self,
-        Actions { list, debt }: &mut Actions,
+        Actions { list, stepper }: &mut Actions,
         call: impl FnOnce(&mut Pager, &mut Context<Machine>) -> T,
     ) -> T {
-        let (machine, now) = (Machine { memory: self.memory, debt }, self.memory.now());
+        let (machine, now) = (Machine { memory: self.memory, stepper }, self.memory.now());
         call(&mut self.pager, &mut Context { machine, now, actions: list })
     }
 

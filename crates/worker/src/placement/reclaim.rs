@@ -68,7 +68,9 @@ pub fn reclaim(
 
 fn fetch(memory: &'static Memory, extent: Extent, pages: PageSet) -> PageSet {
     loop {
-        if let Some(asked) = memory.take_offer(extent, Goal::Write, pages) {
+        if let Some(asked) =
+            memory.with_actions(|it| memory.take_offer(it, extent, Goal::Write, pages))
+        {
             return asked;
         }
         thread::sleep(POLL);

@@ -28,7 +28,7 @@ pub fn fetch_on_arrival(
     let mut extents: Vec<Extent> = spans.clone().flat_map(Extent::covering).collect();
     extents.dedup();
     // In one packet, since the thread is not started until it has gone.
-    memory.with_actions(|actions| {
+    memory.as_handler(|actions| {
         for extent in extents {
             let pages = spans.clone().map(|span| extent.pages_in(span)).collect();
             let mut shard = memory.shard(extent);
@@ -36,7 +36,9 @@ pub fn fetch_on_arrival(
         }
     });
     if memory.frames.reserved() < memory.frames.marks.low() {
-        by_extent(working_set).for_each(|(it, pages)| _ = memory.prefetch(it, Goal::Write, pages));
+        for (extent, pages) in by_extent(working_set) {
+            memory.as_handler(|it| memory.prefetch_with(it, extent, Goal::Write, pages));
+        }
     }
 }
 

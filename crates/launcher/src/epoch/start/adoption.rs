@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use tessellate_adopt::{Content, Image, Pages};
+use tessellate_checkpoint::{self as checkpoint, Index};
 use tessellate_linux::Cluster;
-use tessellate_net::{Packing, pack};
 use tessellate_origin::AdoptedFiles;
 use tessellate_sys::cpu;
 use tessellate_types::{Author, Checkpoint, CpuModel, Extent, NodeId, Size};
-use tessellate_wire::{Chunk, Index, NodeImage, Placement, Plan, SavedPages};
+use tessellate_wire::{NodeImage, Placement, Plan, SavedPages};
 
 use super::deal::Hand;
 use super::{await_loaded, begin_loading, disks, make_origin, plan};
@@ -118,9 +118,8 @@ fn write(scribe: &Scribe, node: NodeId, pages: &Pages, extents: &[Extent]) -> Re
     for &extent in extents {
         let Content { pages, stored, bytes } = pages.read(extent)?;
         if !pages.is_empty() {
-            let (packing, bytes) = pack(&bytes).unwrap_or((Packing::None, bytes));
-            let block = writer.append(&bytes)?;
-            index.chunks.insert(extent, Chunk { pages, stored, packing, block });
+            let pages = checkpoint::Pages { extent, pages, stored, bytes };
+            index.chunks.insert(extent, pages.write(true, |bytes| writer.append(bytes))?);
         }
     }
     let block = writer.append(&tessellate_formats::encode(&index))?;

@@ -27,9 +27,10 @@ impl Index {
         self.chunks.contains_key(&extent)
     }
 
-    /// Forgets the chunks of segments that are mostly dead, so that they are saved afresh and the
-    /// segments can go. That keeps a part's segments within about twice its size.
-    pub fn worth_keeping(mut self) -> Index {
+    /// What the next cut should keep of this. The chunks of segments that are mostly dead are saved
+    /// afresh, so that those can go. That keeps a part's segments within about twice its size.
+    pub fn worth_keeping(mut self, is_unchanged: impl Fn(Extent) -> bool) -> Index {
+        self.chunks.retain(|extent, _| is_unchanged(*extent));
         let mut live = BTreeMap::<Segment, u64>::new();
         for chunk in self.chunks.values() {
             *live.entry(chunk.block.segment).or_default() += chunk.block.len;
