@@ -168,3 +168,19 @@ fn only_the_owner_can_read_anything() {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
     }
 }
+
+/// A segment has 88 bytes besides its one block.
+#[test]
+fn a_copy_may_end_on_either_side_of_a_piece_or_a_window() {
+    let site = Site::of(2);
+    let lengths =
+        [1, 4, 5, 17].into_iter().flat_map(|it| [89, 88, 87].map(|less| (it << 20) - less));
+    for (number, len) in (1..).zip(lengths) {
+        let priority = if len < 16 << 20 { background() } else { Priority::Demand };
+        let writer = site.home(0, 0).writer(Checkpoint(number)).unwrap();
+        writer.append(&data(1, len)).unwrap();
+        writer.finish_with(&priority, &site.stores[1], drop).unwrap();
+        let stored = client(0).list(&site.stores[1]).unwrap().segments[&writer.segment()];
+        assert_eq!(stored, len as u64 + 88);
+    }
+}
