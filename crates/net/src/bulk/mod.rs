@@ -7,8 +7,8 @@
 //! | A message on a mesh's [bulk lane](crate::Lane::Bulk) | [`credits`], one allowance for all peers | The mesh is congested, and work is put off |
 //! | A [`Stream`], which is a connection of its own | The window of its [`Flow`] | Its thread waits |
 //!
-//! A flow's [`Priority`] says whether it gives way to the program. Streams share no lock, so each
-//! can be sealed on a core of its own.
+//! A flow's [`Priority`] says whether it gives way to the program. Streams share no lock, and a large
+//! message is sealed outside its route's, so each sender uses a core of its own.
 
 pub(crate) mod credits;
 mod flow;

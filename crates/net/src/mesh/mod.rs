@@ -253,14 +253,19 @@ impl Mesh {
     fn append(&self, route: Route, message: &impl Serialize) -> MutexGuard<'_, Outbox> {
         let (shared, Route { peer: to, lane }) = (&*self.0, route);
         assert_ne!(to, shared.id, "a message to oneself does not belong on the network");
-        let Channel { outbox, tally, .. } = shared.channel(route);
+        let Channel { outbox: lock, tally, .. } = shared.channel(route);
         // Times are read under the lock, so that they follow the frames' order.
-        let mut outbox = outbox.lock();
+        let mut outbox = lock.lock();
         let kind = match shared.shaper_for(to) {
             None => Kind::Message,
             Some(shaper) => Kind::Delayed(shaper.depart(lane, encoded_size(message))),
         };
-        outbox.push(tally, shared.clock.stamp(), kind, message);
+        if let Some(gap) = outbox.push(tally, shared.clock.stamp(), kind, message) {
+            drop(outbox);
+            let filling = gap.seal(message);
+            outbox = lock.lock();
+            outbox.fill(filling);
+        }
         if lane == Lane::Bulk && shared.bulk.credits.is_half_full() {
             outbox.signal(tally, Kind::Ping);
         }

@@ -12,7 +12,7 @@ use super::clock::Stamp;
 use super::header::{Header, Kind};
 use super::inbox::{Feed, Tally};
 use super::poller::Watch;
-use super::stream::Stream;
+use super::stream::{Filling, Gap, Stream};
 use crate::Session;
 use crate::bulk::credits::Credits;
 use crate::secure::frame::Cipher;
@@ -94,20 +94,35 @@ impl Outbox {
         }
     }
 
-    pub fn push(&mut self, tally: &Tally, stamp: Stamp, kind: Kind, message: &impl Serialize) {
+    /// See [`Stream::push`].
+    pub fn push(
+        &mut self,
+        tally: &Tally,
+        stamp: Stamp,
+        kind: Kind,
+        message: &impl Serialize,
+    ) -> Option<Gap> {
         if self.is_closed {
-            return;
+            return None;
         }
         self.trim(tally);
         let (owed, received) = tally.to_acknowledge();
         let header = Header { received, high_water: stamp.high_water, is_deaf: self.is_deaf, kind };
         let stream = self.stream();
-        stream.push(stamp.time, header, message);
+        let gap = stream.push(stamp.time, header, message);
         if kind.is_awaited() {
             self.awaited = stream.end();
         }
         self.answered = owed;
         self.charge(tally);
+        gap
+    }
+
+    /// The route may have been closed meanwhile.
+    pub fn fill(&mut self, filling: Filling) {
+        if let Some(stream) = &mut self.stream {
+            stream.fill(filling);
+        }
     }
 
     pub fn write_if_room(&mut self) {
@@ -227,7 +242,7 @@ impl Outbox {
             return;
         };
         let mut is_full = false;
-        while !is_full && connection.written < stream.end() {
+        while !is_full && connection.written < stream.sealed_end() {
             let bytes = stream.at(connection.written);
             let sent = connection.send(bytes);
             connection.written += sent as u64;

@@ -9,6 +9,8 @@
 //! AES-256-GCM key, and the nonce is the frame's number, so a frame that is dropped, repeated or
 //! moved fails to open. Frames are built, sealed and opened in place.
 
+use std::sync::Arc;
+
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use ring::digest::{SHA256, digest};
 use ring::rand::{SystemRandom, generate};
@@ -78,7 +80,28 @@ pub struct CipherState {
 /// One direction of a connection. It cannot be cloned, so no nonce is used twice.
 pub struct Cipher {
     state: CipherState,
-    schedule: Box<LessSafeKey>,
+    schedule: Arc<LessSafeKey>,
+}
+
+/// The right to seal one frame, at its place among the others.
+pub struct Seal {
+    schedule: Arc<LessSafeKey>,
+    nonce: Nonce,
+    frame_bytes: usize,
+}
+
+impl Seal {
+    pub fn apply(self, frame: &mut [u8]) {
+        assert_eq!(frame.len(), self.frame_bytes, "a frame is as long as was reserved");
+        seal(&self.schedule, self.nonce, frame);
+    }
+}
+
+fn seal(schedule: &LessSafeKey, nonce: Nonce, frame: &mut [u8]) {
+    let (length, rest) = frame.split_at_mut(LENGTH_BYTES);
+    let (body, tag) = rest.split_at_mut(rest.len() - TAG_BYTES);
+    let sealed = schedule.seal_in_place_separate_tag(nonce, Aad::from(length), body);
+    tag.copy_from_slice(sealed.expect("a frame is within GCM's size limit").as_ref());
 }
 
 impl Cipher {
@@ -88,7 +111,7 @@ impl Cipher {
 
     pub fn resume(state: CipherState) -> Cipher {
         let key = UnboundKey::new(&AES_256_GCM, &state.key).expect("the key has 256 bits");
-        Cipher { state, schedule: Box::new(LessSafeKey::new(key)) }
+        Cipher { state, schedule: Arc::new(LessSafeKey::new(key)) }
     }
 
     pub fn suspend(self) -> CipherState {
@@ -98,10 +121,14 @@ impl Cipher {
     pub fn seal(&mut self, frame: &mut [u8]) {
         let nonce = self.nonce();
         self.count(frame.len());
-        let (length, rest) = frame.split_at_mut(LENGTH_BYTES);
-        let (body, tag) = rest.split_at_mut(rest.len() - TAG_BYTES);
-        let sealed = self.schedule.seal_in_place_separate_tag(nonce, Aad::from(length), body);
-        tag.copy_from_slice(sealed.expect("a frame is within GCM's size limit").as_ref());
+        seal(&self.schedule, nonce, frame);
+    }
+
+    /// Passes over the next frame, so that it can be sealed later and on any thread.
+    pub fn reserve(&mut self, frame_bytes: usize) -> Seal {
+        let nonce = self.nonce();
+        self.count(frame_bytes);
+        Seal { schedule: self.schedule.clone(), nonce, frame_bytes }
     }
 
     /// `frame` is as long as [`size`] says. Returns its stamp and its message. A failure leaves the

@@ -164,3 +164,29 @@ fn a_batch_reaches_every_peer_in_order() {
         }
     }
 }
+
+#[test]
+fn large_and_small_messages_of_many_threads_share_one_route() {
+    const THREADS: u64 = 4;
+    const LETTERS: u64 = 400;
+    let (_, members) = start(Setup::of(2));
+    let body =
+        |number: u64| vec![number as u8; if number.is_multiple_of(3) { 10 } else { 200 << 10 }];
+    let sender = &members[0].mesh;
+    thread::scope(|scope| {
+        for first in 0..THREADS {
+            scope.spawn(move || {
+                for number in (first..LETTERS).step_by(THREADS as usize) {
+                    let body = body(number);
+                    sender.send(NodeId(1), Lane::Bulk, &(Lane::Bulk, number, Bytes::new(&body)));
+                }
+            });
+        }
+    });
+    let mut next = Vec::from_iter(0..THREADS);
+    for letter in (0..LETTERS).map(|_| members[1].letter()) {
+        let expected = &mut next[(letter.number % THREADS) as usize];
+        assert!(letter.number == *expected && letter.body == body(letter.number));
+        *expected += THREADS;
+    }
+}
