@@ -6,8 +6,7 @@ A page describes the system as it was when the decision was made. [The architect
 To begin, read [coherence-protocol](memory/coherence-protocol.md), [scheduling](several-nodes/scheduling.md), [split-pages](several-nodes/split-pages.md) and
 [new-pager-on-machines](scale/new-pager-on-machines.md).
 
-Each bug that has been fixed has a short page too, `bug-NAME.md`, named after [its test](../tests/bugs/README.md).
-[cost-of-the-fixes](bugs/cost-of-the-fixes.md) has their times, and each `review-GROUP.md` what was tried against them. [suspicions](reviews/suspicions.md) has what came of the doubts that reading the code had raised.
+Each folder is a section below. A bug that has been fixed has a short `fix.md` beside [its case](../tests/bugs/README.md).
 
 ## Memory
 
@@ -16,6 +15,7 @@ Each bug that has been fixed has a short page too, `bug-NAME.md`, named after [i
 - [mappings](memory/mappings.md): `mmap` and `mprotect` that seldom need a message
 - [eviction](memory/eviction.md): which pages to give up, when their use cannot be seen
 - [why-misses-are-slow](memory/why-misses-are-slow.md): an event trace, and what it showed about a millisecond on loopback
+- [the-pager](memory/the-pager.md): one pager for the worker and the simulator, and recalls that wait for their shootdowns
 
 ## Linux
 
@@ -28,6 +28,8 @@ Each bug that has been fixed has a short page too, `bug-NAME.md`, named after [i
 - [fork-without-forking](linux/fork-without-forking.md): `popen` and `system` in a process that cannot be copied
 - [a-child-beside-its-parent](linux/a-child-beside-its-parent.md): a forked child that stays, and goes back to a checkpoint with its parent
 - [unlike-linux-in-silence](linux/unlike-linux-in-silence.md): children's ids and time-outs, late timers, wrappers, and the host's own limits
+- [old-c-libraries](linux/old-c-libraries.md): calls whose refusal a C library hides
+- [sharing-mapped-files](linux/sharing-mapped-files.md): halting on a changed page, saving before telling, and one queue for writes
 
 ## Connections and processes
 
@@ -47,6 +49,11 @@ Each bug that has been fixed has a short page too, `bug-NAME.md`, named after [i
 - [file-rollback](failures/file-rollback.md): returning files to the checkpoint along with memory
 - [file-identity](failures/file-identity.md): new inodes that look like the old ones, and a million files without a descriptor each
 - [restorable-checkpoints](failures/restorable-checkpoints.md): failing the checkpoint and not the recovery, and a guest that holds every kind of state
+- [without-the-undo-log](failures/without-the-undo-log.md): why a job then halts, and why a salvage needs every store
+- [doubtful-bytes-and-links](failures/doubtful-bytes-and-links.md): a rollback that destroys no doubtful byte, and imitates no link
+- [same-command](failures/same-command.md): what a repeated command is held to
+- [failed-disks](failures/failed-disks.md): leaving out a dead, stuck or slow store
+- [upgrades](failures/upgrades.md): reading old formats by their recorded schemas
 
 ## Speed on one node
 
@@ -102,6 +109,8 @@ Each bug that has been fixed has a short page too, `bug-NAME.md`, named after [i
 - [working-set](scale/working-set.md): why a thread that kept moving got nowhere, and sending its pages after it
 - [many-nodes](scale/many-nodes.md): the launcher's tree, connections and back-pressure
 - [a-thousand-nodes-on-machines](scale/a-thousand-nodes-on-machines.md): 1,000 nodes on 32 machines, and why a store to 500 sharers took three times too long
+- [main-job-in-miniature](scale/main-job-in-miniature.md): 1,024 threads on slow links and disks, through the loss of a node
+- [rehearsal](scale/rehearsal.md): four programs by phase, and what holds each back on 32 nodes
 
 ## Operating it
 
@@ -113,6 +122,7 @@ Each bug that has been fixed has a short page too, `bug-NAME.md`, named after [i
 - [a-new-user](operating/a-new-user.md): from the wheel to a requeued Slurm job without root, and what we tripped over
 - [adopting-a-process](operating/adopting-a-process.md): a first checkpoint from a native process, at addresses that we did not choose
 - [checkpoint-format](operating/checkpoint-format.md): which releases may share a checkpoint, the test that guards that, and the packages
+- [stops-in-scripts-and-pipelines](operating/stops-in-scripts-and-pipelines.md): keeping a stop from passing for success
 
 ## Proof
 
@@ -134,3 +144,11 @@ Each bug that has been fixed has a short page too, `bug-NAME.md`, named after [i
 - [restores-under-review](proof/restores-under-review.md): state that a restore forgot
 - [tests-on-a-starved-host](proof/tests-on-a-starved-host.md): telling a busy host from a bug
 - [reading-as-a-newcomer](proof/reading-as-a-newcomer.md): what was dead, repeated or untrue after much had been built side by side
+- [promise-check](proof/promise-check.md): each run of the check from outside, with its seeds
+- [without-root-on-two-cores](proof/without-root-on-two-cores.md): the tests on a small machine
+
+## Reviews and bugs
+
+- What was tried against each group of fixes: [adoption](reviews/adoption.md), [capacity](reviews/capacity.md), [children](reviews/children.md), [commit](reviews/commit.md), [durability](reviews/durability.md), [identity](reviews/identity.md), [mapped](reviews/mapped.md), [memory](reviews/memory.md), [outside](reviews/outside.md), [progress](reviews/progress.md), [restore](reviews/restore.md), [same-command-and-outside](reviews/same-command-and-outside.md), [strangers](reviews/strangers.md), [streams](reviews/streams.md), [tests](reviews/tests.md)
+- [suspicions](reviews/suspicions.md): what came of the doubts that reading the code had raised
+- [cost-of-the-fixes](bugs/cost-of-the-fixes.md): their times. The other pages in `bugs/` are of bugs that have a unit test and no case

@@ -5,7 +5,7 @@
 #   If it is not, or has changed no file by then, the program goes on, and gets the command's status of 0.
 # Cause: the fix of no-checkpoint-while-child-runs lets such a command finish (crates/origin/src/files/feeds).
 # Tried: no fix keeps the checkpoint. A program that will read on and one that will not are the same until then, a checkpoint cannot hold a running
-#   command, and this one has not ended until it has made its file. The halt was built: see tests/bugs/cases/abandoned-commands-act-goes-unnoticed/fix.md.
+#   command, and this one has not ended until it has made its file. The halt was built: see tests/bugs/cases/command-that-ran-ahead-halts-the-job/fix.md.
 #   - The tracer could hold a command that has run ahead at its first change to a file. By then `seq` has ended with 0, and `seq && touch` and `seq; touch` have
 #     made the same calls, though Linux makes the file only for the second. So the job would still have to halt at the close.
 #     And `sort`, which deletes its scratch files as it writes, would keep every checkpoint from being taken.
