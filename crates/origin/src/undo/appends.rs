@@ -52,16 +52,20 @@ impl Tail {
     }
 
     /// Counts it as the job's if all that follows are messages of ours, as with `>log 2>&1`.
+    /// They begin at its start if the shell has emptied it.
     pub fn past_messages(
         self,
         len: u64,
-        read: impl FnOnce(&mut [u8], u64) -> io::Result<()>,
+        mut read: impl FnMut(&mut [u8], u64) -> io::Result<()>,
     ) -> Tail {
-        let count = len.saturating_sub(self.own_end);
-        let mut bytes = vec![0; count.min(MOST_MESSAGE_BYTES) as usize];
-        let is_ours = (1..=MOST_MESSAGE_BYTES).contains(&count)
-            && read(&mut bytes, self.own_end).is_ok()
-            && terminal::are_messages(&bytes);
+        let are_messages_from = |start: u64| {
+            let count = len - start;
+            let mut bytes = vec![0; count.min(MOST_MESSAGE_BYTES) as usize];
+            count <= MOST_MESSAGE_BYTES
+                && read(&mut bytes, start).is_ok()
+                && terminal::are_messages(&bytes)
+        };
+        let is_ours = len > self.own_end && [self.own_end, 0].into_iter().any(are_messages_from);
         if is_ours { Tail { own_end: len, ..self } } else { self }
     }
 
