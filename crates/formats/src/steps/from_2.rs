@@ -16,6 +16,7 @@ pub const STEPS: &[Step] = &[
     // The job's inputs.
     Edit("Version", version),
     Edit("Finding::There", |it| *it.at("0") = Zero),
+    Add("Finding::There", "1", || Zero),
     Edit("Listing", |it| *it = it.take("names")),
     Edit("SavedDescription", listing),
 ];

@@ -132,9 +132,9 @@ impl Rollback {
         }
         // A link that leads nowhere stands for its target.
         let name = if name.exists() { name } else { end_of(&name).unwrap_or(name) };
-        let there = |file: &Location| match look == Look::Test || self.is_log(file) {
-            true => Finding::There(None),
-            false => Finding::measured(file),
+        let there = |file: &Location| match self.is_log(file) {
+            true => Finding::There(None, None),
+            false => Finding::there(file, look),
         };
         let finding = match name.symlink_metadata() {
             Ok(_) => there(&name),

@@ -68,6 +68,7 @@ pub enum Complaint {
     Changed,
     Unproven,
     Restamped,
+    OtherMode,
     Retargeted,
     Added,
 }
@@ -80,6 +81,7 @@ impl fmt::Display for Complaint {
             Complaint::Changed => "has changed",
             Complaint::Unproven => "may have changed",
             Complaint::Restamped => "has changed in length or time",
+            Complaint::OtherMode => "has changed in kind or permissions",
             Complaint::Retargeted => "has been pointed elsewhere",
             Complaint::Added => "has been added",
         })

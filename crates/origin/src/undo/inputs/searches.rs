@@ -14,7 +14,7 @@ use crate::undo::{Location, SHORTCUT, is_left_by_restore};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Searches {
-    /// By the last look, but with the first length and time.
+    /// By the last look, but with the first mode, length and time.
     names: Arc<BTreeMap<Location, Finding>>,
     /// By the first.
     listings: BTreeMap<Location, Arc<BTreeSet<OsString>>>,
@@ -22,8 +22,9 @@ pub struct Searches {
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Finding {
-    /// With its length and time, if it is a file and the job was told them.
-    There(Option<Stamp>),
+    /// With its length and time, if it is a file and the job was told them; and with its kind and
+    /// permissions, unless it is a log or an older release looked.
+    There(Option<Stamp>, Option<u32>),
     /// The job tried once to read it, and did without.
     Lacking,
     /// The job may be waiting for it.
@@ -33,24 +34,32 @@ pub enum Finding {
 /// What the job may learn of a file by looking for it.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Look {
-    /// Only that it is there.
+    /// Only that it is there, and what may be done with it.
     Test,
     Measure,
     Read,
 }
 
 impl Finding {
-    pub fn measured(name: &Location) -> Finding {
-        let status = lstat(&**name).ok().filter(|it| matches!(Kind::of(it), Kind::Regular(_)));
-        Finding::There(status.as_ref().map(Stamp::of))
+    pub fn there(name: &Location, look: Look) -> Finding {
+        let status = lstat(&**name).ok();
+        let file =
+            status.filter(|it| look != Look::Test && matches!(Kind::of(it), Kind::Regular(_)));
+        Finding::There(file.as_ref().map(Stamp::of), status.map(|it| it.st_mode))
     }
 
     fn complaint(self, name: &Location) -> Option<Complaint> {
         match (self, is_there(name)) {
-            (Finding::There(_), false) => Some(Complaint::Missing),
-            (Finding::There(stamp), true) => {
-                (stamp.is_some() && Finding::measured(name) != self).then_some(Complaint::Restamped)
-            }
+            (Finding::There(..), false) => Some(Complaint::Missing),
+            (Finding::There(stamp, mode), true) => match Finding::there(name, Look::Measure) {
+                Finding::There(now, _) if stamp.is_some() && now != stamp => {
+                    Some(Complaint::Restamped)
+                }
+                Finding::There(_, now) if mode.is_some() && now != mode => {
+                    Some(Complaint::OtherMode)
+                }
+                _ => None,
+            },
             (_, is_there) => is_there.then_some(Complaint::Added),
         }
     }
@@ -70,11 +79,16 @@ impl Searches {
     }
 
     pub fn note(&mut self, name: &Location, finding: Finding) {
-        match (self.finding(name), finding) {
-            (Some(_), Finding::Lacking) => self.note(name, Finding::NotYet),
-            (Some(Finding::There(Some(_))), Finding::There(_)) => {}
-            (known, _) if known == Some(finding) => {}
-            _ => drop(Arc::make_mut(&mut self.names).insert(name.clone(), finding)),
+        let known = self.finding(name);
+        let finding = match (known, finding) {
+            (Some(_), Finding::Lacking) => Finding::NotYet,
+            (Some(Finding::There(stamp, mode)), Finding::There(new_stamp, new_mode)) => {
+                Finding::There(stamp.or(new_stamp), mode.or(new_mode))
+            }
+            _ => finding,
+        };
+        if known != Some(finding) {
+            Arc::make_mut(&mut self.names).insert(name.clone(), finding);
         }
     }
 
