@@ -134,6 +134,20 @@ class DiskFaults:
     def stuck_store_and_kill(self):
         self.node.disk.stick(); asker = self.checkpoint_under_way(); self.nap(0, 5); send(self.other_pids()[-1:], SIGKILL); self.hold(); self.mend(); asker.join(); self.again()
 
+    def outlive_store(self) -> None:
+        """One disk has failed, and stays so. After a checkpoint, or time to make its copies again, another machine is destroyed."""
+        self.confirm() if self.random.random() < .5 else time.sleep(35)
+        self.before = self.ensure()
+        other = self.random.choice(self.others); other.down(); other.wipe(); self.again()
+        self.start_nodes(); self.rejoin(); self.confirm()
+
+    def dead_store_then_loss(self) -> None:
+        self.node.disk.lose_power(); self.outlive_store()
+        self.before = self.ensure(); self.node.down(); self.node.disk.boot(); self.again()
+
+    def frozen_store_then_loss(self) -> None:
+        self.node.disk.stick(); self.outlive_store()
+
     def stuck_directory(self):
         self.dismiss_standby(); self.job_disk.stick(); self.nap(2, 16); self.mend(); time.sleep(1)
 
@@ -149,6 +163,7 @@ class DiskFaults:
     def from_copies(self):
         self.confirm(); self.kill_launcher(); shutil.rmtree(self.job)
         if self.random.random() < .6:
-            self.node.down(); self.random.choice([self.node.wipe, self.node.restore])(); self.log('forgot'); self.start_nodes()
+            self.node.down(); spoil = self.random.choice([self.node.wipe, self.node.restore]); spoil()
+            self.log('forgot', is_empty=spoil == self.node.wipe); self.start_nodes()
         (self.cwd / 'latest.new').unlink(missing_ok=True)
         self.salvaging = True; self.resume('--from-copies'); self.again(); self.salvaging = False

@@ -3,6 +3,7 @@
 needs:  h, s, l, b  the ways of starting that it suits: --hosts, --hostfile (ssh), --nodes, a batch script
         f  standard output must be a file     w  only the plain witness     e  the record is in etcd
         L  the launcher is replaced           3  at least three nodes     q  the guest gets over a write that is refused
+        p  standard output must be a pipe
 expect: kill     threads run again within 10 s        silent  within 20 s          standby  within 30 s
         slight   no new epoch, and no work is lost    lossless  no work is lost
         stall    a node is paused or cut off
@@ -76,6 +77,8 @@ stop+cut                 hsL     -               same-command
 stop-in-recovery         hslL    -               same-command
 stop-then-killed         hslL    -               same-command
 stop-on-stuck-disk       hL      -               same-command
+stop+new-reader          hslpL   lossless        same-command
+kill+new-reader          hslpL   -               same-command
 changed-input            hslwL   lossless        stop
 power-node               h       -               two-machines
 power-launcher           hL      -               two-machines
@@ -97,6 +100,8 @@ quota                    hslq    halt            written-behind
 quota+kill               hslq    halt            written-behind
 stuck-store              h       -               stalled-disk
 stuck-store+kill         h       -               stalled-disk
+dead-store-then-loss     h3      kill            two-machines
+frozen-store-then-loss   h3      kill            two-machines
 stuck-directory          hsl     -               stalled-disk
 old-directory            hslwL   -
 from-copies              hfwL3   -               from-copies

@@ -73,7 +73,7 @@ class Judge:
         self.launches, self.exits, self.killed, self.superseded = {}, {}, set(), set()
         self.heard, self.children, self.piped, self.signals, self.signals_seen, self.memory = [], [], '', 0, None, 0
         self.given, self.halted, self.ended, self.finishing, self.complete = {}, 0, None, False, False
-        self.neighbours_events = []
+        self.neighbours_events, self.former_readers, self.reader = [], [], 0
         for self.event in events:
             getattr(self, 'on_' + self.event['event'].replace('-', '_'), lambda e: None)(self.event)
         if not self.complete and not self.errors:
@@ -187,7 +187,14 @@ class Judge:
         self.neighbours_events.append(e['inner'])
 
     def on_piped(self, e):
-        self.piped += e['data']
+        if e['who'] < self.reader:
+            self.former_readers[-1] += e['data']
+        else:
+            self.piped += e['data']
+
+    def on_new_reader(self, e: dict) -> None:
+        self.former_readers.append(self.piped)
+        self.piped, self.reader = '', e['who']
 
     def on_heard(self, e):
         self.heard.append(e)
@@ -231,10 +238,14 @@ class Judge:
             self.broken(FAULTS[self.fault['kind']].promise or 'slight-faults', 'a slight fault brought a new epoch')
         self.status, self.steps_in_epoch = dict(e, unproved=bool(self.status)), []
         self.counts['epochs'] += 1
+        if self.fault and self.fault['kind'] == 'from-copies' and not self.fault.get('salvaged'):
+            self.fault['salvaged'], given = True, [a for it in self.launches.values() if it['t'] > self.fault['t'] for a in it['args']]
+            self.hold('lost-undo', '--keep-new-files' in given, 'it went on without its undo log, unasked')
+            self.hold('from-copies', '--trust-copy' in given or not self.fault.get('emptied'), 'it went on without one of its stores, unasked', times=0)
         self.timed()
 
     def on_forgot(self, e):
-        self.fault['forgot'] = True
+        self.fault.update(forgot=True, emptied=e.get('is_empty'))
 
     def on_struck(self, e):
         self.struck = e
@@ -387,6 +398,8 @@ class Judge:
         if not finished:
             return
         self.counts['finished'] += 1
+        for text in self.former_readers:
+            self.hold('output-pipe', self.piped.startswith(text), 'the last reader was not given what an earlier one was')
         self.exercised['as-linux'] += 1
         self.exercised['no-root'] += bool(self.plan.get('user'))
         for who, launch in self.launches.items():

@@ -128,6 +128,17 @@ class LauncherFaults:
     def stop_on_stuck_disk(self):
         self.node.disk.stick(); self.signal_stop(SIGTERM); self.nap(2, 15); self.mend(); self.await_stop(); self.go_on()
 
+    def new_reader(self) -> None:
+        """The whole pipeline is given again. If that halts, `resume` is told how little the new reader has."""
+        self.received, self.is_reader_new = 0, True
+        self.log('new-reader', who=len(self.launchers)); self.run(); self.ensure(steps=2); self.is_reader_new = False
+
+    def stop_and_new_reader(self) -> None:
+        self.signal_stop(SIGTERM); self.await_stop(); self.new_reader()
+
+    def kill_and_new_reader(self) -> None:
+        asker = self.checkpoint_under_way(); self.kill_launcher(); asker.join(); self.new_reader()
+
     def changed_input(self):
         self.signal_stop(SIGTERM); self.await_stop()
         was = self.input.stat()

@@ -17,6 +17,8 @@ def background(target, *args):
 
 
 class Recorder:
+    is_reader_new = False
+
     def __init__(self, plan, binary, guests, folder, history):
         self.plan, self.binary, self.folder, self.random = plan, binary, folder, random.Random(plan['seed'])
         self.history, self.lock, self.began = open(history, 'w', buffering=1), threading.Lock(), time.monotonic()
@@ -288,7 +290,7 @@ class Recorder:
         said, more = self.launcher.said, []
         self.options += [o for o in ('--reset-connections', '--rerun-children') if o in said and o not in self.options]
         more += self.record if 'record in etcd' in said else []
-        more += ['--output-received', self.received] if '--output-received' in said else []
+        more += ['--output-received', self.received] if '--output-received' in said or self.is_reader_new else []
         more += ['--output-before-adoption', self.before_adoption] if '--output-received' in said and self.native else []
         more += ['--keep-new-files'] if '--keep-new-files' in said and str(self.cwd) not in said else []
         more += ['--trust-copy'] if '--trust-copy' in said and 'cannot rule out a newer' in said and self.salvaging else []
