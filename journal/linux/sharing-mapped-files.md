@@ -15,7 +15,7 @@ Each earlier fix had made the copy follow its file a little better, and had left
 ## The rules
 
 1. **Times are trusted only if the kernel vouches for them.** A read lease shows that nobody has the file open or mapped to write. Failing that, `fdatasync` makes the
-   next store alter the time, on a list of file systems that excludes tmpfs. Otherwise pages are compared, and a file is lent for reading only while a lease can be had.
+   next store alter the time, on a list of file systems that excludes tmpfs. Otherwise pages are compared, and a loan for reading ends at any news.
 2. **If another process changes a page that the job holds, the job halts.** Any other change makes the mapping direct, at any size, if its file is open for writing.
    No page is held across a lock on its file, nor a writable one across a child's start. Pages that were only read are read afresh after a child.
 3. **Stores are saved before any call that could tell of them**, and their pages are dropped. Nothing is lent for writing while a copy may hold stores.
@@ -60,5 +60,4 @@ We expected most cases of the group `mapped` to turn into halts. Two did. In the
 
 - Pages are read by the extent, so the job can hold one that the program never touched. Two tasks that fill neighbouring parts of one file may halt, or else go direct and crawl.
 - A change that is made and undone between two looks is not seen.
-- On tmpfs, a process that opens a lent file, stores to a page that it has first read, and closes it, all between two looks, is missed until the job hears from outside.
 - A process that polls a copy's file sees a store only at the job's next call that could tell of it.

@@ -3,9 +3,7 @@
 # Shows: one thread opens a file to write while others read it. Now and then the open failed with EAGAIN.
 needs strace
 build job
-shm=$(mktemp -d -p /dev/shm) || unsure "needs /dev/shm"
-trap 'rm -rf "$shm"' EXIT
-cd "$shm" && head -c 4M /dev/zero >data || unsure "cannot make the file"
+head -c 4M /dev/zero >data || unsure "cannot make the file"
 "$ts" run --nodes 2 --placement spread -- "$dir/job" >"$dir/said" & job=$!
 within 20 test -e begun || unsure "it did not start"
 # Each lease now lasts long enough to be met.

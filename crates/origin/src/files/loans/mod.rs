@@ -12,9 +12,9 @@ pub use habit::Habit;
 use habit::RecentWrites;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tessellate_linux::Interrupted;
-use tessellate_linux::calls::{Call, Caller, FileCall, ProcessCall, Subject};
+use tessellate_linux::calls::{Call, Caller, Fd, FileCall, ProcessCall, Subject};
 use tessellate_protocol::loan::{Descriptor, EmbargoId, Lender, Scope, Terms, ToBorrower};
-use tessellate_types::NodeId;
+use tessellate_types::{NodeId, Tid};
 
 use super::request::{Outcome, Request, Stop};
 use super::{Description, Files, Inode, Kind};
@@ -127,7 +127,8 @@ impl Loans {
 #[derive(Clone, Copy, PartialEq)]
 pub enum News {
     /// By way of a file that is open. Such calls are too common to cost loans whose files look the same.
-    Found,
+    /// If it is a read, any loan of that descriptor is newer than its answer.
+    Found { read: Option<(Tid, Fd)> },
     /// By a message or a name. Every loan for reading goes, since a store to a mapping may alter no time.
     Told,
 }
@@ -150,11 +151,12 @@ impl Files {
                 Some(News::Told)
             }
             Socket(..) | Poll { .. } | EpollWait { .. } => Some(News::Told),
-            Read { .. } | Copy { .. } | Device { .. } | Seek { whence: libc::SEEK_END, .. } => {
-                Some(News::Found)
+            Read { fd, .. } => Some(News::Found { read: Some((caller.process, fd)) }),
+            Copy { .. } | Device { .. } | Seek { whence: libc::SEEK_END, .. } => {
+                Some(News::Found { read: None })
             }
             Open { .. } | Change(_) | List { .. } | ReadLink(_) => Some(News::Told),
-            Status(Subject::Open(_)) => Some(News::Found),
+            Status(Subject::Open(_)) => Some(News::Found { read: None }),
             Status(_) | Access { .. } | Attribute { .. } => Some(News::Told),
             FileSystem(_) | ChangeDirectory(_) | WorkingDirectory | AccessMapped { .. } => {
                 Some(News::Told)

@@ -15,7 +15,7 @@ use super::habit::Use;
 use super::{Lent, Loans, News};
 use crate::Asker;
 use crate::files::request::Request;
-use crate::files::stamp::{has_telling_times, has_writer, show_next_store};
+use crate::files::stamp::{has_telling_times, show_next_store};
 use crate::files::{Description, Files, Kind, is_settled};
 
 /// Bounds a node's buffers, at two chunks each.
@@ -44,9 +44,7 @@ impl Stamp {
 /// Whether another process has changed what was read ahead.
 fn is_stale(loan: &Loan<Lent>) -> bool {
     let Lent { file, stamp, .. } = &loan.file;
-    let may_be_stored_to = || !has_telling_times(file) && has_writer(file) != Some(false);
-    !loan.pledge.writes
-        && (fstat(file).map(|it| Stamp::of(&it)) != Ok(*stamp) || may_be_stored_to())
+    !loan.pledge.writes && fstat(file).map(|it| Stamp::of(&it)) != Ok(*stamp)
 }
 
 /// A descriptor, and what a call found and left, if a loan could have served it.
@@ -117,10 +115,11 @@ impl Request<'_> {
         }
     }
 
-    /// Whether any store to the file from now on would be noticed.
+    /// Whether any store to the file from now on would be noticed. Where times cannot tell, any news
+    /// ends the loan.
     fn will_show_stores(&self, file: &Description, stamp: Stamp) -> bool {
         if !has_telling_times(file) {
-            return has_writer(file) == Some(false);
+            return true;
         }
         let will_show = file.habit.lock().vetted == Some(stamp) || show_next_store(self.job, file);
         file.habit.lock().vetted = will_show.then_some(stamp);
@@ -221,7 +220,12 @@ impl Loans {
     pub fn recall_stale(self: &Arc<Loans>, news: News) {
         let state = self.state.lock();
         let reading = state.lender.loans().iter().filter(|loan| !loan.pledge.writes);
-        let stale = reading.filter(|loan| news == News::Told || is_stale(loan));
+        let stale = reading.filter(|loan| {
+            let News::Found { read } = news else { return true };
+            let Descriptor { process, number } = loan.pledge.descriptor;
+            let is_newer = read == Some((process, Fd(number)));
+            is_stale(loan) || !is_newer && !has_telling_times(&loan.file.file)
+        });
         let stale: Vec<u128> = stale.map(|loan| loan.pledge.inode).collect();
         drop(state);
         stale.into_iter().for_each(|inode| drop(self.embargo(Scope::File(inode))));

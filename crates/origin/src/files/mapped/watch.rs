@@ -294,7 +294,7 @@ impl Job {
             Call::File(WriteMapped { .. }) => Some(Bearing::Saves),
             Call::Process(ProcessCall::Wait { .. })
             | Call::File(LockFile { .. } | LockRange { .. }) => Some(Bearing::Tells(News::Told)),
-            Call::FileAgain(..) => Some(Bearing::Tells(news.unwrap_or(News::Found))),
+            Call::FileAgain(..) => Some(Bearing::Tells(news.unwrap_or(News::Found { read: None }))),
             _ => news.map(Bearing::Tells),
         }
     }
@@ -307,7 +307,7 @@ impl Job {
             _ => None,
         };
         let depth = match bearing {
-            Bearing::Tells(News::Found) => Some(Depth::Times),
+            Bearing::Tells(News::Found { .. }) => Some(Depth::Times),
             Bearing::Tells(News::Told) => Some(Depth::ReadPages),
             _ => taken.as_ref().is_some_and(|it| it.signal.is_some()).then_some(Depth::ReadPages),
         };
