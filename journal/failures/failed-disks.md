@@ -20,11 +20,11 @@ at step 646 goes on at 647. Two other stores each hold three parts where they he
 Three things had to hold for a roll to change within an epoch.
 
 - **A swap that seemed to fail may have worked.** A successor would then mark half of a roll that later marks do not name. So the leader keeps every roll that it has tried to swap in.
-  That was found by reasoning, and has no seeded bug.
+  That was found by reasoning, and the random seeds miss it. One scripted history of six stores shows the loss.
 - **A store that is left out is not dismissed.** The order to empty itself may arrive after the store has been taken back and given a copy. That is the seeded bug `DismissesLeftOut`.
   The exhaustive search finds it with three stores. 20,000 random seeds did not.
 - **The stores no longer speak for every worker.** A successor skips the wait for leases if all the stores of the roll show that their workers have ended. So the record
-  tells it to wait, once any store has been left out. A clean stop clears that.
+  tells it to wait, while any store is left out. A commit with every store clears that, and so does a clean stop.
 
 The roll shrinks only with a commit, so a checkpoint follows at once. Until then a job of three nodes could not get over a second loss, although it has the copies.
 

@@ -251,7 +251,7 @@ impl Driver {
         let left = host.leave();
         let stepped = keeper.update(|record| {
             if left.is_ok() {
-                (record.holder, record.may_have_rival) = (None, false);
+                (record.holder, record.may_lack_store) = (None, false);
             }
         });
         match stepped.and(left).and(undone) {

@@ -50,6 +50,7 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
         revision: 0,
         holder: None,
         may_have_rival: false,
+        may_lack_store: false,
         has_lost_reader: false,
         exit_status: None,
         outputs: Default::default(),

@@ -7,6 +7,7 @@ use crate::value::{structure, variant};
 pub const STEPS: &[Step] = &[
     // The record and the stores.
     Add("JobRecord", "lacks_facts", || Bool(true)),
+    Add("JobRecord", "may_lack_store", || Bool(false)),
     Remove("Ledger", &["altered"]),
     Add("Recipe", "script", || Zero),
     // The origin.

@@ -221,9 +221,9 @@ impl Scribe {
     }
 
     pub(super) fn warn_successors(&self) -> Result<()> {
-        match self.keeper.record().may_have_rival {
+        match self.keeper.record().may_lack_store {
             true => Ok(()),
-            false => self.keeper.update(|record| record.may_have_rival = true).map(drop),
+            false => self.keeper.update(|record| record.may_lack_store = true).map(drop),
         }
     }
 

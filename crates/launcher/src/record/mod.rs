@@ -53,8 +53,9 @@ pub struct JobRecord {
     /// `None` until it is first claimed, and once its launcher has stepped down.
     pub holder: Option<Holder>,
     /// Set until the holder has waited out a launcher whose threads may have been running when it took over.
-    /// Also set once a member's store is left out, since that cannot tell a successor of its worker.
     pub may_have_rival: bool,
+    /// A member's store may be left out of the roll, which then cannot tell a successor of its worker.
+    pub may_lack_store: bool,
     /// The program has ended, and a reader has left part way through its output, as `head` does.
     pub has_lost_reader: bool,
     /// What the program had written when it ended.

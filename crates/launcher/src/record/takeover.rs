@@ -24,10 +24,11 @@ const OUTAGE: Duration = Duration::from_secs(1);
 pub struct Predecessor {
     /// When it was known that neither it nor any before it could grant another lease.
     dead_by: Option<Instant>,
-    /// Whether a daemon that answers would have ended its worker. A hired one is new, and has not.
+    /// Whether the daemons of the roll, if they answer, would have ended all its workers. A hired
+    /// one is new, and has not.
     has_same_daemons: bool,
-    /// Its last. It had waited out the workers of any other.
-    epoch: Epoch,
+    /// Its last, if the stores can speak for all of its workers. It had waited out those of any other.
+    epoch: Option<Epoch>,
 }
 
 impl Predecessor {
@@ -35,11 +36,11 @@ impl Predecessor {
         // A record's copy may name a launcher that has had successors.
         let is_dead = version != Version::NONE && record.is_abandoned() && !record.may_have_rival;
         let were_hired = matches!(record.recipe.nodes, Nodes::Hired(_));
-        let has_same_daemons = record.holder.is_none() || !were_hired;
+        let has_same_daemons = !record.may_lack_store && (record.holder.is_none() || !were_hired);
         Predecessor {
             dead_by: is_dead.then(Instant::now),
             has_same_daemons,
-            epoch: record.standing.epoch,
+            epoch: (!record.may_lack_store).then_some(record.standing.epoch),
         }
     }
 
@@ -57,7 +58,7 @@ impl Predecessor {
     ) -> Duration {
         let leases_end = match self.dead_by {
             Some(_) if self.has_same_daemons && are_all_within_reach => return Duration::ZERO,
-            Some(_) if deserted == Some(self.epoch) => return Duration::ZERO,
+            Some(_) if deserted.is_some() && deserted == self.epoch => return Duration::ZERO,
             Some(dead_by) => dead_by + LEASE + DRIFT,
             None => claimed_at + TERM,
         };
