@@ -46,13 +46,24 @@ pub struct Flow {
     priority: Priority,
     sent: u64,
     arrived: u64,
-    /// Where and when the present burst began.
-    burst: (u64, Instant),
+    burst: Start,
+}
+
+/// How things stood when a burst began.
+struct Start {
+    sent: u64,
+    arrived: u64,
+    time: Instant,
 }
 
 impl Flow {
     pub fn new(priority: Priority) -> Flow {
-        Flow { priority, sent: 0, arrived: 0, burst: (0, Instant::now()) }
+        Flow {
+            priority,
+            sent: 0,
+            arrived: 0,
+            burst: Start { sent: 0, arrived: 0, time: Instant::now() },
+        }
     }
 
     pub fn arrived(&self) -> u64 {
@@ -93,20 +104,23 @@ impl Flow {
     ) -> Result<Option<Burst>, E> {
         let Priority::Background(link) = &self.priority else { return Ok(None) };
         let mut ended = None;
-        if self.sent >= self.burst.0 + BURST_BYTES {
+        if self.sent >= self.burst.sent + BURST_BYTES {
             let was_link_busy = link.is_busy();
             // Only an empty pipe shows how long the link was taken for.
             while was_link_busy && !self.is_drained() {
                 self.arrived = await_receipt()?;
             }
-            let burst = *ended.insert(Burst { time: self.burst.1.elapsed(), was_link_busy });
-            self.burst = (self.sent, Instant::now());
+            // Some of that time went to the burst before, unless that too was waited for.
+            let (own, all) = (self.sent - self.burst.sent, self.arrived - self.burst.arrived);
+            let time = self.burst.time.elapsed().mul_f64(own as f64 / all.max(own) as f64);
+            let burst = *ended.insert(Burst { time, was_link_busy });
+            self.burst = Start { sent: self.sent, arrived: self.arrived, time: Instant::now() };
             let mut quiet_until = link.quiet_until.lock();
-            *quiet_until = quiet_until.max(self.burst.1 + burst.rest());
+            *quiet_until = quiet_until.max(self.burst.time + burst.rest());
         }
         let rest = link.quiet_until.lock().saturating_duration_since(Instant::now());
         thread::sleep(rest);
-        self.burst.1 += rest;
+        self.burst.time += rest;
         Ok(ended)
     }
 }
@@ -114,6 +128,8 @@ impl Flow {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::sync::atomic::AtomicU32;
+    use std::sync::atomic::Ordering::Relaxed;
 
     use super::*;
 
@@ -161,6 +177,17 @@ mod tests {
         let ms = Duration::from_millis;
         let rest = |time, was_link_busy| Burst { time: ms(time), was_link_busy }.rest();
         assert_eq!([rest(40, false), rest(40, true), rest(9000, true)], [0, 120, 1000].map(ms));
+    }
+
+    #[test]
+    fn no_rest_is_taken_for_a_burst_that_found_the_link_free() {
+        let (link, looks) = (Bulk::new(MIB), AtomicU32::new(0));
+        link.watch_demand(move || looks.fetch_add(1, Relaxed) > 0);
+        let began = Instant::now();
+        let (_, bursts) = send(Priority::Background(Arc::new(link)), 9);
+        assert_eq!(Vec::from_iter(bursts.iter().map(|it| it.was_link_busy)), [false, true]);
+        // Seven mebibytes arrived during the second, and four were its own.
+        assert!(bursts[1].time.mul_f64(1.74) + bursts[1].rest() <= began.elapsed());
     }
 
     #[test]
