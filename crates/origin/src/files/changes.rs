@@ -222,6 +222,9 @@ impl Request<'_> {
                 if !bytes.is_empty() {
                     self.settle(file.kind, true, || Ok(bytes.clone()))?;
                 }
+                if file.file_type == FileType::BlockDevice {
+                    self.files.will_send(&file)?;
+                }
                 let allocate = || fs::fallocate(&file, mode, offset, len).map(|()| 0);
                 self.files.on_content(&file, || Ok(Extent::Bytes(bytes)), allocate).map(|_| DONE)
             }

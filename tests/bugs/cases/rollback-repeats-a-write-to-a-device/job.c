@@ -1,4 +1,5 @@
-// Once there is a file `go`, raises the device's first byte.
+// Once there is a file `go`, raises the device's first byte, or with a second argument zeroes its first sector.
+#define _GNU_SOURCE
 #include <fcntl.h>
 #include <unistd.h>
 static void await(const char *name) {
@@ -11,7 +12,7 @@ int main(int count, char **words) {
   char byte = 0;
   pread(device, &byte, 1, 0);
   byte++;
-  if (write(device, &byte, 1) != 1) return 1;
+  if (count > 2 ? fallocate(device, FALLOC_FL_ZERO_RANGE, 0, 512) : write(device, &byte, 1) != 1) return 1;
   close(device);
   close(creat("written", 0600));
   await("end");
