@@ -3,7 +3,7 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
-enum { THREADS = 4, BEATS = 3000 };
+enum { BEATS = 3000 };
 static struct { volatile unsigned beat, next; volatile unsigned long count, sum; } *shared;
 static void report(unsigned long count, unsigned sum) {
   __sync_fetch_and_add(&shared->count, count), __sync_fetch_and_add(&shared->sum, sum);
