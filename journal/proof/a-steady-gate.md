@@ -1,0 +1,63 @@
+# A steady gate, in less time
+
+One failure of `.ci/run` refuses a change, and some 30 tests asserted a time or a policy's outcome. The gate also took 17 minutes on 32 cores,
+where 15 are allowed. All figures here are from four cores of a shared host.
+
+## Mechanisms in the gate, and outcomes in a campaign
+
+| Option | Why, or why not |
+|---|---|
+| Loosen each bound | It only moves the load at which a test fails, and the old demand is lost |
+| A second, ignored copy of each test | Each guest and command is then written twice |
+| **One test, whose demands on the policy are made only by `scripts/campaign-policy`** | Chosen. The gate still runs the job and checks its answer |
+
+The gate forces the state instead. `--split-at-random` was there already. The hidden `tessellate place JOB N` is new, and stands in for the controller's
+choice of width. A new value of `--placement` would have changed what a checkpoint holds, and passed over the code that deals threads for `auto`.
+The placement tests still wait for the controller's first trial, so its samples must arrive.
+
+The price is that a policy can get worse without failing the gate. Run the campaign after any change of tuning. It passed, in 159 s.
+
+Beside 12 busy loops, and three at a time, all 33 tests in the changed files that we ran passed. The placement tests took 7 s each, against 6 s without the loops.
+
+Five cases waited for a policy to act. To see that forcing had not blunted them:
+
+| Case | On the broken code |
+|---|---|
+| `torn-word-beside-split-page` | Fails 3 of 3 at 13fc655. On this CPU only its vector load tears, as before the change |
+| `unaligned-string-store-is-torn`, `zero-gs-base-crashes-translated-code` | Each fails 2 of 2 at 13fc655 |
+| `gathering-makes-input-undroppable` | Fails 2 of 2 with its fix taken out |
+| `gathering-a-wide-heap-panics` | Not tried. 13fc655 lacks `place` |
+
+## What still keeps time
+
+Four tests in `cli` hold a whole job to 6, 10 or 20 s, and five cases have thresholds. They test promises and hangs, so their limits stay. A virtual clock would have to span
+the launcher, the daemons, the workers and the kernel's timers. The store's test of a silent peer now counts connections.
+
+The longest fixed sleeps, of 50, 17, 8 and 7 s, are the length of a fault or of one of the product's timers. No event could end them sooner, so they stay, and the longest cases start first.
+
+## Three failures
+
+- **143 for 125** was a bug in the launcher, and older than the change of its signals that we first suspected: [a replaced launcher said that the job had stopped](../../tests/bugs/cases/replaced-launcher-says-that-the-job-has-stopped/fix.md).
+- **MEGAHIT timed out.** Its twelve runs shared one minute, and need 18 s on quiet cores, against 0.9 s natively. Each run now has its own minute, and beside the busy loops all took 80 s.
+  The slowness is ours, and is not mended here. In `assemble`, 5.8 of the 6.4 s of misses are spent at the holder. The threads meet at OpenMP barriers. The node that loses a page
+  misses it at once, so its residence doubles up to 30 ms, while the winner only waits for the loser. With `OMP_WAIT_POLICY=passive` the step takes 4.1 s for 5.7.
+- **`forked-child-addition-starves` timed out on three or four cores.** With as many busy threads as cores, 300 of the child's rounds take over 15 s. With one thread fewer they take 0.4 s.
+  We did not find out why. The case now leaves a core free, and 13fc655 still times out with two or three threads.
+
+## Where the time went
+
+We ran all 559 fixed cases, ten at a time on the four cores, and added up each one's processor time.
+
+| Cases | Number | Seconds | Processor seconds |
+|---|--:|--:|--:|
+| Of the groups `memory`, `capacity` and `progress`, or that ask for cores | 62 | 1,295 | 626 |
+| The others | 497 | 3,484 | 1,035 |
+
+So eight at a time kept about three of 32 cores busy. The first kind still get four cores each. The others now run three for every four cores, which is under a third of that run's density.
+By arithmetic, on 32 cores, that turns 600 s into 310.
+
+In that run `displaced-threads-starve` failed, though it holds on quiet cores. So did `slow-disk-holds-up-all-checkpoints`, which holds alone on a newer build; we do not know whether the load or the build was the cause.
+The binary was some minutes older than the cases, and 14 of the newest failed too; they hold on the newer build.
+
+Lint, the packages, glibc's tests, the two old releases, the release build and the tests' build were made in turn. On 32 cores the last two took 58 and 94 s, and the first of them left half of the cores idle.
+They now run side by side. We did not overlap one stage of tests with another, since that is what starves them.
