@@ -104,7 +104,11 @@ fn make(mut session: Session, request: &Request, data: &[u8]) -> Result<(), tess
         (Request::Draft(_), true) => session.send(&())?,
         (Request::Put { .. }, true) => {
             let mut stream = Stream::<Cause>::new(session, Priority::Demand);
-            let _ = stream.write(data).and_then(|()| stream.end()).and_then(|()| stream.confirm());
+            let sent = stream.write(data).and_then(|()| stream.end());
+            let outcome = sent.and_then(|()| stream.confirm());
+            let is_unanswered =
+                matches!(outcome, Err(Cause::Silent | Cause::Dropped | Cause::Unreachable(_)));
+            assert!(!is_unanswered, "{outcome:?}");
             return Ok(());
         }
         _ => return Ok(()),
