@@ -2,7 +2,7 @@
 OUT ?= ../target/workloads
 CFLAGS ?= -O2 -g
 
-all: $(OUT)/simreads $(OUT)/bins $(OUT)/dial $(OUT)/table $(OUT)/crowd $(OUT)/hot-page $(OUT)/tasks $(OUT)/results $(OUT)/lookups $(OUT)/rewrite $(OUT)/ring $(OUT)/filecalls $(OUT)/digest.py standin paths
+all: $(OUT)/simreads $(OUT)/bins $(OUT)/dial $(OUT)/table $(OUT)/crowd $(OUT)/hot-page $(OUT)/tasks $(OUT)/results $(OUT)/lookups $(OUT)/rewrite $(OUT)/ring $(OUT)/filecalls $(OUT)/output $(OUT)/digest.py standin paths
 
 $(OUT)/hot-page $(OUT)/tasks $(OUT)/results: work.h
 $(OUT)/bins $(OUT)/dial $(OUT)/table: parallel.h
@@ -10,6 +10,11 @@ $(OUT)/bins $(OUT)/dial $(OUT)/table: parallel.h
 $(OUT)/%: %.c
 	mkdir -p $(OUT)
 	$(CC) $(CFLAGS) -pthread -Wall -Wextra -o $@ $< $(LDFLAGS) -lm
+
+# Only scripts/bench-locks needs it, so the others need no C++ compiler.
+$(OUT)/idioms: idioms.cc
+	mkdir -p $(OUT)
+	$(CXX) $(CFLAGS) -pthread -fopenmp -Wl,-z,lazy -o $@ $<
 
 $(OUT)/digest.py: digest.py
 	install -D $< $@
