@@ -4,11 +4,13 @@ use tessellate_figures::Doing;
 use tessellate_linux::calls::DirectAccess;
 use tessellate_linux::{Errno, Interrupted, WaitEnd};
 use tessellate_policy::contention::CONTENDED;
+use tessellate_policy::scheduler::Section;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Addr, JobTime, Tid};
 
+use crate::cores::Wake;
 use crate::faults::direct::{Declined, access_directly, access_word};
 use crate::faults::{Faults, copy_in};
 use crate::link::Link;
@@ -52,7 +54,10 @@ impl Futexes<'_> {
             let span =
                 trace::span(|| Event::FutexWait { thread: self.tid, word, ticket: ticket.0 });
             let began = self.link.now();
-            let outcome = self.sleep_in_queue(ticket, deadline);
+            // Every node that wants a mutex waits while the thread that is to take it waits for a core.
+            let is_shared = expected == CONTENDED && self.is_shared_mutex(word);
+            let why = if is_shared { Wake::Lock } else { Wake::Signal };
+            let outcome = self.sleep_in_queue(ticket, why, deadline);
             if expected == CONTENDED {
                 self.faults.on_lock_wait(word, self.link.now().since(began));
             }
@@ -66,12 +71,23 @@ impl Futexes<'_> {
         }
     }
 
+    fn is_shared_mutex(&self, word: Addr) -> bool {
+        let mut shard = self.memory.shard(word.page().extent());
+        let place = shard.protocol.place_of(word);
+        shard.policy.contention.is_shared_mutex(place, self.link.now())
+    }
+
     /// Returns how the wait ended, and why the thread tried to leave, if it did.
-    fn sleep_in_queue(&self, ticket: Ticket, deadline: Option<JobTime>) -> (End, Option<WaitEnd>) {
+    fn sleep_in_queue(
+        &self,
+        ticket: Ticket,
+        why: Wake,
+        deadline: Option<JobTime>,
+    ) -> (End, Option<WaitEnd>) {
         let (mut sleeper, mut why_leaving) = (Sleeper::default(), None);
         loop {
             let news = match why_leaving {
-                None => self.mailbox.receive(Patience::UntilWanted, deadline),
+                None => self.mailbox.next(why, Patience::UntilWanted, deadline),
                 Some(_) => Ok(Some(self.mailbox.wait())),
             };
             let step = match news {
@@ -109,6 +125,9 @@ impl Futexes<'_> {
         let _stalled = self.mailbox.status.stall();
         let _shown = self.mailbox.status.show(Doing::Page, word);
         let (memory, ticket) = (self.memory, self.mailbox.ticket());
+        if count == 1 && self.is_shared_mutex(word) {
+            self.mailbox.admission().note_section(Section::Over);
+        }
         let is_convoy = memory
             .enter(word.page().extent(), |pager, cx| pager.wake(cx, ticket, word, count, bitset));
         let woken = self.await_wake();

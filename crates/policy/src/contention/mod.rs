@@ -61,6 +61,8 @@ struct Record {
     missed_at: JobTime,
     /// When a thread here last went to sleep on a mutex in it, unless it had long gone by then.
     slept_at: JobTime,
+    /// Another node has asked for it lately, until then.
+    shared_until: JobTime,
     /// How many times in a row it has been taken and then missed.
     returns: u8,
     /// How long it was last away before it was missed.
@@ -249,6 +251,11 @@ impl Contention {
         *self.groups.iter().find(stands_for).unwrap_or(&page)
     }
 
+    /// Whether `word` seems to be a mutex, in a page that another node has lately asked for.
+    pub fn is_shared_mutex(&mut self, word: Addr, now: JobTime) -> bool {
+        self.find(word.page()).is_some_and(|it| now < it.shared_until && it.mutex(word).is_some())
+    }
+
     /// Whether `addr` lies in what seems to be a mutex.
     pub fn is_mutex(&mut self, addr: Addr) -> bool {
         let mut mutexes = self.find(addr.page()).into_iter().flat_map(|it| it.mutexes).flatten();
@@ -289,6 +296,7 @@ impl Record {
             page,
             missed_at: JobTime(0),
             slept_at: JobTime(0),
+            shared_until: JobTime(0),
             returns: 0,
             away: Duration::ZERO,
             residence: SHORTEST_RESIDENCE,
@@ -308,6 +316,7 @@ impl Record {
     }
 
     fn hold(&mut self, now: JobTime, load: impl Fn(Addr) -> u32) -> Duration {
+        self.shared_until = now + COOLED;
         let Visit::Here { until, locked_since, .. } = &mut self.visit else {
             return Duration::ZERO;
         };

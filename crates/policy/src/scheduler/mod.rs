@@ -3,7 +3,8 @@
 //! No more threads run than there are cores, so that each keeps its cache for a long time slice.
 //! Those that wait are in three queues:
 //!
-//! - A thread whose page has come goes first, since other nodes may be waiting for that page.
+//! - A thread whose page has come goes first, since other nodes may be waiting for that page. One
+//!   that holds a mutex which they share, or has been woken to take it, is at the head of that queue.
 //! - Next is one that gave way to such a thread when just woken, since it may hold a lock. After a
 //!   slice it joins the first queue.
 //! - The rest are ordered by *virtual runtime*, as in Linux's CFS. It grows while a thread runs, and
@@ -27,6 +28,8 @@ const SLICE: Duration = Duration::from_millis(20);
 const SHORTEST_RUN: Duration = Duration::from_micros(100);
 /// A thread that has just been woken has often just taken a lock.
 const JUST_WOKEN: Duration = Duration::from_millis(1);
+/// Enough to take a mutex, make a system call or two, and unlock it.
+const SECTION: Duration = Duration::from_micros(500);
 /// However long the fair queue is, and however many replies come, it has a turn for each in this time.
 const LONGEST_ROUND: Duration = Duration::from_millis(500);
 
@@ -37,8 +40,23 @@ pub enum Wake {
     Reply,
     /// The program or the runtime has woken it.
     Signal,
+    /// It is to take a mutex that other nodes use too.
+    Lock,
     /// It is new here.
     Start,
+}
+
+/// Where a thread stands with the mutexes that other nodes use too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Section {
+    #[default]
+    Unknown,
+    /// It was given its core for the sake of one.
+    Due,
+    /// It has just been seen to hold one.
+    Inside,
+    /// It has unlocked one, and may stop at once.
+    Over,
 }
 
 /// What the scheduler knows of a thread that is neither running nor queued.
@@ -47,6 +65,7 @@ pub struct History {
     runtime: Duration,
     pub last_core: usize,
     is_displaced: bool,
+    section: Section,
 }
 
 /// A thread has been given a core.
@@ -74,9 +93,19 @@ struct Running<T> {
     since: JobTime,
     is_victim: bool,
     was_displaced: bool,
+    section: Section,
 }
 
 impl<T> Running<T> {
+    /// How long it runs before a thread with a reply may take its core.
+    fn grace(&self) -> Duration {
+        match self.section {
+            Section::Unknown => SHORTEST_RUN,
+            Section::Due | Section::Inside => SECTION,
+            Section::Over => Duration::ZERO,
+        }
+    }
+
     fn runtime_at(&self, now: JobTime) -> Duration {
         self.runtime + now.since(self.since)
     }
@@ -143,14 +172,22 @@ impl<T: Clone + PartialEq> Scheduler<T> {
     ) -> Option<Grant<T>> {
         self.raise_floor(now);
         let least = if why == Wake::Start { self.par.max(self.floor) } else { self.floor - SLICE };
-        let past = History { runtime: past.runtime.max(least), ..past };
+        let section = if why == Wake::Lock { Section::Due } else { Section::Unknown };
+        let past = History { runtime: past.runtime.max(least), section, ..past };
         let mut choices = [past.last_core].into_iter().chain(0..self.cores.len());
         match choices.find(|&core| self.cores[core].is_none()) {
             Some(core) => return Some(self.seat(thread, past, core, now)),
             None if why == Wake::Reply => self.replied.push_back((thread, past)),
+            None if why == Wake::Lock => self.replied.push_front((thread, past)),
             None => self.enqueue(thread, past, now),
         }
         None
+    }
+
+    /// It holds until the thread, which is running, next stops.
+    pub fn note_section(&mut self, thread: &T, section: Section) {
+        let running = self.cores.iter_mut().flatten().filter(|it| it.thread == *thread);
+        running.for_each(|it| it.section = section);
     }
 
     /// The thread was told to give way before it had begun to run. Its turn begins now.
@@ -179,7 +216,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         let share = now.since(ran.since) / rivals as u32;
         self.par = (self.par + share).clamp(self.floor, self.floor + 2 * SLICE);
         let next = self.next(core, now).map(|(thread, past)| self.seat(thread, past, core, now));
-        (History { runtime, last_core: core, is_displaced: false }, next)
+        (History { runtime, last_core: core, ..History::default() }, next)
     }
 
     /// The thread lets another run, if any is waiting. One that is `idle` goes behind them all.
@@ -195,12 +232,15 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             running.filter(|it| it.thread == *thread).for_each(|it| it.is_victim = false);
             return None;
         }
-        let is_fresh = |it: &Running<T>| {
-            it.thread == *thread && !it.was_displaced && now.since(it.since) < JUST_WOKEN
-        };
-        let is_displaced =
-            !idle && !self.replied.is_empty() && self.cores.iter().flatten().any(is_fresh);
+        let ran = self.cores.iter().flatten().find(|it| it.thread == *thread);
+        let &Running { since, was_displaced, section, .. } = ran.expect("it is running");
+        let is_fresh = !was_displaced && section != Section::Over && now.since(since) < JUST_WOKEN;
+        let is_displaced = !idle && !self.replied.is_empty() && is_fresh;
         let (mut past, next) = self.release(thread, found_on, now);
+        if !idle && section == Section::Inside {
+            self.replied.push_front((thread.clone(), History { section: Section::Due, ..past }));
+            return next;
+        }
         if is_displaced {
             self.displaced.push_back((thread.clone(), History { is_displaced, ..past }, now));
             return next;
@@ -218,7 +258,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         place.into_iter().for_each(|place| self.promote(place));
         let found = self.fair.extract_if(.., |_, (queued, _)| queued == thread).next();
         if let Some(((runtime, _), (thread, last_core))) = found {
-            self.replied.push_back((thread, History { runtime, last_core, is_displaced: false }));
+            self.replied.push_back((thread, History { runtime, last_core, ..History::default() }));
         }
     }
 
@@ -234,7 +274,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
 
         let due = |it: &Running<T>| {
             let lead = |rival: Duration| (rival + SLICE).saturating_sub(it.runtime).max(JUST_WOKEN);
-            it.since + rival.map_or(SHORTEST_RUN, lead)
+            it.since + rival.map_or(it.grace(), lead)
         };
         let running = self.cores.iter_mut().enumerate();
         let candidates = running.filter_map(|(core, it)| Some((core, it.as_mut()?)));
@@ -269,8 +309,9 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             between_turns.is_some_and(|it| now.since(self.fair_turn) >= it.min(SLICE));
         if !is_starving && !self.replied.is_empty() {
             // To move a thread costs more than to run it until its next miss.
-            let stays = self.replied.iter().position(|(_, past)| past.last_core == core);
-            return self.replied.remove(stays.unwrap_or(0));
+            let suits = |past: &History| past.section == Section::Due || past.last_core == core;
+            let place = self.replied.iter().position(|(_, past)| suits(past));
+            return self.replied.remove(place.unwrap_or(0));
         }
         if !is_starving && !self.displaced.is_empty() {
             return self.displaced.pop_back().map(|(thread, past, _)| (thread, past));
@@ -278,7 +319,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         self.fair_turn = now;
         let key @ (runtime, _) = self.whose_turn(now)?;
         let (thread, last_core) = self.fair.remove(&key).expect("it is queued");
-        Some((thread, History { runtime, last_core, is_displaced: false }))
+        Some((thread, History { runtime, last_core, ..History::default() }))
     }
 
     /// Chooses from the fair queue.
@@ -307,6 +348,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             since,
             is_victim: false,
             was_displaced: past.is_displaced,
+            section: past.section,
         };
         self.cores[core] = Some(running);
         Grant { thread, core, has_moved: core != past.last_core }

@@ -198,3 +198,36 @@ fn a_thread_that_the_host_was_slow_to_wake_still_gets_to_run() {
     assert_eq!(scheduler.review(None, woke), Review::Again(woke + SHORTEST_RUN));
     assert_eq!(scheduler.review(None, woke + SHORTEST_RUN), Review::Preempt(0));
 }
+
+#[test]
+fn a_thread_that_is_woken_for_a_shared_mutex_goes_first_and_keeps_its_core_until_it_unlocks() {
+    let mut scheduler = started(1, 3);
+    scheduler.request(8, History::default(), Wake::Reply, at(MS));
+    scheduler.request(9, History::default(), Wake::Lock, at(MS));
+    assert_eq!(scheduler.review(None, at(MS)), Review::Preempt(0));
+    assert_eq!(scheduler.preempt(&0, None, false, at(MS)).unwrap().thread, 9);
+    assert_eq!(scheduler.review(None, at(MS)), Review::Again(at(MS + SECTION)));
+    scheduler.note_section(&9, Section::Over);
+    assert_eq!(scheduler.review(None, at(MS)), Review::Preempt(9));
+}
+
+#[test]
+fn a_holder_is_never_away_for_long_and_starves_nobody() {
+    let (mut scheduler, mut now) = (started(1, 5), JobTime(0));
+    let mut used = [Duration::ZERO; 5];
+    while now < at(10_000 * MS) {
+        match scheduler.review(None, now) {
+            Review::Preempt(thread) => {
+                scheduler.note_section(&0, Section::Inside);
+                scheduler.preempt(&thread, None, false, now).unwrap();
+            }
+            Review::Again(then) => {
+                let running = scheduler.cores[0].as_ref().unwrap().thread;
+                assert!(running == 0 || then.since(now) <= SHORTEST_RUN);
+                (used[running], now) = (used[running] + then.since(now), then);
+            }
+            Review::Nothing => panic!("four threads are waiting"),
+        }
+    }
+    assert!(used.iter().all(|&used| used >= 10 * MS), "{used:?}");
+}

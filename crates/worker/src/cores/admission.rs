@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use antidote::Mutex;
 use tessellate_net::monotonic_now;
-use tessellate_policy::scheduler::History;
+use tessellate_policy::scheduler::{History, Section};
 use tessellate_sys::thread::HostThread;
 use tessellate_sys::{Kicker, interrupt};
 
@@ -183,6 +183,10 @@ impl Admission {
     /// Whether one of them is to have this one.
     pub fn must_give_way(&self) -> bool {
         self.task.is_victim.load(Relaxed)
+    }
+
+    pub fn note_section(&self, section: Section) {
+        self.cores.scheduler.lock().note_section(&self.task, section);
     }
 
     /// For a thread that is only waiting for another.

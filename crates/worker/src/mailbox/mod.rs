@@ -176,7 +176,8 @@ impl Mailbox {
         self.next(Wake::Signal, patience, deadline)
     }
 
-    fn next(
+    /// The same, and `why` says how the thread asks for a core when it wakes.
+    pub fn next(
         &self,
         why: Wake,
         patience: Patience,
