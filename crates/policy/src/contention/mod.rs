@@ -36,9 +36,11 @@ const LONGEST_RESIDENCE: Duration = Duration::from_millis(30);
 pub(crate) const TOO_SOON: Duration = Duration::from_millis(20);
 /// A page that is not missed for this long was only passing through.
 const COOLED: Duration = Duration::from_secs(2);
-/// A few misses on a slow network. After such a wait in vain, the page's words are not taken for
-/// mutexes again until it has `COOLED`.
+/// A few misses on a slow network.
 const LONGEST_SECTION: Duration = Duration::from_millis(50);
+/// After so many such waits in vain in a row, the page's words are not taken for mutexes again until
+/// it has `COOLED`. One slow section should cost only one trip of the page.
+const MOST_VAIN_WAITS: u8 = 4;
 /// A woken thread may have to wait for a core, but a miss on a slow network is as long as this.
 const LONGEST_HANDOVER: Duration = Duration::from_millis(2);
 /// For one shard. With all shards, far more pages than can be in flight.
@@ -70,6 +72,7 @@ struct Record {
     residence: Duration,
     visit: Visit,
     mutexes: [Option<Mutex>; 2],
+    vain_waits: u8,
     distrusted_until: JobTime,
     counter: Counter,
 }
@@ -302,6 +305,7 @@ impl Record {
             residence: SHORTEST_RESIDENCE,
             visit: Visit::Awaited,
             mutexes: [None; 2],
+            vain_waits: 0,
             distrusted_until: JobTime(0),
             counter: Counter::default(),
         }
@@ -323,13 +327,23 @@ impl Record {
         let is_locked = |mutex: &Mutex| {
             mutex.is_ours && (now < mutex.promised_until || load(mutex.word) != FREE)
         };
-        if now < *until || !self.mutexes.iter().flatten().any(is_locked) {
+        if now < *until {
             return until.since(now);
+        }
+        if !self.mutexes.iter().flatten().any(is_locked) {
+            if locked_since.is_some() {
+                self.vain_waits = 0;
+            }
+            return Duration::ZERO;
         }
         if now.since(*locked_since.get_or_insert(now)) < LONGEST_SECTION {
             return SHORTEST_RESIDENCE;
         }
-        (self.mutexes, self.distrusted_until) = ([None; 2], now + COOLED);
+        (*locked_since, self.vain_waits) = (None, (self.vain_waits + 1) % MOST_VAIN_WAITS);
+        self.mutexes.iter_mut().flatten().for_each(|mutex| mutex.is_ours = false);
+        if self.vain_waits == 0 {
+            (self.mutexes, self.distrusted_until) = ([None; 2], now + COOLED);
+        }
         Duration::ZERO
     }
 }

@@ -93,16 +93,20 @@ fn a_page_waits_only_for_a_mutex_that_was_locked_here() {
 }
 
 #[test]
-fn a_wait_in_vain_is_not_soon_repeated() {
+fn waits_in_vain_are_not_repeated_for_long() {
     let mut it = Contention::default();
-    let later = visit_often(&mut it, 5 * MS, false) + MS;
-    it.on_wait(WORD, CONTENDED, later);
-    it.on_wake(WORD, |_| FREE);
-    hold(&mut it, later, CONTENDED);
-    assert!(hold(&mut it, later + LONGEST_SECTION, CONTENDED).is_zero());
-    it.on_wait(WORD, CONTENDED, later + COOLED);
+    let mut now = visit_often(&mut it, 5 * MS, false) + MS;
+    it.on_wait(WORD, CONTENDED, now);
+    for _ in 0..MOST_VAIN_WAITS {
+        assert!(it.has_hot_mutex(WORD.page()));
+        it.on_wake(WORD, |_| FREE);
+        assert!(!hold(&mut it, now, CONTENDED).is_zero());
+        now = now + LONGEST_SECTION;
+        assert!(hold(&mut it, now, CONTENDED).is_zero());
+    }
+    it.on_wait(WORD, CONTENDED, now + (COOLED - MS));
     assert!(!it.has_hot_mutex(WORD.page()));
-    it.on_wait(WORD, CONTENDED, later + LONGEST_SECTION + COOLED);
+    it.on_wait(WORD, CONTENDED, now + COOLED);
     assert!(it.has_hot_mutex(WORD.page()));
 }
 
