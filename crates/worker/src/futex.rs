@@ -132,6 +132,7 @@ impl Futexes<'_> {
             .enter(word.page().extent(), |pager, cx| pager.wake(cx, ticket, word, count, bitset));
         let woken = self.await_wake();
         // A mutex wakes one waiter at a time, and on other nodes each would take a trip of its page.
+        // Once awake they queue for the page instead, and have their turn when it comes.
         if is_convoy && woken > 0 {
             let all = Op::Wake { count: u32::MAX, bitset, neighbours_first: false };
             self.send_futex(self.mailbox.ticket(), word, all);

@@ -52,8 +52,8 @@ impl<C> Pager<C, Notes> {
         (span.parts().map(need).collect(), is_repeat)
     }
 
-    /// Wakes waiters on `word`. Returns whether it is a mutex whose page keeps moving, and none of
-    /// them was found on this node.
+    /// Wakes waiters on `word`. Returns whether it is a mutex whose page keeps moving, and threads
+    /// of other nodes may still sleep on it.
     pub fn wake<M: Machine<Content = C> + Glimpse>(
         &mut self,
         cx: &mut Context<M>,
@@ -73,6 +73,6 @@ impl<C> Pager<C, Notes> {
             self.policy.contention.on_resume(place.page(), Access::Write, cx.now);
             self.policy.contention.on_handover(place, cx.now);
         }
-        is_hot_mutex && !wakes_here
+        is_hot_mutex && (!wakes_here || self.protocol.has_sleepers_elsewhere(place))
     }
 }

@@ -34,6 +34,12 @@ impl<C> Shard<C> {
         self.cx(host, word.page().extent()).send(guess.unwrap_or(self.me), Body::Futex(request));
     }
 
+    /// Whether this node owns the word at `place`, and a thread of another sleeps on it.
+    pub fn has_sleepers_elsewhere(&self, place: Addr) -> bool {
+        let state = self.active.get(&place.page().extent());
+        state.is_some_and(|state| state.queue.waits_elsewhere(place, self.me))
+    }
+
     /// The first half of a requeue: wakes some waiters and takes others out. Returns how many it
     /// woke and whom it took, or `None` if the word differs from what was expected.
     ///

@@ -43,6 +43,10 @@ impl Queue {
         taken
     }
 
+    pub fn waits_elsewhere(&self, word: Addr, here: NodeId) -> bool {
+        self.0.iter().any(|waiter| waiter.word == word && waiter.node != here)
+    }
+
     pub fn take_pages(&mut self, pages: PageSet) -> Queue {
         Queue(self.0.extract_if(.., |waiter| pages.contains(waiter.word.page().slot())).collect())
     }
