@@ -11,6 +11,7 @@ mod huge;
 pub mod placement;
 pub mod prefetch;
 pub mod scheduler;
+pub mod sections;
 pub mod spin;
 pub mod splitting;
 

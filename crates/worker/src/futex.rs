@@ -17,12 +17,14 @@ use crate::link::Link;
 use crate::mailbox::{Mail, Mailbox, Patience};
 use crate::memory::Memory;
 use crate::messages::unpack;
+use crate::sections::Sections;
 
 /// One thread's futex calls.
 pub struct Futexes<'a> {
     pub tid: Tid,
     pub link: &'static Link,
     pub memory: &'static Memory,
+    pub sections: &'static Sections,
     pub mailbox: &'a Mailbox,
     pub faults: &'a mut Faults,
 }
@@ -55,7 +57,7 @@ impl Futexes<'_> {
                 trace::span(|| Event::FutexWait { thread: self.tid, word, ticket: ticket.0 });
             let began = self.link.now();
             // Every node that wants a mutex waits while the thread that is to take it waits for a core.
-            let is_shared = expected == CONTENDED && self.is_shared_mutex(word);
+            let is_shared = expected == CONTENDED && self.sections.on_futex(word);
             let why = if is_shared { Wake::Lock } else { Wake::Signal };
             let outcome = self.sleep_in_queue(ticket, why, deadline);
             if expected == CONTENDED {
@@ -69,12 +71,6 @@ impl Futexes<'_> {
                 (End::Unpopulated, _) => pins = Some(self.faults.own(&[word])?),
             }
         }
-    }
-
-    fn is_shared_mutex(&self, word: Addr) -> bool {
-        let mut shard = self.memory.shard(word.page().extent());
-        let place = shard.protocol.place_of(word);
-        shard.policy.contention.is_shared_mutex(place, self.link.now())
     }
 
     /// Returns how the wait ended, and why the thread tried to leave, if it did.
@@ -125,7 +121,7 @@ impl Futexes<'_> {
         let _stalled = self.mailbox.status.stall();
         let _shown = self.mailbox.status.show(Doing::Page, word);
         let (memory, ticket) = (self.memory, self.mailbox.ticket());
-        if count == 1 && self.is_shared_mutex(word) {
+        if count == 1 && self.sections.on_futex(word) {
             self.mailbox.admission().note_section(Section::Over);
         }
         let is_convoy = memory

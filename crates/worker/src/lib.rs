@@ -44,6 +44,7 @@ mod origin;
 mod placement;
 mod prefetch;
 mod sampler;
+mod sections;
 mod splitter;
 mod stats;
 mod threads;

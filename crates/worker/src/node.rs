@@ -25,6 +25,7 @@ use crate::origin::{Lines, Loans, Origin};
 use crate::placement::Placer;
 use crate::prefetch::Predictors;
 use crate::sampler::Sampler;
+use crate::sections::Sections;
 use crate::splitter::Splitter;
 use crate::stats::Stats;
 use crate::threads::{Forks, ThreadTable};
@@ -83,6 +84,7 @@ impl Node {
         let discarder = forever(Discarder { link, queries, memory, directory });
         let huge = forever(HugeFrames::new(link, memory, directory, stats));
         let splitter = forever(Splitter::new(link, memory, stats));
+        let sections = forever(Sections::new(link, memory));
         let mappings = forever(Mappings::new(mailboxes, discarder));
         let threads = forever(ThreadTable::new(link));
         let forks = forever(Forks::new(link));
@@ -100,6 +102,7 @@ impl Node {
             discarder,
             huge,
             splitter,
+            sections,
             mappings,
             origin,
             predictors,

@@ -35,7 +35,7 @@ const LONGEST_RESIDENCE: Duration = Duration::from_millis(30);
 /// A page or a part that is needed back this soon was in use, and should not go on a guess.
 pub(crate) const TOO_SOON: Duration = Duration::from_millis(20);
 /// A page that is not missed for this long was only passing through.
-const COOLED: Duration = Duration::from_secs(2);
+pub(crate) const COOLED: Duration = Duration::from_secs(2);
 /// A few misses on a slow network.
 const LONGEST_SECTION: Duration = Duration::from_millis(50);
 /// After so many such waits in vain in a row, the page's words are not taken for mutexes again until

@@ -45,6 +45,7 @@ use crate::memory::Memory;
 use crate::origin::Origin;
 use crate::placement::Meter;
 use crate::prefetch::{FaultPlan, Predictors, Prefetcher};
+use crate::sections::Sections;
 use crate::splitter::Splitter;
 use crate::stats::Stats;
 
@@ -61,10 +62,15 @@ pub struct Parts {
     pub discarder: &'static Discarder,
     pub huge: &'static HugeFrames,
     pub splitter: &'static Splitter,
+    pub sections: &'static Sections,
     pub mappings: &'static Mappings,
     pub origin: &'static Origin,
     pub predictors: &'static Predictors,
     pub meter: Option<&'static Meter>,
+}
+
+fn access_of(plan: &FaultPlan) -> Access {
+    if plan.need.goal == Goal::Read { Access::Read } else { Access::Write }
 }
 
 /// Serves one thread's faults.
@@ -119,6 +125,7 @@ impl Faults {
         // Nothing has changed since the thread's last fault, or it is next to a `pause`.
         let is_spinning = self.stall.is_repeat(registers) || has_pause(&code);
         let wait = Wait { patience: Patience::UntilWanted, is_spinning };
+        self.parts.sections.on_miss(fault.addr.page());
         let served = self.serve(registers, fault, wait);
         if !fault.fetch && jumps_through_slot(&code[CODE_REACH..]) {
             self.parts.splitter.on_jump_slot_miss(fault.addr);
@@ -138,7 +145,7 @@ impl Faults {
         }
         self.speculate_on_block(fault, region);
         let plan = self.prefetcher.plan_fault(registers, fault, region);
-        let access = if plan.need.goal == Goal::Read { Access::Read } else { Access::Write };
+        let access = access_of(&plan);
         let pins = self.fault_in(fault, region, &plan, wait)?;
         let (has_waited, is_fought) = (!pins.waited.is_zero(), pins.are_fought);
         pins.resume(&[(fault.addr.page(), access)]);
@@ -162,7 +169,7 @@ impl Faults {
         plan: &FaultPlan,
         wait: Wait,
     ) -> Result<Pins, Miss> {
-        let (Parts { memory, splitter, .. }, page) = (self.parts, fault.addr.page());
+        let (Parts { memory, splitter, sections, .. }, page) = (self.parts, fault.addr.page());
         let pins = match self.needs_whole_page(fault) {
             true => self.pinner.pin_while(&[plan.need], Form::Whole, wait, &|| ())?,
             false => self.pinner.pin_while(&[plan.need], Form::Filled, wait, &|| {
@@ -170,6 +177,11 @@ impl Faults {
             })?,
         };
         if !pins.waited.is_zero() && !memory.window.split().contains(page) {
+            let thread = self.pinner.caller.thread;
+            if let Some(word) = pins.are_fought.then(|| sections.held_by(thread)).flatten() {
+                sections.on_miss_inside(word, page, access_of(plan));
+            }
+            sections.on_arrival(page);
             splitter.on_page_wait(fault.addr, pins.waited, pins.are_fought);
         }
         if fault.access == Access::Write {

@@ -99,7 +99,7 @@ pub struct Pinner {
     mappings: MappingClient,
     origin: OriginClient,
     /// Names the thread to the origin.
-    caller: Caller,
+    pub(super) caller: Caller,
     streak: Streak,
     /// Where the thread's own code last faulted.
     pub(super) last_fault: Addr,

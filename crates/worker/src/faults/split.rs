@@ -139,5 +139,8 @@ pub fn pin_parts(
     } else if is_repeat && ahead.is_none() {
         splitter.on_part_wait(page, pins.waited);
     }
+    if !pins.waited.is_zero() {
+        faults.parts.sections.on_arrival(page);
+    }
     Ok((!pins.were_unpopulated()).then_some(pins))
 }

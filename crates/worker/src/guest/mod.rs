@@ -307,8 +307,15 @@ impl Guest {
     }
 
     fn futexes(&mut self) -> Futexes<'_> {
-        let (link, memory) = (self.link, self.services.faults.memory);
-        Futexes { tid: self.tid, link, memory, mailbox: &self.mailbox, faults: &mut self.faults }
+        let Parts { link, memory, sections, .. } = self.services.faults;
+        Futexes {
+            tid: self.tid,
+            link,
+            memory,
+            sections,
+            mailbox: &self.mailbox,
+            faults: &mut self.faults,
+        }
     }
 
     /// The greatest of three lower bounds: the sum, this thread's last answer with what it has used
