@@ -162,9 +162,12 @@ impl Admission {
     }
 
     /// Between two runs of guest code: takes any interrupt, and gives way if it must.
-    pub fn pause(&self) {
+    pub fn pause(&self, holds_shared_mutex: impl FnOnce() -> bool) {
         self.take_interrupt();
         if self.task.is_victim.load(SeqCst) {
+            if holds_shared_mutex() {
+                self.note_section(Section::Inside);
+            }
             self.give_way(false);
         }
     }

@@ -151,14 +151,14 @@ impl Guest {
     }
 
     fn run_while_here(&mut self, mut thread: Thread) {
-        let Services { link, threads, .. } = self.services;
+        let Services { link, threads, faults, .. } = self.services;
         if threads.must_report(self.tid) {
             link.tell_launcher(&ToLauncher::Arrived { thread: self.tid, moves: self.moves });
         }
         self.check_lease();
         trace::emit(|| Event::Arrival { thread: self.tid });
         loop {
-            self.mailbox.admission().pause();
+            self.mailbox.admission().pause(|| faults.sections.held_by(self.tid).is_some());
             if std::mem::take(&mut self.origin.has_read_in_bulk) {
                 self.let_links_drain();
             }
