@@ -54,7 +54,7 @@ impl<C> ExtentState<C> {
         while let Some(&PendingRecall { recall, is_held, .. }) = self.recalls.get(index) {
             let pinned = recall.pages & self.pinned_against(recall.grant.goal);
             let needed = recall.pages & recall.grant.need & self.has.held;
-            let may_hold = !self.is_upgrade_waiting(needed);
+            let may_hold = !self.is_waiting_for(recall.grant.pages);
             if pinned.overlaps(recall.grant.need)
                 || recall.pages.overlaps(self.departing())
                 || may_hold && (is_held || self.recalls[index].start_hold(cx, needed))
@@ -63,6 +63,8 @@ impl<C> ExtentState<C> {
             } else {
                 self.recalls.remove(index);
                 self.serve(cx, recall, pinned);
+                // That may have taken from a waiter a page which an earlier recall holds up.
+                index = 0;
             }
         }
     }
@@ -71,8 +73,18 @@ impl<C> ExtentState<C> {
         self.recalls.iter_mut().for_each(|pending| pending.is_held = false);
     }
 
-    /// Such a thread gains nothing from a hold: its own request comes after the recall.
-    fn is_upgrade_waiting(&self, pages: PageSet) -> bool {
+    /// All the pages of the transfers that nothing here stands in the way of but a hold.
+    pub fn held_up_by_policy(&self) -> PageSet {
+        let is_free = |Recall { grant, pages, .. }: &Recall| {
+            !(*pages & self.pinned_against(grant.goal)).overlaps(grant.need)
+                && !pages.overlaps(self.departing())
+        };
+        self.recalls.iter().map(|it| it.recall).filter(is_free).map(|it| it.grant.pages).collect()
+    }
+
+    /// A thread that needs any page of a transfer gains nothing from a hold, since its own request
+    /// comes after that transfer. If it has a mutex locked, the hold would be waiting for it.
+    fn is_waiting_for(&self, pages: PageSet) -> bool {
         self.waiting.iter().any(|(_, it)| (it.pages - self.has.meeting(it.goal)).overlaps(pages))
     }
 

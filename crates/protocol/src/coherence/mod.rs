@@ -340,6 +340,11 @@ impl<C> Shard<C> {
         self.active.get(&extent).is_some_and(|state| !state.recalls.is_empty())
     }
 
+    /// The pages that no other transfer can have until a hold here ends.
+    pub fn held_up_by_policy(&self, extent: Extent) -> PageSet {
+        self.active.get(&extent).map_or(PageSet::EMPTY, |state| state.held_up_by_policy())
+    }
+
     /// The extents from `first` to `last` that have been touched, and whose entries are here.
     pub fn touched(&self, first: Extent, last: Extent) -> impl Iterator<Item = Extent> {
         self.directory.range(first..=last).map(|(extent, _)| *extent)

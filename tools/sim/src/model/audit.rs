@@ -34,6 +34,11 @@ impl Step<'_> {
                 && (!claim.is_shared || node.pager.protocol.is_pinned(extent, ticket));
             let met = has.meeting(claim.need.goal).covers(claim.need.pages);
             require!(self.oracle, met || !is_pinned, "{me} lost a pinned page");
+            let lacks = claim.need.pages - has.meeting(claim.need.goal);
+            let is_behind_hold = claim.outcome.is_none()
+                && claim.need.goal != Goal::Discard
+                && lacks.overlaps(node.pager.protocol.held_up_by_policy(extent));
+            require!(self.oracle, !is_behind_hold, "{me} holds up a page that it is waiting for");
         }
 
         if had.held.covers(has.held)
