@@ -3,9 +3,11 @@
 //! A section that fetches its pages one after another holds up every node for that long. So whatever
 //! a section has had to fetch is asked for together, as soon as its mutex next comes.
 
+mod approach;
 #[cfg(test)]
 mod tests;
 
+pub use approach::{Approaches, Step, tries_lock};
 use smallvec::SmallVec;
 use tessellate_types::{Access, Addr, JobTime, Page};
 

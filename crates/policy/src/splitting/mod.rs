@@ -5,6 +5,9 @@
 //! node more than the others, by about the cost of a trial. It stays split for a term, provided that
 //! threads wait clearly less for its parts.**
 //!
+//! A mutex comes back as it left even when it is truly shared. So a miss on one is judged by the cache line
+//! that starts there, and a miss by the holder of a shared one is never false.
+//!
 //! A page that is soon whole again must cost four times as much before its next trial. One that lasts its
 //! term and then needs splitting again gets twice the term. So both kinds of page lose only a small
 //! share of their time to trials. Terms are needed because a page that has gone calm cannot be told
@@ -47,6 +50,19 @@ const MOST_FAILURES: u32 = 5;
 const MOST_COPIES: usize = 32;
 /// A page that has not been fought over for this long is forgotten.
 const MEMORY: Duration = Duration::from_secs(20);
+
+/// A mutex, and the first of what it guards.
+const CACHE_LINE: u64 = 64;
+
+/// What a thread wanted a page for.
+#[derive(Clone, Copy, Debug)]
+pub enum Purpose {
+    Word(Addr),
+    /// To lock the mutex that starts here.
+    Lock(Addr),
+    /// For the critical section of a shared mutex.
+    Section,
+}
 
 /// The pages of one shard that this node has fought over.
 #[derive(Default)]
@@ -147,14 +163,20 @@ impl Splitting {
             .for_each(|(_, it)| it.waits = Default::default());
     }
 
-    /// Whether only other parts than that at `addr` have changed since its page left, if that is known.
+    /// Whether only other parts than the thread has come for have changed since their page left, if that is known.
     ///
     /// A page that has not changed at all left for a join or a prefetch. If that counted, each join
     /// of a page with many readers would be the evidence for its next split.
-    pub fn is_bystander(&self, addr: Addr, page: &[u8]) -> Option<bool> {
+    pub fn is_bystander(&self, purpose: Purpose, page: &[u8]) -> Option<bool> {
+        let (addr, len) = match purpose {
+            Purpose::Word(addr) => (addr, PART_SIZE),
+            Purpose::Lock(word) => (word, CACHE_LINE),
+            Purpose::Section => return Some(false),
+        };
         let (_, copy) = self.copies.iter().find(|(page, _)| *page == addr.page())?;
         let part = (addr.offset_in_page() / PART_SIZE * PART_SIZE) as usize;
-        Some(copy != page && copy[part..].starts_with(&page[part..][..PART_SIZE as usize]))
+        let used = part..page.len().min(part + len as usize);
+        Some(copy != page && copy[used.clone()] == page[used])
     }
 
     /// A thread has waited for a whole page that keeps coming back. Returns whether to split it.

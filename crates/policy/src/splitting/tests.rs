@@ -120,12 +120,12 @@ fn misses_for_a_word_that_changed_count_against_a_split() {
     };
     assert_eq!(node.wait(mixed, MS), None);
 
-    assert_eq!(node.policy.is_bystander(PAGE.addr(), &[1; 4096]), None);
+    assert_eq!(node.policy.is_bystander(Purpose::Word(PAGE.addr()), &[1; 4096]), None);
     node.policy.on_leaving(PAGE.extent(), PageSet::ALL, |_, bytes| bytes.fill(1));
     let verdicts = [7, 8, 15, 16].map(|changed| {
         let mut page = [1; 4096];
         page[changed] = 2;
-        node.policy.is_bystander(PAGE.addr() + 12, &page)
+        node.policy.is_bystander(Purpose::Word(PAGE.addr() + 12), &page)
     });
     assert_eq!(verdicts, [true, false, false, true].map(Some));
 }
@@ -135,7 +135,7 @@ fn a_page_that_nobody_wrote_is_not_falsely_shared() {
     let mut policy = Splitting::default();
     policy.on_page_wait(PAGE.addr(), [10 * MS, MS], None, JobTime(0));
     policy.on_leaving(PAGE.extent(), PageSet::ALL, |_, bytes| bytes.fill(1));
-    assert_eq!(policy.is_bystander(PAGE.addr(), &[1; 4096]), Some(false));
+    assert_eq!(policy.is_bystander(Purpose::Word(PAGE.addr()), &[1; 4096]), Some(false));
 }
 
 #[test]
@@ -168,4 +168,17 @@ fn a_page_that_leaves_again_is_copied_into_the_same_buffer() {
     policy.on_page_wait(PAGE.addr(), [10 * MS, MS], None, JobTime(0));
     policy.on_leaving(PAGE.extent(), PageSet::ALL, |_, bytes| bytes.fill(1));
     policy.on_leaving(PAGE.extent(), PageSet::ALL, |_, bytes| assert_eq!(bytes, [1; 4096]));
+}
+
+#[test]
+fn a_mutex_is_truly_shared_if_what_follows_it_has_changed() {
+    let mut policy = Splitting::default();
+    policy.on_page_wait(PAGE.addr(), [10 * MS, MS], None, JobTime(0));
+    policy.on_leaving(PAGE.extent(), PageSet::ALL, |_, bytes| bytes.fill(1));
+    let verdicts = [(0, 40), (0, 64), (4056, 0)].map(|(word, changed)| {
+        let mut page = [1; 4096];
+        page[changed] = 2;
+        policy.is_bystander(Purpose::Lock(PAGE.addr() + word), &page)
+    });
+    assert_eq!(verdicts, [false, true, true].map(Some));
 }

@@ -28,8 +28,9 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::Caller;
 use tessellate_pager::Form;
 use tessellate_policy::contention::Pace;
+use tessellate_policy::sections::{Step, tries_lock};
 use tessellate_policy::spin::has_pause;
-use tessellate_policy::splitting::{Strides, jumps_through_slot};
+use tessellate_policy::splitting::{Purpose, Strides, jumps_through_slot};
 use tessellate_protocol::coherence::{Goal, PinSet};
 use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
 use tessellate_types::{Access, Addr, FileId, Prot, Region, Registers, Sharing, Span};
@@ -82,6 +83,9 @@ pub struct Faults {
     stall: Stall,
     strides: Strides,
     pace: Pace,
+    last_step: Option<Step>,
+    /// While a fault is served: the mutex that the thread is about to lock.
+    locking: Option<Addr>,
     undo: UndoLog,
     /// A direct file that has been much used.
     pub due_for_review: Option<FileId>,
@@ -106,6 +110,8 @@ impl Faults {
             stall: Stall::default(),
             strides: Strides::default(),
             pace: Pace::default(),
+            last_step: None,
+            locking: None,
             undo: UndoLog::default(),
             due_for_review: None,
         }
@@ -125,8 +131,15 @@ impl Faults {
         // Nothing has changed since the thread's last fault, or it is next to a `pause`.
         let is_spinning = self.stall.is_repeat(registers) || has_pause(&code);
         let wait = Wait { patience: Patience::UntilWanted, is_spinning };
-        self.parts.sections.on_miss(fault.addr.page());
+        let step = Step {
+            instruction: Addr(registers.rip),
+            addr: fault.addr,
+            access: fault.access,
+            tries_lock: tries_lock(&code[CODE_REACH..], registers.rax),
+        };
+        self.locking = self.parts.sections.on_fault(self.last_step.replace(step), step);
         let served = self.serve(registers, fault, wait);
+        self.locking = None;
         if !fault.fetch && jumps_through_slot(&code[CODE_REACH..]) {
             self.parts.splitter.on_jump_slot_miss(fault.addr);
         }
@@ -178,11 +191,13 @@ impl Faults {
         };
         if !pins.waited.is_zero() && !memory.window.split().contains(page) {
             let thread = self.pinner.caller.thread;
+            let mut purpose = self.locking.map_or(Purpose::Word(fault.addr), Purpose::Lock);
             if let Some(word) = pins.are_fought.then(|| sections.held_by(thread)).flatten() {
                 sections.on_miss_inside(word, page, access_of(plan));
+                purpose = Purpose::Section;
             }
             sections.on_arrival(page);
-            splitter.on_page_wait(fault.addr, pins.waited, pins.are_fought);
+            splitter.on_page_wait(fault.addr, purpose, pins.waited, pins.are_fought);
         }
         if fault.access == Access::Write {
             self.undo.before_store(self.parts.memory, fault.addr.page(), region);

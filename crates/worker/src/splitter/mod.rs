@@ -19,7 +19,7 @@ use antidote::Mutex;
 use convert::Conversion::{self, Join, Split};
 use convert::Converter;
 use tessellate_linux::Interrupted;
-use tessellate_policy::splitting::Walkers;
+use tessellate_policy::splitting::{Purpose, Walkers};
 use tessellate_sys::MOST_SPLIT_PAGES;
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Addr, JobTime, PAGE_SIZE, Page};
@@ -70,7 +70,7 @@ impl Splitter {
     }
 
     /// A thread has waited to use `addr`, and now has its page pinned and whole.
-    pub fn on_page_wait(&self, addr: Addr, waited: Duration, is_fought: bool) {
+    pub fn on_page_wait(&self, addr: Addr, purpose: Purpose, waited: Duration, is_fought: bool) {
         let shortcuts = self.link.plan.shortcuts;
         if !is_fought {
             // Steps of a fixed share settle on the median, whatever the slowest waits are.
@@ -80,7 +80,7 @@ impl Splitter {
                 .store(if is_longer { usual + step } else { usual.saturating_sub(step) }, Relaxed);
         }
         let is_due = match shortcuts.split_on_evidence {
-            true => shortcuts.split_pages && is_fought && self.weigh(addr, waited),
+            true => shortcuts.split_pages && is_fought && self.weigh(addr, purpose, waited),
             false => shortcuts.split_pages && rand::random_ratio(1, RANDOM_SPLITS),
         };
         if is_due {
@@ -88,14 +88,14 @@ impl Splitter {
         }
     }
 
-    fn weigh(&self, addr: Addr, waited: Duration) -> bool {
+    fn weigh(&self, addr: Addr, purpose: Purpose, waited: Duration) -> bool {
         let (page, mut bytes) = (addr.page(), [0; PAGE_SIZE as usize]);
         let is_read = self.memory.window.try_read(page.addr(), &mut bytes).is_ok();
         let mut shard = self.memory.shard(page.extent());
         // A mutex mostly comes back as it left.
         let is_bystander = match shard.policy.contention.is_mutex(addr) {
             true => Some(false),
-            false => shard.policy.splitting.is_bystander(addr, &bytes).filter(|_| is_read),
+            false => shard.policy.splitting.is_bystander(purpose, &bytes).filter(|_| is_read),
         };
         let usual = Duration::from_nanos(self.usual_wait_ns.load(Relaxed));
         shard.policy.splitting.on_page_wait(addr, [waited, usual], is_bystander, self.link.now())
