@@ -124,6 +124,7 @@ pub fn pin_parts(
     let (mut shard, reach) = (memory.shard(page.extent()), ahead.map(|it| it.stride.reach()));
     let has_marker = shard.holdings(page.extent()).split.contains(page.slot());
     let (needs, is_repeat) = shard.parts_to_ask(span, accesses, reach, memory.now());
+    let has_mutex = shard.policy.contention.group(needs[0].extent).covers(needs[0].pages);
     drop(shard);
 
     // Without it the shadow would go with the last part, and the next miss would be for the page.
@@ -131,7 +132,9 @@ pub fn pin_parts(
         memory.prefetch(page.extent(), Goal::Read, page.as_set());
     }
     // An instruction that keeps missing them stalls, and is then given pins of its own.
-    let form = if wait.patience == Patience::UntilWanted { Form::Fleeting } else { Form::Filled };
+    // So is each thread that waits for a mutex, which would otherwise leave after the first.
+    let is_fleeting = wait.patience == Patience::UntilWanted && !has_mutex;
+    let form = if is_fleeting { Form::Fleeting } else { Form::Filled };
     let fetch_ahead = || ahead.into_iter().for_each(|ahead| splitter.fetch_ahead(ahead));
     let pins = faults.pinner.pin_while(&needs, form, wait, &fetch_ahead)?;
     if pins.waited.is_zero() {
