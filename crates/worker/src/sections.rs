@@ -4,16 +4,18 @@
 use antidote::Mutex;
 use tessellate_policy::contention::FREE;
 use tessellate_policy::sections::{self, Approaches, OWNER_OFFSET, Step};
+use tessellate_protocol::loan::Descriptor;
 use tessellate_types::{Access, Addr, Page, Tid};
 
 use crate::link::Link;
 use crate::memory::Memory;
+use crate::origin::Loans;
 
 pub struct Sections {
     link: &'static Link,
     memory: &'static Memory,
     /// No other lock is taken while this one is held.
-    known: Mutex<sections::Sections>,
+    known: Mutex<sections::Sections<Descriptor>>,
     approaches: Mutex<Approaches>,
 }
 
@@ -50,13 +52,18 @@ impl Sections {
         self.known.lock().on_miss_inside(word, page, access);
     }
 
+    pub fn on_write(&self, thread: Tid, file: Descriptor) {
+        self.held_by(thread).inspect(|&word| self.known.lock().on_write_inside(word, file));
+    }
+
     /// A thread has waited for `page`, or for parts of it.
-    pub fn on_arrival(&self, page: Page) {
+    pub fn on_arrival(&self, page: Page, loans: &Loans) {
         let (memory, now) = (self.memory, self.link.now());
         let words = self.known.lock().words(now);
         let has_come = |word: &Addr| word.page() == page && self.peek(*word) == Some(FREE);
         for word in words.into_iter().filter(has_come) {
-            let escort = self.known.lock().on_arrival(word, now);
+            let Some(escort) = self.known.lock().on_arrival(word, now) else { continue };
+            escort.file.inspect(|&file| loans.expect_write(file));
             for (page, access) in escort.pages {
                 // To fetch a page that has been unmapped since would leave a record of it for good.
                 let region = memory.cached_mappings.region(page.addr());

@@ -1,7 +1,8 @@
 //! The mutexes that a node shares with others, and what their critical sections use.
 //!
 //! A section that fetches its pages one after another holds up every node for that long. So whatever
-//! a section has had to fetch is asked for together, as soon as its mutex next comes.
+//! a section has had to fetch is asked for together, as soon as its mutex next comes. So is
+//! the loan of the file that it wrote.
 
 mod approach;
 #[cfg(test)]
@@ -22,17 +23,19 @@ const MOST_GUARDED: usize = 8;
 /// A page that comes in time is not missed, so it is forgotten after this many turns, and learnt again.
 const TURNS_ON_TRUST: u8 = 32;
 
-#[derive(Default)]
-pub struct Sections {
+/// `F` names an open file.
+pub struct Sections<F> {
     /// The latest to be used is last.
-    mutexes: Vec<Mutex>,
+    mutexes: Vec<Mutex<F>>,
 }
 
-struct Mutex {
+struct Mutex<F> {
     word: Addr,
     used_at: JobTime,
     /// The latest to be missed is last.
     guarded: Vec<Guarded>,
+    /// In this node's last turn.
+    written: Option<F>,
     /// Its page has been asked for since it was last here.
     is_awaited: bool,
 }
@@ -45,16 +48,24 @@ struct Guarded {
 }
 
 /// What to ask for when a mutex has come.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct Escort {
+#[derive(Debug, PartialEq, Eq)]
+pub struct Escort<F> {
+    pub file: Option<F>,
     pub pages: SmallVec<[(Page, Access); MOST_GUARDED]>,
 }
 
-impl Sections {
+impl<F> Default for Sections<F> {
+    fn default() -> Self {
+        Sections { mutexes: Vec::new() }
+    }
+}
+
+impl<F> Sections<F> {
     /// A thread has slept on a shared mutex, or has woken another that did.
     pub fn on_use(&mut self, word: Addr, now: JobTime) {
         let known = self.mutexes.extract_if(.., |it| it.word == word).next();
-        let new = || Mutex { word, used_at: now, guarded: Vec::new(), is_awaited: false };
+        let new =
+            || Mutex { word, used_at: now, guarded: Vec::new(), written: None, is_awaited: false };
         self.mutexes.push(Mutex { used_at: now, ..known.unwrap_or_else(new) });
         self.mutexes.drain(..self.mutexes.len().saturating_sub(MOST_MUTEXES));
     }
@@ -81,18 +92,23 @@ impl Sections {
         guarded.drain(..guarded.len().saturating_sub(MOST_GUARDED));
     }
 
+    pub fn on_write_inside(&mut self, word: Addr, file: F) {
+        if let Some(mutex) = self.find(word) {
+            mutex.written = Some(file);
+        }
+    }
+
     /// A thread has waited for the mutex, and found it free. Only the first of a turn gets an escort.
-    pub fn on_arrival(&mut self, word: Addr, now: JobTime) -> Escort {
-        let Some(mutex) = self.find(word).filter(|it| it.is_awaited) else {
-            return Escort::default();
-        };
+    pub fn on_arrival(&mut self, word: Addr, now: JobTime) -> Option<Escort<F>> {
+        let mutex = self.find(word).filter(|it| it.is_awaited)?;
         (mutex.is_awaited, mutex.used_at) = (false, now);
         mutex.guarded.retain(|it| it.turns_left > 0);
         mutex.guarded.iter_mut().for_each(|it| it.turns_left -= 1);
-        Escort { pages: mutex.guarded.iter().map(|it| (it.page, it.access)).collect() }
+        let pages = mutex.guarded.iter().map(|it| (it.page, it.access)).collect();
+        Some(Escort { file: mutex.written.take(), pages })
     }
 
-    fn find(&mut self, word: Addr) -> Option<&mut Mutex> {
+    fn find(&mut self, word: Addr) -> Option<&mut Mutex<F>> {
         self.mutexes.iter_mut().find(|it| it.word == word)
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 
+use super::asking::Asking;
 use super::read_ahead::ReadAhead;
 use super::write_behind::WriteBehind;
 use super::{Descriptor, Terms, ToBorrower, ToLender};
@@ -30,6 +31,7 @@ impl<T> Attempt<T> {
 pub struct Borrower {
     reading: BTreeMap<Descriptor, Reading>,
     writing: WriteBehind,
+    asking: Asking,
     /// A loan for reading holds at most two pieces, and so do all those for writing.
     largest_piece: usize,
 }
@@ -45,7 +47,8 @@ struct Reading {
 
 impl Borrower {
     pub fn new(largest_piece: usize) -> Borrower {
-        Borrower { reading: BTreeMap::new(), writing: WriteBehind::default(), largest_piece }
+        let (reading, writing, asking) = Default::default();
+        Borrower { reading, writing, asking, largest_piece }
     }
 
     /// At the offset, unless `at` says otherwise. It is never short.
@@ -81,7 +84,15 @@ impl Borrower {
             return self.writing.write(file, bytes, self.largest_piece);
         }
         self.give_back(file);
-        Attempt::Forward
+        if self.asking.awaits(file) { Attempt::Wait } else { Attempt::Forward }
+    }
+
+    /// A write to `file` is likely soon.
+    pub fn expect_write(&mut self, file: Descriptor) {
+        // Asking ends every loan for writing, and those that are here are likely to be needed too.
+        if self.writing.is_empty() {
+            self.asking.begin(file);
+        }
     }
 
     /// Saves the lender the trouble of a recall.
@@ -91,8 +102,14 @@ impl Borrower {
 
     pub fn receive(&mut self, file: Descriptor, message: ToBorrower) {
         match message {
-            ToBorrower::Lend(terms) => self.accept(file, terms),
-            ToBorrower::Recall => self.give_back(file),
+            ToBorrower::Lend(terms) => {
+                self.asking.on_answer(file, true);
+                self.accept(file, terms);
+            }
+            ToBorrower::Recall => {
+                self.asking.on_answer(file, false);
+                self.give_back(file);
+            }
             ToBorrower::Stored => self.writing.on_stored(),
             ToBorrower::Fetched(piece) => {
                 let loan = self.reading.get_mut(&file).expect("a loan outlasts its request");
@@ -104,6 +121,7 @@ impl Borrower {
 
     pub fn poll(&mut self, file: Descriptor) -> Vec<(Descriptor, ToLender)> {
         let mut messages = self.writing.poll();
+        messages.extend(self.asking.poll().map(|file| (file, ToLender::Ask)));
         messages.extend(self.poll_reading(file).map(|message| (file, message)));
         messages
     }

@@ -124,6 +124,11 @@ impl<T> Lender<T> {
         }
     }
 
+    /// For an `Ask` that has led to no loan.
+    pub fn decline(&mut self, node: NodeId, descriptor: Descriptor) {
+        self.outbox.push((node, descriptor, ToBorrower::Recall));
+    }
+
     pub fn take_back(&mut self, from: NodeId, descriptor: Descriptor) -> Loan<T> {
         let is_it = |loan: &Loan<T>| (loan.node, loan.pledge.descriptor) == (from, descriptor);
         self.loans.remove(self.loans.iter().position(is_it).expect("only a borrower returns"))

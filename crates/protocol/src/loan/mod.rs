@@ -12,9 +12,14 @@
 //! the loans in its [`Scope`], and bars new ones until it is lifted. An embargo waits only for
 //! borrowers, and a borrower only for its one request, so nothing waits in a circle.
 //!
-//! A loan has at most one request in flight, and is returned only when it has none. So only `Lend`
-//! and `Recall` need to keep their order, and a descriptor's number is name enough for its loan.
+//! A node has at most one request in flight for each loan for reading, and one for all those for
+//! writing. A loan is returned only when it has none, or by its last. So only `Lend` and `Recall` need
+//! to keep their order, and a descriptor's number is name enough for its loan.
+//!
+//! A node that is about to write to a file may `Ask` for it, so that the recall from the last writer
+//! overlaps its other waits.
 
+mod asking;
 mod borrower;
 mod lender;
 mod read_ahead;
@@ -47,7 +52,7 @@ pub enum Terms {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToBorrower {
     Lend(Terms),
-    /// Ignored if it has crossed the loan's return.
+    /// Ignored if it has crossed the loan's return. It also declines an `Ask`.
     Recall,
     /// Answers `Fetch`. It is short at the end of the file, or if reading failed.
     Fetched(ByteBuf),
@@ -61,7 +66,13 @@ pub enum ToLender {
         len: usize,
     },
     /// Whole writes, to be made in this order at the real offsets. It goes under the first one's name.
-    Store(Vec<(Descriptor, ByteBuf)>),
+    /// Then the `returned` loans end, each having served so many calls.
+    Store {
+        runs: Vec<(Descriptor, ByteBuf)>,
+        returned: Vec<(Descriptor, u64)>,
+    },
+    /// For a loan for writing. Always followed by `Lend` or `Recall`.
+    Ask,
     /// With the offset if that was lent, and the number of calls that the loan served.
     Return {
         offset: Option<u64>,

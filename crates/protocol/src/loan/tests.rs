@@ -98,6 +98,9 @@ struct World {
     orders: [VecDeque<(Descriptor, ToBorrower)>; NODES],
     answers: Vec<(usize, Descriptor, ToBorrower)>,
     requests: Vec<(usize, Descriptor, ToLender)>,
+    /// Each waits for its embargo to clear.
+    asks: Vec<(usize, usize, EmbargoId)>,
+    lent_on_request: u64,
     /// What most calls are, for a while: from which node, on which descriptor, and whether writes.
     fashion: (usize, usize, bool),
     served_on_loan: u64,
@@ -127,6 +130,8 @@ impl World {
             orders: Default::default(),
             answers: Vec::new(),
             requests: Vec::new(),
+            asks: Vec::new(),
+            lent_on_request: 0,
             fashion: (0, 0, false),
             served_on_loan: 0,
         }
@@ -180,8 +185,29 @@ impl World {
                 }
             }
         }
+        if makes_calls && self.rng.random_ratio(1, 200) {
+            let file = descriptor(if self.rng.random() { LOG } else { self.fashion.1 });
+            let node = if self.rng.random() { node } else { self.fashion.0 };
+            self.borrowers[node].expect_write(file);
+            self.poll(node, file);
+        }
+        if self.rng.random_ratio(1, 4) {
+            self.answer_an_ask();
+        }
         for (node, file, order) in self.lender.outbox.drain(..) {
             self.orders[node.index()].push_back((file, order));
+        }
+    }
+
+    fn answer_an_ask(&mut self) {
+        let is_clear = |it: &mut (_, usize, _)| self.lender.is_clear(&Scope::Change(inode(it.1)));
+        let Some((node, number, embargo)) = self.asks.extract_if(.., is_clear).next() else {
+            return;
+        };
+        self.lender.lift(embargo);
+        match self.maybe_lend(node, number, true) {
+            true => self.lent_on_request += 1,
+            false => self.lender.decline(NodeId(node as u16), descriptor(number)),
         }
     }
 
@@ -237,16 +263,18 @@ impl World {
         attempt
     }
 
-    fn maybe_lend(&mut self, node: usize, number: usize, writes: bool) {
+    fn maybe_lend(&mut self, node: usize, number: usize, writes: bool) -> bool {
         let description = self.real.descriptions[number];
         let pledge =
             Pledge { descriptor: descriptor(number), description, inode: inode(number), writes };
         let offset = self.real.offsets[description];
-        if self.lender.may_lend(NodeId(node as u16), &pledge) && self.rng.random() {
+        let lends = self.lender.may_lend(NodeId(node as u16), &pledge) && self.rng.random();
+        if lends {
             let terms =
                 if writes { Terms::Writing } else { Terms::Reading { offset, next: offset } };
             self.lender.lend(NodeId(node as u16), pledge, terms, ());
         }
+        lends
     }
 
     fn deliver(&mut self, node: usize, file: Descriptor, message: ToBorrower) {
@@ -266,10 +294,18 @@ impl World {
                 let piece = self.real.bytes.iter().skip(from as usize).take(len).copied();
                 ToBorrower::Fetched(Vec::from_iter(piece).into())
             }
-            ToLender::Store(runs) => {
+            ToLender::Ask => {
+                let number = file.number as usize;
+                let embargo = self.lender.impose(Scope::Change(inode(number)));
+                return self.asks.push((node, number, embargo));
+            }
+            ToLender::Store { runs, returned } => {
                 assert!(runs.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= LARGEST_PIECE);
                 for (file, bytes) in runs {
                     self.real.serve(file.number as usize, &Call::Write(bytes.into_vec()));
+                }
+                for (file, _) in returned {
+                    self.lender.take_back(NodeId(node as u16), file);
                 }
                 ToBorrower::Stored
             }
@@ -285,7 +321,7 @@ impl World {
 
 #[test]
 fn loans_cannot_be_told_from_one_kernel() {
-    let mut served_on_loan = 0;
+    let (mut served_on_loan, mut lent_on_request) = (0, 0);
     for seed in 0..4000 {
         println!("seed {seed}");
         let mut world = World::new(seed);
@@ -297,6 +333,8 @@ fn loans_cannot_be_told_from_one_kernel() {
         assert!(world.lender.is_clear(&Scope::Everything), "a loan is stuck");
         assert_eq!(world.real, world.model);
         served_on_loan += world.served_on_loan;
+        lent_on_request += world.lent_on_request;
     }
+    assert!(lent_on_request > 1000, "only {lent_on_request} loans were made on request");
     assert!(served_on_loan > 100_000, "only {served_on_loan} calls were served on loan");
 }

@@ -27,6 +27,10 @@ impl WriteBehind {
         assert!(self.loans.insert(file, 0).is_none(), "{file:?} was lent twice");
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.loans.is_empty()
+    }
+
     pub fn includes(&self, file: Descriptor) -> bool {
         self.loans.contains_key(&file)
     }
@@ -63,11 +67,14 @@ impl WriteBehind {
         if self.awaits_answer {
             return Vec::new();
         }
+        let is_ending = mem::take(&mut self.is_ending);
+        let ended = if is_ending { mem::take(&mut self.loans) } else { BTreeMap::new() };
         if let Some(&(first, _)) = self.unsent.first() {
+            // Even the last store is awaited, or that of a new loan could overtake it.
             (self.awaits_answer, self.unsent_len) = (true, 0);
-            return vec![(first, ToLender::Store(mem::take(&mut self.unsent)))];
+            let (runs, returned) = (mem::take(&mut self.unsent), Vec::from_iter(ended));
+            return vec![(first, ToLender::Store { runs, returned })];
         }
-        let ended = if self.is_ending { mem::take(self).loans } else { BTreeMap::new() };
         let give_back = |(file, calls)| (file, ToLender::Return { offset: None, calls });
         ended.into_iter().map(give_back).collect()
     }

@@ -196,7 +196,7 @@ impl Faults {
                 sections.on_miss_inside(word, page, access_of(plan));
                 purpose = Purpose::Section;
             }
-            sections.on_arrival(page);
+            sections.on_arrival(page, &self.parts.origin.loans);
             splitter.on_page_wait(fault.addr, purpose, pins.waited, pins.are_fought);
         }
         if fault.access == Access::Write {

@@ -38,6 +38,12 @@ impl Loans {
         waiting.into_iter().for_each(|ticket| self.mailboxes.deliver(ticket, Mail::Loan));
     }
 
+    pub fn expect_write(&self, file: Descriptor) {
+        if self.link.plan.shortcuts.file_loans {
+            self.with_loan(file, |state| state.borrower.expect_write(file));
+        }
+    }
+
     /// After `Wait`, `mailbox` gets mail when its thread should try again.
     pub fn try_on_loan(
         &self,
@@ -65,7 +71,7 @@ impl Loans {
         drop(state);
         for (file, message) in messages {
             let lane =
-                if matches!(message, ToLender::Store(_)) { Lane::Bulk } else { Lane::Urgent };
+                if matches!(message, ToLender::Store { .. }) { Lane::Bulk } else { Lane::Urgent };
             self.link.mesh.send(NodeId::LAUNCHER, lane, &ToLauncher::Loan(file, message));
         }
         result

@@ -9,14 +9,14 @@ use rustix::fs::{OFlags, Stat, fcntl_getfl, fstat, fstatvfs, tell};
 use rustix::process::{Resource, getrlimit};
 use tessellate_linux::calls::{CHUNK, Fd, FileCall, FileReply, Position};
 use tessellate_protocol::loan::{Descriptor, Loan, Pledge, Scope, Terms};
-use tessellate_types::NodeId;
+use tessellate_types::{NodeId, Tid};
 
 use super::habit::Use;
 use super::{Lent, Loans, News};
-use crate::Asker;
 use crate::files::request::Request;
 use crate::files::stamp::{has_telling_times, show_next_store};
 use crate::files::{Description, Files, Kind, is_settled};
+use crate::{Asker, Job};
 
 /// Bounds a node's buffers, at two chunks each.
 const MOST_LOANS_PER_NODE: usize = 32;
@@ -90,29 +90,57 @@ impl Request<'_> {
             let Some((before, after)) = change.filter(|_| !is_cheaper_unlent) else {
                 return file.habit.lock().interrupt();
             };
+            let lending =
+                Lending { job: self.job, files: self.files, process: self.caller.process };
             let has_earned = file.habit.lock().note(node, before, after);
             if after == Use::Write {
-                self.offer_to_write(node, fd, has_earned);
+                lending.offer_to_write(node, fd, has_earned);
             } else if has_earned {
-                self.offer(node, fd, file, after);
+                lending.offer(node, fd, file, after);
             }
         }
     }
+}
 
+/// Offers the files of one process.
+pub struct Lending<'a> {
+    pub job: &'a Job,
+    pub files: &'a Files,
+    pub process: Tid,
+}
+
+impl Lending<'_> {
     fn offer_to_write(&self, node: NodeId, fd: Fd, has_earned: bool) {
         let mut state = self.files.loans.state.lock();
         state.recent_writes.note(node, fd);
         let together = has_earned.then(|| state.recent_writes.take(node));
         drop(state);
         for fd in together.into_iter().flatten() {
-            // The number may lead to another file by now. One that has been written is ready for more.
-            if let Ok(file) = self.with_table(|table| table.get(fd))
-                && file.habit.lock().has_written
-                && self.files.unlogged_offset(&file).is_none()
-            {
+            if let Some(file) = self.written_file(fd) {
                 self.offer(node, fd, file, Use::Write);
             }
         }
+    }
+
+    /// Waits for the last writer to return its loans. `None` if nothing is lent.
+    pub fn offer_on_request(&self, node: NodeId, fd: Fd) -> Option<()> {
+        let file = self.written_file(fd).filter(|_| self.process == self.job.pid)?;
+        // If it were kept meanwhile, a `close` might not be the last.
+        let scope = Scope::Change(file.inode.key());
+        drop(file);
+        drop(self.files.loans.embargo(scope).ok()?);
+        self.offer(node, fd, self.written_file(fd)?, Use::Write)
+    }
+
+    /// The number may lead to another file by now. One that has been written is ready for more.
+    fn written_file(&self, fd: Fd) -> Option<Arc<Description>> {
+        let file = self.file(fd)?;
+        let has_written = file.habit.lock().has_written;
+        (has_written && self.files.unlogged_offset(&file).is_none()).then_some(file)
+    }
+
+    fn file(&self, fd: Fd) -> Option<Arc<Description>> {
+        self.files.table(self.process).ok()?.lock().get(fd).ok()
     }
 
     /// Whether any store to the file from now on would be noticed. Where times cannot tell, any news
@@ -130,7 +158,7 @@ impl Request<'_> {
     fn offer(&self, node: NodeId, fd: Fd, file: Arc<Description>, purpose: Use) -> Option<()> {
         let loans = &self.files.loans;
         let pledge = Pledge {
-            descriptor: Descriptor { process: self.caller.process, number: fd.0 },
+            descriptor: Descriptor { process: self.process, number: fd.0 },
             description: file.key(),
             inode: file.inode.key(),
             writes: purpose == Use::Write,
@@ -144,8 +172,7 @@ impl Request<'_> {
         }
 
         let mut state = loans.state.lock();
-        let is_open =
-            self.with_table(|table| table.get(fd)).is_ok_and(|it| Arc::ptr_eq(&it, &file));
+        let is_open = self.file(fd).is_some_and(|it| Arc::ptr_eq(&it, &file));
         if !is_open || !state.lender.may_lend(node, &pledge) {
             return None;
         }
@@ -153,7 +180,8 @@ impl Request<'_> {
         let terms = self.terms(fd, &file, &status, purpose)?;
 
         let held = || state.lender.loans().iter().filter(|loan| loan.node == node);
-        if held().count() < MOST_LOANS_PER_NODE {
+        let has_room = held().count() < MOST_LOANS_PER_NODE;
+        if has_room {
             state.lender.lend(node, pledge, terms, Lent { file, terms, stamp: Stamp::of(&status) });
         } else {
             let oldest = held().next()?.pledge.descriptor;
@@ -164,7 +192,7 @@ impl Request<'_> {
             let loans = loans.clone();
             crate::start_thread("origin-loans", move || loans.watch());
         }
-        Some(())
+        has_room.then_some(())
     }
 
     fn terms(&self, fd: Fd, file: &Description, status: &Stat, purpose: Use) -> Option<Terms> {

@@ -9,10 +9,11 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{SeekFrom, seek, tell};
 use serde_bytes::ByteBuf;
 use tessellate_linux::Errno;
-use tessellate_linux::calls::Position;
+use tessellate_linux::calls::{Fd, Position};
 use tessellate_protocol::loan::{Descriptor, Terms, ToBorrower, ToLender};
 use tessellate_types::NodeId;
 
+use super::offer::Lending;
 use super::{Lent, State};
 use crate::Job;
 use crate::files::Description;
@@ -33,8 +34,18 @@ impl Job {
             ToLender::Fetch { from, len } => {
                 self.pool.run(move || job.fetch(node, loan, from, len))
             }
-            ToLender::Store(runs) => self.pool.run(move || job.store(node, loan, &runs)),
+            ToLender::Store { runs, returned } => {
+                self.pool.run(move || job.store(node, loan, &runs, &returned))
+            }
+            ToLender::Ask => self.pool.run(move || job.on_ask(node, loan)),
             ToLender::Return { offset, calls } => self.take_back(node, loan, offset, calls),
+        }
+    }
+
+    fn on_ask(&self, node: NodeId, loan: Descriptor) {
+        let lending = Lending { job: self, files: &self.files, process: loan.process };
+        if lending.offer_on_request(node, Fd(loan.number)).is_none() {
+            self.files.loans.update(|lender| lender.decline(node, loan));
         }
     }
 
@@ -51,7 +62,13 @@ impl Job {
     }
 
     /// A store that fails is never answered, so no checkpoint or exit can get past it.
-    fn store(&self, node: NodeId, loan: Descriptor, runs: &[(Descriptor, ByteBuf)]) {
+    fn store(
+        &self,
+        node: NodeId,
+        loan: Descriptor,
+        runs: &[(Descriptor, ByteBuf)],
+        returned: &[(Descriptor, u64)],
+    ) {
         let loans = &self.files.loans;
         let is_retired = self.is_retired.read();
         let (mut files, mut goes_on) = (BTreeMap::new(), true);
@@ -71,10 +88,12 @@ impl Job {
         if !goes_on || !files.values().flatten().all(|file| self.files.has_room(file)) {
             loans.update(|lender| lender.recall(|it| it.pledge.descriptor == loan));
         }
-        drop((files, is_retired));
+        drop(files);
+        returned.iter().for_each(|&(loan, calls)| self.take_back(node, loan, None, calls));
+        drop(is_retired);
 
         let weight = runs.iter().map(|(_, bytes)| bytes.len() + BYTES_PER_CALL).sum::<usize>();
-        if weight < WORTHWHILE_STORE {
+        if weight < WORTHWHILE_STORE && returned.is_empty() {
             let is_unhurried = |state: &mut State| {
                 let is_wanted =
                     state.lender.loans().iter().any(|it| it.pledge.writes && it.is_recalled);
