@@ -3,7 +3,7 @@
 
 use antidote::Mutex;
 use tessellate_policy::contention::FREE;
-use tessellate_policy::sections::{self, Approaches, OWNER_OFFSET, Step};
+use tessellate_policy::sections::{self, OWNER_OFFSET};
 use tessellate_protocol::loan::Descriptor;
 use tessellate_types::{Access, Addr, Page, Tid};
 
@@ -16,12 +16,11 @@ pub struct Sections {
     memory: &'static Memory,
     /// No other lock is taken while this one is held.
     known: Mutex<sections::Sections<Descriptor>>,
-    approaches: Mutex<Approaches>,
 }
 
 impl Sections {
     pub fn new(link: &'static Link, memory: &'static Memory) -> Sections {
-        Sections { link, memory, known: Mutex::default(), approaches: Mutex::default() }
+        Sections { link, memory, known: Mutex::default() }
     }
 
     /// A thread is about to sleep on `word`, or to wake another. Returns whether it is a shared mutex.
@@ -41,10 +40,8 @@ impl Sections {
         words.into_iter().find(|&word| self.peek(word + OWNER_OFFSET) == Some(thread.0 as u32))
     }
 
-    /// `before` was the thread's last fault. Returns the mutex that it is about to lock, if any.
-    pub fn on_fault(&self, before: Option<Step>, step: Step) -> Option<Addr> {
-        self.known.lock().on_miss(step.addr.page());
-        self.approaches.lock().on_fault(before, step)
+    pub fn on_miss(&self, page: Page) {
+        self.known.lock().on_miss(page);
     }
 
     /// The holder of the mutex at `word` has waited for a whole page that keeps coming back.

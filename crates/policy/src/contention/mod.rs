@@ -24,7 +24,7 @@ use tessellate_types::{Access, Addr, EXTENT_PAGES, Extent, JobTime, Page, PageSe
 pub const FREE: u32 = 0;
 pub const CONTENDED: u32 = 2;
 /// glibc's, which starts with that word.
-pub(crate) const MUTEX_SIZE: u64 = 40;
+const MUTEX_SIZE: u64 = 40;
 
 /// Time to get from the runtime back to the instruction that missed, or to wake a thread.
 const SHORTEST_RESIDENCE: Duration = Duration::from_micros(75);

@@ -4,11 +4,9 @@
 //! a section has had to fetch is asked for together, as soon as its mutex next comes. So is
 //! the loan of the file that it wrote.
 
-mod approach;
 #[cfg(test)]
 mod tests;
 
-pub use approach::{Approaches, Step, tries_lock};
 use smallvec::SmallVec;
 use tessellate_types::{Access, Addr, JobTime, Page};
 

@@ -37,16 +37,3 @@ fn only_the_latest_mutexes_are_remembered() {
     assert_eq!(it.words(JobTime(0))[..], [46, 47, 48, 49].map(|n| WORD + n * 40));
     assert!(it.words(JobTime(0) + COOLED).is_empty());
 }
-
-#[test]
-fn a_load_that_a_lock_has_followed_stands_for_it_from_then_on() {
-    let load =
-        |addr| Step { instruction: Addr(0x100), addr, access: Access::Read, tries_lock: false };
-    let tries_lock = tries_lock(&[0xf0, 0x0f, 0xb1, 0x17], 0);
-    let lock = Step { instruction: Addr(0x140), addr: WORD, access: Access::Write, tries_lock };
-    let mut it = Approaches::default();
-    assert_eq!(it.on_fault(Some(load(WORD + 0x800)), lock), Some(WORD));
-    assert_eq!(it.on_fault(None, load(WORD + 16)), None);
-    assert_eq!(it.on_fault(Some(load(WORD + 16)), lock), Some(WORD));
-    assert_eq!(it.on_fault(None, load(WORD + 0x810)), Some(WORD + 0x800));
-}

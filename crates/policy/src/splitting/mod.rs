@@ -5,8 +5,8 @@
 //! node more than the others, by about the cost of a trial. It stays split for a term, provided that
 //! threads wait clearly less for its parts.**
 //!
-//! A mutex comes back as it left even when it is truly shared. So a miss on one is judged by the cache line
-//! that starts there, and a miss by the holder of a shared one is never false.
+//! A mutex comes back as it left even when it is truly shared. So a miss on the way to locking one is judged
+//! by what follows it too, and a miss by the holder of a shared one is never false.
 //!
 //! A page that is soon whole again must cost four times as much before its next trial. One that lasts its
 //! term and then needs splitting again gets twice the term. So both kinds of page lose only a small
@@ -51,14 +51,16 @@ const MOST_COPIES: usize = 32;
 /// A page that has not been fought over for this long is forgotten.
 const MEMORY: Duration = Duration::from_secs(20);
 
-/// A mutex, and the first of what it guards.
-const CACHE_LINE: u64 = 64;
+/// From any of a mutex's fields, this reaches the first word after it.
+const LOCK_REACH: u64 = 48;
+/// glibc loads a mutex's kind, and tries to lock it within so many bytes of code.
+pub const LOCK_APPROACH: usize = 256;
 
 /// What a thread wanted a page for.
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
     Word(Addr),
-    /// To lock the mutex that starts here.
+    /// This word of a mutex, on the way to locking it.
     Lock(Addr),
     /// For the critical section of a shared mutex.
     Section,
@@ -136,6 +138,11 @@ pub fn jumps_through_slot(code: &[u8]) -> bool {
     matches!(code, [0xff, 0x25, ..] | [0xf2, 0xff, 0x25, ..])
 }
 
+/// Whether the code has a `lock cmpxchg` of 32 bits, as nearly every mutex is locked with.
+pub fn leads_to_lock(code: &[u8]) -> bool {
+    code.windows(4).any(|it| matches!(it, [0xf0, 0x0f, 0xb1, _] | [0xf0, 0x40..=0x47, 0x0f, 0xb1]))
+}
+
 impl Splitting {
     /// These pages are about to leave this node.
     pub fn on_leaving(&mut self, extent: Extent, pages: PageSet, copy: impl Fn(Page, &mut [u8])) {
@@ -168,12 +175,15 @@ impl Splitting {
     /// A page that has not changed at all left for a join or a prefetch. If that counted, each join
     /// of a page with many readers would be the evidence for its next split.
     pub fn is_bystander(&self, purpose: Purpose, page: &[u8]) -> Option<bool> {
-        let (addr, len) = match purpose {
-            Purpose::Word(addr) => (addr, PART_SIZE),
-            Purpose::Lock(word) => (word, CACHE_LINE),
+        // Without evidence a mutex must not renew a split, which would be a mistake as often as before.
+        let (addr, len, in_doubt) = match purpose {
+            Purpose::Word(addr) => (addr, PART_SIZE, None),
+            Purpose::Lock(addr) => (addr, LOCK_REACH, Some(false)),
             Purpose::Section => return Some(false),
         };
-        let (_, copy) = self.copies.iter().find(|(page, _)| *page == addr.page())?;
+        let Some((_, copy)) = self.copies.iter().find(|(page, _)| *page == addr.page()) else {
+            return in_doubt;
+        };
         let part = (addr.offset_in_page() / PART_SIZE * PART_SIZE) as usize;
         let used = part..page.len().min(part + len as usize);
         Some(copy != page && copy[used.clone()] == page[used])

@@ -175,7 +175,7 @@ fn a_mutex_is_truly_shared_if_what_follows_it_has_changed() {
     let mut policy = Splitting::default();
     policy.on_page_wait(PAGE.addr(), [10 * MS, MS], None, JobTime(0));
     policy.on_leaving(PAGE.extent(), PageSet::ALL, |_, bytes| bytes.fill(1));
-    let verdicts = [(0, 40), (0, 64), (4056, 0)].map(|(word, changed)| {
+    let verdicts = [(0, 40), (16, 64), (4072, 0)].map(|(word, changed)| {
         let mut page = [1; 4096];
         page[changed] = 2;
         policy.is_bystander(Purpose::Lock(PAGE.addr() + word), &page)

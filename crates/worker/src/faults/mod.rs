@@ -28,9 +28,10 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::Caller;
 use tessellate_pager::Form;
 use tessellate_policy::contention::Pace;
-use tessellate_policy::sections::{Step, tries_lock};
 use tessellate_policy::spin::has_pause;
-use tessellate_policy::splitting::{Purpose, Strides, jumps_through_slot};
+use tessellate_policy::splitting::{
+    LOCK_APPROACH, Purpose, Strides, jumps_through_slot, leads_to_lock,
+};
 use tessellate_protocol::coherence::{Goal, PinSet};
 use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
 use tessellate_types::{Access, Addr, FileId, Prot, Region, Registers, Sharing, Span};
@@ -83,9 +84,8 @@ pub struct Faults {
     stall: Stall,
     strides: Strides,
     pace: Pace,
-    last_step: Option<Step>,
-    /// While a fault is served: the mutex that the thread is about to lock.
-    locking: Option<Addr>,
+    /// Of the thread's own code, the last that faulted.
+    last_instruction: Addr,
     undo: UndoLog,
     /// A direct file that has been much used.
     pub due_for_review: Option<FileId>,
@@ -110,8 +110,7 @@ impl Faults {
             stall: Stall::default(),
             strides: Strides::default(),
             pace: Pace::default(),
-            last_step: None,
-            locking: None,
+            last_instruction: Addr::NULL,
             undo: UndoLog::default(),
             due_for_review: None,
         }
@@ -119,7 +118,7 @@ impl Faults {
 
     /// Serves a fault of the guest's own code.
     pub fn on_fault(&mut self, registers: &mut Registers, fault: PageFault) -> Result<(), Miss> {
-        self.pinner.last_fault = fault.addr;
+        (self.pinner.last_fault, self.last_instruction) = (fault.addr, Addr(registers.rip));
         let mut code = [0; 2 * CODE_REACH];
         let around = Addr(registers.rip) - CODE_REACH as u64;
         if self.parts.memory.window.try_read(around, &mut code).is_ok()
@@ -131,15 +130,8 @@ impl Faults {
         // Nothing has changed since the thread's last fault, or it is next to a `pause`.
         let is_spinning = self.stall.is_repeat(registers) || has_pause(&code);
         let wait = Wait { patience: Patience::UntilWanted, is_spinning };
-        let step = Step {
-            instruction: Addr(registers.rip),
-            addr: fault.addr,
-            access: fault.access,
-            tries_lock: tries_lock(&code[CODE_REACH..], registers.rax),
-        };
-        self.locking = self.parts.sections.on_fault(self.last_step.replace(step), step);
+        self.parts.sections.on_miss(fault.addr.page());
         let served = self.serve(registers, fault, wait);
-        self.locking = None;
         if !fault.fetch && jumps_through_slot(&code[CODE_REACH..]) {
             self.parts.splitter.on_jump_slot_miss(fault.addr);
         }
@@ -190,12 +182,10 @@ impl Faults {
             })?,
         };
         if !pins.waited.is_zero() && !memory.window.split().contains(page) {
-            let thread = self.pinner.caller.thread;
-            let mut purpose = self.locking.map_or(Purpose::Word(fault.addr), Purpose::Lock);
-            if let Some(word) = pins.are_fought.then(|| sections.held_by(thread)).flatten() {
-                sections.on_miss_inside(word, page, access_of(plan));
-                purpose = Purpose::Section;
-            }
+            let purpose = match pins.are_fought {
+                true => self.note_fight(fault, plan),
+                false => Purpose::Word(fault.addr),
+            };
             sections.on_arrival(page, &self.parts.origin.loans);
             splitter.on_page_wait(fault.addr, purpose, pins.waited, pins.are_fought);
         }
@@ -204,6 +194,23 @@ impl Faults {
         }
         self.prefetcher.on_arrival(plan, !pins.waited.is_zero(), pins.were_unpopulated());
         Ok(pins)
+    }
+
+    /// The thread has waited for a whole page that keeps coming back.
+    fn note_fight(&self, fault: PageFault, plan: &FaultPlan) -> Purpose {
+        let Parts { memory, sections, .. } = self.parts;
+        if let Some(word) = sections.held_by(self.pinner.caller.thread) {
+            sections.on_miss_inside(word, fault.addr.page(), access_of(plan));
+            return Purpose::Section;
+        }
+        let mut code = [0; LOCK_APPROACH];
+        let has_code = fault.addr == self.pinner.last_fault
+            && memory.window.try_read(self.last_instruction, &mut code).is_ok();
+        if has_code && leads_to_lock(&code) {
+            Purpose::Lock(fault.addr)
+        } else {
+            Purpose::Word(fault.addr)
+        }
     }
 
     /// Repeats `attempt` until it stops faulting. Each try has the last fault's page pinned.
