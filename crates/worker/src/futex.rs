@@ -6,7 +6,7 @@ use tessellate_linux::{Errno, Interrupted, WaitEnd};
 use tessellate_policy::contention::CONTENDED;
 use tessellate_policy::scheduler::Section;
 use tessellate_protocol::Ticket;
-use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step};
+use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step, Whom};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Addr, JobTime, Tid};
 
@@ -128,10 +128,10 @@ impl Futexes<'_> {
             .enter(word.page().extent(), |pager, cx| pager.wake(cx, ticket, word, count, bitset));
         let woken = self.await_wake();
         // A mutex wakes one waiter at a time, and on other nodes each would take a trip of its page.
-        // Once awake they queue for the page instead, and have their turn when it comes.
+        // One that is awake queues for the page instead, and wakes its neighbours when that comes.
         if is_convoy && woken > 0 {
-            let all = Op::Wake { count: u32::MAX, bitset, neighbours_first: false };
-            self.send_futex(self.mailbox.ticket(), word, all);
+            let rouse = Op::Wake { count: u32::MAX, bitset, whom: Whom::OneOfEachOther };
+            self.send_futex(self.mailbox.ticket(), word, rouse);
             self.await_wake();
         }
         woken

@@ -5,7 +5,7 @@ use tessellate_policy::prefetch::Visit;
 use tessellate_policy::splitting::neighbours;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Action, Goal, Need};
-use tessellate_protocol::futex::{Answer, Op};
+use tessellate_protocol::futex::{Answer, Op, Whom};
 use tessellate_types::{Access, Addr, Extent, JobTime, Page, PageSet, Span};
 
 use super::{Glimpse, Notes};
@@ -52,8 +52,8 @@ impl<C> Pager<C, Notes> {
         (span.parts().map(need).collect(), is_repeat)
     }
 
-    /// Wakes waiters on `word`. Returns whether it is a mutex whose page keeps moving, and threads
-    /// of other nodes may still sleep on it.
+    /// Wakes waiters on `word`. Returns whether it is a mutex whose page keeps moving, and
+    /// other nodes should be roused, since all of their threads may be asleep on it.
     pub fn wake<M: Machine<Content = C> + Glimpse>(
         &mut self,
         cx: &mut Context<M>,
@@ -63,16 +63,19 @@ impl<C> Pager<C, Notes> {
         bitset: u32,
     ) -> bool {
         let (place, contention) = (self.protocol.place_of(word), &mut self.policy.contention);
-        let neighbours_first = contention.may_wake_locally();
+        let whom = if contention.may_wake_locally() { Whom::NeighboursFirst } else { Whom::Oldest };
         let is_hot_mutex = count == 1 && contention.on_wake(place, |it| cx.machine.peek(it));
         let earlier = cx.actions.len();
-        self.on_futex(cx, ticket, word, Op::Wake { count, bitset, neighbours_first });
+        self.on_futex(cx, ticket, word, Op::Wake { count, bitset, whom });
         let wakes_here =
             cx.actions[earlier..].iter().any(|it| matches!(it, Action::Answer(_, Answer::Woken)));
         if wakes_here {
             self.policy.contention.on_resume(place.page(), Access::Write, cx.now);
             self.policy.contention.on_handover(place, cx.now);
         }
-        is_hot_mutex && (!wakes_here || self.protocol.has_sleepers_elsewhere(place))
+        let Pager { protocol, policy: Notes { contention, .. }, .. } = self;
+        is_hot_mutex
+            && (!wakes_here
+                || protocol.has_sleepers_elsewhere(place) && contention.may_rouse(place))
     }
 }

@@ -89,6 +89,8 @@ struct Mutex {
     word: Addr,
     /// It has been seen free since its page came, so whoever has it now is on this node.
     is_ours: bool,
+    /// Other nodes' sleepers have been woken since its page came.
+    has_roused: bool,
     /// For a thread here that has been woken to take it.
     promised_until: JobTime,
 }
@@ -131,7 +133,9 @@ impl Contention {
     pub fn on_taken(&mut self, extent: Extent, pages: PageSet, now: JobTime) {
         for record in self.within(extent, pages) {
             record.visit = Visit::Left(now);
-            record.mutexes.iter_mut().flatten().for_each(|mutex| mutex.is_ours = false);
+            for mutex in record.mutexes.iter_mut().flatten() {
+                (mutex.is_ours, mutex.has_roused) = (false, false);
+            }
         }
     }
 
@@ -150,7 +154,7 @@ impl Contention {
         }
         if record.mutex(word).is_none() {
             record.mutexes = [
-                Some(Mutex { word, is_ours: false, promised_until: JobTime(0) }),
+                Some(Mutex { word, is_ours: false, has_roused: false, promised_until: JobTime(0) }),
                 record.mutexes[0],
             ];
         }
@@ -177,6 +181,12 @@ impl Contention {
         {
             mutex.promised_until = (now + LONGEST_HANDOVER).min(since + LONGEST_RESIDENCE);
         }
+    }
+
+    /// True once on each visit. One thread that is awake is enough to bring the page to its node.
+    pub fn may_rouse(&mut self, word: Addr) -> bool {
+        let mutex = self.find(word.page()).and_then(|record| record.mutex(word));
+        mutex.is_some_and(|mutex| !std::mem::replace(&mut mutex.has_roused, true))
     }
 
     /// Whether a futex wake may pass over older waiters on other nodes. Not every time, so that

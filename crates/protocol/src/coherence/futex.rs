@@ -9,7 +9,7 @@ use super::extent_state::ExtentState;
 use super::message::Body;
 use super::{Context, Host, Shard};
 use crate::Ticket;
-use crate::futex::{ANY_BITSET, Answer, FutexRequest, Op, Requeue, Waiter};
+use crate::futex::{ANY_BITSET, Answer, FutexRequest, Op, Requeue, Waiter, Whom};
 
 impl<C> Shard<C> {
     /// Runs a futex operation at the owner of the word's page, which stays where it is.
@@ -90,9 +90,12 @@ impl<C> ExtentState<C> {
             Op::Wait { bitset, .. } => {
                 self.enqueue(cx, Waiter { node, ticket, word, bitset, hops: 0 });
             }
-            Op::Wake { count, bitset, neighbours_first } => {
-                let first = neighbours_first.then_some(node);
-                let woken = cx.wake(self.queue.take(word, bitset, count, first));
+            Op::Wake { count, bitset, whom } => {
+                let woken = cx.wake(match whom {
+                    Whom::Oldest => self.queue.take(word, bitset, count, None),
+                    Whom::NeighboursFirst => self.queue.take(word, bitset, count, Some(node)),
+                    Whom::OneOfEachOther => self.queue.take_one_of_each(word, bitset, count, node),
+                });
                 cx.answer(node, ticket, Answer::Woke(woken));
             }
             Op::Add { amount, len } => {

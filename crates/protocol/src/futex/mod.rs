@@ -21,13 +21,22 @@ pub const ANY_BITSET: u32 = u32::MAX;
 pub enum Op {
     /// A [`Sleeper`] makes sense of the answers.
     Wait { expected: u32, bitset: u32 },
-    /// Answered by `Woke`. Waiters go oldest first, except that with `neighbours_first` those on the
-    /// waker's node go before the others. Linux promises no order.
-    Wake { count: u32, bitset: u32, neighbours_first: bool },
+    /// Answered by `Woke`.
+    Wake { count: u32, bitset: u32, whom: Whom },
     /// Takes back the wait with the same ticket. Answered only if it was still queued.
     Cancel,
     /// The program's own atomic addition to `len` bytes, which takes the same way to the owner.
     Add { amount: u64, len: u8 },
+}
+
+/// Which waiters a wake takes. Linux promises no order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Whom {
+    Oldest,
+    /// Those on the waker's node, and then the oldest.
+    NeighboursFirst,
+    /// Only the oldest of each node but the waker's.
+    OneOfEachOther,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

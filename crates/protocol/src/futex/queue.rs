@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, NodeId, PageSet};
 
@@ -41,6 +43,20 @@ impl Queue {
         let more = count as usize - taken.len();
         taken.extend(self.0.extract_if(.., matches).take(more));
         taken
+    }
+
+    /// The same, but only the oldest of each node other than `except`.
+    pub fn take_one_of_each(
+        &mut self,
+        word: Addr,
+        bitset: u32,
+        count: u32,
+        except: NodeId,
+    ) -> Vec<Waiter> {
+        let mut served = BTreeSet::from([except]);
+        let is_due =
+            |it: &mut Waiter| it.word == word && it.bitset & bitset > 0 && served.insert(it.node);
+        self.0.extract_if(.., is_due).take(count as usize).collect()
     }
 
     pub fn waits_elsewhere(&self, word: Addr, here: NodeId) -> bool {

@@ -1,7 +1,7 @@
 //! A thread's futex calls, and its additions that take the same way.
 
 use tessellate_protocol::Ticket;
-use tessellate_protocol::futex::{self, Answer, End, Op, Requeue, Sleeper};
+use tessellate_protocol::futex::{self, Answer, End, Op, Requeue, Sleeper, Whom};
 use tessellate_types::{Addr, NodeId};
 
 use super::thread::{State, owner_of, ticket};
@@ -40,8 +40,10 @@ impl Step<'_> {
 
     pub(super) fn wake(&mut self, id: ThreadId, word: Addr, count: u32, bitset: u32) {
         self.threads[id].state = State::Waking;
-        let neighbours_first = id.is_multiple_of(2);
-        self.futex(ticket(id, ONE_ANSWER), word, Op::Wake { count, bitset, neighbours_first });
+        let whom = if id.is_multiple_of(2) { Whom::NeighboursFirst } else { Whom::Oldest };
+        // No program relies on a wake of two, so such a wake may pass over some waiters.
+        let whom = if count == 2 && id.is_multiple_of(3) { Whom::OneOfEachOther } else { whom };
+        self.futex(ticket(id, ONE_ANSWER), word, Op::Wake { count, bitset, whom });
     }
 
     pub(super) fn send_increment(&mut self, id: ThreadId, word: Addr, guess: Option<NodeId>) {

@@ -4,13 +4,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessellate_protocol::Ticket;
-use tessellate_protocol::futex::{ANY_BITSET, Answer, End, Op, Requeue};
+use tessellate_protocol::futex::{ANY_BITSET, Answer, End, Op, Requeue, Whom};
 use tessellate_types::{Addr, NodeId, Page};
 
 use super::{Oracle, require};
 
 /// Its ticket, its bitset and its node.
 type Waiter = (Ticket, u32, NodeId);
+/// With the waker's node.
+type Choice = (Whom, NodeId);
+
+const OLDEST: Choice = (Whom::Oldest, NodeId(0));
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub(super) struct Futexes {
@@ -31,11 +35,16 @@ impl Futexes {
         self.queues.keys().copied()
     }
 
-    /// The oldest that match, except that those on the node `first` go before the others.
-    fn take(&mut self, word: Addr, bitset: u32, count: u32, first: Option<NodeId>) -> Vec<Waiter> {
+    fn take(&mut self, word: Addr, bitset: u32, count: u32, (whom, waker): Choice) -> Vec<Waiter> {
         let mut left = self.queues.remove(&word).unwrap_or_default();
         let mut taken: Vec<_> = left.iter().copied().filter(|it| it.1 & bitset != 0).collect();
-        taken.sort_by_key(|(.., node)| Some(*node) != first);
+        let all = taken.clone();
+        let is_oldest = |it: &Waiter| all.iter().find(|other| other.2 == it.2) == Some(it);
+        match whom {
+            Whom::Oldest => {}
+            Whom::NeighboursFirst => taken.sort_by_key(|(.., node)| *node != waker),
+            Whom::OneOfEachOther => taken.retain(|it| it.2 != waker && is_oldest(it)),
+        }
         taken.truncate(count as usize);
         left.retain(|waiter| !taken.contains(waiter));
         self.add(word, left);
@@ -90,11 +99,8 @@ impl Oracle {
             (Some((.., Op::Wait { .. })), Answer::Unpopulated) => {
                 self.end(ticket, End::Unpopulated)
             }
-            (
-                Some((node, word, Op::Wake { count, bitset, neighbours_first })),
-                Answer::Woke(woken),
-            ) => {
-                self.check_wake(word, bitset, count, neighbours_first.then_some(node), woken);
+            (Some((node, word, Op::Wake { count, bitset, whom })), Answer::Woke(woken)) => {
+                self.check_wake(word, bitset, count, (whom, node), woken);
             }
             (Some((_, word, Op::Add { .. })), Answer::Added { old, .. }) => {
                 let made = self.futexes.added.take();
@@ -124,8 +130,8 @@ impl Oracle {
         let equal = expected.is_none() || expected == self.latest(from);
         require!(self, equal == counts.is_some(), "a requeue from {from:?} compared wrongly");
         if let Some((woken, moved)) = counts {
-            self.check_wake(from, ANY_BITSET, wake, None, woken);
-            let due = self.futexes.take(from, ANY_BITSET, limit, None);
+            self.check_wake(from, ANY_BITSET, wake, OLDEST, woken);
+            let due = self.futexes.take(from, ANY_BITSET, limit, OLDEST);
             require!(self, due.len() == moved, "a requeue moved {moved}, not {}", due.len());
             self.futexes.add(to, due);
         }
@@ -144,15 +150,8 @@ impl Oracle {
         words.into_iter().flatten().map(Addr::page).collect()
     }
 
-    fn check_wake(
-        &mut self,
-        word: Addr,
-        bitset: u32,
-        count: u32,
-        first: Option<NodeId>,
-        reported: u32,
-    ) {
-        let due = self.futexes.take(word, bitset, count, first);
+    fn check_wake(&mut self, word: Addr, bitset: u32, count: u32, choice: Choice, reported: u32) {
+        let due = self.futexes.take(word, bitset, count, choice);
         let due: BTreeSet<Ticket> = due.into_iter().map(|(ticket, ..)| ticket).collect();
         let woken = std::mem::take(&mut self.futexes.uncounted);
         require!(self, woken == due, "a wake of {word:?} woke {woken:?}, not {due:?}");
