@@ -145,6 +145,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [tests-on-a-starved-host](proof/tests-on-a-starved-host.md): telling a busy host from a bug
 - [reading-as-a-newcomer](proof/reading-as-a-newcomer.md): what was dead, repeated or untrue after much had been built side by side
 - [promise-check](proof/promise-check.md): each run of the check from outside, with its seeds
+- [a-steady-gate](proof/a-steady-gate.md): forcing states in place of waiting for a policy, three flaky tests, and where the time went
 - [without-root-on-two-cores](proof/without-root-on-two-cores.md): the tests on a small machine
 
 ## Reviews and bugs

@@ -255,7 +255,12 @@ impl Plan<'_> {
             let old = File::from(reopen_as_owner(old, OFlags::RDONLY)?);
             let may_be_rewritten =
                 wanted.is_appended && !wanted.is_new() || wanted.may_hold_others_writes();
-            let patch = may_be_rewritten.then(|| self.compare(&old, key, wanted)).transpose()?;
+            let patch = match may_be_rewritten.then(|| self.compare(&old, key, wanted)) {
+                Some(Err(error)) if errno(&error) == Some(libc::EIO) => {
+                    return self.keep_unreadable(name, key, events).context(error);
+                }
+                patch => patch.transpose()?,
+            };
             if let Some(patch) = &patch {
                 self.spare_doubtful_bytes(&old, patch, (key, wanted), events)?;
             }
@@ -270,6 +275,17 @@ impl Plan<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Others' bytes cannot be copied out of it, so all of it stays.
+    fn keep_unreadable(&self, name: &Location, key: Key, events: &dyn Events) -> Result<()> {
+        let aside = self.scratch.aside(name, format!("{key}-old"));
+        fs::hard_link(self.fence.through(name), self.fence.through(&aside))?;
+        let (name, aside) = (name.display(), aside.display());
+        events.warn(&format!(
+            "{name} cannot be read, so a new file takes its name, and it stays as {aside}"
+        ));
+        self.fence.check()
     }
 
     /// The old inode stays whole, for those who have it open.
