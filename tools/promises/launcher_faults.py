@@ -44,7 +44,9 @@ class LauncherFaults:
         end = time.monotonic() + 60
         while self.holder not in [r.pid for r in rivals] and any(r.poll() is None for r in rivals) and time.monotonic() < end:
             time.sleep(.05)
-        winner, loser = sorted(rivals, key=lambda r: (r.pid != self.holder, r.poll() is not None))
+        for rival in rivals:  # The winner may have halted before it was seen to run.
+            rival.waiter.join(0 if rival.poll() is None else None)
+        winner, loser = sorted(rivals, key=lambda r: (r.pid != self.holder, r.poll() is not None, 'another launcher' in r.said))
         self.promote(winner)
         return loser
 
