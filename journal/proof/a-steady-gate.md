@@ -61,3 +61,23 @@ The binary was some minutes older than the cases, and 14 of the newest failed to
 
 Lint, the packages, glibc's tests, the two old releases, the release build and the tests' build were made in turn. On 32 cores the last two took 58 and 94 s, and the first of them left half of the cores idle.
 They now run side by side. We did not overlap one stage of tests with another, since that is what starves them.
+
+## Review of the changed tests
+
+A second engineer, who wrote none of them, read each change.
+
+| Test | Verdict |
+|---|---|
+| The store's silent peer | Fell short. The count of connections let one wait be of any length. The 10 s are back beside it |
+| `unaligned_stores_do_not_spread...` | Fell short. It passed with no split at all, and no other test in the gate still demanded a split on evidence. It now waits for one in the trace |
+| `forked-child-addition-starves` | Unchanged from five cores on. On fewer, the change hid a bug, so the old run is now the open case `forked-child-starves-on-full-cores` |
+| `own-lease-fails-an-open`, moved off tmpfs | A trace shows that opens still meet the lease. On tmpfs it would have held without one, so it now demands a lease, or is skipped |
+| The other tests with cuts, migrations or kills, and the placement tests | As strict for answers. Only counts and ratios went to the campaign |
+| `ranked_eviction_keeps_the_popular_pages` | In the gate it checks two answers, and nothing of its name |
+| The crowd's model, and MEGAHIT's limit | Looser, and neither is a fault test |
+| `gathering-a-wide-heap-panics` | As strict by reading. Still not shown to fail on broken code |
+| The other four forced cases | As strict, on the runs above, which were not repeated |
+| The judges of `--trust-copy`, and the cases for a lock during hashing, a new login, a device and a stuck disk | By reading, each keeps its old demand and adds one |
+
+`.ci/run` was run on two cores with stand-ins for its commands, failing each of eleven in turn. It gave 1 every time. When `scripts/build-released` says that there is no history,
+that is listed as skipped. `scripts/test-bugs` was only read, and no run was made without root.

@@ -86,7 +86,7 @@ fn a_silent_store_is_waited_for_once_and_holds_up_no_other() {
     stores.iter().for_each(|store| catalog.add(store, lists[1].0.as_ref().unwrap()));
     let (reader, started) = (Reader::new(client, catalog), Instant::now());
     (0..20).for_each(|_| assert_eq!(reader.read(&block).unwrap(), b"GATTACA"));
-    assert!(started.elapsed() >= Duration::from_secs(2));
+    assert!((2..10).contains(&started.elapsed().as_secs()));
     // Each wait has left a connection there: one for the list, and one for all the reads.
     never_accepts.set_nonblocking(true).unwrap();
     assert_eq!(never_accepts.incoming().map_while(Result::ok).count(), 2);

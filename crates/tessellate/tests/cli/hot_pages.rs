@@ -1,9 +1,13 @@
 //! Pages that every node wants at once. The programs check their own answers.
 
+use std::fs;
+
+use tempfile::TempDir;
 use tessellate_harness::{Build, Run, Stats, repository};
 
+use crate::live::LiveJob;
 use crate::policy;
-use crate::support::guest;
+use crate::support::{eventually, tessellate};
 
 fn spread(options: &str, command: &str) -> Stats {
     let (name, arguments) = command.split_once(' ').unwrap();
@@ -55,13 +59,20 @@ fn arrays_of_results_survive_cuts_and_migrations() {
 
 #[test]
 fn unaligned_stores_do_not_spread_a_split_through_an_array() {
-    let options = ["--nodes", "4", "--placement", "spread"];
-    let outcome = Run::tessellate(options, guest("sweep-from-split-page")).finish().unwrap();
-    assert!(outcome.succeeded(), "{outcome}");
-    let stats = outcome.stats().unwrap();
+    let scratch = TempDir::new().unwrap();
+    let [events, stats] =
+        ["events", "stats"].map(|it| format!("{}/{it}", scratch.path().display()));
+    let options = ["--nodes", "4", "--trace", &events, "--stats", &stats];
+    let mut job = LiveJob::of("sweep-from-split-page", &options);
+    // Forced splits would fall all over the array, and they pass over the weighing of evidence.
+    let is_split = || tessellate(["trace", &events]).stdout.contains("split on evidence");
+    eventually("the first page to be split", || is_split().then_some(()));
+    drop(job.launcher.0.stdin.take());
+    assert_eq!(job.await_exit(), 0, "{}", job.read("stderr"));
+    let stats: Stats = serde_json::from_slice(&fs::read(stats).unwrap()).unwrap();
     // The array has 1,000 pages.
-    assert!(stats.split_pages < 500, "{stats:?}");
-    policy::expect((1..100).contains(&stats.split_pages), stats);
+    assert!((1..500).contains(&stats.split_pages), "{stats:?}");
+    policy::expect(stats.split_pages < 100, stats);
 }
 
 #[test]

@@ -5,8 +5,8 @@
 # Seen: at 13fc655.
 # Limit: 120
 [ "$(nproc)" -ge 3 ] || unsure "needs three cores"
-# A core is left for the child. With none, its accesses are slow for another reason.
-build job -DTHREADS=$(($(nproc) > 4 ? 4 : $(nproc) - 1))
+# A core is left for the child. With none, its accesses are slow for another reason: forked-child-starves-on-full-cores.
+build job -DTHREADS="${threads:-$(($(nproc) > 4 ? 4 : $(nproc) - 1))}"
 [ "$(timeout 30 "$dir/job")" = right ] || unsure "the native run failed"
 said=$(timeout 60 "$ts" run -n 1 -- "$dir/job"); status=$?
 [ "$status $said" = "0 right" ] && holds "each ticket was drawn once"
