@@ -204,12 +204,9 @@ fn exit_releases_its_own_robust_locks_even_from_a_cyclic_list() {
 fn refusals_are_named_and_probes_are_not() {
     let mut rig = Rig::new();
     for number in [Sysno::rseq, Sysno::bpf, Sysno::futex] {
-        assert_eq!(rig.call(number, &[DATA, libc::FUTEX_CMP_REQUEUE_PI as u64]), Flow::Resume);
+        assert_eq!(rig.call(number, &[DATA, libc::FUTEX_FD as u64]), Flow::Resume);
         assert_eq!(rig.result(), -libc::ENOSYS);
     }
-    let expected = [
-        "system call bpf is not supported",
-        "futex: requeueing to a priority-inheritance lock is not supported",
-    ];
+    let expected = ["system call bpf is not supported", "futex: operation 2 is not supported"];
     assert_eq!(rig.fake.warnings, expected);
 }
