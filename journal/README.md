@@ -36,6 +36,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [transport](network/transport.md): encrypted lanes that add no wake-up to a fault
 - [reconnection](network/reconnection.md): a broken connection as a delay, and not a rollback
 - [launcher-and-daemon](network/launcher-and-daemon.md): one port, no strays, and one line that names the cause
+- [the-bulk-path](network/the-bulk-path.md): one way to pace bulk bytes, and saving apart from the worker
 
 ## Surviving failures
 
@@ -91,6 +92,8 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [scorecard](several-nodes/scorecard.md): the figures against the targets, most of which were missed
 - [programs-that-gain](several-nodes/programs-that-gain.md): what stops real programs from gaining
 - [flye-is-slow-not-stuck](several-nodes/flye-is-slow-not-stuck.md): telling slowness from a livelock, in a program full of spin locks
+- [hand-overs](several-nodes/hand-overs.md): a core at once for a mutex's next thread, and its pages and file with it
+- [interpreter](several-nodes/interpreter.md): letting the CPU do the arithmetic, and why the worker does not use it yet
 
 ## Scale
 
@@ -150,6 +153,6 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 
 ## Reviews and bugs
 
-- What was tried against each group of fixes: [adoption](reviews/adoption.md), [capacity](reviews/capacity.md), [children](reviews/children.md), [commit](reviews/commit.md), [durability](reviews/durability.md), [identity](reviews/identity.md), [mapped](reviews/mapped.md), [memory](reviews/memory.md), [outside](reviews/outside.md), [progress](reviews/progress.md), [restore](reviews/restore.md), [same-command-and-outside](reviews/same-command-and-outside.md), [strangers](reviews/strangers.md), [streams](reviews/streams.md), [tests](reviews/tests.md)
+- What was tried against each group of fixes: [adoption](reviews/adoption.md), [capacity](reviews/capacity.md), [children](reviews/children.md), [commit](reviews/commit.md), [durability](reviews/durability.md), [files-and-stores](reviews/files-and-stores.md), [identity](reviews/identity.md), [mapped](reviews/mapped.md), [memory](reviews/memory.md), [outside](reviews/outside.md), [progress](reviews/progress.md), [restore](reviews/restore.md), [same-command-and-outside](reviews/same-command-and-outside.md), [strangers](reviews/strangers.md), [streams](reviews/streams.md), [tests](reviews/tests.md)
 - [suspicions](reviews/suspicions.md): what came of the doubts that reading the code had raised
 - [cost-of-the-fixes](bugs/cost-of-the-fixes.md): their times. The other pages in `bugs/` are of bugs that have a unit test and no case
