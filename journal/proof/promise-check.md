@@ -8,7 +8,64 @@ The *saved* check is the checker as it was at 13fc655. The *present* one adds a 
 scripts/campaign-promises --seed NEW --jobs 3 --minutes 20
 ```
 
-## At dd36da0, the final code
+## On the way to 0.2.0
+
+These ran on three cores, with three or four trials at once, while the code was changing.
+
+| Commit | Run | Seed | Trials | Faults | Trials that broke a promise |
+|---|---|--:|--:|--:|---|
+| bad8742a | Present check | 581255464 | 29 | 136 | None |
+| bad8742a | Failed disks and new readers | 296429748 | 5 | 21 | 4: U (0, 1, 4) and X (3) |
+| 8a5405ce | Saved check | 300507736 | 26 | 112 | 4: V (6) and Y (7, 14, 24) |
+| 8a5405ce | New readers and `from-copies` | 796239179 | 15 | 56 | 1: X (25) |
+| 6a7c582a | Present check, with the four new faults from here on | 149563413 | 38 | 179 | None |
+| 6a7c582a | Saved check, `from-copies` only | 603974284 | 7 | 9 | 5, all by the narrowed promise |
+| 4705093d | Present check | 957899810 | 30 | 130 | 1: Z (7) |
+| 4705093d | Failed disks | 131646163 | 4 | 9 | 1: W (1) |
+| 49a9cb7a | Present check | 920099701 | 31 | 125 | None |
+| d384b9c8 | Present check, nine workloads and no Slurm | 146462323 | 15 | 60 | None |
+
+No trial gave a wrong answer or lost a confirmed checkpoint, save those that destroy both copies on purpose.
+
+| | Promise | Cause | At 659e4096 |
+|---|---|---|---|
+| U | `runs-again-soon` | After the lease, a recovery waited 5 s for a stuck store that was already left out: 12.5 to 13.2 s in all. Fixed by 963f3381, after which the same fault kept the limit | The job halts |
+| V | `runs-again-soon` | Once a store had been left out, the next launcher waited 10 s, even if the store was back. Fixed by f7f96a26 for a store that is back. By that fix's design, it still waits while one is out | It keeps the limit |
+| W | `finishes` | Before the first checkpoint the stores are not inspected, so a stuck one is not left out. With three nodes, the loss of another then halts the job after 90 s. **It was open when this was written** | No store is ever left out |
+| X | | Two mistakes in the new faults. The operator gave `resume` a new reader without `--output-received 0`, and the judge looked for `--trust-copy` only in the last command | |
+| Y | | The saved check was started in a script's background, which ignores SIGINT. With SIGINT restored, the three plans passed | |
+| Z | | Of two `resume`s, the winner rightly halted for a child before it was seen to run, and the operator followed the loser | |
+
+### The two narrowed promises
+
+`--from-copies` now needs every store or `--trust-copy`, where `list.md` says more than half. The saved check never gives that option, so it fails every salvage that lacks a store.
+A job also halts without its undo log, which the saved check gets past with `--keep-new-files`. The present judge now fails a job that goes on without either word.
+
+### What the documents promise beyond the list
+
+| Promise | Page | Does the check exercise it? |
+|---|---|---|
+| A dead or stuck store is left out in about 20 s, its copies are made again, and it is taken back once mended | failures | Yes, by two new faults, on standing nodes. They allow 35 s |
+| So is a slow store or a mirror; a stop, `drain` and `resume` go on without it | failures | Only by chance, with a disk that sticks for under 20 s |
+| The same command gives a new reader all of a piped output | launching | Yes, by two new faults |
+| Without its undo log a job halts, and `--from-copies` needs every store | files-and-failures, failures | Yes, but not that the halt changes no file |
+| A stored job opens in every later release | upgrading | No |
+| The same command is refused on any difference that the job saw, while `resume` and a requeue go on | launching | Only that an unchanged job goes on |
+| Inputs are judged by their bytes at any size | launching | Only `resume` with a changed byte in 1 MiB |
+| A stop that makes no checkpoint says how much is lost | launching | No |
+| A pipeline cannot hide a stop from Slurm; with `--binary` a stop ends the script, and never gives 0 | launching | No |
+| A rollback sets aside what others may have written, and halts past a change that it cannot undo | files-and-failures | No. Blocks are set aside in its trials, but never read |
+| A job halts if another process changes a mapped page that it holds; writes land in order across files | children, files-and-failures | No |
+| Going back past a signal to an outsider or a write to a device halts; `seekdir` is right or halts | sockets, files-and-failures | No |
+| An adopted program gets every signal; a child finds none of the launcher's other descriptors | adopting, children | No |
+
+### Endurance
+
+At bad8742a, `scripts/campaign-endurance` passed with its default of a fault every 300 s. It gave the native answer after 57.7 minutes and 11 faults, of all eight kinds, and no row grew.
+The job was the stand-in at depth 720 on 400 kb, with 16 spread threads on four nodes. They shared one core, most of the time with the native run, and had four for the last eight minutes.
+The stores held 91, 96 and 91 MB in the three thirds, and none had other bytes. One node's memory rose from 41 to 50 MB, where 53 would have failed.
+
+## At dd36da0
 
 | Run | Seed | Trials | Faults | Trials that broke a promise |
 |---|--:|--:|--:|---|
