@@ -44,6 +44,21 @@ A verdict is of no use while the worker's saver is inside a `write` that never r
 
 Mirrors had their own rule: five minutes' rest, and the culprit found by searching the error's text. They now share this one, and workers' errors are typed.
 
+## Before the first checkpoint
+
+The inspections began only after the first commit, so until then a stuck disk stayed in the roll. With three nodes, the loss of another then halted the job.
+
+| Option | Why, or why not |
+|---|---|
+| Only begin the inspections earlier | Not built. A listing sticks on the job's lock file, and until the first commit only the two witnesses have one. |
+| A sample at each inspection | Not built. It writes 8 MiB on every node every 10 s, and tries disks that have given no cause. |
+| Each store makes the job's folder once, and the usual trial follows any silence | A witness whose every sync took 4 s was left out twice in 55 s. The trial's time includes its wait for the job's lock. |
+| **The same, with a trial that takes no lock** | Two jobs, each with such a store, had ten trials in 90 s and left none out. |
+
+After the first commit the trial still waits for the lock, so by reading a witness that slow can be left out there.
+
+A store that sticks before it has the job's folder still answers a roll call. With two nodes left, an opening then tries it three times, and goes on with the other node alone.
+
 ## A wrong guess
 
 The first case for a slow mirror left nothing out. Its disk was so much smaller than the others that it had never been chosen.

@@ -31,7 +31,7 @@ No trial gave a wrong answer or lost a confirmed checkpoint, save those that des
 |---|---|---|---|
 | U | `runs-again-soon` | After the lease, a recovery waited 5 s for a stuck store that was already left out: 12.5 to 13.2 s in all. Fixed by 963f3381, after which the same fault kept the limit | The job halts |
 | V | `runs-again-soon` | Once a store had been left out, the next launcher waited 10 s, even if the store was back. Fixed by f7f96a26 for a store that is back. By that fix's design, it still waits while one is out | It keeps the limit |
-| W | `finishes` | Before the first checkpoint the stores are not inspected, so a stuck one is not left out. With three nodes, the loss of another then halts the job after 90 s. **It was open when this was written** | No store is ever left out |
+| W | `finishes` | Before the first checkpoint the stores are not inspected, so a stuck one is not left out. With three nodes, the loss of another then halts the job after 90 s. Fixed; the case is `stuck-disk-is-unseen-until-a-checkpoint` | No store is ever left out |
 | X | | Two mistakes in the new faults. The operator gave `resume` a new reader without `--output-received 0`, and the judge looked for `--trust-copy` only in the last command | |
 | Y | | The saved check was started in a script's background, which ignores SIGINT. With SIGINT restored, the three plans passed | |
 | Z | | Of two `resume`s, the winner rightly halted for a child before it was seen to run, and the operator followed the loser | |

@@ -12,6 +12,7 @@ use std::{mem, slice, thread};
 
 use anyhow::{Error, Result};
 use tessellate_store::{self as store, Cause, Inventory, Routine};
+use tessellate_types::JobId;
 
 use super::Scribe;
 use super::mirrors::Mirrors;
@@ -53,6 +54,33 @@ impl Scribe {
         }
         self.check_mirrors();
         Ok(self.replica_for(0).is_some())
+    }
+
+    /// Until the first commit, the job needs nothing of a disk. So one is left out only if the sample
+    /// itself fails, however long the job's folder is locked.
+    pub fn check_unused_disks(&mut self) {
+        let mut failures = self.list_members(self.glancing());
+        if failures.is_empty() {
+            failures = self.touch_disks();
+        }
+        if failures.iter().any(|error| error.is_of_disk() || self.may_be_stuck(error)) {
+            // A trial waits for the lock of the job that asks, and this one has no folder.
+            let mut client = self.client.clone();
+            client.job = JobId(!client.job.0);
+            self.leave_out(&client.find_unfit(&self.stores_to_try()));
+        }
+    }
+
+    /// A store that has nothing of the job can list that even if its disk is stuck. As a witness it
+    /// must make the job's folder, and revision 0 tells it nothing. That syncs, so it is done once.
+    fn touch_disks(&mut self) -> Vec<store::Error> {
+        let stores = self.in_use().map(|it| it.address.clone());
+        let stores = Vec::from_iter(stores.filter(|it| !self.touched.contains(it)));
+        let answers = self.glancing().everywhere::<()>(&stores, Routine::Witness(0));
+        let note = |(store, answer): (String, Result<(), store::Error>)| {
+            answer.map(|()| self.touched.insert(store)).err()
+        };
+        stores.into_iter().zip(answers).filter_map(note).collect()
     }
 
     fn list_members(&mut self, client: store::Client) -> Vec<store::Error> {

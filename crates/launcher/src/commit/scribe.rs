@@ -45,6 +45,8 @@ pub struct Scribe {
     pub(super) out: BTreeSet<Name>,
     /// What trials have found during a checkpoint, and has yet to be acted on.
     pub(super) unfit: Arc<Mutex<Vec<store::Error>>>,
+    /// The addresses of the stores that have been made to write before the first commit.
+    pub(super) touched: BTreeSet<String>,
     /// Is dropped when a store is left out or taken back.
     pub(super) choice: Arc<()>,
     /// Is set then.
@@ -80,7 +82,7 @@ impl Scribe {
         let names = members.iter().map(|member| member.store.clone()).collect();
         let leader = Leader::new(keeper.record().standing, names, needs);
         let (disks, turn, complaint, has_warned_of) = Default::default();
-        let (out, unfit, choice, sizes) = Default::default();
+        let (out, unfit, touched, choice, sizes) = Default::default();
         Scribe {
             client,
             members,
@@ -93,6 +95,7 @@ impl Scribe {
             left_out,
             out,
             unfit,
+            touched,
             choice,
             has_changed: false,
             sizes,

@@ -248,15 +248,16 @@ impl Rounds {
         }
     }
 
-    /// Replaces the copies that have been damaged, deleted or left out since the last commit.
+    /// Leaves out failed disks, and replaces the copies that have been lost since the last commit.
     fn inspect(&mut self) {
+        let mut mended = Ok(());
         if self.scribe.committed() == Checkpoint(0) {
-            return;
-        }
-        if let Err(error) = self.scribe.check_machines() {
+            self.scribe.check_unused_disks();
+        } else if let Err(error) = self.scribe.check_machines() {
             return self.leave_out_if_shut(&error);
+        } else {
+            mended = self.scribe.mend().inspect_err(|it| _ = self.scribe.leave_out_culprit(it));
         }
-        let mended = self.scribe.mend().inspect_err(|it| _ = self.scribe.leave_out_culprit(it));
         // A commit makes whatever copies it lacks, or says why it cannot. And until there is one, a
         // recovery needs half of the stores that were in use before.
         if (mended.is_err() || self.scribe.has_new_roll()) && self.job.is_current() {
