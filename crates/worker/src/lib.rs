@@ -9,7 +9,7 @@
 //! - [`memory`] holds the pages. Above it are the migration of the [`directory`], [`discard`],
 //!   [`eviction`], [`huge`] frames, the [`splitter`] of pages, and the guest's [`mappings`].
 //! - [`threads`] lists and stops the guest threads, whose [`usage`] is summed.
-//! - [`origin`] gets their system calls answered.
+//! - [`sections`] knows which of them holds a shared mutex, and [`origin`] gets their system calls answered.
 //! - The [`sampler`] finds out what they are doing, and [`placement`] moves them.
 //! - Each thread guesses what to [`prefetch`], serves its own [`faults`] and makes its own [`futex`] calls.
 //! - [`guest`] is its trap loop, and [`checkpoint`] saves and restores all that.

@@ -9,7 +9,6 @@ use tessellate_types::{Access, Addr, Page, Tid};
 
 use crate::link::Link;
 use crate::memory::Memory;
-use crate::origin::Loans;
 
 pub struct Sections {
     link: &'static Link,
@@ -53,14 +52,14 @@ impl Sections {
         self.held_by(thread).inspect(|&word| self.known.lock().on_write_inside(word, file));
     }
 
-    /// A thread has waited for `page`, or for parts of it.
-    pub fn on_arrival(&self, page: Page, loans: &Loans) {
+    /// A thread has waited for `page`, or for parts of it. `expect_write` asks for a file's loan.
+    pub fn on_arrival(&self, page: Page, expect_write: impl Fn(Descriptor)) {
         let (memory, now) = (self.memory, self.link.now());
         let words = self.known.lock().words(now);
         let has_come = |word: &Addr| word.page() == page && self.peek(*word) == Some(FREE);
         for word in words.into_iter().filter(has_come) {
             let Some(escort) = self.known.lock().on_arrival(word, now) else { continue };
-            escort.file.inspect(|&file| loans.expect_write(file));
+            escort.file.inspect(|&file| expect_write(file));
             for (page, access) in escort.pages {
                 // To fetch a page that has been unmapped since would leave a record of it for good.
                 let region = memory.cached_mappings.region(page.addr());

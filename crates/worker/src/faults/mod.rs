@@ -186,7 +186,7 @@ impl Faults {
                 true => self.note_fight(fault, plan),
                 false => Purpose::Word(fault.addr),
             };
-            sections.on_arrival(page, &self.parts.origin.loans);
+            sections.on_arrival(page, |file| self.parts.origin.loans.expect_write(file));
             splitter.on_page_wait(fault.addr, purpose, pins.waited, pins.are_fought);
         }
         if fault.access == Access::Write {

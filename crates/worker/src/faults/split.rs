@@ -143,7 +143,7 @@ pub fn pin_parts(
         splitter.on_part_wait(page, pins.waited);
     }
     if !pins.waited.is_zero() {
-        faults.parts.sections.on_arrival(page, &faults.parts.origin.loans);
+        faults.parts.sections.on_arrival(page, |file| faults.parts.origin.loans.expect_write(file));
     }
     Ok((!pins.were_unpopulated()).then_some(pins))
 }
