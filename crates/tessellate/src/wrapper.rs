@@ -50,11 +50,11 @@ impl Runs {
 
     /// The script may have taken what such a job has written so far for its result.
     fn ensure_none_lies_stopped(&self) -> Result<()> {
-        let has_ended = |it: &Path| {
-            status(it).is_ok_and(|it| matches!(it.state, State::Stopped | State::Halted))
+        let lies_stopped = |it: Status| {
+            matches!(it.state, State::Stopped | State::Halted) && it.checkpoints_committed > 0
         };
-        let mut jobs = self.unfinished().filter(|(_, it)| it.checkpoints_committed > 0);
-        let Some((job_dir, job)) = jobs.find(|(job_dir, _)| has_ended(job_dir)) else {
+        let found = self.unfinished().find(|(job_dir, _)| status(job_dir).is_ok_and(lies_stopped));
+        let Some((job_dir, job)) = found else {
             return Ok(());
         };
         bail!(

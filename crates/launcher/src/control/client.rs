@@ -49,20 +49,22 @@ pub fn status(job_dir: &Path) -> Result<Status> {
     }
     let mut status = last_status(job_dir)?;
     if status.exit_status.is_none() && !is_running_elsewhere(&status) {
-        status.exit_status = recorded_exit(job_dir, &status);
+        catch_up_with_record(job_dir, &mut status);
         status.state = if status.exit_status.is_some() { State::Finished } else { State::Halted };
         status.error = Some("the launcher is gone".into());
     }
     Ok(status)
 }
 
-/// A launcher records the exit some time before it leaves its last note. A record in etcd is not
-/// asked, since an outage there must not hold up a list of jobs.
-fn recorded_exit(job_dir: &Path, last: &Status) -> Option<u8> {
-    let register = record::open(job_dir, None).ok()?;
-    let (_, record) = record::read(&register).ok()??;
+/// A launcher records a commit or the exit some time before it leaves its next note. A record in
+/// etcd is not asked, since an outage there must not hold up a list of jobs.
+fn catch_up_with_record(job_dir: &Path, last: &mut Status) {
+    let read = || record::read(&record::open(job_dir, None).ok()?).ok()?;
     // One that `remove` has ended has no holder.
-    record.exit_status.filter(|_| last.is_of(record.job) && record.holder.is_some())
+    if let Some((_, record)) = read().filter(|(_, it)| last.is_of(it.job) && it.holder.is_some()) {
+        last.exit_status = record.exit_status;
+        last.checkpoints_committed = record.checkpoints_committed;
+    }
 }
 
 pub fn last_status(job_dir: &Path) -> Result<Status> {

@@ -8,9 +8,11 @@ printf 'answer: lines\n\twc -l <lines >answer\nlines:\n\tperl step\n' >Makefile
 echo 'open F, ">lines"; F->autoflush; for (1..60) { print F "$_\n"; select undef, undef, undef, 0.01 while $_ == 30 && !-e "../go" }' >step
 spread=("$ts" run --nodes 2 --job-dir "$dir/job" --binary perl --)
 "${spread[@]}" make & script=$!
-within 30 grep -q 30 lines && job=$(echo "$dir"/job/perl-*) && "$ts" checkpoint "$job" || unsure "no checkpoint"
+within 30 grep -q 30 lines && job=$(echo "$dir"/job/perl-*) && cp "$job/status.json" "$dir/note" && "$ts" checkpoint "$job" || unsure "no checkpoint"
 kill -9 $script; wait $script
 within 30 eval '"$ts" status "$job" | grep -q ^halted' || unsure "the run did not end"
+# As if the kill had come before the launcher's next note.
+cat "$dir/note" >"$job/status.json"
 touch ../go
 "${spread[@]}" make 2>"$dir/said" && bug "status 0, and $(cat answer) of 60 lines were counted"
 grep "tessellate resume $job" "$dir/said" || bug "the run is not named: $(cat "$dir/said")"
