@@ -37,3 +37,31 @@ Links and disks limit none of them. There are four different causes:
 4. **minimap2 wastes more cores than it uses**, while 53 GB move: every node copies the index and the reads, and on one host the same cores do the copying.
 
 **A wrong guess:** that a small trial would hide the placement's fault. On three nodes of one core with 96 threads, the stand-in's `correct` already ran on 0.9 cores, through ten changes of layout.
+
+## After the hand-overs
+
+The stand-in again, at `b305b1b9`, in the same way but left to finish: **209 s against 76 s natively**, which is 36% of native, with the native answer. One run.
+
+| Phase | Time, s | Natively | Busy cores | Wasted | Threads waiting |
+|---|--:|--:|--:|--:|---|
+| partition | 3.6 | 0.2 | 0.5 | 0.4 | 842 for a core |
+| graph | 16.1 | 0.5 | 0.2 | 5.8 | 370 for a core, 295 for a page |
+| correct | 167.7 | 74.5 | 15.8 | 2.2 | 439 for a lock, 330 for a core, 189 for a fought page |
+| The other six | 21.6 | 0.8 | | | |
+
+[Prompt hand-overs](../several-nodes/hand-overs.md) took `correct` from 7 busy cores to 16. Locks still hold 439 threads. The phase has three mutexes (the queue's, the output's and the
+progress counters'), and we have not traced which. The short phases take 41 s for 1.5 s of native time, mostly to placement and first copies.
+
+Beside `659e4096` on four nodes of 8 cores, in turn, three runs each on `quick` inputs, no program lost:
+
+| Seconds: median (range) | `659e4096` | `b305b1b9` |
+|---|--:|--:|
+| `standin-lean` | 4.43 (4.39-4.53) | 4.23 (4.21-4.62) |
+| The same, spread | 8.33 (8.29-9.26) | 7.85 (7.54-8.13) |
+| SKESA | 13.27 (12.92-13.90) | 12.92 (12.77-13.21) |
+| `minimap2 -c` | 6.13 (6.10-6.49) | 6.19 (6.15-6.78) |
+| racon | 7.11 (6.31-7.40) | 7.10 (6.48-8.18) |
+| xz | 7.70 (7.53-7.88) | 7.43 (7.38-7.79) |
+
+On 32 spread nodes, `output rounds 1024 24 20` made 897, 912 and 779 writes a second, against 1,258 natively. With a file for each of 256 threads it made 1,543 to 1,649,
+against 1,688 to 1,792 at `659e4096`: the one queue for writes costs that 8%.
