@@ -38,13 +38,21 @@ impl Code {
 
     /// The index of the instruction at `rip`. They are numbered from zero as they are first found.
     /// Only then is `fetch` called, for the bytes there and their count, so changed code goes unnoticed.
-    #[inline]
+    #[inline(always)]
     pub fn find(
         &mut self,
         rip: u64,
         fetch: impl FnOnce(&mut [u8; LONGEST_INSTRUCTION]) -> usize,
     ) -> Option<usize> {
         self.last = match self.successors.get(self.last) {
+            // The CPU can guess this one without waiting for a load.
+            _ if self
+                .ops
+                .get(self.last + 1)
+                .is_some_and(|op| op.instruction.ip() == rip && !op.is_stale) =>
+            {
+                self.last + 1
+            }
             Some(&[(at, index), _]) if at == rip => index,
             Some(&[_, (at, index)]) if at == rip => index,
             _ => self.look_up(rip, fetch)?,
@@ -85,6 +93,7 @@ impl Code {
             return Some(index);
         }
         self.indices.remove(&rip);
+        self.ops[index].is_stale = true;
         for (own, successors) in self.successors.iter_mut().enumerate() {
             // No instruction is looked for at an address that is not canonical.
             successors.iter_mut().filter(|it| it.0 == rip).for_each(|it| *it = (1 << 63, own));

@@ -15,7 +15,7 @@ pub struct Op {
     pub access: Option<Access>,
     pub writes: Parts,
     /// Not counting those that only its address needs.
-    pub(crate) reads: Parts,
+    pub reads: Parts,
     /// What it defines. The rest of `writes` are flags that may be left as they were.
     pub(crate) defines: Parts,
     pub(crate) kind: Kind,
@@ -28,10 +28,13 @@ pub struct Op {
     pub(crate) is_masked: bool,
     /// A bit for each state of the flags in which its condition holds.
     pub(crate) condition: u32,
+    /// The code has changed since.
+    pub(crate) is_stale: bool,
     bytes: [u8; LONGEST_INSTRUCTION],
 }
 
 #[derive(Clone, Copy)]
+#[repr(u8)]
 pub enum Kind {
     /// It has no operand in memory.
     Compute(Stub),
@@ -68,6 +71,7 @@ pub enum Kind {
 
 /// An operand of four or eight bytes.
 #[derive(Clone, Copy)]
+#[repr(u8)]
 pub enum Place {
     Register { number: u8, is_half: bool },
     Constant(u64),
@@ -155,6 +159,7 @@ impl Op {
             is_locked: it.has_lock_prefix() || it.mnemonic() == M::Xchg && in_memory.is_some(),
             is_masked,
             condition: truth_table(it.condition_code()),
+            is_stale: false,
             bytes,
         })
     }

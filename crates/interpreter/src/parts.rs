@@ -84,6 +84,9 @@ impl BitOrAssign for Parts {
 impl SubAssign for Parts {
     #[inline]
     fn sub_assign(&mut self, other: Parts) {
-        self.0 &= !other.0;
+        // It seldom changes anything, and the next instruction's load would wait for the store.
+        if self.meets(other) {
+            self.0 &= !other.0;
+        }
     }
 }

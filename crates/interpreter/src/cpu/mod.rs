@@ -135,12 +135,12 @@ impl Cpu {
     }
 
     /// Of its operand in memory.
-    #[inline]
+    #[inline(always)]
     pub fn address(&self, op: &Op) -> Option<u64> {
-        (!self.unknown.meets(op.address.needs)).then(|| self.address_plus(op, 0))
+        (!self.unknown.meets(op.address.needs)).then_some(self.address_plus(op, 0))
     }
 
-    #[inline]
+    #[inline(always)]
     fn address_plus(&self, Op { address, .. }: &Op, extra: u64) -> u64 {
         let term =
             |(number, factor): (u8, u8)| self.general(number.into()).wrapping_mul(factor.into());
@@ -205,19 +205,19 @@ impl Cpu {
     }
 
     /// Whether its condition holds.
-    #[inline]
+    #[inline(always)]
     fn holds(&self, op: &Op) -> Option<bool> {
         let flags = u32::from(self.bank.flags);
         let state = flags >> 8 & 1 | flags >> 9 & 2 | flags >> 12 & 12 | (flags & 1) << 4;
         (!self.unknown.meets(op.reads & Parts::flags(!0))).then_some(op.condition >> state & 1 == 1)
     }
 
-    #[inline]
+    #[inline(always)]
     fn get(&self, number: usize) -> Option<u64> {
         (!self.unknown.meets(Parts::general(number))).then(|| self.general(number))
     }
 
-    #[inline]
+    #[inline(always)]
     fn set(&mut self, number: usize, value: Option<u64>) {
         match value {
             Some(value) => {
@@ -283,7 +283,8 @@ fn store<const SIZE: usize>(
     bus: &mut impl Bus,
 ) -> Result<(), Stop> {
     let bytes = value.unwrap_or(0).to_le_bytes();
-    addr.map_or(Ok(()), |addr| bus.store(addr, &bytes[..SIZE], all(SIZE), value.is_some()))
+    let Some(addr) = addr else { return Ok(()) };
+    bus.store(addr, &bytes[..SIZE], all(SIZE), value.is_some())
 }
 
 /// The mask of all of an access's bytes.

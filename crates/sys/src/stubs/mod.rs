@@ -52,6 +52,7 @@ pub struct Trapped;
 
 pub struct Stubs {
     code: Mapped,
+    start: u64,
     len: u64,
     used: u64,
     identity: u32,
@@ -66,7 +67,14 @@ impl Stubs {
         let len = u64::from(count) * LONGEST_STUB;
         let code = Mapped::new(len, libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC)?;
         let identity = MADE.fetch_add(1, Ordering::Relaxed);
-        Ok(Stubs { code, len, used: 0, identity, assembler: assemble::Assembler::new() })
+        Ok(Stubs {
+            start: code.at(0, len) as u64,
+            code,
+            len,
+            used: 0,
+            identity,
+            assembler: assemble::Assembler::new(),
+        })
     }
 
     /// `None` if there is no room, or the instruction needs more than a bank holds.
@@ -83,12 +91,12 @@ impl Stubs {
     }
 
     /// The operand in memory begins `skew` bytes into the bank's. After a trap the bank is unchanged.
-    #[inline]
+    #[inline(always)]
     pub fn run(&self, stub: Stub, bank: &mut Bank, skew: usize) -> Result<(), Trapped> {
         assert!(stub.owner == self.identity && skew < LONGEST_OPERAND);
-        let (start, bank) = (self.code.at(stub.offset.into(), 0) as u64, &raw mut *bank);
+        let (start, bank) = (self.start + u64::from(stub.offset), &raw mut *bank);
         let has_trapped: u32;
-        RUNNING.set(Some(start));
+        RUNNING.with(|it| it.set(Some(start)));
         // SAFETY: `assemble` admits only instructions that touch nothing but their operand, which is
         // within the bank, the arithmetic flags, the registers that are saved or given up here, and
         // MXCSR, which the stub or `recover` puts back.
@@ -107,7 +115,7 @@ impl Stubs {
                 clobber_abi("C"),
             );
         }
-        RUNNING.set(None);
+        RUNNING.with(|it| it.set(None));
         if has_trapped == 0 { Ok(()) } else { Err(Trapped) }
     }
 }
