@@ -7,7 +7,8 @@ use tessellate_runahead::{Interpreter, Paged, Pages, Present};
 use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, PageSet, Registers};
 
 const CODE: u64 = 0x100_0000;
-const STACK: u64 = 0x80_0000;
+/// As after a call, since a vector on a misaligned stack would trap.
+const STACK: u64 = 0x80_0000 - 8;
 const TABLE: u64 = 0xc0_0000;
 const ENTRIES: u64 = 100;
 
