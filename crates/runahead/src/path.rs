@@ -5,7 +5,8 @@
 //! unknown whatever the loop changes, and turns the test of its counter the other way. In a loop
 //! with no known counter, there is no telling which branch leads out, so all are tried at random.
 //!
-//! A short loop over known values is never left, since an address may be made of its result: a hash, say.
+//! An address may be made of the result of a loop over known values: a hash, say. So such a loop is
+//! left only if it is long, or if leaving it has led to misses before.
 
 use std::collections::VecDeque;
 
@@ -19,6 +20,8 @@ use crate::trends::Trends;
 const FRUITLESS_TURNS: u8 = 16;
 /// A loop over known values is long if it has gone, or will go, this many instructions without finding anything.
 const LONG_LOOP: u64 = 4000;
+/// Most runs end in vain, so a loop that is worth leaving must outlast a few such ends.
+const MOST_CREDIT: i8 = 4;
 /// Each holds the general registers, and an interpreter stays as large as its longest run made it.
 const MOST_ALTERNATIVES: usize = 512;
 
@@ -36,6 +39,8 @@ pub struct Path {
     /// How many misses had been found by the last dead end, and how many have come with no more.
     dead_ends: (u32, u8),
     guesses: u32,
+    /// The loops over known values that have been left since the last miss, and how many had been found by then.
+    left: (Vec<usize>, u32),
 }
 
 #[derive(Clone, Copy)]
@@ -54,6 +59,8 @@ struct Branch {
     bias: i8,
     /// For a loop: how many times in a row it has been left. Each halves the turns that it gets.
     impatience: u8,
+    /// For a loop over known values: negative if leaving it has lately led to no miss.
+    credit: i8,
     visits: Visits,
 }
 
@@ -99,6 +106,7 @@ impl Branch {
 
 impl Path {
     pub fn restart(&mut self) {
+        self.settle(-1);
         self.trace.clear();
         self.calls.clear();
         self.alternatives.clear();
@@ -139,6 +147,13 @@ impl Path {
         true
     }
 
+    fn settle(&mut self, gain: i8) {
+        for index in self.left.0.drain(..) {
+            let credit = &mut self.branches[index].credit;
+            *credit = (*credit + gain).clamp(-1, MOST_CREDIT);
+        }
+    }
+
     fn enter(&mut self) {
         self.calls_made += 1;
         self.calls.push(Call { serial: self.calls_made, counted_at: 0, last_loop: (0, 0) });
@@ -155,6 +170,9 @@ impl Path {
     ) {
         if self.calls.is_empty() {
             self.enter();
+        }
+        if std::mem::replace(&mut self.left.1, memory.found) != memory.found {
+            self.settle(1);
         }
         let (now, depth) = (self.trace.len(), self.calls.len());
         if self.branches.len() <= index {
@@ -221,7 +239,7 @@ impl Path {
             let left = end.map_or(0, |(turns, _)| turns.saturating_mul(turn.len() as u64));
             branch.visits.is_long |= left.max((now - since) as u64) > LONG_LOOP;
         }
-        if is_stale && (is_blind || branch.visits.is_long) {
+        if is_stale && (is_blind || branch.credit >= 0 || branch.visits.is_long) {
             let (registers, changes) = (cpu.scalars(), memory.changes());
             match branch.visits.last_turn.take() {
                 None => {
@@ -230,6 +248,9 @@ impl Path {
                 Some(turn) => {
                     // With fewer turns, a test at the end of the loop would not yet show a steady step.
                     branch.impatience += u8::from(FRUITLESS_TURNS >> branch.impatience > 2);
+                    if !is_blind && !self.left.0.contains(&index) {
+                        self.left.0.push(index);
+                    }
                     let trace = &self.trace[turn.trace..];
                     if let Some(test) = finish_count(trace, code, trends, memory) {
                         let visits = &mut self.branches[test].visits;

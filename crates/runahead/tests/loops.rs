@@ -17,6 +17,7 @@ fn object(entry: u64) -> u64 {
     (1 << 32) + entry * 37 % ENTRIES * (3 << 20)
 }
 
+#[derive(Clone)]
 struct Words(BTreeMap<u64, u64>);
 
 impl Paged for Words {
@@ -46,8 +47,12 @@ fn compile(source: &str, level: &str) -> Vec<u8> {
     std::fs::read(dir.path().join("a.bin")).unwrap()
 }
 
-/// Runs ahead of `f(table, entries)`, which must find just these pages of each object.
 fn finds(source: &str, access: Access, pages: std::ops::Range<u64>) {
+    finds_after(0, source, access, pages);
+}
+
+/// After some earlier runs, one ahead of `f(table, entries)` must find just these pages of each object.
+fn finds_after(earlier: u32, source: &str, access: Access, pages: std::ops::Range<u64>) {
     for level in ["-O0", "-O2"] {
         let mut code = compile(source, level);
         code.resize(code.len().next_multiple_of(8), 0);
@@ -58,6 +63,9 @@ fn finds(source: &str, access: Access, pages: std::ops::Range<u64>) {
             Registers { rip: CODE, rsp: STACK, rdi: TABLE, rsi: ENTRIES, ..Registers::default() };
 
         let mut interpreter = Interpreter::new().unwrap();
+        for _ in 0..earlier {
+            interpreter.start(&registers, Pages::new(words.clone())).advance(150_000);
+        }
         let mut run = interpreter.start(&registers, Pages::new(words));
         run.advance(150_000);
         let found: BTreeSet<_> = run
@@ -127,7 +135,7 @@ fn an_address_that_is_hashed_in_vectors_is_found() {
         }
         return sum;
     }";
-    finds(source, Access::Read, 0..1);
+    finds_after(1, source, Access::Read, 0..1);
 }
 
 #[test]
