@@ -81,3 +81,12 @@ racon passed the limit of 20 s on both sides. Every run that ended had the right
 trust rightly refuses pages that 32 threads take from each other; I did not trace it. With three threads on three nodes, one run took 11,700 misses for
 140,000 k-mers, and still counted only 33,000 a second. The gain has to come from lines.
 
+**The stand-in's loss is not explained, so the worker does not use this interpreter yet.** The new running ahead, and `tessellate-foresee`,
+are in commit `31e3466e`. A likely cause was that a slice which is present is a loop over known values, and so took 16 turns or more in place of two.
+The row in bold above is the remedy, and has not been timed on a quiet host. Another change since `659e4096` may be the cause instead. Three cores of a loaded host
+could not tell: four nodes, 32 threads, 1 Mb, two runs each, and one on 2 Mb.
+
+| | `659e4096` | Later, with the first interpreter | "Judged afresh" | With the remedy |
+|---|---|---|---|---|
+| Seconds | 13.4, 12.7; 21.6 | 11.6, 13.9; 27.3 | 15.9, 10.8; 21.9 | 13.8, 10.5 |
+| Thousands of misses | 46, 49; 52 | 47, 56; 90 | 78, 46; 64 | 44, 43 |
