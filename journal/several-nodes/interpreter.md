@@ -90,3 +90,15 @@ could not tell: four nodes, 32 threads, 1 Mb, two runs each, and one on 2 Mb.
 |---|---|---|---|---|
 | Seconds | 13.4, 12.7; 21.6 | 11.6, 13.9; 27.3 | 15.9, 10.8; 21.9 | 13.8, 10.5 |
 | Thousands of misses | 46, 49; 52 | 47, 56; 90 | 78, 46; 64 | 44, 43 |
+
+**Later, on a quiet host, the loss was not the interpreter's.** Spread on four nodes of 8 cores, `659e4096` itself took 8.3 s. It takes 4.4 s with the default placement, so the first
+comparison probably set a gathered run beside a spread one. Commit `ff73cfe1` is the wiring with the remedy. Beside its parent, in turn, three runs each, in seconds:
+
+| | Parent | `ff73cfe1` |
+|---|--:|--:|
+| `standin-lean`, spread | 7.34 (7.18-7.69) | 7.78 (7.47-7.86) |
+| `standin-lean` | 4.36 (4.26-4.58) | 4.50 (4.21-4.66) |
+| `minimap2 -c` | 6.00 (5.93-6.07) | 6.07 (5.85-6.09) |
+| racon | 7.27 (7.09-7.39) | 7.27 (6.54-7.62) |
+
+The ranges overlap. It has yet to go through the whole gate and the promise check, and `git cherry-pick ff73cfe1` brings it back.
