@@ -8,6 +8,10 @@ The *saved* check is the checker as it was at 13fc655. The *present* one adds a 
 scripts/campaign-promises --seed NEW --jobs 3 --minutes 20
 ```
 
+The last run was at 95eaa8e9, by someone who wrote none of the code: the present check, once, on the new seed 954948, for six minutes with eight trials at once on 24 cores.
+None of its 59 trials broke a promise, and every job finished. They had 300 faults, of 113 of the 117 kinds, and 359 confirmed checkpoints.
+It did not exercise `one-owner`, `no-spinning`, `sharded`, `code-as-linked`, `upgrade`, `cpu-features` or `wire`.
+
 ## On the way to 0.2.0
 
 These ran on three cores, with three or four trials at once, while the code was changing.
