@@ -1,222 +1,252 @@
-//! Memory as a run sees it: its own stores, over the pages that are present.
+//! Memory as a run sees it: its own stores, over the lines that are present.
 
-use rustc_hash::{FxHashMap, FxHashSet};
-use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, PageSet, Span, USER_SPACE};
+use rustc_hash::FxHashMap;
+use tessellate_interpreter::{Bus, Stop};
+use tessellate_types::{Access, Addr, LONGEST_INSTRUCTION, Span, USER_SPACE};
+
+pub const LINE_SIZE: usize = 64;
+/// No one instruction or loop is followed for more bytes than this: a millisecond on a fast link.
+pub const LONGEST_STREAM: u64 = 1 << 20;
+/// What a longer string instruction stores is left out.
+const LONGEST_STRING: u64 = 512;
+const RECENT_LINES: usize = 128;
 
 /// The program's memory, as far as it can be read without waiting.
 pub trait Peek {
-    /// Asked once in a run for each extent.
-    fn present(&mut self, extent: Extent) -> Present;
-    /// An aligned word of a page that was readable. It may have gone since.
-    fn load(&mut self, word: Addr) -> Option<u64>;
+    /// Returns whether the thread would wait for some of it that no earlier touch of this run has covered.
+    fn touch(&mut self, touch: Touch) -> bool;
+    /// Returns false if the line is absent. It is asked once in a run.
+    fn read(&mut self, line: Addr, into: &mut [u8; LINE_SIZE]) -> bool;
 }
 
-/// Pages of one extent.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Present {
-    /// A load from these would not wait for another node.
-    pub held: PageSet,
-    /// Nor would a store to these.
-    pub writable: PageSet,
-    /// Those whose content can be looked at.
-    pub readable: PageSet,
-}
-
-impl Present {
-    fn allowing(&self, access: Access) -> PageSet {
-        if access == Access::Write { self.writable } else { self.held }
-    }
-}
-
-/// Pages that an instruction is expected to wait for.
+/// An access that the thread is expected to make, within user space. A line's later accesses are not
+/// reported, but for its first store. One that lies in two lines comes as two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Miss {
+pub struct Touch {
     pub instruction: Addr,
+    pub span: Span,
     pub access: Access,
-    pub extent: Extent,
-    pub pages: PageSet,
-    /// Whether this run has seen the instruction stride through an array.
+    /// It is all that a loop will stride through.
     pub is_stream: bool,
 }
 
-/// Eight bytes, of which some may be unknown.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Word {
-    bits: u64,
+struct Line {
+    bytes: [u8; LINE_SIZE],
+    /// A bit for each byte.
     known: u64,
-}
-
-impl Word {
-    #[inline]
-    pub fn new(value: Option<u64>) -> Word {
-        value.map_or(Word::default(), |bits| Word { bits, known: u64::MAX })
-    }
-
-    #[inline]
-    pub fn get(self, offset: u32, size: u32) -> Option<u64> {
-        let field = mask(size) << (8 * offset);
-        (self.known & field == field).then(|| (self.bits & field) >> (8 * offset))
-    }
-
-    #[inline]
-    pub fn set(&mut self, offset: u32, size: u32, value: Option<u64>) {
-        let (field, new) = (mask(size) << (8 * offset), Word::new(value));
-        self.bits = self.bits & !field | new.bits << (8 * offset) & field;
-        self.known = self.known & !field | new.known & field;
-    }
-}
-
-/// The low `size` bytes, of one to eight.
-#[inline]
-pub fn mask(size: u32) -> u64 {
-    u64::MAX >> (64 - 8 * size)
+    reported: Option<Access>,
 }
 
 /// Kept between runs only to save allocating them.
-#[derive(Default)]
-pub struct Buffers {
-    /// Pages that have been reported count as held, so that they are reported once.
-    extents: FxHashMap<Extent, Present>,
-    /// Those that have been stored to, or peeked at.
-    words: FxHashMap<u64, Word>,
-    /// The words whose value a store has changed, in order.
-    changes: Vec<u64>,
-    misses: Vec<Miss>,
-    streams: FxHashSet<u64>,
+pub struct Lines {
+    lines: Vec<Line>,
+    /// By their numbers.
+    indices: FxHashMap<u64, usize>,
+    recent: [(u64, usize); RECENT_LINES],
+    /// The bytes that stores have changed, in order.
+    changes: Vec<(usize, u64)>,
 }
 
-pub struct Memory<'a> {
-    buffers: &'a mut Buffers,
-    peek: &'a mut dyn Peek,
+impl Default for Lines {
+    fn default() -> Lines {
+        let (lines, indices, changes) = Default::default();
+        Lines { lines, indices, recent: [(u64::MAX, 0); RECENT_LINES], changes }
+    }
+}
+
+pub struct Memory<'a, P> {
+    own: &'a mut Lines,
+    pub peek: P,
+    /// The one that is being carried out.
+    pub instruction: u64,
     /// How many misses the run has found.
     pub found: u32,
+    /// How many of its loads have been of unknown bytes.
+    pub blind_loads: u32,
 }
 
-impl<'a> Memory<'a> {
-    pub fn new(buffers: &'a mut Buffers, peek: &'a mut dyn Peek) -> Self {
-        buffers.extents.clear();
-        buffers.words.clear();
-        buffers.changes.clear();
-        buffers.misses.clear();
-        buffers.streams.clear();
-        Memory { buffers, peek, found: 0 }
-    }
-
-    pub fn take_misses(&mut self) -> impl Iterator<Item = Miss> {
-        let Buffers { misses, streams, .. } = &mut *self.buffers;
-        misses.drain(..).map(|it| Miss { is_stream: streams.contains(&it.instruction.0), ..it })
-    }
-
-    /// As [`Memory::touch`], for all that a loop will cover.
-    pub fn stream(&mut self, instruction: u64, start: u64, len: u64, access: Access) {
-        self.buffers.streams.insert(instruction);
-        self.touch(instruction, start, len, access);
-    }
-
-    /// Reports those pages of an access that are absent.
-    pub fn touch(&mut self, instruction: u64, start: u64, len: u64, access: Access) {
-        let page = Addr(start).page();
-        if Addr(start).offset_in_page() + len <= PAGE_SIZE
-            && USER_SPACE.contains(Addr(start))
-            && self.present(page.extent()).allowing(access).contains(page.slot())
-        {
-            return;
-        }
-        let span = Span { start: Addr(start), end: Addr(start.saturating_add(len)) };
-        if !USER_SPACE.covers(span) || span.is_empty() {
-            return;
-        }
-        for extent in Extent::covering(span) {
-            let present = self.present(extent);
-            let pages = extent.pages_in(span) - present.allowing(access);
-            if !pages.is_empty() {
-                present.held |= pages;
-                if access == Access::Write {
-                    present.writable |= pages;
-                }
-                let instruction = Addr(instruction);
-                self.report(Miss { instruction, access, extent, pages, is_stream: false });
-            }
-        }
-    }
-
-    fn report(&mut self, miss: Miss) {
-        self.found += 1;
-        if miss.access == Access::Write {
-            // One request can serve a load and the store that follows it.
-            let loads = self.buffers.misses.iter_mut().filter(|it| it.extent == miss.extent);
-            loads.for_each(|load| load.pages -= miss.pages);
-            self.buffers.misses.retain(|load| !load.pages.is_empty());
-        }
-        // One request can serve the first page of a slice and the rest of it, too.
-        match self.buffers.misses.last_mut() {
-            Some(last) if Miss { pages: miss.pages, ..*last } == miss => last.pages |= miss.pages,
-            _ => self.buffers.misses.push(miss),
-        }
-    }
-
-    /// `size` is at most eight.
-    #[inline]
-    pub fn load(&mut self, addr: u64, size: u32) -> Option<u64> {
-        let (word, offset) = (addr & !7, addr as u32 & 7);
-        let first = size.min(8 - offset);
-        let low = self.word(word).get(offset, first)?;
-        match size - first {
-            0 => Some(low),
-            rest => Some(low | self.word(word.wrapping_add(8)).get(0, rest)? << (8 * first)),
-        }
-    }
-
-    /// Any bytes after the eighth become unknown.
-    pub fn store(&mut self, mut addr: u64, mut size: u32, mut value: Option<u64>) {
-        value = value.filter(|_| size <= 8);
-        while size > 0 {
-            let (at, offset) = (addr & !7, addr as u32 & 7);
-            let (part, before) = (size.min(8 - offset), self.word(at));
-            let mut word = before;
-            word.set(offset, part, value);
-            if word != before {
-                self.buffers.words.insert(at, word);
-                self.buffers.changes.push(at);
-            }
-            value = value.map(|value| value.unbounded_shr(8 * part));
-            (addr, size) = (addr.wrapping_add(part.into()), size - part);
-        }
+impl<'a, P> Memory<'a, P> {
+    pub fn new(own: &'a mut Lines, peek: P) -> Self {
+        own.lines.clear();
+        own.indices.clear();
+        own.recent.fill((u64::MAX, 0));
+        own.changes.clear();
+        Memory { own, peek, instruction: 0, found: 0, blind_loads: 0 }
     }
 
     /// A mark for [`Memory::forget_changes`].
     pub fn changes(&self) -> usize {
-        self.buffers.changes.len()
+        self.own.changes.len()
     }
 
     /// Whatever has been changed since the mark becomes unknown.
     pub fn forget_changes(&mut self, mark: usize) {
-        for &word in &self.buffers.changes[mark..] {
-            self.buffers.words.insert(word, Word::default());
+        for &(index, bytes) in &self.own.changes[mark..] {
+            self.own.lines[index].known &= !bytes;
+        }
+    }
+}
+
+impl<P: Peek> Memory<'_, P> {
+    #[inline(never)]
+    pub fn touch(
+        &mut self,
+        instruction: u64,
+        start: u64,
+        len: u64,
+        access: Access,
+        is_stream: bool,
+    ) {
+        let span = Span { start: Addr(start), end: Addr(start.saturating_add(len)) };
+        if USER_SPACE.covers(span) && !span.is_empty() {
+            let touch = Touch { instruction: Addr(instruction), span, access, is_stream };
+            self.found += u32::from(self.peek.touch(touch));
         }
     }
 
-    #[inline]
-    fn word(&mut self, at: u64) -> Word {
-        if let Some(&word) = self.buffers.words.get(&at) {
-            return word;
-        }
-        let page = Addr(at).page();
-        if !USER_SPACE.contains(Addr(at))
-            || !self.present(page.extent()).readable.contains(page.slot())
-        {
-            return Word::default();
-        }
-        let value = self.peek.load(Addr(at));
-        match value {
-            Some(_) => _ = self.buffers.words.insert(at, Word::new(value)),
-            None => self.present(page.extent()).readable -= page.as_set(),
-        }
-        Word::new(value)
+    /// Returns how many bytes of code are known.
+    pub fn fetch(&mut self, rip: u64, into: &mut [u8; LONGEST_INSTRUCTION]) -> usize {
+        let byte = |addr: u64| {
+            let (index, offset) = (self.index(addr), addr as usize % LINE_SIZE);
+            let line = &self.own.lines[index];
+            (line.known >> offset & 1 == 1).then_some(line.bytes[offset])
+        };
+        let bytes = (0..).map(|n| rip.wrapping_add(n)).map_while(byte);
+        into.iter_mut().zip(bytes).map(|(to, from)| *to = from).count()
     }
 
-    #[inline]
-    fn present(&mut self, extent: Extent) -> &mut Present {
-        self.buffers.extents.entry(extent).or_insert_with(|| self.peek.present(extent))
+    #[inline(always)]
+    fn index(&mut self, addr: u64) -> usize {
+        let number = addr / LINE_SIZE as u64;
+        match self.own.recent[number as usize % RECENT_LINES] {
+            (recent, index) if recent == number => index,
+            _ => self.look_up(number),
+        }
+    }
+
+    #[inline(never)]
+    fn look_up(&mut self, number: u64) -> usize {
+        let Lines { lines, indices, recent, .. } = &mut *self.own;
+        let index = *indices.entry(number).or_insert_with(|| {
+            let (start, mut bytes) = (Addr(number * LINE_SIZE as u64), [0; LINE_SIZE]);
+            let is_present = USER_SPACE.contains(start) && self.peek.read(start, &mut bytes);
+            lines.push(Line { bytes, known: if is_present { !0 } else { 0 }, reported: None });
+            lines.len() - 1
+        });
+        recent[number as usize % RECENT_LINES] = (number, index);
+        index
+    }
+
+    /// The index of the one line that the access lies in.
+    #[inline(always)]
+    fn reach(&mut self, addr: u64, len: usize, access: Access) -> usize {
+        let index = self.index(addr);
+        let reported = &mut self.own.lines[index].reported;
+        if *reported != Some(Access::Write) && *reported != Some(access) {
+            *reported = Some(access);
+            self.touch(self.instruction, addr, len as u64, access, false);
+        }
+        index
+    }
+
+    #[inline(always)]
+    fn load_within(&mut self, addr: u64, into: &mut [u8], access: Access) -> bool {
+        let (index, offset) = (self.reach(addr, into.len(), access), addr as usize % LINE_SIZE);
+        let line = &self.own.lines[index];
+        copy(into, &line.bytes[offset..][..into.len()]);
+        let is_known = (!line.known >> offset) << (LINE_SIZE - into.len()) == 0;
+        self.blind_loads += u32::from(!is_known);
+        is_known
+    }
+
+    #[inline(always)]
+    fn store_within(&mut self, addr: u64, from: &[u8], mask: u64, is_known: bool) {
+        let (index, offset) =
+            (self.reach(addr, from.len(), Access::Write), addr as usize % LINE_SIZE);
+        let (line, all) = (&mut self.own.lines[index], u64::MAX >> (LINE_SIZE - from.len()));
+        let (to, bytes) = (&mut line.bytes[offset..][..from.len()], (mask & all) << offset);
+        let known = if is_known { line.known | bytes } else { line.known & !bytes };
+        if known == line.known && (!is_known || to == from) {
+            return;
+        }
+        match mask & all == all {
+            true => copy(to, from),
+            false => (0..from.len()).filter(|n| mask >> n & 1 == 1).for_each(|n| to[n] = from[n]),
+        }
+        line.known = known;
+        self.own.changes.push((index, bytes));
+    }
+
+    #[cold]
+    fn load_across(&mut self, addr: u64, into: &mut [u8], access: Access) -> bool {
+        let (first, second) = into.split_at_mut(rest_of_line(addr));
+        let next = addr.wrapping_add(first.len() as u64);
+        self.load_within(addr, first, access) & self.load_within(next, second, access)
+    }
+
+    #[cold]
+    fn store_across(&mut self, addr: u64, from: &[u8], mask: u64, is_known: bool) {
+        let (first, second) = from.split_at(rest_of_line(addr));
+        self.store_within(addr, first, mask, is_known);
+        self.store_within(
+            addr.wrapping_add(first.len() as u64),
+            second,
+            mask >> first.len(),
+            is_known,
+        );
+    }
+}
+
+#[inline]
+fn rest_of_line(addr: u64) -> usize {
+    LINE_SIZE - addr as usize % LINE_SIZE
+}
+
+/// The usual sizes need no call.
+#[inline(always)]
+fn copy(to: &mut [u8], from: &[u8]) {
+    match to.len() {
+        8 => to[..8].copy_from_slice(&from[..8]),
+        4 => to[..4].copy_from_slice(&from[..4]),
+        1 => to[0] = from[0],
+        16 => to[..16].copy_from_slice(&from[..16]),
+        _ => to.copy_from_slice(from),
+    }
+}
+
+impl<P: Peek> Bus for Memory<'_, P> {
+    const IS_EXACT: bool = false;
+
+    #[inline(always)]
+    fn load(&mut self, addr: u64, into: &mut [u8], access: Access) -> Result<bool, Stop> {
+        Ok(match into.len() <= rest_of_line(addr) {
+            true => self.load_within(addr, into, access),
+            false => self.load_across(addr, into, access),
+        })
+    }
+
+    #[inline(always)]
+    fn store(&mut self, addr: u64, bytes: &[u8], mask: u64, is_known: bool) -> Result<(), Stop> {
+        match bytes.len() <= rest_of_line(addr) {
+            true => self.store_within(addr, bytes, mask, is_known),
+            false => self.store_across(addr, bytes, mask, is_known),
+        }
+        Ok(())
+    }
+
+    fn exchange(&mut self, addr: u64, _: &[u8], new: &[u8]) -> Result<bool, Stop> {
+        self.store(addr, new, !0, true).map(|()| true)
+    }
+
+    fn fence(&mut self) {}
+
+    fn skips(&mut self, from: Option<u64>, to: Option<u64>, len: u64) -> bool {
+        let is_long = len > LONGEST_STRING;
+        for (start, access) in [(from, Access::Read), (to, Access::Write)] {
+            if let Some(start) = start.filter(|_| is_long) {
+                self.touch(self.instruction, start, len.min(LONGEST_STREAM), access, false);
+            }
+        }
+        is_long
     }
 }

@@ -4,17 +4,25 @@
 //! A branch on an unknown value goes the way that it usually has. To leave a loop, the run makes
 //! unknown whatever the loop changes, and turns the test of its counter the other way. In a loop
 //! with no known counter, there is no telling which branch leads out, so all are tried at random.
+//!
+//! An address may be made of the result of a loop over known values: a hash, say. So such a loop is
+//! left only if it is long, or if leaving it has led to misses before.
 
 use std::collections::VecDeque;
 
-use crate::code::{Code, Entry};
-use crate::cpu::{Cpu, Flow, LONGEST_STREAM};
-use crate::memory::{Memory, Word};
+use tessellate_interpreter::{Code, Cpu, Flow, Parts, Scalars};
+
+use crate::memory::{LONGEST_STREAM, Memory, Peek};
+use crate::trends::Trends;
 
 /// A loop is left after this many turns that find nothing, and a run after as many dead ends. With
 /// fewer, a loop over objects would be left just because a few in a row were present.
 const FRUITLESS_TURNS: u8 = 16;
-/// Each holds all the registers, and an interpreter stays as large as its longest run made it.
+/// A loop over known values is long if it has gone, or will go, this many instructions without finding anything.
+const LONG_LOOP: u64 = 4000;
+/// Most runs end in vain, so a loop that is worth leaving must outlast a few such ends.
+const MOST_CREDIT: i8 = 4;
+/// Each holds the general registers, and an interpreter stays as large as its longest run made it.
 const MOST_ALTERNATIVES: usize = 512;
 
 #[derive(Default)]
@@ -30,6 +38,9 @@ pub struct Path {
     alternatives: VecDeque<Alternative>,
     /// How many misses had been found by the last dead end, and how many have come with no more.
     dead_ends: (u32, u8),
+    guesses: u32,
+    /// The loops over known values that have been left since the last miss, and how many had been found by then.
+    left: (Vec<usize>, u32),
 }
 
 #[derive(Clone, Copy)]
@@ -48,6 +59,8 @@ struct Branch {
     bias: i8,
     /// For a loop: how many times in a row it has been left. Each halves the turns that it gets.
     impatience: u8,
+    /// For a loop over known values: negative if leaving it has lately led to no miss.
+    credit: i8,
     visits: Visits,
 }
 
@@ -58,17 +71,21 @@ struct Visits {
     /// Where in the trace the last was, and how many misses had been found by then.
     at: usize,
     found: u32,
-    /// How many in a row have come with no more found.
+    /// How many in a row have come with no more found, and where in the trace the first was.
     fruitless: u8,
+    since: usize,
+    /// How many unknown loads and guesses there had been by the last.
+    unknowns: u32,
     /// The way to go at the next.
     forced: Option<bool>,
     was_taken: bool,
+    is_long: bool,
     last_turn: Option<Box<Turn>>,
 }
 
 /// How things stood at the end of one turn of a loop.
 struct Turn {
-    registers: [Word; 16],
+    registers: Scalars,
     trace: usize,
     changes: usize,
 }
@@ -76,7 +93,8 @@ struct Turn {
 struct Alternative {
     branch: usize,
     taken: bool,
-    cpu: Cpu,
+    rip: u64,
+    registers: Scalars,
     calls: usize,
 }
 
@@ -88,33 +106,35 @@ impl Branch {
 
 impl Path {
     pub fn restart(&mut self) {
+        self.settle(-1);
         self.trace.clear();
         self.calls.clear();
         self.alternatives.clear();
-        self.dead_ends = (0, 0);
+        (self.dead_ends, self.guesses) = ((0, 0), 0);
     }
 
     /// The instruction at `index` has been carried out.
-    #[inline]
+    #[inline(always)]
     pub fn follow(
         &mut self,
         flow: Flow,
         index: usize,
         cpu: &mut Cpu,
         code: &Code,
-        memory: &mut Memory,
+        trends: &Trends,
+        memory: &mut Memory<impl Peek>,
     ) {
         self.trace.push(index);
         match flow {
             Flow::Call => self.enter(),
             Flow::Return => _ = self.calls.pop(),
-            Flow::Branch(outcome) => self.branch(outcome, index, cpu, code, memory),
-            Flow::Next | Flow::DeadEnd => {}
+            Flow::Branch(outcome) => self.branch(outcome, index, cpu, code, trends, memory),
+            Flow::Next => {}
         }
     }
 
     /// Takes the other way at the last guess, if there was one. Stores made since then are left in
-    /// place: nearly all are to stack that is given up.
+    /// place, as vector registers are: nearly all are to stack that is given up.
     pub fn backtrack(&mut self, cpu: &mut Cpu, found: u32) -> bool {
         let (before, count) = self.dead_ends;
         self.dead_ends = (found, if before == found { count.saturating_add(1) } else { 1 });
@@ -122,8 +142,16 @@ impl Path {
         let Some(other) = other else { return false };
         self.branches[other.branch].lean(other.taken);
         self.calls.truncate(other.calls);
-        *cpu = other.cpu;
+        cpu.restore(&other.registers);
+        cpu.rip = other.rip;
         true
+    }
+
+    fn settle(&mut self, gain: i8) {
+        for index in self.left.0.drain(..) {
+            let credit = &mut self.branches[index].credit;
+            *credit = (*credit + gain).clamp(-1, MOST_CREDIT);
+        }
     }
 
     fn enter(&mut self) {
@@ -137,18 +165,22 @@ impl Path {
         index: usize,
         cpu: &mut Cpu,
         code: &Code,
-        memory: &mut Memory,
+        trends: &Trends,
+        memory: &mut Memory<impl Peek>,
     ) {
         if self.calls.is_empty() {
             self.enter();
+        }
+        if std::mem::replace(&mut self.left.1, memory.found) != memory.found {
+            self.settle(1);
         }
         let (now, depth) = (self.trace.len(), self.calls.len());
         if self.branches.len() <= index {
             self.branches.resize_with(index + 1, Branch::default);
         }
         let (call, branch) = (&mut self.calls[depth - 1], &mut self.branches[index]);
-        let Entry { decoded, trend, .. } = &code[index];
-        let (next, target) = (cpu.rip, decoded.instruction.near_branch64());
+        let (instruction, trend) = (&code[index].instruction, trends[index]);
+        let (next, target) = (instruction.next_ip(), instruction.near_branch64());
         let is_backward = target < next;
 
         let visits = &mut branch.visits;
@@ -161,9 +193,13 @@ impl Path {
             visits.fruitless = visits.fruitless.saturating_add(1);
         } else {
             branch.impatience = if is_again { 0 } else { branch.impatience };
-            *visits = Visits { call: call.serial, found: memory.found, ..Visits::default() };
+            *visits =
+                Visits { call: call.serial, found: memory.found, since: now, ..Visits::default() };
         }
-        let fruitless = visits.fruitless;
+        let (fruitless, since, last) = (visits.fruitless, visits.since, visits.at);
+        self.guesses += u32::from(outcome.is_none());
+        let unknowns = self.guesses + memory.blind_loads;
+        let is_blind = std::mem::replace(&mut visits.unknowns, unknowns) != unknowns;
 
         let taken = match (forced, outcome) {
             (Some(taken), _) => taken,
@@ -179,8 +215,9 @@ impl Path {
                     1 => branch.bias > 0,
                     _ => (now as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 63 == 1,
                 };
-                cpu.rip = if taken { next } else { target };
-                let other = Alternative { branch: index, taken: !taken, cpu: *cpu, calls: depth };
+                let (rip, registers) = (if taken { next } else { target }, cpu.scalars());
+                let other =
+                    Alternative { branch: index, taken: !taken, rip, registers, calls: depth };
                 if self.alternatives.len() == MOST_ALTERNATIVES {
                     self.alternatives.pop_front();
                 }
@@ -194,8 +231,16 @@ impl Path {
             call.last_loop = (target, next);
         }
 
-        if is_backward && taken && fruitless >= FRUITLESS_TURNS >> branch.impatience {
-            let (registers, changes) = (cpu.registers, memory.changes());
+        let is_stale = is_backward && taken && fruitless >= FRUITLESS_TURNS >> branch.impatience;
+        // This is judged afresh each time. One mistake that was remembered would lose a hash for good.
+        if is_stale && !is_blind && fruitless >= FRUITLESS_TURNS {
+            let (turn, is_first) = (&self.trace[last..], fruitless == FRUITLESS_TURNS);
+            let end = if is_first { nearest_end(turn, code, trends) } else { None };
+            let left = end.map_or(0, |(turns, _)| turns.saturating_mul(turn.len() as u64));
+            branch.visits.is_long |= left.max((now - since) as u64) > LONG_LOOP;
+        }
+        if is_stale && (is_blind || branch.credit >= 0 || branch.visits.is_long) {
+            let (registers, changes) = (cpu.scalars(), memory.changes());
             match branch.visits.last_turn.take() {
                 None => {
                     branch.visits.last_turn = Some(Turn { registers, trace: now, changes }.into())
@@ -203,55 +248,70 @@ impl Path {
                 Some(turn) => {
                     // With fewer turns, a test at the end of the loop would not yet show a steady step.
                     branch.impatience += u8::from(FRUITLESS_TURNS >> branch.impatience > 2);
-                    if let Some(test) = finish_count(&self.trace[turn.trace..], code, memory) {
+                    if !is_blind && !self.left.0.contains(&index) {
+                        self.left.0.push(index);
+                    }
+                    let trace = &self.trace[turn.trace..];
+                    if let Some(test) = finish_count(trace, code, trends, memory) {
                         let visits = &mut self.branches[test].visits;
                         visits.forced = Some(!visits.was_taken);
                     }
-                    widen(&turn, cpu, memory);
+                    widen(&turn, trace, cpu, code, memory);
                     // What its remaining turns would have found is no reason to stay in it.
                     self.branches[index].visits.found = memory.found;
                 }
             }
+        } else if is_stale {
+            branch.visits.last_turn = None;
         }
     }
 }
 
-/// If a loop is counting towards its end, touches all that its strides will cover by then, and returns
-/// the branch that tests its counter.
-fn finish_count(turn: &[usize], code: &Code, memory: &mut Memory) -> Option<usize> {
-    let steady = || turn.iter().filter_map(|&it| Some((it, code[it].trend.step()?)));
-    let tests = steady().filter(|&(it, _)| code[it].decoded.access.is_none());
-    let ends = tests.filter_map(|(test, step)| {
-        let difference = code[test].trend.last as i64;
+/// If a loop is counting towards its end: the turns that are left, and the branch that tests its counter.
+fn nearest_end(turn: &[usize], code: &Code, trends: &Trends) -> Option<(u64, usize)> {
+    let tests = turn.iter().filter(|&&it| code[it].access.is_none());
+    let ends = tests.filter_map(|&test| {
+        let (step, difference) = (trends[test].step()?, trends[test].last as i64);
         let turns = difference.unsigned_abs() / step.unsigned_abs();
         (difference.signum() != step.signum()).then_some((turns, test))
     });
-    let (turns, test) = ends.min()?;
-    for (index, stride) in steady() {
-        let Entry { decoded, trend, .. } = &code[index];
-        let Some(access) = decoded.access else { continue };
+    ends.min()
+}
+
+/// Touches all that a counted loop's strides will cover by its end, and returns the branch that tests its counter.
+fn finish_count(
+    turn: &[usize],
+    code: &Code,
+    trends: &Trends,
+    memory: &mut Memory<impl Peek>,
+) -> Option<usize> {
+    let (turns, test) = nearest_end(turn, code, trends)?;
+    for (index, stride) in turn.iter().filter_map(|&it| Some((it, trends[it].step()?))) {
+        let (op, trend) = (&code[index], trends[index]);
+        let Some(access) = op.access else { continue };
         let len = turns.saturating_mul(stride.unsigned_abs()).min(LONGEST_STREAM);
         let start = trend.last.saturating_sub(if stride < 0 { len } else { 0 });
-        memory.stream(decoded.instruction.ip(), start, len + 1, access);
+        memory.touch(op.instruction.ip(), start, len + 1, access, true);
     }
     Some(test)
 }
 
 /// Makes unknown whatever the last turn changed.
-fn widen(turn: &Turn, cpu: &mut Cpu, memory: &mut Memory) {
-    for (now, before) in cpu.registers.iter_mut().zip(turn.registers) {
-        if *now != before {
-            *now = Word::default();
+fn widen<P>(turn: &Turn, trace: &[usize], cpu: &mut Cpu, code: &Code, memory: &mut Memory<P>) {
+    for (number, before) in turn.registers.general.into_iter().enumerate() {
+        if cpu.general(number) != before {
+            cpu.unknown |= Parts::general(number);
         }
     }
+    trace.iter().for_each(|&index| cpu.unknown |= code[index].writes & Parts::VECTORS);
     memory.forget_changes(turn.changes);
 }
 
 #[cfg(test)]
 mod tests {
-    use tessellate_types::{Addr, Extent, PageSet, Registers};
+    use tessellate_types::{Addr, Registers};
 
-    use crate::{Interpreter, Peek, Present};
+    use crate::{Interpreter, Peek, Touch};
 
     const CODE: Addr = Addr(1 << 30);
 
@@ -259,23 +319,22 @@ mod tests {
     struct Guessing;
 
     impl Peek for Guessing {
-        fn present(&mut self, extent: Extent) -> Present {
-            let held = if extent == CODE.page().extent() { PageSet::ALL } else { PageSet::EMPTY };
-            Present { held, writable: held, readable: held }
+        fn touch(&mut self, _: Touch) -> bool {
+            true
         }
 
         /// `again: cmp (%rax), %eax; je next; next: jmp again`
-        fn load(&mut self, _: Addr) -> Option<u64> {
-            Some(u64::from_le_bytes([0x3b, 0x00, 0x74, 0x00, 0xeb, 0xfa, 0, 0]))
+        fn read(&mut self, line: Addr, into: &mut [u8; 64]) -> bool {
+            into[..6].copy_from_slice(&[0x3b, 0x00, 0x74, 0x00, 0xeb, 0xfa]);
+            line == CODE
         }
     }
 
     #[test]
     fn a_long_run_of_guesses_keeps_little_memory() {
-        let (mut interpreter, mut peek) = (Interpreter::default(), Guessing);
-        let mut registers = Registers::default();
-        (registers.rip, registers.rax) = (CODE.0, 2 * CODE.0);
-        assert!(interpreter.start(&registers, &mut peek).advance(100_000));
+        let mut interpreter = Interpreter::new().unwrap();
+        let registers = Registers { rip: CODE.0, rax: 2 * CODE.0, ..Registers::default() };
+        assert!(interpreter.start(&registers, Guessing).advance(100_000));
         let kept = &interpreter.path.alternatives;
         assert!(!kept.is_empty());
         let bytes = kept.capacity() * size_of::<super::Alternative>();

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
 
-use tessellate_runahead::{Interpreter, Peek, Present};
+use tessellate_runahead::{Interpreter, Paged, Pages, Present};
 use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, PageSet, Registers};
 
 const CODE: u64 = 0x100_0000;
-const STACK: u64 = 0x80_0000;
+/// As after a call, since a vector on a misaligned stack would trap.
+const STACK: u64 = 0x80_0000 - 8;
 const TABLE: u64 = 0xc0_0000;
 const ENTRIES: u64 = 100;
 
@@ -16,16 +17,20 @@ fn object(entry: u64) -> u64 {
     (1 << 32) + entry * 37 % ENTRIES * (3 << 20)
 }
 
+#[derive(Clone)]
 struct Words(BTreeMap<u64, u64>);
 
-impl Peek for Words {
+impl Paged for Words {
     fn present(&mut self, extent: Extent) -> Present {
         let pages = if extent.span().start.0 < object(0) { PageSet::ALL } else { PageSet::EMPTY };
         Present { held: pages, writable: pages, readable: pages }
     }
 
-    fn load(&mut self, word: Addr) -> Option<u64> {
-        Some(self.0.get(&word.0).copied().unwrap_or(0))
+    fn read(&mut self, line: Addr, into: &mut [u8; 64]) -> bool {
+        for (word, addr) in into.as_chunks_mut().0.iter_mut().zip((line.0..).step_by(8)) {
+            *word = self.0.get(&addr).copied().unwrap_or(0).to_le_bytes();
+        }
+        true
     }
 }
 
@@ -42,21 +47,29 @@ fn compile(source: &str, level: &str) -> Vec<u8> {
     std::fs::read(dir.path().join("a.bin")).unwrap()
 }
 
-/// Runs ahead of `f(table, entries)`, which must find just these pages of each object.
 fn finds(source: &str, access: Access, pages: std::ops::Range<u64>) {
+    finds_after(0, source, access, pages);
+}
+
+/// After some earlier runs, one ahead of `f(table, entries)` must find just these pages of each object.
+fn finds_after(earlier: u32, source: &str, access: Access, pages: std::ops::Range<u64>) {
     for level in ["-O0", "-O2"] {
         let mut code = compile(source, level);
         code.resize(code.len().next_multiple_of(8), 0);
         let code = code.as_chunks().0.iter().map(|bytes| u64::from_le_bytes(*bytes));
         let table = (TABLE..).step_by(8).zip((0..ENTRIES).map(object));
-        let mut words = Words((CODE..).step_by(8).zip(code).chain(table).collect());
+        let words = Words((CODE..).step_by(8).zip(code).chain(table).collect());
         let registers =
             Registers { rip: CODE, rsp: STACK, rdi: TABLE, rsi: ENTRIES, ..Registers::default() };
 
-        let mut interpreter = Interpreter::default();
-        let mut run = interpreter.start(&registers, &mut words);
-        run.advance(100_000);
+        let mut interpreter = Interpreter::new().unwrap();
+        for _ in 0..earlier {
+            interpreter.start(&registers, Pages::new(words.clone())).advance(150_000);
+        }
+        let mut run = interpreter.start(&registers, Pages::new(words));
+        run.advance(150_000);
         let found: BTreeSet<_> = run
+            .peek()
             .misses()
             .flat_map(|it| it.pages.slots().map(move |slot| (it.extent.page(slot).0, it.access)))
             .collect();
@@ -106,5 +119,31 @@ fn a_guess_that_leads_nowhere_is_taken_back() {
 #[test]
 fn a_call_through_an_unknown_pointer_is_passed_over() {
     let source = "void f(void (***t)(void), long n) { for (long i = 0; i < n; i++) (*t[i])(); }";
+    finds(source, Access::Read, 0..1);
+}
+
+/// Its loop is longer than a fruitless one may be, and it undoes itself only if every turn is made.
+#[test]
+fn an_address_that_is_hashed_in_vectors_is_found() {
+    let source = "typedef unsigned long pair __attribute__((vector_size(16)));
+    long f(unsigned long *t, long n) {
+        long sum = 0;
+        for (long i = 0; i < n; i++) {
+            pair p = {__builtin_bswap64(t[i]), i};
+            for (int j = 0; j < 32; j++) p = p << 2 | p >> 62;
+            sum += *(long *)__builtin_bswap64(p[0]);
+        }
+        return sum;
+    }";
+    finds_after(1, source, Access::Read, 0..1);
+}
+
+#[test]
+fn a_guess_that_divides_by_zero_is_taken_back() {
+    let source = "long f(long **t, long n) {
+        volatile long sum = 0;
+        for (long i = 0; i < n; i++) if (__builtin_expect(*t[i] == 5, 1)) sum = n / sum;
+        return sum;
+    }";
     finds(source, Access::Read, 0..1);
 }

@@ -1,8 +1,11 @@
 //! Running ahead of a thread while it waits for a page, and fetching what that finds.
 
-use antidote::Mutex;
+use std::sync::OnceLock;
+
+use antidote::{Mutex, MutexGuard};
 use tessellate_policy::prefetch::{Amount, Predictor, Pressure, Touch, Visit};
-use tessellate_runahead::{Interpreter, Miss, Peek, Present};
+use tessellate_runahead::{Interpreter, LINE_SIZE, Miss, Paged, Pages, Present};
+use tessellate_sys::thread::current_core;
 use tessellate_types::{Access, Addr, Extent, PageSet, Registers};
 
 use crate::link::Link;
@@ -17,8 +20,23 @@ const FRUITLESS_BATCHES: u32 = 12;
 /// However well it goes, the thread gets on with its work after about 5 ms.
 const MOST_BATCHES: u32 = 200;
 
-/// A node's idle interpreters. There are about as many as cores, however many threads there are.
-pub type Interpreters = Mutex<Vec<Interpreter>>;
+/// One for each of the node's cores, made when it is first needed. Nobody waits for their locks.
+#[derive(Default)]
+pub struct Interpreters(OnceLock<Vec<Mutex<Option<Interpreter>>>>);
+
+impl Interpreters {
+    /// This core's, unless the host has put two threads on it.
+    fn take(&self, cores: &[usize]) -> Option<MutexGuard<'_, Option<Interpreter>>> {
+        let slots = self.0.get_or_init(|| cores.iter().map(|_| Mutex::new(None)).collect());
+        let here = current_core();
+        let (before, rest) = slots.split_at(cores.iter().position(|&it| it == here).unwrap_or(0));
+        let mut slot = rest.iter().chain(before).find_map(|slot| slot.try_lock().ok())?;
+        if slot.as_ref().is_none_or(Interpreter::is_full) {
+            *slot = Interpreter::new().ok();
+        }
+        Some(slot)
+    }
+}
 
 pub struct Runahead<'a> {
     pub link: &'static Link,
@@ -36,14 +54,14 @@ impl Runahead<'_> {
         if !self.predictor.lock().runs_ahead(instruction, admission.is_crowded()) {
             return;
         }
-        let mut interpreter = self.interpreters.lock().pop().unwrap_or_default();
-        let mut memory = self.memory;
-        let mut run = interpreter.start(registers, &mut memory);
+        let Some(mut slot) = self.interpreters.take(self.link.cores.allowed()) else { return };
+        let Some(interpreter) = &mut *slot else { return };
+        let mut run = interpreter.start(registers, Pages::new(self.memory));
         let mut fruitless = 0;
         for _ in 0..MOST_BATCHES {
             let goes_on = run.advance(BATCH);
             fruitless += 1;
-            for miss in run.misses() {
+            for miss in run.peek().misses() {
                 if self.fetch(miss) {
                     fruitless = 0;
                     self.predictor.lock().ran_ahead_usefully(instruction);
@@ -63,7 +81,6 @@ impl Runahead<'_> {
                 break;
             }
         }
-        self.interpreters.lock().push(interpreter);
     }
 
     /// Returns whether it asked for anything.
@@ -111,7 +128,7 @@ impl Runahead<'_> {
     }
 }
 
-impl Peek for &'static Memory {
+impl Paged for &'static Memory {
     fn present(&mut self, extent: Extent) -> Present {
         let has = self.holdings(extent);
         // Anything else would raise a signal.
@@ -119,8 +136,7 @@ impl Peek for &'static Memory {
         Present { held: has.held, writable: has.writable | has.split, readable }
     }
 
-    fn load(&mut self, word: Addr) -> Option<u64> {
-        let mut bytes = [0; 8];
-        self.window.try_read(word, &mut bytes).ok().map(|()| u64::from_le_bytes(bytes))
+    fn read(&mut self, line: Addr, into: &mut [u8; LINE_SIZE]) -> bool {
+        self.window.try_read(line, into).is_ok()
     }
 }
