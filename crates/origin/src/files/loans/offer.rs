@@ -47,6 +47,19 @@ fn is_stale(loan: &Loan<Lent>) -> bool {
     !loan.pledge.writes && fstat(file).map(|it| Stamp::of(&it)) != Ok(*stamp)
 }
 
+/// Whether the job might hear of a change that these bytes, which were read ahead, do not show.
+pub fn is_outdated_by(news: News, loan: &Loan<Lent>) -> bool {
+    match news {
+        _ if loan.pledge.writes => false,
+        News::Told => true,
+        News::Found { read } => {
+            let Descriptor { process, number } = loan.pledge.descriptor;
+            let is_newer = read == Some((process, Fd(number)));
+            is_stale(loan) || !is_newer && !has_telling_times(&loan.file.file)
+        }
+    }
+}
+
 /// A descriptor, and what a call found and left, if a loan could have served it.
 fn use_of(call: &FileCall, reply: &FileReply) -> Option<(Fd, Option<(Use, Use)>)> {
     let is_whole = |len: u64| match reply {
@@ -247,13 +260,7 @@ impl Loans {
     /// left that was read ahead from a file before it changed, or the epoch ends.
     pub fn recall_stale(self: &Arc<Loans>, news: News) {
         let state = self.state.lock();
-        let reading = state.lender.loans().iter().filter(|loan| !loan.pledge.writes);
-        let stale = reading.filter(|loan| {
-            let News::Found { read } = news else { return true };
-            let Descriptor { process, number } = loan.pledge.descriptor;
-            let is_newer = read == Some((process, Fd(number)));
-            is_stale(loan) || !is_newer && !has_telling_times(&loan.file.file)
-        });
+        let stale = state.lender.loans().iter().filter(|loan| is_outdated_by(news, loan));
         let stale: Vec<u128> = stale.map(|loan| loan.pledge.inode).collect();
         drop(state);
         stale.into_iter().for_each(|inode| drop(self.embargo(Scope::File(inode))));

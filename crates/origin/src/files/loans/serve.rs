@@ -13,8 +13,8 @@ use tessellate_linux::calls::{Fd, Position};
 use tessellate_protocol::loan::{Descriptor, Terms, ToBorrower, ToLender};
 use tessellate_types::NodeId;
 
-use super::offer::Lending;
-use super::{Lent, State};
+use super::offer::{Lending, is_outdated_by};
+use super::{Lent, News, State};
 use crate::Job;
 use crate::files::Description;
 use crate::files::read::read_once;
@@ -54,10 +54,16 @@ impl Job {
         self.files.loans.state.lock().lender.find(loan).map(|loan| loan.file.file.clone())
     }
 
-    /// The program meets any error itself, when it gets that far.
+    /// A piece is withheld on an error, or if it may be newer than another that is out. The program
+    /// then makes a real call, when it gets that far.
     fn fetch(&self, node: NodeId, loan: Descriptor, from: u64, len: usize) {
         let read = |file: Arc<Description>| read_once(&file, Position::At(from), len).ok();
-        let piece = self.lent_file(loan).and_then(read).unwrap_or_default();
+        let piece = self.lent_file(loan).and_then(read);
+        let news = News::Found { read: Some((loan.process, Fd(loan.number))) };
+        let state = self.files.loans.state.lock();
+        let is_news = state.lender.loans().iter().any(|loan| is_outdated_by(news, loan));
+        drop(state);
+        let piece = piece.filter(|_| !is_news).unwrap_or_default();
         self.files.loans.send(node, loan, ToBorrower::Fetched(piece.into()));
     }
 
