@@ -134,10 +134,12 @@ impl Bench<'_> {
     /// Makes the input and the first native run, at the best thread count, unless they have been kept.
     fn prepare(&self) -> Result<(NonZeroUsize, Usage, Vec<Answer>)> {
         let kept = self.data.with_extension("json");
+        if !kept.exists() || !self.data.exists() {
+            self.simulate().context("cannot make the input")?;
+        }
         if let Ok(json) = fs::read(&kept) {
             return Ok(serde_json::from_slice(&json)?);
         }
-        self.simulate().context("cannot make the input")?;
         let mut runs = Vec::new();
         for &threads in self.options.native_threads() {
             let name =
