@@ -15,7 +15,7 @@ pub fn take_write_error(file: BorrowedFd) -> io::Result<()> {
 }
 
 /// A descriptor that cannot be opened again through `/proc`.
-fn blank() -> io::Result<OwnedFd> {
+pub(crate) fn blank() -> io::Result<OwnedFd> {
     // SAFETY: the descriptor is new, so it is ours alone.
     unsafe { Ok(OwnedFd::from_raw_fd(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))?)) }
 }

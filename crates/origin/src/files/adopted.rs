@@ -34,7 +34,8 @@ impl Files {
         for file in files.non_blocking.into_iter().filter_map(|fd| table.get(fd).ok()) {
             fcntl_setfl(&file, fcntl_getfl(&file)? | OFlags::NONBLOCK)?;
         }
-        (table.cwd, table.umask) = (Description::new(files.cwd)?, files.umask);
+        table.enter(Description::new(files.cwd)?);
+        table.umask = files.umask;
         table.limit = files.limit;
 
         let mut mapped = BTreeMap::new();

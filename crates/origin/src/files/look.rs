@@ -126,7 +126,7 @@ impl Request<'_> {
         let entered = fs::openat(place, ".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         let cwd = Description::new(entered)?;
         self.files.has_reached(&name, &cwd);
-        self.with_table(|table| Ok(std::mem::replace(&mut table.cwd, cwd)))?;
+        self.with_table(|table| Ok(table.enter(cwd)))?;
         Ok(DONE)
     }
 

@@ -135,7 +135,7 @@ impl Files {
                 .map_or_else(|| Disks::new(false), |it| it.tracker.disks.clone()),
             gauges: Default::default(),
             rollback,
-            tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table)))])),
+            tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table.shown())))])),
             mapped: MappedFiles::default(),
             sharers: Default::default(),
             named_pipes: NamedPipes::default(),
@@ -309,7 +309,8 @@ impl Files {
     }
 
     pub fn close_descriptors(&self) {
-        self.tables.write().clear();
+        let tables = std::mem::take(&mut *self.tables.write());
+        tables.into_values().for_each(|table| table.lock().hide());
         self.kept_open.lock().clear();
     }
 
@@ -317,6 +318,7 @@ impl Files {
         self.keep_sockets();
         self.feeds.close();
         self.close_descriptors();
+        let _ = tessellate_sys::process::first_thread::show_own_descriptors();
         self.reads.lock().clear();
         self.writes.lock().clear();
         self.mapped.clear();
@@ -357,8 +359,11 @@ pub(crate) struct Start {
 
 impl Start {
     pub fn of_launcher() -> io::Result<Start> {
-        let cwd =
-            rustix::fs::open("/proc/self/cwd", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        let cwd = rustix::fs::open(
+            "/proc/thread-self/cwd",
+            OFlags::PATH | OFlags::CLOEXEC,
+            Mode::empty(),
+        )?;
         // umask(2) reads it only by setting it, which other threads would notice.
         let status = std::fs::read_to_string("/proc/thread-self/status")?;
         let mask = status.lines().find_map(|line| line.strip_prefix("Umask:\t"));

@@ -1,14 +1,18 @@
 //! One guest process's descriptors.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{RangeBounds, RangeInclusive};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Fd;
+use tessellate_sys::process::first_thread;
 use tessellate_types::Tid;
 
 use super::Description;
+
+const STANDARD: [Fd; 3] = [Fd(0), Fd(1), Fd(2)];
 
 #[derive(Clone)]
 pub struct Slot {
@@ -21,22 +25,53 @@ pub struct Slot {
 pub struct Table {
     /// Those with negative numbers are out of the guest's sight: see [`Table::keep_for`].
     slots: BTreeMap<Fd, Slot>,
+    /// Change it by [`Table::enter`].
     pub cwd: Arc<Description>,
     pub umask: u32,
     /// Every new number is below this.
     pub limit: u64,
     /// Whether the process has ever asked for a lock that closing any descriptor releases.
     pub has_posix_locks: bool,
+    /// Whether it is the program's, whose pid is the launcher's, so that `/proc/PID` must follow it.
+    is_shown: bool,
 }
 
 impl Table {
     pub fn new(cwd: Arc<Description>, umask: u32, limit: u64) -> Table {
-        Table { slots: BTreeMap::new(), cwd, umask, limit, has_posix_locks: false }
+        Table { slots: BTreeMap::new(), cwd, umask, limit, has_posix_locks: false, is_shown: false }
+    }
+
+    pub fn shown(mut self) -> Table {
+        self.is_shown = true;
+        self.show(STANDARD);
+        self.enter(self.cwd.clone());
+        self
+    }
+
+    /// For when the program has gone.
+    pub fn hide(&mut self) {
+        if std::mem::take(&mut self.is_shown) {
+            STANDARD.into_iter().for_each(|fd| show(fd, None));
+        }
+    }
+
+    fn show(&self, changed: impl IntoIterator<Item = Fd>) {
+        for fd in changed.into_iter().filter(|fd| self.is_shown && STANDARD.contains(fd)) {
+            show(fd, self.slots.get(&fd));
+        }
+    }
+
+    pub fn enter(&mut self, directory: Arc<Description>) -> Arc<Description> {
+        if self.is_shown {
+            // A container's filter may forbid it, which must not stop every job there.
+            let _ = first_thread::show_directory(directory.as_fd());
+        }
+        std::mem::replace(&mut self.cwd, directory)
     }
 
     pub fn forked(&self) -> Table {
         let slots = self.slots.clone().split_off(&Fd(0));
-        Table { slots, has_posix_locks: false, cwd: self.cwd.clone(), ..*self }
+        Table { slots, has_posix_locks: false, is_shown: false, cwd: self.cwd.clone(), ..*self }
     }
 
     /// Holds the files of a thread's unfinished call, as the kernel would, checkpoints included.
@@ -71,29 +106,46 @@ impl Table {
     }
 
     pub fn put(&mut self, fd: Fd, file: Arc<Description>, close_on_exec: bool) -> Option<Slot> {
-        self.slots.insert(fd, Slot { file, close_on_exec })
+        let old = self.slots.insert(fd, Slot { file, close_on_exec });
+        self.show([fd]);
+        old
     }
 
     pub fn replace_all(&mut self, old: &Arc<Description>, new: &Arc<Description>) {
         let slots = self.slots.values_mut().filter(|slot| Arc::ptr_eq(&slot.file, old));
         slots.for_each(|slot| slot.file = new.clone());
+        self.show(STANDARD);
     }
 
     pub fn remove(&mut self, fd: Fd) -> Result<Slot, Errno> {
-        self.slots.remove(&visible(fd)?).ok_or(Errno::EBADF)
+        let slot = self.slots.remove(&visible(fd)?).ok_or(Errno::EBADF)?;
+        self.show([fd]);
+        Ok(slot)
     }
 
     pub fn remove_range(&mut self, range: RangeInclusive<Fd>) -> Vec<Slot> {
-        self.slots.extract_if(range, |_, _| true).map(|(_, slot)| slot).collect()
+        self.remove_if(range, |_| true)
     }
 
     pub fn remove_close_on_exec(&mut self) -> Vec<Slot> {
-        self.slots.extract_if(.., |_, slot| slot.close_on_exec).map(|(_, slot)| slot).collect()
+        self.remove_if(.., |slot| slot.close_on_exec)
+    }
+
+    fn remove_if(&mut self, range: impl RangeBounds<Fd>, goes: fn(&Slot) -> bool) -> Vec<Slot> {
+        let (numbers, slots): (Vec<_>, _) =
+            self.slots.extract_if(range, |_, slot| goes(slot)).unzip();
+        self.show(numbers);
+        slots
     }
 
     pub fn set_close_on_exec(&mut self, range: RangeInclusive<Fd>) {
         self.slots.range_mut(range).for_each(|(_, slot)| slot.close_on_exec = true);
     }
+}
+
+fn show(fd: Fd, slot: Option<&Slot>) {
+    first_thread::show_descriptor(fd.0, slot.map(|it| it.file.as_fd()))
+        .expect("the first thread has taken a table of its own before");
 }
 
 /// A call has at most two files.
