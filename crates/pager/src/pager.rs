@@ -133,7 +133,7 @@ impl<C, P> Pager<C, P> {
     where
         P: Policy<M>,
     {
-        let has = self.holdings(extent);
+        let (has, parts) = (self.holdings(extent), parts - self.protocol.withdrawn(extent));
         self.policy.observe(&cx.machine, cx.now, Event::Reached(extent, parts & has.held));
         cx.machine.allow(extent, (parts & has.resident) - has.writable, Access::Read);
         cx.machine.allow(extent, parts & has.resident & has.writable, Access::Write);

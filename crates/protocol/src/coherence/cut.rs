@@ -40,7 +40,9 @@ impl<C> Shard<C> {
     /// Whether this node awaits no pages. Once that holds on every node, with nothing left to start
     /// a transfer, each page has exactly one owner.
     pub fn awaits_nothing(&self) -> bool {
-        self.active.values().all(|state| state.transfers.is_empty() && !state.has_leftovers())
+        self.active.values().all(|state| {
+            state.transfers.is_empty() && !state.has_leftovers() && state.withdrawn.all().is_empty()
+        })
     }
 
     /// Those that a cut would now find exactly as the last one did.

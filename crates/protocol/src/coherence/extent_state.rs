@@ -8,6 +8,7 @@ use super::holder::PendingRecall;
 use super::message::{Goal, Need, Recall};
 use super::requester::Transfer;
 use super::tree::PendingBranch;
+use super::withdrawn::Withdrawn;
 use super::{Context, Host, NoRoom, Revocation, Shootdown};
 use crate::Ticket;
 use crate::futex::Queue;
@@ -86,6 +87,7 @@ pub(super) struct ExtentState<C> {
     /// Recalls of pages that have yet to come.
     pub forwarded_recalls: Vec<Recall>,
     pub pending_branches: Vec<PendingBranch>,
+    pub withdrawn: Withdrawn<C>,
     pub last_cut: LastCut,
 }
 
@@ -101,6 +103,7 @@ impl<C> Default for ExtentState<C> {
             departures: Vec::new(),
             forwarded_recalls: Vec::new(),
             pending_branches: Vec::new(),
+            withdrawn: Withdrawn::default(),
             last_cut: LastCut::default(),
         }
     }
@@ -167,8 +170,9 @@ impl<C> ExtentState<C> {
         unwritten
     }
 
-    fn in_use(&self) -> PageSet {
-        self.asked() | self.pins.iter().map(|pin| pin.pages).collect() | self.departing()
+    pub fn in_use(&self) -> PageSet {
+        let pinned = self.pins.iter().map(|pin| pin.pages).collect();
+        self.asked() | pinned | self.departing() | self.withdrawn.all()
     }
 
     /// Puts content in held pages, using frames that the caller has reserved.
@@ -290,8 +294,12 @@ impl<C> ExtentState<C> {
             departures: _,
             forwarded_recalls: _,
             pending_branches: _,
+            withdrawn,
         } = self;
-        self.is_settled() && pins.is_empty() && *queue == Queue::default()
+        self.is_settled()
+            && pins.is_empty()
+            && withdrawn.all().is_empty()
+            && *queue == Queue::default()
     }
 
     pub fn is_empty(&self) -> bool {

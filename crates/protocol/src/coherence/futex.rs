@@ -73,6 +73,9 @@ impl<C> ExtentState<C> {
         if self.is_elsewhere(word) {
             return cx.pass_across(request);
         }
+        if self.defers(cx, request) {
+            return;
+        }
 
         // Any copy holds the latest store, so any copy can turn a waiter away.
         if let Op::Wait { expected, .. } = op
@@ -108,6 +111,7 @@ impl<C> ExtentState<C> {
                 let added = old.flatten().map(|old| Answer::Added { old, owner: cx.me });
                 cx.answer(node, ticket, added.unwrap_or(Answer::Declined));
             }
+            Op::Locate => cx.answer(node, ticket, Answer::Owner(cx.me)),
             // If it is not here, news of a wake or a requeue is already on its way.
             Op::Cancel => {
                 if let Some(hops) = self.queue.remove(node, ticket).map(|waiter| waiter.hops) {
@@ -152,7 +156,7 @@ impl FutexRequest {
             _ if cx.extent.is_parts() => cx.pass_across(self),
             Op::Wait { .. } => cx.answer(self.node, self.ticket, Answer::Unpopulated),
             Op::Wake { .. } => cx.answer(self.node, self.ticket, Answer::Woke(0)),
-            Op::Add { .. } => cx.answer(self.node, self.ticket, Answer::Declined),
+            Op::Add { .. } | Op::Locate => cx.answer(self.node, self.ticket, Answer::Declined),
             Op::Cancel => {}
         }
     }

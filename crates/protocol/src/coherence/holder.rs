@@ -90,7 +90,7 @@ impl<C> ExtentState<C> {
 
     fn pinned_against(&self, goal: Goal) -> PageSet {
         let pins = self.pins.iter().filter(|pin| goal != Goal::Read || pin.goal == Goal::Write);
-        pins.map(|pin| pin.pages).collect()
+        self.withdrawn.all() | pins.map(|pin| pin.pages).collect()
     }
 
     fn serve<H: Host<Content = C>>(

@@ -34,6 +34,8 @@
 //!
 //! A page that is falsely shared may be `split` into parts, which are then treated as pages are.
 //!
+//! A thread that visits a lock's node stores only to pages that are `withdrawn` from the page tables.
+//!
 //! A job that runs on one node has that node do every home's work: see `migration`.
 //!
 //! # Progress
@@ -63,6 +65,7 @@ mod split;
 mod successors;
 mod supply;
 mod tree;
+mod withdrawn;
 
 use std::collections::BTreeMap;
 
@@ -79,6 +82,7 @@ pub use pins::PinSet;
 use spares::Spares;
 pub use split::conversion_needs;
 use tessellate_types::{Extent, FanOut, NodeId, PageSet};
+pub use withdrawn::Afterwards;
 
 use crate::Ticket;
 
@@ -374,6 +378,7 @@ impl<C> Shard<C> {
         let state = self.active.entry(extent).or_insert_with(|| self.spare_states.take());
         (state.has, state.last_cut) = (stable.has, stable.last_cut);
         let result = change(state, cx);
+        state.map_needed(cx);
         state.serve_recalls(cx);
         state.serve_waiters(cx);
         state.check();

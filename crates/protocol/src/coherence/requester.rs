@@ -35,9 +35,10 @@ impl<C> ExtentState<C> {
         }
         // No new pins on a page that another node is waiting for, or it might wait for ever.
         let due = self.recalls.iter().filter(|it| !it.is_held);
-        let leaving = self.departing() | due.map(|it| it.recall.pages).collect();
+        let withdrawn = self.withdrawn.all();
+        let leaving = self.departing() | withdrawn | due.map(|it| it.recall.pages).collect();
         let recalled = self.recalls.iter().map(|it| it.recall.pages).collect();
-        let mut blocked = self.asked() | self.departing() | recalled;
+        let mut blocked = self.asked() | self.departing() | withdrawn | recalled;
 
         let mut waiting = std::mem::take(&mut self.waiting);
         waiting.retain(|&(ticket, need)| {

@@ -27,6 +27,8 @@ pub enum Op {
     Cancel,
     /// The program's own atomic addition to `len` bytes, which takes the same way to the owner.
     Add { amount: u64, len: u8 },
+    /// Answered by `Owner`, or by `Declined` if there is none.
+    Locate,
 }
 
 /// Which waiters a wake takes. Linux promises no order.
@@ -61,6 +63,7 @@ pub enum Answer {
         old: u64,
         owner: NodeId,
     },
+    Owner(NodeId),
     /// Nothing was added, since the owner cannot write the word itself.
     Declined,
 }

@@ -59,6 +59,10 @@ impl Queue {
         self.0.extract_if(.., is_due).take(count as usize).collect()
     }
 
+    pub fn count(&self, word: Addr, bitset: u32) -> u32 {
+        self.0.iter().filter(|it| it.word == word && it.bitset & bitset > 0).count() as u32
+    }
+
     pub fn waits_elsewhere(&self, word: Addr, here: NodeId) -> bool {
         self.0.iter().any(|waiter| waiter.word == word && waiter.node != here)
     }

@@ -96,7 +96,8 @@ fn drop_zeroes(memory: &'static Memory, extent: Extent, mut pages: PageSet) -> P
         pages -= these;
         let drop = |shard: &mut Shard<Content>, host: &mut Driver| {
             // A first look, so that pages in real use keep the right to be written.
-            let here = (these & shard.holdings(extent).framed()).slots();
+            let mapped = shard.holdings(extent).framed() - shard.withdrawn(extent);
+            let here = (these & mapped).slots();
             let zeroes = here.filter(|&slot| is_zeroes(memory, extent.page(slot)));
             let zeroes: PageSet = zeroes.map(PageSet::single).collect();
             shard.drop_unwritten(host, extent, zeroes, |content| zeroes - content.stored())
