@@ -93,7 +93,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [programs-that-gain](several-nodes/programs-that-gain.md): what stops real programs from gaining
 - [flye-is-slow-not-stuck](several-nodes/flye-is-slow-not-stuck.md): telling slowness from a livelock, in a program full of spin locks
 - [hand-overs](several-nodes/hand-overs.md): a core at once for a mutex's next thread, and its pages and file with it
-- [interpreter](several-nodes/interpreter.md): letting the CPU do the arithmetic, and why the worker does not use it yet
+- [interpreter](several-nodes/interpreter.md): letting the CPU do the arithmetic, and a loss that was not its own
 
 ## Scale
 

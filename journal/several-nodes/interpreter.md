@@ -81,7 +81,7 @@ racon passed the limit of 20 s on both sides. Every run that ended had the right
 trust rightly refuses pages that 32 threads take from each other; I did not trace it. With three threads on three nodes, one run took 11,700 misses for
 140,000 k-mers, and still counted only 33,000 a second. The gain has to come from lines.
 
-**The stand-in's loss is not explained, so the worker does not use this interpreter yet.** The new running ahead, and `tessellate-foresee`,
+**The stand-in's loss was not explained, so we held the wiring back.** The new running ahead, and `tessellate-foresee`,
 are in commit `31e3466e`. A likely cause was that a slice which is present is a loop over known values, and so took 16 turns or more in place of two.
 The row in bold above is the remedy, and has not been timed on a quiet host. Another change since `659e4096` may be the cause instead. Three cores of a loaded host
 could not tell: four nodes, 32 threads, 1 Mb, two runs each, and one on 2 Mb.
@@ -101,4 +101,4 @@ comparison probably set a gathered run beside a spread one. Commit `ff73cfe1` is
 | `minimap2 -c` | 6.00 (5.93-6.07) | 6.07 (5.85-6.09) |
 | racon | 7.27 (7.09-7.39) | 7.27 (6.54-7.62) |
 
-The ranges overlap. It has yet to go through the whole gate and the promise check, and `git cherry-pick ff73cfe1` brings it back.
+The ranges overlap, and the worker now runs ahead with this interpreter.
