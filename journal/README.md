@@ -94,6 +94,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [flye-is-slow-not-stuck](several-nodes/flye-is-slow-not-stuck.md): telling slowness from a livelock, in a program full of spin locks
 - [hand-overs](several-nodes/hand-overs.md): a core at once for a mutex's next thread, and its pages and file with it
 - [interpreter](several-nodes/interpreter.md): letting the CPU do the arithmetic, and a loss that was not its own
+- [lent lines](several-nodes/lent-lines.md): the prototype with 8 and 16 cores in a node
 
 ## Scale
 
@@ -114,6 +115,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [a-thousand-nodes-on-machines](scale/a-thousand-nodes-on-machines.md): 1,000 nodes on 32 machines, and why a store to 500 sharers took three times too long
 - [main-job-in-miniature](scale/main-job-in-miniature.md): 1,024 threads on slow links and disks, through the loss of a node
 - [rehearsal](scale/rehearsal.md): four programs by phase, and what holds each back on 32 nodes
+- [rehearsal on machines](scale/rehearsal-on-machines.md): what limits each program on 32 of them
 
 ## Operating it
 
