@@ -15,6 +15,7 @@ mod clock;
 mod connect;
 pub(crate) mod header;
 pub(crate) mod inbox;
+mod lane;
 mod limits;
 mod line;
 mod loss;
@@ -35,11 +36,12 @@ use std::{io, thread};
 
 use antidote::{Mutex, MutexGuard};
 use rustix::net::{Shutdown, shutdown};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tessellate_types::{JobTime, NodeId, Tree};
 
 pub use clock::monotonic_now;
 pub use connect::Introduction;
+pub use lane::Lane;
 pub use limits::Limits;
 pub use line::{HungUp, Knock, Line, Switchboard};
 pub use loss::Loss;
@@ -56,18 +58,6 @@ use inbox::{Inbox, Tally};
 use outbox::Outbox;
 use poller::Pollers;
 use slow_link::Shaper;
-
-/// Messages keep their order within a lane. Lanes share neither a connection nor an I/O thread,
-/// so bulk traffic never queues ahead of a fault.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Lane {
-    Urgent,
-    Bulk,
-}
-
-impl Lane {
-    pub const ALL: [Lane; 2] = [Lane::Urgent, Lane::Bulk];
-}
 
 /// Called on the mesh's own threads, several at once. While it runs, other messages wait.
 pub trait Handler: Send + Sync + 'static {
@@ -108,7 +98,7 @@ struct Shared {
     credentials: Credentials,
     clock: Clock,
     shaper: Option<Shaper>,
-    /// Two for each node, then two for the launcher.
+    /// One for each lane of each node, and then of the launcher.
     channels: Vec<Channel>,
     unsent: Unsent,
     /// The channels that upkeep has yet to hear of.
@@ -266,7 +256,7 @@ impl Mesh {
             outbox = lock.lock();
             outbox.fill(filling);
         }
-        if lane == Lane::Bulk && shared.bulk.credits.is_half_full() {
+        if lane.is_bulk() && shared.bulk.credits.is_half_full() {
             outbox.signal(tally, Kind::Ping);
         }
         shared.demand(route, &mut outbox);
@@ -280,7 +270,7 @@ impl Mesh {
 
     /// In this epoch, with framing but without what was sent again.
     pub fn bytes_sent_to(&self, peer: NodeId) -> u64 {
-        Lane::ALL.map(|lane| self.0.channel(Route { peer, lane }).outbox.lock().sent()).iter().sum()
+        Lane::every().map(|lane| self.0.channel(Route { peer, lane }).outbox.lock().sent()).sum()
     }
 
     /// Has `peer` reported as lost if it cannot be reached, even though nothing is sent to it.

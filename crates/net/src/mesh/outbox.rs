@@ -83,6 +83,11 @@ impl Outbox {
         self.awaited
     }
 
+    /// How many bytes of a bulk lane have yet to be acknowledged.
+    pub fn charged(&self) -> u64 {
+        self.charged
+    }
+
     pub fn is_waiting(&self, tally: &Tally) -> bool {
         !self.is_closed && tally.acknowledged.load(Relaxed) < self.awaited
     }

@@ -29,7 +29,7 @@ impl Pollers {
     pub fn watch_for(&self, route: Route, channel: usize, connection: u32) -> Watch {
         let epoll = match route.lane {
             Lane::Urgent => &self.urgent[route.peer.index() % self.urgent.len()],
-            Lane::Bulk => &self.bulk,
+            Lane::Bulk | Lane::Extra(_) => &self.bulk,
         };
         let token = u64::from(connection) << 32 | channel as u64;
         Watch { epoll: epoll.clone(), token, interrupts: self.bell.is_none() }

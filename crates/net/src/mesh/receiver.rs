@@ -16,7 +16,7 @@ use tessellate_types::NodeId;
 use super::header::Kind;
 use super::inbox::Inbox;
 use super::slow_link::{DelayLine, Delivery};
-use super::{Channel, Lane, Loss, OnLost, Shared, monotonic_now};
+use super::{Channel, Loss, OnLost, Shared, monotonic_now};
 use crate::Error;
 
 /// Any other token is a connection's number, and in its lower half a channel's index.
@@ -73,11 +73,11 @@ impl Receiver {
             result => result.expect("the epoll instance is valid").0,
         };
         let mut polled = Polled { found_work: false, left_work: events.len() == EVENTS_AT_ONCE };
-        for lane in Lane::ALL {
+        for is_bulk in [false, true] {
             let events = events.iter().map(|event| ({ event.data }.u64(), event.flags));
             for (token, flags) in events.filter(|&(token, _)| token != WAKE) {
                 let channel = &self.shared.channels[token as u32 as usize];
-                if channel.route.lane == lane {
+                if channel.route.lane.is_bulk() == is_bulk {
                     polled.found_work = true;
                     polled.left_work |= self.attend(channel, token >> 32, flags, on_message);
                 }
@@ -147,7 +147,7 @@ impl Receiver {
         });
 
         let after = tally.received.load(Relaxed);
-        if route.lane == Lane::Bulk {
+        if route.lane.is_bulk() {
             outbox.lock().trim(tally);
         }
         if parted && outbox.lock().close() {

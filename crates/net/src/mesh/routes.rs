@@ -27,10 +27,10 @@ impl Shared {
         let nodes = membership.addresses.len().try_into().expect("node ids have 16 bits");
         let bulk = Arc::new(Bulk::new(membership.limits.queued_bytes));
         let outbox =
-            |lane| Mutex::new(Outbox::new((lane == Lane::Bulk).then(|| bulk.credits.clone())));
+            |lane: Lane| Mutex::new(Outbox::new(lane.is_bulk().then(|| bulk.credits.clone())));
         let channels: Vec<_> = NodeId::all(nodes)
             .chain([NodeId::LAUNCHER])
-            .flat_map(|peer| Lane::ALL.map(|lane| Route { peer, lane }))
+            .flat_map(|peer| Lane::every().map(move |lane| Route { peer, lane }))
             .map(|route| Channel {
                 route,
                 outbox: outbox(route.lane),
@@ -79,7 +79,7 @@ impl Shared {
 
     pub(super) fn index(&self, Route { peer, lane }: Route) -> usize {
         assert!(self.is_member(peer), "{peer} is not in this job");
-        peer.index().min(self.nodes().into()) * Lane::ALL.len() + lane as usize
+        peer.index().min(self.nodes().into()) * Lane::COUNT + lane.index()
     }
 
     pub(super) fn channel(&self, route: Route) -> &Channel {

@@ -42,7 +42,7 @@ impl Queue {
     /// When a frame that could begin at `ready` has passed.
     fn pass(&mut self, lane: Lane, ready: JobTime, cost: Duration) -> JobTime {
         self.bulk_free = self.bulk_free.max(ready) + cost;
-        if lane == Lane::Bulk {
+        if lane.is_bulk() {
             return self.bulk_free;
         }
         self.urgent_free = self.urgent_free.max(ready) + cost;

@@ -1,6 +1,6 @@
 //! Connections are opened when they are needed and closed when they are not, and queues are bounded.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -98,6 +98,25 @@ fn what_is_queued_for_all_peers_counts_together_and_drains() {
     assert!(has_room.recv_timeout(Duration::from_millis(300)).is_err());
     drop(closed);
     has_room.recv_timeout(Duration::from_secs(30)).unwrap();
+}
+
+#[test]
+fn lanes_are_opened_while_all_are_busy_and_only_up_to_the_limit() {
+    let sluice = Arc::<Mutex<()>>::default();
+    let closed = sluice.lock();
+    let (_, meshes) = Setup::of(2).start(|_| Dam(sluice.clone()));
+    let (mut used, extent) = (HashSet::new(), vec![0; 256 << 10]);
+    let mut send = || {
+        let lane = meshes[0].freest_bulk_lane(NodeId(1), 3);
+        meshes[0].send(NodeId(1), lane, &Bytes::new(&extent));
+        used.insert(lane);
+        used.len()
+    };
+    assert_eq!([send(), send()], [1, 1]);
+    assert!((0..300).take_while(|_| send() < 3).map(|_| thread::sleep(TENTH)).count() < 300);
+    assert_eq!((0..40).map(|_| send()).max(), Some(3));
+    drop(closed);
+    assert!(meshes[0].flush(Duration::from_secs(30)));
 }
 
 #[test]

@@ -62,7 +62,14 @@ impl Link {
         if to == self.id {
             return self.to_self.wait()(message);
         }
-        self.mesh.send(to, message.lane(), &message);
+        self.mesh.send(to, self.lane(to, &message), &message);
+    }
+
+    pub fn lane(&self, to: NodeId, message: &Peer) -> Lane {
+        match message.is_bulk() {
+            true => self.mesh.freest_bulk_lane(to, self.cores.allowed().len()),
+            false => Lane::Urgent,
+        }
     }
 
     pub fn reply(&self, asker: Asker, reply: PeerReply) {

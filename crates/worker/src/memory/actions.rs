@@ -26,7 +26,7 @@ impl Actions {
                 Action::Shootdown(_) => unreachable!("each is done within its step"),
                 Action::Send(to, message) => {
                     let message = Peer::Coherence(message);
-                    link.mesh.queue(to, message.lane(), &message);
+                    link.mesh.queue(to, link.lane(to, &message), &message);
                 }
             }
         }

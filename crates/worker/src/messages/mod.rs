@@ -7,7 +7,6 @@ mod directory;
 pub use content::Content;
 pub use directory::{DirectoryMessage, SHARDS, Search, shard_index};
 use serde::{Deserialize, Serialize};
-use tessellate_net::Lane;
 use tessellate_policy::Urgency;
 use tessellate_policy::placement::{Move, Sample};
 use tessellate_protocol::mapping::{self, Asker, Request};
@@ -61,11 +60,9 @@ pub enum Peer {
 }
 
 impl Peer {
-    pub fn lane(&self) -> Lane {
-        match self {
-            Peer::Coherence(message) if message.content_pages() > MOST_URGENT_PAGES => Lane::Bulk,
-            _ => Lane::Urgent,
-        }
+    /// Whether it goes on a bulk lane, where any other message may overtake it.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Peer::Coherence(message) if message.content_pages() > MOST_URGENT_PAGES)
     }
 }
 
