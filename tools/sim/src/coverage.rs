@@ -34,6 +34,8 @@ pub enum Mark {
     TreeRecalled500Copies,
     SharerSupplied,
     SupplierHadDroppedCopy,
+    CopiedAlongChain,
+    ProtectedAhead,
     ForwardedRecallCameFirst,
     ForwardedRecallCameSecond,
     NoRoomToAcquire,

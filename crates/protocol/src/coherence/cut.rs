@@ -87,6 +87,19 @@ impl<C> Shard<C> {
         self.with_extent(host, extent, ExtentState::preserve);
     }
 
+    /// Tracks the extent's writable pages as a cut does, so that reads of them need no shootdown.
+    /// Returns the pages that this adds, or `None` if the extent is in use. The host must
+    /// write-protect them before the shard's next step.
+    pub fn track_writes(&mut self, extent: Extent) -> Option<PageSet> {
+        if self.active.contains_key(&extent) {
+            return None;
+        }
+        let Some(stable) = self.stable_states.get_mut(&extent) else { return Some(PageSet::EMPTY) };
+        let exposed = (stable.has.writable & stable.has.framed()) - stable.last_cut.write_tracked;
+        stable.last_cut.write_tracked |= exposed;
+        Some(exposed)
+    }
+
     /// The writable pages that are protected only so that the next store to them is noticed.
     pub fn tracked_and_preserved(&self, extent: Extent) -> PageSet {
         let stable = self.stable_states.get(&extent).filter(|it| !it.last_cut.owed);

@@ -36,6 +36,7 @@ struct Transaction {
     /// The pages of the grant whose content the requester must be sent.
     lacks: PageSet,
     supply: Option<Supply>,
+    is_chained: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -91,7 +92,12 @@ impl Entry {
             self.successors.as_mut().and_then(|successors| successors.take_next(done.need))
         {
             let Successor { grant, done } = successor;
-            self.activate(Transaction { grant, lacks: grant.pages, supply: None });
+            self.activate(Transaction {
+                grant,
+                lacks: grant.pages,
+                supply: None,
+                is_chained: false,
+            });
             done.into_iter().for_each(|done| self.on_done(grant.requester, done));
         }
     }
@@ -119,7 +125,7 @@ impl Entry {
         while let Some(&(requester, request)) = self.queued.get(index) {
             if !passed.all().overlaps(request.need)
                 && let Some(grant) = self.decide(requester, request)
-                && let Some(transaction) = self.find_content(cx, grant, request.has)
+                && let Some(transaction) = self.find_content(cx, grant, request)
             {
                 self.queued.remove(index);
                 self.start(cx, transaction);
@@ -184,8 +190,12 @@ impl Entry {
         &self,
         cx: &Context<H>,
         mut grant: Grant,
-        claimed: PageSet,
+        Request { has: claimed, is_chained, .. }: Request,
     ) -> Option<Transaction> {
+        let is_chained = is_chained && cx.fan_out.supplied_pages > 0;
+        if is_chained && self.active.iter().any(|it| it.is_chained) {
+            return None;
+        }
         let requester = grant.requester;
         let listed = self.holders.get(requester).map_or(PageSet::EMPTY, |holder| holder.copies);
         let lacks = match grant.goal {
@@ -201,15 +211,20 @@ impl Entry {
             && let Some((owner, owns)) = self.holders.owner_of(lacks & grant.need)
         {
             let pages = (lacks & owns & grant.need, lacks & owns);
-            let chosen = self.holders.choose_supplier(cx, requester, owner, pages)?;
+            let link = self.holders.next_link(requester, owner, pages.1).filter(|_| is_chained);
+            let chosen =
+                link.or_else(|| self.holders.choose_supplier(cx, requester, owner, pages))?;
             grant.pages -= (lacks & owns) - chosen.pages;
             supply = Some(chosen);
         }
-        Some(Transaction { grant, lacks: lacks & grant.pages, supply })
+        Some(Transaction { grant, lacks: lacks & grant.pages, supply, is_chained })
     }
 
     fn start<H: Host>(&mut self, cx: &mut Context<H>, transaction: Transaction) {
-        let Transaction { mut grant, lacks, supply } = transaction;
+        let Transaction { mut grant, lacks, supply, is_chained } = transaction;
+        if is_chained {
+            self.holders.chain_end = Some(grant.requester);
+        }
         let (owners, sharers) = self.to_recall(&mut grant, lacks);
         let branches = tree::branches(&sharers, cx.fan_out.recalls);
         let responses = owners.len() + branches.len();

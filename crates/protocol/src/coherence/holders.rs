@@ -13,6 +13,8 @@ pub(super) struct Holders {
     all: SmallVec<[Holder; 1]>,
     /// In order of node. There is at most one for each page.
     owners: SmallVec<[(NodeId, PageSet); 1]>,
+    /// The last whose chained read was granted. It may have lost its copy since.
+    pub chain_end: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

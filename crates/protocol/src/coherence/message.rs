@@ -106,6 +106,8 @@ pub struct Request {
     pub want: PageSet,
     /// The copies that the requester had when it asked. It will not drop them unasked.
     pub has: PageSet,
+    /// A read that may wait its turn in a chain: see `supply`.
+    pub is_chained: bool,
 }
 
 /// The home's decision. It rides on every recall and response, so it needs no message of its own.

@@ -174,7 +174,7 @@ impl<C> Shard<C> {
     /// The same, for all that the need names. A holder can keep back only those that it wants.
     pub fn prefetch_need(&mut self, host: &mut impl Host<Content = C>, need: Need) -> PageSet {
         assert_ne!(need.goal, Goal::Discard);
-        self.with_extent(host, need.extent, |state, cx| state.prefetch(cx, need))
+        self.with_extent(host, need.extent, |state, cx| state.prefetch(cx, need, false))
     }
 
     /// Gives unpopulated pages their first content: those in `need`, and those in `want` for which there

@@ -58,10 +58,10 @@ impl<C> ExtentState<C> {
             }
             if goal == Goal::Discard {
                 blocked |= pages;
-                self.send_request(cx, goal, pages, pages, Some(ticket));
+                self.send_request(cx, goal, pages, pages, Some(ticket), false);
                 return false;
             }
-            match self.request(cx, goal, pages, need.want - blocked) {
+            match self.request(cx, goal, pages, need.want - blocked, false) {
                 Ok(asked) => {
                     blocked |= asked;
                     true
@@ -75,7 +75,12 @@ impl<C> ExtentState<C> {
         self.waiting = waiting;
     }
 
-    pub fn prefetch<H: Host>(&mut self, cx: &mut Context<H>, need: Need) -> PageSet {
+    pub fn prefetch<H: Host>(
+        &mut self,
+        cx: &mut Context<H>,
+        need: Need,
+        is_chained: bool,
+    ) -> PageSet {
         let awaited = self.waiting.iter().map(|(_, need)| need.pages).collect();
         let busy = self.asked() | self.departing() | awaited;
         let pages = (need.pages | need.want) - self.has.meeting(need.goal) - busy;
@@ -83,7 +88,7 @@ impl<C> ExtentState<C> {
         if needed.is_empty() {
             return needed;
         }
-        self.request(cx, need.goal, needed, pages).unwrap_or_default()
+        self.request(cx, need.goal, needed, pages, is_chained).unwrap_or_default()
     }
 
     /// Returns the pages that it asked for.
@@ -93,9 +98,10 @@ impl<C> ExtentState<C> {
         goal: Goal,
         need: PageSet,
         want: PageSet,
+        is_chained: bool,
     ) -> Result<PageSet, NoRoom> {
         let asked = cx.reserve(need, want - self.has.meeting(goal))?;
-        self.send_request(cx, goal, need, asked, None);
+        self.send_request(cx, goal, need, asked, None, is_chained);
         Ok(asked)
     }
 
@@ -106,6 +112,7 @@ impl<C> ExtentState<C> {
         need: PageSet,
         asked: PageSet,
         discarder: Option<Ticket>,
+        is_chained: bool,
     ) {
         assert!(!asked.overlaps(self.asked()));
         self.transfers.push(Transfer {
@@ -120,7 +127,8 @@ impl<C> ExtentState<C> {
             discarding_parts: None,
             queue: Queue::default(),
         });
-        let request = Request { goal, need, want: asked - need, has: asked & self.has.held };
+        let request =
+            Request { goal, need, want: asked - need, has: asked & self.has.held, is_chained };
         cx.send(cx.home, Body::Request(request));
     }
 

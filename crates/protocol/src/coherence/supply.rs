@@ -8,14 +8,18 @@
 //! Any copy will do, since no write can start until the read is done. A node is given only so many
 //! reads of an extent at once. The others wait at the home, and each read that ends adds a
 //! supplier, so a crowd that arrives together is served in a few waves.
+//!
+//! That is quickest for one extent, but the first suppliers send several copies each. So the reads
+//! of a long copy are *chained*: an extent has one at a time, which is supplied by the last such
+//! reader. Nodes that copy the same memory fall into line, and no link carries it twice.
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{NodeId, PageSet};
+use tessellate_types::{Extent, NodeId, PageSet};
 
 use super::extent_state::ExtentState;
 use super::holders::{Holder, Holders};
-use super::message::{Body, Recall, Response};
-use super::{Context, Host};
+use super::message::{Body, Goal, Need, Recall, Response};
+use super::{Context, Host, Shard};
 
 /// What a read costs its supplier besides the pages, in pages.
 const OVERHEAD: u32 = 3;
@@ -38,7 +42,26 @@ impl Supply {
     }
 }
 
+impl<C> Shard<C> {
+    /// As [`Shard::prefetch`], for a chained read.
+    pub fn copy_along_chain(
+        &mut self,
+        host: &mut impl Host<Content = C>,
+        extent: Extent,
+        pages: PageSet,
+    ) -> PageSet {
+        let need = Need { extent, goal: Goal::Read, pages: PageSet::EMPTY, want: pages };
+        self.with_extent(host, extent, |state, cx| state.prefetch(cx, need, true))
+    }
+}
+
 impl Holders {
+    /// The end of the chain, if it still has all of `pages`.
+    pub fn next_link(&self, reader: NodeId, owner: NodeId, pages: PageSet) -> Option<Supply> {
+        let last = self.get(self.chain_end?).filter(|it| it.node != reader)?;
+        last.copies.covers(pages).then_some(Supply { supplier: last.node, owner, pages })
+    }
+
     /// Finds a node that is free to send `needed`, and if possible all of `pages`.
     ///
     /// The home comes first, since that saves a hop. The owner comes last, since it may own all of

@@ -24,9 +24,10 @@ impl Step<'_> {
         };
         let mapped = has.framed();
         let (modified, exposed) = (mapped & has.writable, allowing(Access::Write));
-        // A cut leaves Modified pages protected.
+        // These leave Modified pages protected.
+        let may_track = node.checkpointer.has_cut || node.memory.has_protected_ahead;
         let agree = allowing(Access::Read) == mapped
-            && (exposed == modified || node.checkpointer.has_cut && modified.covers(exposed));
+            && (exposed == modified || may_track && modified.covers(exposed));
         require!(self.oracle, agree, "the frames of {me} are not what it believes: {has:?}");
 
         for (&ticket, claim) in node.claims.iter().filter(|(_, it)| it.need.extent == extent) {

@@ -64,6 +64,8 @@ pub enum Event {
 pub enum Disturbance {
     Migrate(ThreadId, NodeId),
     Prefetch(NodeId, Need),
+    CopyAlongChain(NodeId, Extent, PageSet),
+    ProtectAhead(NodeId, Extent),
     DropSpares(NodeId, Extent, PageSet),
     ForgetRights(NodeId),
     Split(NodeId, Page),

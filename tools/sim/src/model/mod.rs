@@ -135,6 +135,8 @@ impl Cluster {
             | Event::Preserve(node, _)
             | Event::Disturb(
                 Prefetch(node, ..)
+                | Disturbance::CopyAlongChain(node, ..)
+                | Disturbance::ProtectAhead(node, _)
                 | DropSpares(node, ..)
                 | ForgetRights(node)
                 | HandOver(node)
@@ -190,6 +192,10 @@ impl Step<'_> {
             Event::Disturb(Disturbance::Crash) => self.crash(),
             Event::Disturb(Disturbance::Migrate(id, to)) => self.migrate(id, to),
             Event::Disturb(Disturbance::Prefetch(node, need)) => self.prefetch(node, need),
+            Event::Disturb(Disturbance::CopyAlongChain(node, extent, pages)) => {
+                self.copy_along_chain(node, extent, pages);
+            }
+            Event::Disturb(Disturbance::ProtectAhead(node, at)) => self.protect_ahead(node, at),
             Event::Disturb(Disturbance::DropSpares(node, extent, pages)) => {
                 self.drop_spares(node, extent, pages);
             }
@@ -247,6 +253,23 @@ impl Step<'_> {
         let needs_several = (asked & need.pages).count() > 1;
         self.driver.note_if(need.extent.is_parts() && needs_several, Mark::PartsPrefetched);
         self.driver.note_if(!asked.is_empty(), Mark::Prefetched);
+    }
+
+    fn copy_along_chain(&mut self, node: NodeId, extent: Extent, pages: PageSet) {
+        if !self.nodes[node.index()].checkpointer.refusing_offers {
+            let asked = self.call(node, &[extent], |it, on| it.copy_along_chain(on, extent, pages));
+            self.driver.note_if(!asked.is_empty(), Mark::CopiedAlongChain);
+        }
+    }
+
+    fn protect_ahead(&mut self, node: NodeId, extent: Extent) {
+        self.enter(node, &[extent], |pager, cx| {
+            if pager.protocol.track_writes(extent).is_some_and(|pages| !pages.is_empty()) {
+                cx.machine.memory.has_protected_ahead = true;
+                cx.machine.memory.protect_all(cx.machine.oracle, extent);
+                cx.machine.driver.note(Mark::ProtectedAhead);
+            }
+        });
     }
 
     fn drop_spares(&mut self, node: NodeId, extent: Extent, pages: PageSet) {

@@ -59,6 +59,7 @@ pub struct Memory {
     /// No other node takes pages while a cut is prepared, so a join must not wait for room.
     pub may_overdraw: bool,
     pub rights: Regions,
+    pub has_protected_ahead: bool,
     /// No thread here may run guest code.
     pub halted: bool,
     /// What has been saved of the cut so far.

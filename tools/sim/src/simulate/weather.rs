@@ -159,6 +159,17 @@ impl Weather {
             let prefetch = Disturbance::Prefetch(self.any_node(), self.any_need());
             self.post(Event::Disturb(prefetch));
         }
+        if self.random.random_bool(self.climate.prefetch / 2.0) {
+            let page = self.any_page();
+            for _ in 0..=self.pick(3) {
+                let (node, pages) = (self.any_node(), page.as_set() | self.want());
+                self.post(Event::Disturb(Disturbance::CopyAlongChain(node, page.extent(), pages)));
+            }
+        }
+        if self.random.random_bool(self.climate.prefetch) {
+            let protect = Disturbance::ProtectAhead(self.any_node(), self.any_page().extent());
+            self.post(Event::Disturb(protect));
+        }
         if self.random.random_bool(self.climate.evict) {
             let (node, page) = (self.any_node(), self.any_page());
             let pages = page.as_set() | self.some_pages(0.5);

@@ -1,9 +1,11 @@
 //! With a fan-out of one or two, a few nodes make a real tree, and have to wait for a supplier.
 
 use tessellate_protocol::mapping::Request::Exposed;
+use tessellate_types::NodeId;
 
 use super::{P, P_AND_Q, Q, Scenario, drop_spare, shared};
 use crate::coverage::Mark::*;
+use crate::model::Disturbance::{CopyAlongChain, ProtectAhead};
 use crate::model::Fate;
 use crate::model::program::Op::{Change, Increment, Load};
 use crate::model::program::{wait, wake};
@@ -61,6 +63,21 @@ pub fn all() -> Vec<Scenario> {
             .thread(3, [Load(P), Load(Q)])
             .total(Q, 2)
             .reaching([SharerSupplied, SupplierHadDroppedCopy]),
+        // A write may come between any two links.
+        (1..4)
+            .fold(written("chain", 4), |it, node| {
+                it.disturbed(CopyAlongChain(NodeId(node), P.page().extent(), P_AND_Q))
+            })
+            .thread(0, [Increment(Q)])
+            .total(Q, 2)
+            .reaching([CopiedAlongChain, SharerSupplied]),
+        written("protection-ahead", 2)
+            .rounds([Fate::Committed])
+            .disturbed(ProtectAhead(NodeId(0), P.page().extent()))
+            .thread(0, [Increment(P), Increment(Q)])
+            .thread(1, [Load(Q)])
+            .total(Q, 2)
+            .reaching([ProtectedAhead, Committed]),
         // The owner comes back for the page, so it may be in line while its old copy is recalled.
         written("successors", 4)
             .thread(0, [Increment(P)])
