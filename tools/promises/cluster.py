@@ -3,6 +3,10 @@ import fcntl, os, shutil, signal, struct, subprocess as sp, time, uuid
 
 ROUTER = '10.77.255.1'
 
+# The machine's /var/tmp is its own disk, and its /tmp is in memory, so that is where its mirror goes.
+OWN_DISK = '''exec 3<"$0" 4<"$1"; mount -t tmpfs tmp /tmp && mount --no-canonicalize --bind /proc/self/fd/4 /var/tmp &&
+mkdir -p "$0" && mount --no-canonicalize --rbind /proc/self/fd/3 "$0"'''
+
 
 def sh(*args, **more):
     return sp.run([str(a) for a in args], check=True, **more)
@@ -174,6 +178,10 @@ class Node(Machine):
         self.clock = folder / f'clock{number}'
         self.clock.write_bytes(bytes(8))
         self.store, self.backup = self.disk.path / 'store', folder / f'backup{number}'
+
+    def use_own_disk(self, folder):
+        self.store.mkdir()
+        sh(*self.enter(), 'sh', '-c', OWN_DISK, folder, self.store)
 
     def is_up(self):
         return self.daemon and self.daemon.poll() is None

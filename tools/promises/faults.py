@@ -3,7 +3,7 @@
 needs:  h, s, l, b  the ways of starting that it suits: --hosts, --hostfile (ssh), --nodes, a batch script
         f  standard output must be a file     w  only the plain witness     e  the record is in etcd
         L  the launcher is replaced           3  at least three nodes     q  the guest gets over a write that is refused
-        p  standard output must be a pipe
+        p  standard output must be a pipe     m  the heap fits on one node
 expect: kill     threads run again within 10 s        silent  within 20 s          standby  within 30 s
         slight   no new epoch, and no work is lost    lossless  no work is lost
         stall    a node is paused or cut off
@@ -124,7 +124,23 @@ slurm-launcher-kill      b       -               slurm
 slurm-node-lost          b       kill            slurm
 slurm-first-node-lost    b       -               slurm
 '''
+# Only for `check --unattended`, whose trials also have those of the first table that need no operator.
+UNATTENDED_TABLE = '''
+outage                   hsb3    stall           waits
+reboot-most              hsb3    stall           waits
+reboot                   hsb     silent          returns
+reboot-with-empty-disk   hsb     silent          old-disk
+reboots-in-turn          hsbm    -               returns
+keeps-failing            hsb3m   kill
+warning                  hsb     lossless        warning
+slow-worker              hsb     lossless        slight-faults
+launcher-lost            hsfL3   -               default-standby
+'''
+NEED_NO_OPERATOR = '''kill-worker kill-daemon kill-node restart empty-disk old-disk signal+kill kill-all short-pause short-launcher-pause short-cut drop-connections
+edge-pause edge-cut long-pause pause-worker launcher-pause isolate deaf mute launcher-one launcher-cut flap power-node damage damage-then-loss damage-ledger
+stuck-directory slurm-warning slurm-preempt slurm-first-node-lost'''.split()
 Fault = namedtuple('Fault', 'needs expect promise')
-FAULTS = {row[0]: Fault(row[1], row[2].split(','), (row + [None])[3]) for row in map(str.split, TABLE.strip().splitlines())}
+FAULTS = {row[0]: Fault(row[1], row[2].split(','), (row + [None])[3]) for row in map(str.split, (TABLE.strip() + UNATTENDED_TABLE).splitlines())}
+ONLY_UNATTENDED = [row.split()[0] for row in UNATTENDED_TABLE.strip().splitlines()]
 AT_EXIT = ['worker', 'node', 'launcher', 'stop', 'pause', 'power']
 FAULTS.update({f'{what}-at-exit': Fault('', [], None) for what in AT_EXIT})

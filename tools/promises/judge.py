@@ -107,6 +107,8 @@ class Judge:
         line = e['line']
         if re.search(r'panicked|internal error', line):
             self.broken('no-panic', line)
+        if self.fault and line.startswith('tessellate: waiting for') and e['t'] - self.fault['t'] <= 35:
+            self.fault['told'] = True
         if line.startswith('FAIL '):
             self.broken(line.split()[1], line)
         elif line.startswith('R '):
@@ -333,11 +335,34 @@ class Judge:
             pass
         elif '--trust-copy' in said and 'cannot rule out a newer' in said and kind == 'from-copies' and self.fault.get('forgot'):
             pass
-        elif not self.expects('halt'):
+        elif not self.expects('halt') or self.plan.get('unattended'):
             self.broken('finishes', f'it halted: {said}')
 
     def wanted(self):
         return int(self.args.get('status', 0))
+
+    # What the job does with nobody there.
+
+    def on_whole(self, e):
+        self.hold('returns', e['seconds'] <= 150, f'it had all of its nodes only after {e["seconds"]} s')
+
+    def on_committed(self, e):
+        self.hold('keeps-saving', e['seconds'] <= 120, f'it committed no checkpoint for {e["seconds"]} s')
+        if done := [step for t, step in self.steps_in_epoch[1:] if t < e['began'] - 1 and e['count'] == 2 and e['seconds'] <= 120]:
+            self.counts['confirmed checkpoints'] += 1
+            self.kept.append(('confirmed-kept', done[-1], f'the checkpoints committed by {e["t"]} s'))
+
+    def on_adapted(self, e):
+        self.hold('learns', e['seconds'] < 60, f'after three failures in a minute, two checkpoints took {e["seconds"]} s')
+
+    def on_waiting(self, e):
+        self.hold('stall-told', 'waiting for' in (e['stall'] or '') and self.fault.get('told'), f'it did not say what it was waiting for: {e["stall"]}')
+
+    def on_took_over(self, e):
+        self.hold('default-standby', e['seconds'] <= 90, f'threads ran again after {e["seconds"]} s', times=0)
+
+    def on_failed_thrice(self, e):
+        self.hold('left-out', not e['is_member'], 'a node that had failed three times was used again at once')
 
     # Faults, and the end.
 
@@ -466,7 +491,7 @@ def summarize(judged):
     kinds = sum(k.startswith('fault ') for k in counts)
     print(f'\n{len(judged)} trials, {kinds} of {len(FAULTS)} kinds of fault; ' + ', '.join(f'{v} {k}' for k, v in sorted(counts.items()) if not k.startswith('fault ')))
     print(f'\n{"promise":18} {"exercised":>10} {"broken":>7}')
-    for promise in re.findall(r'^\| `([a-z-]+)` \|.*\|.*\|.*\|$', (Path(__file__).parent / 'list.md').read_text(), re.M):
+    for promise in re.findall(r'^\| `([a-z-]+)` \|.*\|.*\|.*\|$', ''.join(Path(__file__).with_name(name).read_text() for name in ('list.md', 'more.md')), re.M):
         print(f'{promise:18} {exercised[promise] or "-":>10} {broken[promise] if exercised[promise] or broken[promise] else "-":>7}')
     return 1 if broken else 2 if any(j.errors for j in judged.values()) or not judged else 0
 

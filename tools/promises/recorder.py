@@ -31,7 +31,7 @@ class Recorder:
         shutil.copy(f'{guests}/false_clock.so', folder)
         if plan.get('user'):
             Machine.user = ['setpriv', f'--reuid={NOBODY}', f'--regid={NOBODY}', '--clear-groups']
-        if plan.get('user') or self.mode == 'batch':  # Neither may see where they are now.
+        if plan.get('user') or plan.get('unattended') or self.mode == 'batch':  # These may not see where they are now.
             (folder / 'bin').mkdir()
             binary = self.binary = shutil.copy(binary, folder / 'bin')
             guests = os.path.dirname(shutil.copy(f'{guests}/{plan["guest"]}', folder / 'bin'))

@@ -39,10 +39,6 @@ if [ $status = 143 ] && [ -z "$was_terminated" ]; then scontrol requeue $SLURM_J
 exit $status
 '''
 
-# The machine's /var/tmp is its own disk, and its /tmp is in memory, so that is where its mirror goes.
-OWN_DISK = '''exec 3<"$0" 4<"$1"; mount -t tmpfs tmp /tmp && mount --no-canonicalize --bind /proc/self/fd/4 /var/tmp &&
-mkdir -p "$0" && mount --no-canonicalize --rbind /proc/self/fd/3 "$0"'''
-
 
 class Launcher:
     """One that Slurm has started. It stands in for a child process of ours."""
@@ -146,8 +142,7 @@ class UnderSlurm:
         self.controller = sp.Popen(['slurmctld', '-D'], stdin=sp.DEVNULL, stderr=sp.PIPE)
         background(self.read_errors, self.controller.stderr, 'slurmctld')
         for node in self.nodes:
-            node.store.mkdir()
-            sh(*node.enter(), 'sh', '-c', OWN_DISK, self.folder, node.store)
+            node.use_own_disk(self.folder)
 
     def start_nodes(self):
         if not self.services:

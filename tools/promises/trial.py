@@ -4,13 +4,14 @@ import json, os, subprocess as sp, sys, time, traceback
 from functools import partial
 from pathlib import Path
 from signal import SIG_DFL, SIGCONT, SIGHUP, SIGINT, SIGKILL, SIGSTOP, SIGTERM, signal
-from cluster import Disk, both, cut, family, send, sh, stat
+from cluster import ROUTER, Disk, both, cut, family, send, sh, stat
 from disk_faults import DiskFaults
 from launcher_faults import LauncherFaults
 from neighbour import Neighbour
 from node_faults import NodeFaults
 from recorder import Over, Recorder, background
 from slurm import UnderSlurm
+from unattended import Unattended
 
 
 class Trial(Recorder, NodeFaults, LauncherFaults, DiskFaults):
@@ -34,6 +35,9 @@ class Trial(Recorder, NodeFaults, LauncherFaults, DiskFaults):
     def again(self):
         self.log('struck', epoch=self.before['epoch'])
         return self.ensure(after=self.before['epoch'])
+
+    def cut_off(self, machines, from_services=True):
+        cut(both([m.ip for m in machines], self.addresses + [ROUTER] * from_services))
 
     def other_pids(self):
         return self.random.choice([n['pids'] for i, n in enumerate(self.before['nodes']) if i != self.index])
@@ -214,7 +218,8 @@ def main(plan, binary, guests, folder, history):
     sh('mount', '-t', 'tmpfs', '-o', 'size=6G', 'trial', folder)
     sh('mount', '--make-rshared', folder)
     plan = json.loads(plan)
-    trial = (BatchTrial if plan['mode'] == 'batch' else Trial)(plan, binary, guests, Path(folder), history)
+    kind = BatchTrial if plan['mode'] == 'batch' else Trial
+    trial = (type('UnattendedTrial', (Unattended, kind), {}) if plan.get('unattended') else kind)(plan, binary, guests, Path(folder), history)
     try:
         try:
             trial.play()

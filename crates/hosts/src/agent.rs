@@ -12,7 +12,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::os::unix::process::CommandExt;
 use std::process::{self, Command, Stdio};
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -37,8 +37,6 @@ enum Request {
     Find(Search),
     /// Each connection has one crew, which ends with it.
     Hire(Terms, Vec<(Host, Shelf)>),
-    /// Not answered.
-    Excuse(String, bool),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,8 +44,6 @@ enum Reply {
     Found(Option<Venue>),
     Hired(Answers),
     Failed(String),
-    /// Not asked for.
-    Signalled(i32),
 }
 
 /// Starts an agent that lasts as long as this process, whatever that goes on to execute.
@@ -101,22 +97,15 @@ pub fn serve_agent(launcher: u32, detaches: bool) -> Result<Infallible> {
 }
 
 fn serve(client: &UnixStream) -> Result<()> {
-    let (replies, mut crew) = (Arc::new(Mutex::new(client.try_clone()?)), None);
+    let mut crew = None;
     for request in receive(client) {
         let reply = match request {
             Request::Find(search) => search.here().map(Reply::Found),
-            Request::Excuse(host, is_excused) => {
-                crew.iter().for_each(|crew: &Tethers| crew.excuse(&host, is_excused));
-                continue;
-            }
             Request::Hire(terms, posts) => {
-                let replies = replies.clone();
-                let pass_on = move |signal| drop(send(&replies.lock(), &Reply::Signalled(signal)));
-                let crew = crew.get_or_insert_with(|| Tethers::new(terms, Arc::new(pass_on)));
-                crew.hire(&posts).map(Reply::Hired)
+                crew.get_or_insert_with(|| Tethers::new(terms)).hire(&posts).map(Reply::Hired)
             }
         };
-        send(&replies.lock(), &reply.unwrap_or_else(|error| Reply::Failed(format!("{error:#}"))))?;
+        send(client, &reply.unwrap_or_else(|error| Reply::Failed(format!("{error:#}"))))?;
     }
     drop(crew);
     Ok(client.shutdown(Shutdown::Both)?)
@@ -141,14 +130,7 @@ impl Agent {
             "the container must run as the same user, and not under the id of `nobody`"
         );
         let ((to_replies, replies), reader) = (mpsc::channel(), socket.try_clone()?);
-        thread::spawn(move || {
-            for reply in receive(&reader) {
-                match reply {
-                    Reply::Signalled(signal) => tessellate_sys::inbox::post(signal),
-                    reply => drop(to_replies.send(reply)),
-                }
-            }
-        });
+        thread::spawn(move || receive(&reader).for_each(|reply| drop(to_replies.send(reply))));
         Ok(Some(Agent { socket, replies: replies.into() }))
     }
 
@@ -160,11 +142,6 @@ impl Agent {
     pub fn hire(&self, terms: Terms, posts: Vec<(Host, Shelf)>) -> Result<Answers> {
         let Reply::Hired(answers) = self.ask(&Request::Hire(terms, posts))? else { unreachable!() };
         Ok(answers)
-    }
-
-    pub fn excuse(&self, host: &str, is_excused: bool) {
-        // If it has gone, so have its daemons.
-        let _ = send(&self.socket, &Request::Excuse(host.into(), is_excused));
     }
 
     fn ask(&self, request: &Request) -> Result<Reply> {

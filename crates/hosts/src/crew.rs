@@ -1,14 +1,11 @@
 //! The daemons that one launcher has started on other machines.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::env;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tessellate_net::Credentials;
@@ -47,9 +44,7 @@ pub type Answers = Vec<Result<Daemon, Failure>>;
 /// A crew, in the process that runs `srun` or `ssh`.
 pub(crate) struct Tethers {
     terms: Terms,
-    on_signal: Arc<dyn Fn(i32) + Send + Sync>,
     tethers: Vec<Tether>,
-    chorus: Arc<Mutex<Chorus>>,
 }
 
 /// Why a host has no daemon, and what to do about it.
@@ -61,19 +56,8 @@ pub enum Failure {
     Unfit(String),
 }
 
-/// A scheduler's signal comes to every node. `SIGTERM` or `SIGHUP` to only a few is their machines
-/// shutting down, which the job can survive.
-#[derive(Default)]
-struct Chorus {
-    /// Each with its host's name.
-    living: BTreeMap<usize, String>,
-    /// Hosts that have left the job, and may be shut down.
-    excused: BTreeSet<String>,
-    heard: BTreeMap<i32, BTreeSet<usize>>,
-}
-
 impl Crew {
-    /// If the daemons get one of `signals`, it is raised in this process too. Under a Slurm
+    /// The daemons tell of `signals` over their lifelines. Under a Slurm
     /// without MUNGE, they must be able to read a file that we leave in one of the `places`.
     pub fn new(
         access: Access,
@@ -85,7 +69,7 @@ impl Crew {
         let terms = Terms { access, credentials, signals, places };
         Ok(Crew(match Agent::connect()? {
             Some(agent) => Keeper::Outside(agent, terms),
-            None => Keeper::Here(Tethers::new(terms, Arc::new(tessellate_sys::inbox::post))),
+            None => Keeper::Here(Tethers::new(terms)),
         }))
     }
 
@@ -98,25 +82,11 @@ impl Crew {
             Keeper::Outside(agent, terms) => agent.hire(terms.clone(), posts),
         }
     }
-
-    /// Says whether a host has left the job, so that its signals are not meant for that.
-    pub fn excuse(&self, host: &str, is_excused: bool) {
-        match &self.0 {
-            Keeper::Here(tethers) => tethers.excuse(host, is_excused),
-            Keeper::Outside(agent, _) => agent.excuse(host, is_excused),
-        }
-    }
 }
 
 impl Tethers {
-    pub fn excuse(&self, host: &str, is_excused: bool) {
-        let excused = &mut self.chorus.lock().excused;
-        excused.remove(host);
-        excused.extend(is_excused.then(|| host.into()));
-    }
-
-    pub fn new(terms: Terms, on_signal: Arc<dyn Fn(i32) + Send + Sync>) -> Tethers {
-        Tethers { terms, on_signal, tethers: Vec::new(), chorus: Arc::default() }
+    pub fn new(terms: Terms) -> Tethers {
+        Tethers { terms, tethers: Vec::new() }
     }
 
     pub fn hire(&mut self, posts: &[(Host, Shelf)]) -> Result<Answers> {
@@ -160,7 +130,7 @@ impl Tethers {
     ) -> Result<Greeting> {
         let executable = env::current_exe()?;
         let command = match &self.terms.access {
-            Access::Srun => slurm::command(host, &executable),
+            Access::Srun => slurm::command("tessellate", host, &executable),
             Access::Ssh(ssh) => ssh::command(ssh, host, &executable)?,
         };
         let orders = Orders {
@@ -169,14 +139,8 @@ impl Tethers {
             probe: probe.map(Into::into),
             signals: self.terms.signals.clone(),
         };
-        let (chorus, number) = (self.chorus.clone(), self.tethers.len());
-        let (on_signal, credentials) = (self.on_signal.clone(), self.terms.credentials.clone());
-        chorus.lock().living.insert(number, host.name.clone());
-        let (tether, greeting) =
-            Tether::start(command, &orders, credentials, proof.clone(), move |news| {
-                let agreed = chorus.lock().hear(number, news);
-                agreed.map(&*on_signal);
-            })?;
+        let credentials = self.terms.credentials.clone();
+        let (tether, greeting) = Tether::start(command, &orders, credentials, proof.clone())?;
         self.tethers.push(tether);
         Ok(greeting)
     }
@@ -187,34 +151,6 @@ impl Drop for Tethers {
         self.tethers.iter_mut().for_each(Tether::release);
         let deadline = Instant::now() + END_PATIENCE;
         self.tethers.iter_mut().for_each(|tether| tether.await_end(deadline));
-    }
-}
-
-impl Chorus {
-    /// Returns a signal that is meant for the job. `None` stands for a daemon's end.
-    fn hear(&mut self, daemon: usize, news: Option<i32>) -> Option<i32> {
-        let Some(signal) = news else {
-            self.living.remove(&daemon);
-            self.heard.values_mut().for_each(|daemons| _ = daemons.remove(&daemon));
-            return None;
-        };
-        let counts =
-            |daemon: &usize| self.living.get(daemon).is_some_and(|it| !self.excused.contains(it));
-        if !counts(&daemon) {
-            return None;
-        }
-        if ![libc::SIGTERM, libc::SIGHUP].contains(&signal) {
-            return Some(signal);
-        }
-        // By host, since an `srun` that we hold still can outlast its daemon, and that be replaced.
-        let hosts = |daemons: &mut dyn Iterator<Item = &usize>| {
-            BTreeSet::from_iter(daemons.filter(|it| counts(it)).map(|it| &self.living[it])).len()
-        };
-        let all = hosts(&mut self.living.keys());
-        let daemons = self.heard.entry(signal).or_default();
-        daemons.insert(daemon);
-        daemons.retain(counts);
-        (2 * hosts(&mut daemons.iter()) > all).then(|| daemons.clear()).map(|()| signal)
     }
 }
 
@@ -244,24 +180,4 @@ fn locked_probe(directory: &Path) -> Result<NamedTempFile> {
         let directory = directory.display();
         format!("cannot lock a file in {directory} (choose another --job-dir, or use --store DIR)")
     })
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn sigterm_counts_when_most_living_daemons_have_had_it() {
-        let mut chorus = super::Chorus::default();
-        chorus.living.extend((0..4).map(|daemon| (daemon, format!("n{daemon}"))));
-        let news = [(0, Some(15)), (0, Some(15)), (0, None), (1, Some(15))];
-        assert_eq!(news.map(|(daemon, news)| chorus.hear(daemon, news)), [None; 4]);
-        assert_eq!(chorus.hear(2, Some(10)), Some(10));
-        assert_eq!(chorus.hear(3, Some(15)), Some(15));
-    }
-
-    #[test]
-    fn a_replaced_daemon_is_not_waited_for() {
-        let mut chorus = super::Chorus::default();
-        chorus.living.extend((0..4).map(|daemon| (daemon, format!("n{}", daemon % 2))));
-        assert_eq!([2, 3].map(|daemon| chorus.hear(daemon, Some(15))), [None, Some(15)]);
-    }
 }

@@ -1,18 +1,18 @@
-//! A daemon that was started for one launcher, and ends when that closes its standard input.
+//! A daemon that was started for one launcher. It ends once it has lost both its standard input and
+//! its lifeline, so a reset of either costs nothing.
 
 use std::convert::Infallible;
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{env, process, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
-use signal_hook::iterator::Signals;
 use tessellate_net::{Credentials, Handover};
+use tessellate_node::lifeline::{self, Attendance};
 use tessellate_store::{Machine, Store, unless_stuck};
 use tessellate_sys::{ours, outsiders, thread as cores};
 
@@ -21,9 +21,10 @@ use crate::proof::{Proof, Vouched};
 use crate::{Host, Interface, mirror, slurm};
 
 /// Only by writing does sshd find out that the launcher's machine is gone.
-const SIGN_OF_LIFE: Duration = Duration::from_secs(2);
-/// The longest time between two questions to Slurm about a silent launcher.
-const RAREST_QUESTION: Duration = Duration::from_secs(60);
+pub(crate) const SIGN_OF_LIFE: Duration = Duration::from_secs(2);
+/// A launcher that is away for longer starts a new daemon.
+const ORPHAN_PATIENCE: Duration = Duration::from_secs(20);
+const LOOK: Duration = Duration::from_millis(20);
 /// A store syncs what it holds as it opens, so a sound disk may take seconds.
 const OPEN_PATIENCE: Duration = Duration::from_secs(20);
 const USE_OWN_DISKS: &str = "put --job-dir on a file system that all nodes share, or keep \
@@ -37,15 +38,8 @@ pub fn serve_hired(munge: Option<&Path>, secrets: &[PathBuf]) -> Result<Infallib
     let (orders, credentials, listener, store) = prepared.inspect_err(|error| {
         tell(Report::Refused(format!("{error:#}")));
     })?;
-    let mut signals = Signals::new(&orders.signals)?;
-    thread::spawn(move || signals.forever().for_each(|signal| tell(Report::Signalled(signal))));
-    let (heard, answers) = mpsc::channel();
-    thread::spawn(move || {
-        io::stdin().lines().map_while(Result::ok).for_each(|_| _ = heard.send(()));
-        // The kernel kills the workers.
-        process::exit(0)
-    });
-    thread::spawn(move || watch_launcher(&answers));
+    lifeline::report_signals(&orders.signals)?;
+    thread::spawn(watch_launcher);
     thread::spawn(|| {
         loop {
             thread::sleep(SIGN_OF_LIFE);
@@ -55,15 +49,23 @@ pub fn serve_hired(munge: Option<&Path>, secrets: &[PathBuf]) -> Result<Infallib
     tessellate_node::serve(listener, credentials, store)
 }
 
-/// Slurm does not tell a step that its `srun` has gone, so we go by the answers to signs of life.
-fn watch_launcher(answers: &Receiver<()>) {
-    let mut last = Instant::now();
+fn watch_launcher() {
+    let mut watch = slurm::ScriptWatch::of_input();
+    let mut has_called_deputy = false;
     loop {
-        let patience = (last.elapsed() / 4).clamp(2 * SIGN_OF_LIFE, RAREST_QUESTION);
-        match answers.recv_timeout(patience) {
-            Ok(()) => last = Instant::now(),
-            Err(RecvTimeoutError::Timeout) => slurm::end_job_without_script(),
-            Err(RecvTimeoutError::Disconnected) => return,
+        let (has_input, attendance) = (watch.has_input_after(LOOK), lifeline::attendance());
+        match attendance {
+            Attendance::Somebody => watch.note_sign_of_life(),
+            Attendance::CutOff(since) if since.elapsed() < ORPHAN_PATIENCE => {}
+            // The kernel kills the workers.
+            _ if !has_input => process::exit(0),
+            _ => {}
+        }
+        if !has_called_deputy && let Some(ending) = watch.ask_if_due() {
+            has_called_deputy = lifeline::call_deputy();
+            if !has_called_deputy {
+                ending.carry_out();
+            }
         }
     }
 }
@@ -111,9 +113,8 @@ fn hear<T: DeserializeOwned>() -> Result<T> {
 }
 
 fn tell(report: Report) {
-    if io::stdout().write_all(report.to_line().as_bytes()).is_err() {
-        process::exit(0);
-    }
+    // Our input has ended too, if this fails.
+    let _ = io::stdout().write_all(report.to_line().as_bytes());
 }
 
 /// Slurm has usually done this already.

@@ -25,7 +25,7 @@ mod tether;
 
 use std::ffi::OsString;
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 pub use agent::{serve_agent, start_agent, use_agent};
@@ -67,6 +67,8 @@ impl Search {
 pub struct Venue {
     pub access: Access,
     pub hosts: Vec<Host>,
+    /// So many of them, the last, are used only when others are lost.
+    pub spares: usize,
     /// What every one of them is sure to allow the job, if there is a limit.
     pub memory_bytes: Option<u64>,
     /// A directory on each one's own disk for checkpoints, instead of the job's directory.
@@ -79,13 +81,42 @@ pub struct Venue {
 
 impl Venue {
     fn new(access: Access, hosts: Vec<Host>, memory_bytes: Option<u64>) -> Venue {
-        let (store, is_job_dir_replicated, former_hosts) = Default::default();
-        Venue { access, hosts, memory_bytes, store, is_job_dir_replicated, former_hosts }
+        let (spares, store, is_job_dir_replicated, former_hosts) = Default::default();
+        Venue { access, hosts, spares, memory_bytes, store, is_job_dir_replicated, former_hosts }
     }
 
     /// Whether one copy is in the job's directory, and the other on the hosts' own disks.
     pub fn has_mirrors(&self) -> bool {
         self.store.is_none() && !self.is_job_dir_replicated
+    }
+
+    /// Makes spares of the last `count` hosts, and of those that are `named`.
+    pub fn set_aside(&mut self, count: usize, named: &[String]) -> Result<()> {
+        let mut spares = Vec::new();
+        for name in std::collections::BTreeSet::from_iter(named) {
+            spares.push(match self.hosts.iter().position(|host| host.name == *name) {
+                Some(place) => self.hosts.remove(place),
+                None => self.newcomer(name)?,
+            });
+        }
+        ensure!(count < self.hosts.len(), "all of the machines would be spares");
+        self.spares = count + spares.len();
+        self.hosts.extend(spares);
+        Ok(())
+    }
+
+    /// A host that is to join, written as in a host file. It uses the others' network.
+    pub fn newcomer(&self, line: &str) -> Result<Host> {
+        ensure!(
+            matches!(self.access, Access::Ssh(_)),
+            "{line} is not in the allocation, and Slurm adds no node to one: stop the job with \
+             SIGTERM, and run it again on more nodes"
+        );
+        let Ok([host]) = <[Host; 1]>::try_from(ssh::parse_line(line)?) else {
+            bail!("name one host")
+        };
+        let interface = self.hosts.iter().find_map(|it| it.interface.clone());
+        Ok(Host { interface: interface.filter(|_| host.address.is_none()), ..host })
     }
 
     /// An address that the user wrote in the host file stands. One that Slurm gave does not.

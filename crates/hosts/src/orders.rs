@@ -39,7 +39,7 @@ pub enum Shelf {
 }
 
 /// One that has started.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Daemon {
     /// `HOST:PORT`.
     pub address: String,
@@ -57,7 +57,6 @@ pub enum Report {
     WantsKey(Vouched),
     Listening(Daemon),
     Refused(String),
-    Signalled(i32),
     Alive,
 }
 

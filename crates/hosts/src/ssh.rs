@@ -39,7 +39,7 @@ fn parse(text: &str) -> Result<Vec<Host>> {
     Ok(hosts)
 }
 
-fn parse_line(line: &str) -> Result<Vec<Host>> {
+pub fn parse_line(line: &str) -> Result<Vec<Host>> {
     let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
     let Some(list) = words.next() else { return Ok(Vec::new()) };
     if let Some((name, number)) = list.split_once(':')

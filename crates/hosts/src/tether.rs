@@ -34,13 +34,12 @@ pub struct Greeting {
 }
 
 impl Tether {
-    /// Does not wait. `hear` is told of each signal that the daemon gets, and `None` at its end.
+    /// Does not wait.
     pub fn start(
         mut command: Command,
         orders: &Orders,
         credentials: Credentials,
         proof: Proof,
-        hear: impl Fn(Option<i32>) + Send + 'static,
     ) -> Result<(Tether, Greeting)> {
         command.arg("hired-node").args(proof.arguments()).process_group(0);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -76,11 +75,9 @@ impl Tether {
                     }
                     Report::Listening(daemon) => drop(to_answer.send(Ok(daemon))),
                     Report::Refused(why) => drop(to_answer.send(Err(Failure::Unfit(why)))),
-                    Report::Signalled(signal) => hear(Some(signal)),
                     Report::Alive => for_replies.upgrade().iter().for_each(|it| send(it, &())),
                 }
             }
-            hear(None);
         });
         Ok((Tether { process, input: Some(input), deafness: None }, Greeting { answer, complaint }))
     }

@@ -13,10 +13,12 @@ use tessellate_types::{Epoch, Tid};
 
 use crate::control::{NodeStatus, State, Status};
 use crate::epoch::Job;
+use crate::pace::Experience;
 use crate::pool::Name;
 use crate::record::Keeper;
 use crate::signal_log::SignalLog;
 use crate::stats::Tally;
+use crate::steward::Applicant;
 use crate::watch::Watch;
 
 /// A signal that is sent to a whole job reaches its processes within this time of each other.
@@ -29,6 +31,10 @@ pub struct Board {
     pub watch: Watch,
     /// Each stays until it is answered, through any number of epochs.
     orders: Mutex<VecDeque<Arc<Order>>>,
+    /// It joins them when the next checkpoint is due.
+    deferred: Mutex<Option<Arc<Order>>>,
+    pub applicants: Mutex<Vec<Applicant>>,
+    pub experience: Mutex<Experience>,
     pub signals: Mutex<SignalLog>,
     /// When, and the status to exit with.
     told_to_stop: OnceLock<(Instant, u8)>,
@@ -42,12 +48,16 @@ pub struct Scene {
     pub nodes: Vec<NodeStatus>,
     /// What it is waiting for.
     pub stall: Option<String>,
+    /// The same, between epochs.
+    pub awaited: Option<String>,
     /// Set while the program runs.
     pub job: Option<Arc<Job>>,
 }
 
 pub struct Order {
     pub wish: Wish,
+    /// The user gave it, and not the [steward](crate::steward).
+    pub is_asked: bool,
     /// Set once the pool has lost or gained this node. Only the copies are then left to be made.
     pub carried_out_on: OnceLock<Name>,
     setback: OnceLock<String>,
@@ -60,12 +70,27 @@ pub enum Wish {
     /// A checkpoint, after which no thread runs.
     Stop,
     Drain(Name),
-    /// A host, or else a new local node.
-    Join(Option<String>),
+    Join(Joiner),
+}
+
+/// A node whose daemon is up.
+#[derive(Clone)]
+pub struct Joiner {
+    pub name: Name,
+    /// As the user knows it.
+    pub label: String,
+    pub daemon: tessellate_hosts::Daemon,
 }
 
 /// A line for the operator, either way.
 pub type Answer = Result<String, String>;
+
+impl Order {
+    fn new(wish: Wish, is_asked: bool) -> (Arc<Order>, Receiver<Answer>) {
+        let ((reply, answer), (carried_out_on, setback)) = (mpsc::channel(), Default::default());
+        (Arc::new(Order { wish, is_asked, carried_out_on, setback, reply }), answer)
+    }
+}
 
 impl Board {
     pub fn new(keeper: Arc<Keeper>, started: Instant) -> Board {
@@ -76,6 +101,7 @@ impl Board {
             names: vec![],
             nodes: vec![],
             stall: None,
+            awaited: None,
             job: None,
         };
         let (tally, orders, signals, told_to_stop) = Default::default();
@@ -85,6 +111,9 @@ impl Board {
             scene: Mutex::new(scene),
             tally,
             orders,
+            deferred: Mutex::default(),
+            applicants: Mutex::default(),
+            experience: Mutex::new(Experience::since(Instant::now())),
             signals,
             told_to_stop,
         }
@@ -107,7 +136,7 @@ impl Board {
             launcher_pid: std::process::id(),
             exit_status: None,
             error: None,
-            stall: scene.stall.clone(),
+            stall: scene.awaited.clone().or(scene.stall.clone()),
             nodes,
             command: record.recipe.args.iter().map(|it| it.to_string_lossy().into()).collect(),
             script: record.recipe.script.clone(),
@@ -118,15 +147,37 @@ impl Board {
     }
 
     pub fn order(&self, wish: Wish) -> Receiver<Answer> {
-        let (reply, answer) = mpsc::channel();
-        self.orders.lock().push_back(Arc::new(Order {
-            wish,
-            carried_out_on: OnceLock::new(),
-            setback: OnceLock::new(),
-            reply,
-        }));
-        self.job().inspect(|job| job.nudge());
+        let (order, answer) = Order::new(wish, true);
+        self.queue(order);
         answer
+    }
+
+    pub fn order_unasked(&self, wish: Wish) -> Receiver<Answer> {
+        let (order, answer) = Order::new(wish, false);
+        self.queue(order);
+        answer
+    }
+
+    /// The same, for when the next checkpoint is due.
+    pub fn defer(&self, wish: Wish) -> Receiver<Answer> {
+        let (order, answer) = Order::new(wish, false);
+        *self.deferred.lock() = Some(order);
+        answer
+    }
+
+    pub fn take_up_deferred(&self) {
+        let deferred = self.deferred.lock().take();
+        deferred.into_iter().for_each(|order| self.queue(order));
+    }
+
+    /// False if there is none, or it has been taken up.
+    pub fn withdraw_deferred(&self) -> bool {
+        self.deferred.lock().take().is_some()
+    }
+
+    fn queue(&self, order: Arc<Order>) {
+        self.orders.lock().push_back(order);
+        self.job().inspect(|job| job.nudge());
     }
 
     pub fn next_order(&self) -> Option<Arc<Order>> {

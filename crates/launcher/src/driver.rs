@@ -1,13 +1,13 @@
 //! A job as a sequence of epochs.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, ensure};
 use tessellate_origin::{Host, Origin, Undelivered};
 use tessellate_report::{EventKind, counted};
 
-use crate::board::{Board, Order, Wish};
+use crate::board::{Board, Joiner, Order, Wish};
 use crate::clock::JobClock;
 use crate::commit::{self, Opened};
 use crate::control::Control;
@@ -15,6 +15,8 @@ use crate::epoch::{self, End, Job, Mishap, TooLittleMemory};
 use crate::pool::{Member, Name, Pool};
 use crate::record::{Deposed, Standing};
 use crate::signals::{self, StopRule, is_forced};
+use crate::steward::{Steward, examination};
+use crate::vigil::Vigil;
 use crate::{Adoptee, Recipe, tell_user, warn_user};
 
 /// After this many epochs in a row without a checkpoint, the job is getting nowhere.
@@ -30,6 +32,10 @@ pub struct Driver {
     pub host: Option<Host>,
     pub clock: JobClock,
     pub adoptee: Option<Adoptee>,
+    pub max_wait: Option<Duration>,
+    /// Lasts until threads run again.
+    vigil: Option<Vigil>,
+    steward: Steward,
     control: Option<Arc<Control>>,
     stop_rule: Option<StopRule>,
     /// Why threads are not running, and since when that is known.
@@ -39,6 +45,8 @@ pub struct Driver {
     proven: Vec<Name>,
     fruitless_epochs: u32,
     false_starts: u32,
+    /// The number of members that last had too little memory.
+    too_few: usize,
     /// Since the last commit. A bug that is met twice on the way to the next would be met for ever.
     has_panicked: bool,
     forwards_signals: bool,
@@ -59,6 +67,9 @@ impl Driver {
             host,
             clock: JobClock::default(),
             adoptee: None,
+            max_wait: None,
+            vigil: None,
+            steward: Steward::default(),
             control,
             stop_rule,
             outage: None,
@@ -66,6 +77,7 @@ impl Driver {
             proven: Vec::new(),
             fruitless_epochs: 0,
             false_starts: 0,
+            too_few: 0,
             has_panicked: false,
             forwards_signals: false,
         }
@@ -110,7 +122,10 @@ impl Driver {
                     self.tell_of_lost_work();
                     return Err(self.step_down());
                 }
-                Ok(End::Regroup(order)) => self.regroup(&order, members.len()),
+                Ok(End::Regroup(order)) => {
+                    self.regroup(&order, members.len());
+                    Ok(())
+                }
                 Err(error) => self.bear_failure(error, &members),
             };
             let next = goes_on.and_then(|()| self.reopen());
@@ -126,15 +141,31 @@ impl Driver {
 
     fn reopen(&mut self) -> Result<Opened> {
         let has_run = self.has_run();
-        commit::reopen(&self.board.keeper, &mut self.pool, has_run).or_else(|error| {
-            if error.is::<Deposed>()
-                || self.board.is_stopping()
-                || !self.pool.replace_dead_daemons()
-            {
-                return Err(error);
+        let vigil =
+            self.vigil.get_or_insert_with(|| Vigil::begin(&self.board, self.max_wait, has_run));
+        commit::reopen(&self.board.keeper, &mut self.pool, has_run, vigil)
+    }
+
+    /// For `members` that have too little memory. Says whether another node has come.
+    fn await_more_nodes(&mut self, why: &Error, members: &[Member]) -> bool {
+        let (has_run, names) =
+            (self.has_run(), Vec::from_iter(members.iter().map(|it| it.name.clone())));
+        let vigil =
+            self.vigil.get_or_insert_with(|| Vigil::begin(&self.board, self.max_wait, has_run));
+        let mut away = self.pool.outsiders(&names);
+        while vigil.awaits(&mut self.pool, away, why) {
+            away = self.pool.outsiders(&names);
+            let back = examination(&self.pool, &self.board, &away)();
+            back.iter().for_each(|node| self.pool.welcome(&node.name));
+            if !back.is_empty() {
+                return true;
             }
-            commit::reopen(&self.board.keeper, &mut self.pool, has_run)
-        })
+        }
+        false
+    }
+
+    pub fn tend(&mut self) {
+        self.steward.tend(&mut self.pool, &self.board, &self.proven);
     }
 
     pub fn has_run(&self) -> bool {
@@ -152,8 +183,11 @@ impl Driver {
         }
         self.false_starts = 0;
         self.proven = self.board.scene.lock().names.clone();
+        self.pool.note_members(&self.proven);
+        self.vigil = None;
         if let Some((cause, since)) = self.outage.take() {
             let record = self.board.keeper.update(|record| record.recoveries += 1)?;
+            self.board.experience.lock().note_failure(since);
             self.board.tally.lock().recoveries.push(since.elapsed());
             let from =
                 record.standing.saved.map_or("the start".into(), |it| it.checkpoint.to_string());
@@ -172,6 +206,7 @@ impl Driver {
         self.stopped_at = Instant::now();
         if !has_exited {
             self.board.begin_recovering();
+            self.steward.end_epoch(&mut self.pool, &self.board);
         }
     }
 
@@ -272,8 +307,13 @@ impl Driver {
         let has_hope = self.fruitless_epochs < FRUITLESS_EPOCHS && self.false_starts < FALSE_STARTS;
         if error.is::<TooLittleMemory>()
             && self.can_recover()
-            && (self.pool.overlook_strikes() || has_hope && self.pool.replace_dead_daemons())
+            && (self.pool.overlook_faults() || has_hope && self.await_more_nodes(&error, members))
         {
+            // Nodes may come back one by one, and each is worth a try.
+            if members.len() > std::mem::replace(&mut self.too_few, members.len()) && !has_run {
+                self.fruitless_epochs -= 1;
+                self.false_starts -= 1;
+            }
             if has_run {
                 let cause = "the nodes that were left had too little memory".into();
                 self.outage.get_or_insert((cause, self.stopped_at));
@@ -290,6 +330,9 @@ impl Driver {
             return Err(error).context("going back to the last checkpoint did not help");
         }
         let name = &members[mishap.node.index()].name;
+        if !mishap.is_panic && mishap.accuser.is_none() {
+            self.pool.note_failure(name);
+        }
         match mishap.accuser {
             Some(accuser) => self.pool.note_quarrel(&members[accuser.index()].name, name),
             None => self.pool.blame(name),
@@ -316,19 +359,16 @@ impl Driver {
     }
 
     /// The order is answered by the next epoch, once that has made its copies.
-    fn regroup(&mut self, order: &Arc<Order>, members: usize) -> Result<()> {
-        let name = match &order.wish {
-            Wish::Drain(name) => {
-                self.pool.drain(name, members);
-                Ok(name.clone())
-            }
-            Wish::Join(host) => self.pool.join(host.as_deref(), members),
+    fn regroup(&mut self, order: &Order, members: usize) {
+        let name = order.carried_out_on.get_or_init(|| match &order.wish {
+            Wish::Drain(name) | Wish::Join(Joiner { name, .. }) => name.clone(),
             Wish::Checkpoint | Wish::Stop => unreachable!("it changes no member"),
-        };
-        match name {
-            Ok(name) => drop(order.carried_out_on.set(name)),
-            Err(error) => self.board.answer(order, Err(format!("{error:#}"))),
+        });
+        match order.wish {
+            // The steward wants only what the pool would choose anyway.
+            _ if !order.is_asked => {}
+            Wish::Drain(_) => self.pool.drain(name),
+            _ => self.pool.join(name, members),
         }
-        Ok(())
     }
 }

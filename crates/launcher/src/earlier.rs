@@ -14,7 +14,7 @@ use tessellate_types::JobId;
 use crate::control::{JobDir, State, last_status};
 use crate::record::{self, JobRecord, OtherFormat, Register};
 use crate::state_files::StateFiles;
-use crate::{Recipe, Site, parameters, pool, remove, tell_user, warn_user};
+use crate::{Recipe, Site, deputy, parameters, pool, remove, tell_user, warn_user};
 
 const REMEDIES: &str = "finish that with `tessellate resume`, discard it with `tessellate remove`, \
                         or choose another --job-dir";
@@ -40,6 +40,11 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
             "{} holds an unfinished job, whose record is in {place}: {REMEDIES}",
             job_dir.display()
         );
+    }
+    if record::read(&register)
+        .is_ok_and(|it| it.is_some_and(|(_, it)| it.recipe.identity() == recipe.identity()))
+    {
+        deputy::dismiss(site, &register)?;
     }
     let (version, earlier) = vacant(&register)?;
     let known = Vec::from_iter(former.iter().chain(&earlier).map(|it| it.job));

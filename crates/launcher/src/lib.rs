@@ -7,6 +7,8 @@
 //!   `remove` discards one. First they ask whose is whatever `earlier` jobs have left.
 //! - An `adoptee` is a native process that a job starts from, in place of a program.
 //! - The `driver` runs one `epoch` after another, each on members chosen from the `pool`.
+//! - The `steward` changes those as nodes come and go. A job that lacks too many keeps a `vigil`.
+//! - A `deputy` takes the job over, on one of the nodes, if the launcher's machine is lost.
 //! - `commit` begins each epoch at the stores, and makes its checkpoints count.
 //! - `signals` go to the program, or stop the job until its command is run again.
 //! - `control` serves the other commands, from the `board` that outlasts the epochs.
@@ -17,6 +19,7 @@ mod board;
 mod clock;
 mod commit;
 mod control;
+mod deputy;
 mod driver;
 mod earlier;
 mod epoch;
@@ -33,6 +36,8 @@ mod signal_log;
 mod signals;
 mod state_files;
 mod stats;
+mod steward;
+mod vigil;
 mod watch;
 
 pub use adoptee::Adoptee;
@@ -41,8 +46,9 @@ pub use control::{
     DEFAULT_JOB_DIRS, NodeStatus, State, Status, check_job_dir, checkpoint, drain, is_job,
     is_own_job, join, known_jobs, last_status, live, migrate, place, report, status,
 };
+pub use deputy::serve_deputy;
 pub use earlier::refuse_other_format;
-pub use options::{Nodes, Recipe, Site};
+pub use options::{Nodes, Recipe, Site, standing_address};
 pub use pace::Pace;
 pub use parameters::may_be_parameter;
 pub use pool::hidden_on_loopback;

@@ -1,9 +1,10 @@
 use std::ffi::OsString;
+use std::net::Ipv6Addr;
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_hosts::{Host, Venue};
 use tessellate_net::{Credentials, Limits, SlowLink};
@@ -11,6 +12,8 @@ use tessellate_types::{FanOut, Span};
 use tessellate_wire::{Consistency, Placement, Shortcuts};
 
 use crate::Pace;
+
+const DEFAULT_PORT: u16 = 7740;
 
 /// What to run, and how. It is in the job's record, so that any launcher can go on with it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,7 +80,7 @@ impl Nodes {
         match self {
             Nodes::Local { count, .. } => count.get().into(),
             Nodes::Hosts { addresses, .. } => addresses.len(),
-            Nodes::Hired(venue) => venue.hosts.len(),
+            Nodes::Hired(venue) => venue.hosts.len() - venue.spares,
         }
     }
 
@@ -92,6 +95,19 @@ impl Nodes {
         }
         self
     }
+}
+
+/// `HOST[:PORT]`, with the port filled in.
+pub fn standing_address(text: &str) -> Result<String> {
+    if let Ok(bare) = text.trim_matches(['[', ']']).parse::<Ipv6Addr>() {
+        return Ok(format!("[{bare}]:{DEFAULT_PORT}"));
+    }
+    let (host, port) = match text.rsplit_once(':') {
+        Some((host, port)) => (host, port.parse().context("expected a port number")?),
+        None => (text, DEFAULT_PORT),
+    };
+    ensure!(!host.is_empty(), "expected a host");
+    Ok(format!("{host}:{port}"))
 }
 
 /// What concerns only this launcher.
@@ -117,6 +133,10 @@ pub struct Site {
     /// The files in which the scheduler keeps this submission's output.
     pub scheduler_logs: Vec<PathBuf>,
     pub is_standby: bool,
+    /// A node may take the job over if this machine is lost.
+    pub wants_deputy: bool,
+    /// How long the job waits for nodes that it cannot do without.
+    pub max_wait: Option<Duration>,
     /// The hosts are those of the job's record, so some may have been lost or switched off.
     pub may_lack_hosts: bool,
     /// Another launcher began the job.
@@ -145,6 +165,8 @@ impl Site {
             is_rerun: false,
             scheduler_logs: Vec::new(),
             is_standby: false,
+            wants_deputy: false,
+            max_wait: None,
             may_lack_hosts: false,
             is_successor: false,
             adoptee: None,

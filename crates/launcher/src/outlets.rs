@@ -50,14 +50,14 @@ impl Outlets {
         keeper: &Arc<Keeper>,
         mut pool: Pool,
         former: Option<&JobRecord>,
-        open: impl FnOnce(&mut Pool) -> Result<Opened>,
+        open: impl FnOnce(&mut Pool, &Arc<Board>) -> Result<Opened>,
     ) -> Result<u8> {
         record::leave_pointer(site)?;
         let board = Arc::new(Board::new(keeper.clone(), self.started));
         self.watchers.start(&board)?;
         let credentials = pool.credentials.clone();
         let control = self.job_dir.map(|it| it.serve(board.clone(), credentials)).transpose()?;
-        let outcome = open(&mut pool).and_then(|opened| {
+        let outcome = open(&mut pool, &board).and_then(|opened| {
             let trust = commit::trust_in_directory(keeper);
             commit::report_outside(keeper);
             former.inspect(|_| commit::leave_revision(keeper));
@@ -79,7 +79,7 @@ impl Outlets {
             let rule = |job_dir| StopRule { signals: site.stop_signals.clone(), job_dir };
             let stop_rule = site.job_dir.clone().filter(|_| host.is_some()).map(rule);
             let mut driver = Driver::new(pool, board.clone(), host, control.clone(), stop_rule);
-            driver.adoptee = site.adoptee.clone();
+            (driver.adoptee, driver.max_wait) = (site.adoptee.clone(), site.max_wait);
             driver.drive(opened).inspect_err(|error| {
                 if let Some(former) = former.filter(|_| !driver.has_run() && !error.is::<Deposed>())
                     && let Err(error) = commit::give_back(keeper, &mut driver.pool, former)

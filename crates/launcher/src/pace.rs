@@ -1,6 +1,7 @@
 //! How long a job runs between the end of one checkpoint and the start of the next.
 
-use std::time::Duration;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,12 @@ const PERIOD_PER_COST: u32 = 20;
 const LONGEST: Duration = Duration::from_secs(3600);
 /// A checkpoint of so much work is progress, however long the interval.
 const REAL_WORK: Duration = Duration::from_secs(10);
+/// Failures that are closer together than this are taken to have one cause.
+pub const ONE_INCIDENT: Duration = Duration::from_secs(10);
+/// However often things fail.
+const SHORTEST_AMID_FAILURES: Duration = Duration::from_secs(5);
+/// The time between failures is the mean of so many, and so follows a change in it.
+const REMEMBERED_FAILURES: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pace {
@@ -30,21 +37,47 @@ pub struct Timing {
     pub cost: Duration,
 }
 
-impl Pace {
+/// What one launcher has seen of checkpoints and of failures, through all of its epochs.
+pub struct Experience {
+    pub last_checkpoint: Timing,
+    /// When the last few failures came, after the one before them or else the launcher's start.
+    times: VecDeque<Instant>,
+}
+
+impl Experience {
+    pub fn since(start: Instant) -> Experience {
+        Experience { last_checkpoint: Timing::default(), times: [start].into() }
+    }
+
+    pub fn note_failure(&mut self, now: Instant) {
+        if self.times.back().is_some_and(|&last| now - last >= ONE_INCIDENT) {
+            self.times.push_back(now);
+            self.times.drain(..self.times.len().saturating_sub(REMEMBERED_FAILURES + 1));
+        }
+    }
+
     /// How much of the time since the last commit counts towards an epoch's first interval. However
     /// overdue it is, a checkpoint of the epoch's first moments would pass for progress.
-    pub(crate) fn head_start(self, waited: Duration) -> Duration {
-        let interval = self.interval_after(Timing::default());
+    pub fn head_start(&self, pace: Pace, waited: Duration) -> Duration {
+        let interval = self.interval(pace, Instant::now());
         waited.min(interval - (interval / 2).min(REAL_WORK))
     }
 
-    pub(crate) fn interval_after(self, last: Timing) -> Duration {
-        match self {
-            Pace::Fixed(interval) => interval,
-            Pace::Automatic => {
-                (last.cost * PERIOD_PER_COST).saturating_sub(last.took).clamp(SHORTEST, LONGEST)
-            }
+    pub fn interval(&self, pace: Pace, now: Instant) -> Duration {
+        if let Pace::Fixed(interval) = pace {
+            return interval;
         }
+        let Timing { took, cost } = self.last_checkpoint;
+        let usual = (cost * PERIOD_PER_COST).saturating_sub(took).clamp(SHORTEST, LONGEST);
+        let Some(between_failures) = (now - self.times[0]).checked_div(self.times.len() as u32 - 1)
+        else {
+            return usual;
+        };
+        // Young's period, at which saving costs as much as the work that failures undo.
+        let period = (2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt();
+        // A checkpoint that seems to cost nothing is still not worth taking to save under 2%.
+        let least = SHORTEST_AMID_FAILURES.max(between_failures / 25);
+        Duration::from_secs_f64(period).saturating_sub(took).max(least).min(usual)
     }
 }
 
@@ -52,15 +85,34 @@ impl Pace {
 mod tests {
     use super::*;
 
+    /// All in seconds.
+    fn interval(pace: Pace, times: [u64; 2], failures: &[u64], now: u64) -> u64 {
+        let (start, [took, cost]) = (Instant::now(), times.map(Duration::from_secs));
+        let mut experience = Experience::since(start);
+        experience.last_checkpoint = Timing { took, cost };
+        failures.iter().for_each(|&it| experience.note_failure(start + Duration::from_secs(it)));
+        experience.interval(pace, start + Duration::from_secs(now)).as_secs()
+    }
+
     #[test]
     fn only_an_automatic_pace_follows_the_cost() {
         let after = |pace: Pace| {
-            [[0, 0], [10, 10], [100, 10], [100, 2], [1000, 1000]].map(|times| {
-                let [took, cost] = times.map(Duration::from_secs);
-                pace.interval_after(Timing { took, cost }).as_secs()
-            })
+            [[0, 0], [10, 10], [100, 10], [100, 2], [1000, 1000]]
+                .map(|it| interval(pace, it, &[], 0))
         };
         assert_eq!(after(Pace::Automatic), [60, 190, 100, 60, 3600]);
         assert_eq!(after(Pace::Fixed(Duration::from_secs(5))), [5; 5]);
+    }
+
+    #[test]
+    fn failures_shorten_an_automatic_interval_until_they_cease() {
+        let auto = |times, failures: &[u64], now| interval(Pace::Automatic, times, failures, now);
+        assert_eq!(auto([0, 0], &[25], 25), 5);
+        assert_eq!(auto([0, 0], &[25], 3600), 60);
+        assert_eq!(auto([30, 30], &[1500, 3000], 3000), 270);
+        assert_eq!(auto([30, 30], &[1500, 1501, 1502, 3000], 3000), 270);
+        assert_eq!(auto([30, 30], &[1500, 3000], 30_000), 570);
+        assert_eq!(auto([1, 1], &[30_000, 30_050, 30_100, 30_150, 30_200], 30_200), 9);
+        assert_eq!(interval(Pace::Fixed(LONGEST), [0, 0], &[25], 25), 3600);
     }
 }

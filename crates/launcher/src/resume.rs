@@ -15,7 +15,8 @@ use crate::control::JobDir;
 use crate::outlets::Outlets;
 use crate::pool::Pool;
 use crate::record::{self, Deposed, JobRecord, Keeper, Predecessor, Register};
-use crate::{Nodes, Recipe, Site, commit, earlier, tell_user};
+use crate::vigil::Vigil;
+use crate::{Nodes, Recipe, Site, commit, deputy, earlier, tell_user};
 
 const STANDBY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a standby that finds a finished job waits for the next.
@@ -33,6 +34,8 @@ pub enum Source {
     Record,
     /// The record, once its launcher has fallen silent.
     Standby,
+    /// The record, if it is still held by this launcher, which a deputy has found to be lost.
+    Deputy(u64),
     /// The nodes' stores, since the record is gone.
     Copies(Option<JobId>),
 }
@@ -60,11 +63,26 @@ pub(crate) struct Unrestorable(pub Error);
 
 /// Like [`run`](crate::run()), it returns the program's exit status.
 pub fn resume(resumption: &Resumption, site: &Site) -> Result<u8> {
+    let outcome = take_over_and_lead(resumption, site);
+    if matches!(resumption.source, Source::Deputy(_))
+        && !outcome.as_ref().is_err_and(Error::is::<Deposed>)
+    {
+        deputy::end_allocation();
+    }
+    outcome
+}
+
+fn take_over_and_lead(resumption: &Resumption, site: &Site) -> Result<u8> {
     let outlets = Outlets::open(site, JobDir::enter)?;
     let mut has_waited = false;
     loop {
         match take_over(resumption, site, &mut has_waited) {
-            Ok(Takeover::Won(claim)) => return claim.lead(outlets, site),
+            Ok(Takeover::Won(claim)) => {
+                if let Source::Deputy(_) = resumption.source {
+                    deputy::take_office(site)?;
+                }
+                return claim.lead(outlets, site);
+            }
             Ok(Takeover::TooLate(status)) => {
                 tell_user(format_args!("the job has already finished, with status {status}"));
                 return Ok(status);
@@ -87,7 +105,8 @@ pub fn resume(resumption: &Resumption, site: &Site) -> Result<u8> {
 fn take_over(resumption: &Resumption, site: &Site, has_waited: &mut bool) -> Result<Takeover> {
     let mut register = locate(site)?;
     let (version, mut record) = match resumption.source {
-        Source::Record => find_vacant(&register)?,
+        Source::Record => deputy::dismiss(site, &register).and_then(|()| find_vacant(&register))?,
+        Source::Deputy(lost) => deputy::find_left_by(lost, &register)?,
         Source::Standby => stand_by(&mut register, site, has_waited)?,
         Source::Copies(job) => {
             let found = record::look(&register)?.0;
@@ -193,8 +212,13 @@ impl Claim {
     fn lead(self, outlets: Outlets, site: &Site) -> Result<u8> {
         let site = &Site { is_successor: true, ..site.clone() };
         let Claim { keeper, pool, predecessor, former, recipe, made_at } = self;
-        outlets.lead(site, &keeper, *pool, Some(&former), |pool| {
-            let opened = commit::reopen(&keeper, pool, false);
+        outlets.lead(site, &keeper, *pool, Some(&former), |pool, board| {
+            let opened = commit::reopen(
+                &keeper,
+                pool,
+                false,
+                &mut Vigil::begin(board, site.max_wait, false),
+            );
             if opened.is_err() && commit::is_closed(pool, &keeper.record()) {
                 let why = anyhow!("the job has already finished, but could not record its status");
                 return Err(Unrestorable(why).into());

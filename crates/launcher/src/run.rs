@@ -58,8 +58,8 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
         lacks_facts: false,
     };
     let keeper = Keeper::claim(register, expected, record, site)?;
-    let outcome =
-        outlets.lead(site, &keeper, pool, None, |pool| Ok(commit::begin(&keeper, pool, members)));
+    let outcome = outlets
+        .lead(site, &keeper, pool, None, |pool, _| Ok(commit::begin(&keeper, pool, members)));
     // A commit that failed may have counted all the same, and the process must not run twice.
     if site.adoptee.as_ref().is_some_and(|it| !it.is_handed_over()) {
         let _ = keeper.update(|record| record.exit_status = Some(OWN_FAILURE));

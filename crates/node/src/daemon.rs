@@ -21,9 +21,9 @@ use tessellate_net::{Credentials, Gate, Hatch, Purpose, Seat, Session};
 use tessellate_store::Store;
 use tessellate_sys::process::pid_space;
 
-use crate::child;
 use crate::tenancy::{Claim, Ending, GRACE, Processes, SILENCE_LIMIT, Started};
 use crate::wards::Wards;
+use crate::{child, lifeline};
 
 const SECOND: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 const REMEMBERED_ENDINGS: usize = 16;
@@ -84,6 +84,9 @@ pub fn serve(
                 let _ = thread::Builder::new().spawn(move || {
                     tessellate_doctor::answer(session, &daemon.credentials, daemon.store.as_ref())
                 });
+            }
+            (Purpose::Lifeline, session) => {
+                let _ = thread::Builder::new().spawn(move || lifeline::serve(session));
             }
             (Purpose::Control, session) => {
                 let daemon = daemon.clone();

@@ -9,10 +9,11 @@
 //! The worker lives no longer than that daemon, and only briefly without such a
 //! connection. Calls for a worker are authenticated by the daemon and then handed over whole, so
 //! the daemon is on no message's path. It serves the node's store too. It knows nothing of pages
-//! or threads.
+//! or threads. Over a [`lifeline`] it tells each launcher of its signals, and misses one that is lost.
 
 mod child;
 mod daemon;
+pub mod lifeline;
 mod local;
 mod tenancy;
 mod wards;

@@ -12,7 +12,7 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use tessellate_net::Credentials;
 use tessellate_store::Store;
 
-use crate::{child, serve};
+use crate::{child, lifeline, serve};
 
 /// Killed when this is dropped, or when the thread that started it ends.
 pub struct LocalDaemon {
@@ -44,12 +44,13 @@ impl Drop for LocalDaemon {
 /// For `tessellate local-node`.
 pub fn serve_local() -> Result<Infallible> {
     // It may be sent to the launcher's whole tree of processes.
-    tessellate_sys::outsiders::ignore(&[rustix::process::Signal::TERM.as_raw()]);
+    tessellate_sys::outsiders::ignore(&[lifeline::WARNING]);
     let ((credentials, cores, path), listener, _) =
         child::report_to_parent::<(Credentials, Vec<usize>, OsString)>()?;
     let mut set = CpuSet::new();
     cores.into_iter().for_each(|core| set.set(core));
     sched_setaffinity(None, &set).context("cannot pin the node to its cores")?;
+    lifeline::report_signals(&[])?;
     let store = Store::stand_in(path.as_ref(), credentials.clone())
         .with_context(|| format!("cannot use {}", path.display()))?;
     serve(listener.context("no port was handed over")?.into(), credentials, Some(store))

@@ -26,6 +26,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tessellate_hosts::slurm;
 use tessellate_launcher::{Stopped, tell_user};
 use tessellate_net::{Credentials, Key};
+use tessellate_node::lifeline;
 use tessellate_origin::CannotRun;
 use tessellate_store::{Machine, Store};
 use tessellate_types::{NodeId, OWN_FAILURE, Tid};
@@ -126,6 +127,10 @@ fn execute(command: Command) -> Result<u8> {
             match tessellate_hosts::serve_agent(launcher, detach)? {}
         }
         Command::GuardPipeline { line, detach } => slurm::serve_guard(&line, detach)?,
+        Command::Sentry { wrapper } => slurm::serve_sentry(wrapper)?,
+        Command::Deputy { succession, key } => {
+            tessellate_launcher::serve_deputy(&succession, key.as_deref())?
+        }
         Command::Sweep { doomed, status } => {
             venue::sweep(&doomed);
             return Ok(status);
@@ -152,6 +157,7 @@ fn serve(address: &str, key: &Path, store: Option<&Path>, machine: Option<String
     let listener = TcpListener::bind(address).with_context(|| {
         format!("cannot listen on {address} (give --listen a free port here, like 0.0.0.0:7740)")
     })?;
+    lifeline::use_key(key).and_then(|()| lifeline::end_when_released())?;
     tell_user(format_args!("listening on {}", listener.local_addr()?));
     match tessellate_node::serve(listener, credentials, store)? {}
 }

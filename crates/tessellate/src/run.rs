@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::num::NonZeroU16;
 use std::path::{self, Path, PathBuf};
+use std::time::Duration;
 use std::{env, io, panic, process};
 
 use anyhow::{Context, Result, ensure};
@@ -21,6 +22,9 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
         return launch(arguments, Some(run));
     }
     pipeline::guard(&arguments.stopping, &mut arguments.launching)?;
+    if !arguments.binary.is_empty() && arguments.launching.agent.is_none() {
+        tessellate_hosts::slurm::post_sentries()?;
+    }
     arguments.launching.enter_container()?;
     usage::warn_of_late_options(&arguments.command);
     arguments.key.as_deref().inspect(|key| key_file::warn_if_exposed(key));
@@ -34,6 +38,8 @@ fn launch(arguments: RunArguments, run: Option<wrapper::Run>) -> Result<u8> {
     let binary = run.as_ref().map(|it| &it.binary);
     let mut site = site(&arguments)?;
     let is_one_of_many = binary.is_some();
+    // The script is lost with its machine, and nothing would use this run's result.
+    site.wants_deputy &= !is_one_of_many;
     let program = resolve_program(binary.unwrap_or(&arguments.command[0]))?;
     let mut recipe = recipe(arguments, program.into())?;
     let shared_dir = venue::job_dir_for(&recipe, site.job_dir.as_deref());
@@ -76,6 +82,8 @@ pub fn adopt(mut arguments: RunArguments) -> Result<u8> {
     let pid: i32 = pid.context("give the id of a process, as `ps` shows it")?;
     arguments.key.as_deref().inspect(|key| key_file::warn_if_exposed(key));
     let mut site = site(&arguments)?;
+    // Its output is the process's, and not ours.
+    site.wants_deputy = false;
     arguments.command.clear();
     let mut recipe = recipe(arguments, OsString::new())?;
     ensure!(
@@ -112,6 +120,8 @@ fn site(arguments: &RunArguments) -> Result<Site> {
         job_dir: absolute(&arguments.job_dir)?,
         record: arguments.record.clone(),
         stats: arguments.stats.clone(),
+        max_wait: arguments.stopping.max_wait,
+        wants_deputy: arguments.stopping.wants_deputy(&arguments.launching),
         stop_signals: arguments.stopping.signals(),
         watching: arguments.watching.watching(),
         output_is_log: arguments.stopping.output_is_log(&logs),
@@ -146,6 +156,8 @@ pub fn resume(mut arguments: ResumeArguments) -> Result<u8> {
         keep_new_files: arguments.keep_new_files,
         trust_copy: arguments.trust_copy,
         is_standby: arguments.standby,
+        max_wait: arguments.stopping.max_wait.or(arguments.standby.then_some(Duration::MAX)),
+        wants_deputy: arguments.stopping.wants_deputy(&arguments.launching),
         stop_signals: arguments.stopping.signals(),
         watching: arguments.watching.watching(),
         output_is_log: arguments.stopping.output_is_log(&logs),
@@ -154,14 +166,18 @@ pub fn resume(mut arguments: ResumeArguments) -> Result<u8> {
     };
     let local =
         |count| Nodes::Local { count, cores_each: arguments.cores_per_node, slow_link: None };
-    let named = arguments.nodes.map(local).or(hosts(arguments.hosts, arguments.spare));
+    let named = arguments.nodes.map(local).or(hosts(arguments.hosts));
     let resumption = Resumption {
-        nodes: arguments.launching.nodes(named)?,
+        nodes: if arguments.deputy_of.is_some() {
+            None
+        } else {
+            arguments.launching.nodes(named)?
+        },
         key: absolute(&arguments.key)?.map(Into::into),
         memory_per_node: arguments.memory_per_node,
         source: match (arguments.from_copies, arguments.standby) {
             (true, _) => Source::Copies(arguments.job),
-            (_, true) => Source::Standby,
+            (_, true) => arguments.deputy_of.map_or(Source::Standby, Source::Deputy),
             _ => Source::Record,
         },
     };
@@ -199,14 +215,14 @@ fn credentials_from(key: Option<&Path>) -> Result<Credentials> {
     key.map_or_else(|| Ok(Key::generate()), key_file::read).map(credentials)
 }
 
-fn hosts(addresses: Vec<String>, spares: Vec<String>) -> Option<Nodes> {
-    (!addresses.is_empty()).then_some(Nodes::Hosts { addresses, spares })
+fn hosts(addresses: Vec<String>) -> Option<Nodes> {
+    (!addresses.is_empty()).then_some(Nodes::Hosts { addresses, spares: Vec::new() })
 }
 
 fn recipe(arguments: RunArguments, program: OsString) -> Result<Recipe> {
     let (local, fan_out) = (local_nodes(&arguments), fan_out(&arguments));
     let limits = limits(&arguments);
-    let named = hosts(arguments.hosts, arguments.spare).or(arguments.nodes.map(|_| local.clone()));
+    let named = hosts(arguments.hosts).or(arguments.nodes.map(|_| local.clone()));
     let nodes = arguments.launching.nodes(named)?.unwrap_or(local);
     let by_default = (nodes.count() > 1).then_some(Pace::Automatic);
     Ok(Recipe {

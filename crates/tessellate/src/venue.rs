@@ -13,7 +13,9 @@ use anyhow::{Result, ensure};
 use libc::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 use rustix::fs::{Access, access};
 use tessellate_hosts::{Search, slurm};
-use tessellate_launcher::{DEFAULT_JOB_DIRS, Nodes, Recipe, check_job_dir, tell_user};
+use tessellate_launcher::{
+    DEFAULT_JOB_DIRS, Nodes, Recipe, check_job_dir, standing_address, tell_user,
+};
 use tessellate_origin::{ignored_signals, is_set_aside};
 
 use crate::cli::{Launching, Stopping};
@@ -46,12 +48,26 @@ impl Launching {
                     "warning: --nodes uses only this machine: leave it out to use the allocation",
                 );
             }
-            return Ok(named);
+            return self.with_standing_spares(named);
         };
+        venue.set_aside(self.spares.unwrap_or(0), &self.spare)?;
         self.interface.iter().for_each(|interface| venue.choose_network(interface));
         venue.store = self.store.as_ref().map(path::absolute).transpose()?.map(Into::into);
         venue.is_job_dir_replicated = self.job_dir_is_replicated;
         Ok(Some(Nodes::Hired(venue)))
+    }
+
+    fn with_standing_spares(&self, mut nodes: Option<Nodes>) -> Result<Option<Nodes>> {
+        let Some(Nodes::Hosts { addresses, spares }) = &mut nodes else {
+            let has_none = self.spare.is_empty() && self.spares.is_none();
+            ensure!(has_none, "spares are only for --hosts, --hostfile and Slurm");
+            return Ok(nodes);
+        };
+        let members = addresses.len().saturating_sub(self.spares.unwrap_or(0));
+        ensure!(members > 0, "all of the machines would be spares");
+        *spares = addresses.split_off(members);
+        self.spare.iter().try_for_each(|it| standing_address(it).map(|it| spares.push(it)))?;
+        Ok(nodes)
     }
 }
 
@@ -66,6 +82,11 @@ impl Stopping {
         // Slurm's `--signal` warns of the time limit, usually with one of the user's signals.
         let warnings = [SIGUSR1, SIGUSR2].into_iter().filter(|_| slurm::is_in_allocation());
         terminals.chain(warnings).chain([SIGTERM]).collect()
+    }
+
+    /// A daemon is outside any container, and so lacks the program's files.
+    pub fn wants_deputy(&self, launching: &Launching) -> bool {
+        !self.no_standby && launching.agent.is_none()
     }
 
     /// Slurm's log has the script's own lines too, and each submission has a new one.

@@ -10,6 +10,7 @@ pub const STEPS: &[Step] = &[
     Add("JobRecord", "may_lack_store", || Bool(false)),
     Remove("Ledger", &["altered"]),
     Add("Recipe", "script", || Zero),
+    Add("Venue", "spares", || Zero),
     // The origin.
     Remove("SavedFeed", &["acted_at"]),
     Add("SavedFile", "is_own", || Bool(false)),

@@ -2,6 +2,7 @@
 
 mod pipeline;
 mod script;
+mod sentry;
 mod srun;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,8 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 pub use pipeline::{dismiss_guard, serve_guard, start_guard};
 use procfs::process::{Process, Stat};
+pub(crate) use sentry::ScriptWatch;
+pub use sentry::{post_sentries, serve_sentry};
 pub(crate) use srun::{command, deafen};
 
 use crate::{Access, Host, Venue, hostlist};
@@ -128,14 +131,33 @@ pub fn is_in_grace_time() -> bool {
     })
 }
 
-/// Under `--no-kill`, Slurm keeps a job that has lost the node with its script, idle, until its
-/// time limit. Does what Slurm does without that option: requeues the job if it may, or ends it.
-pub(crate) fn end_job_without_script() {
-    let Ok(nodes) = env::var("SLURM_JOB_NODELIST") else { return };
-    if let Some(words) = own_job().and_then(|job| ending_without_script(&job, &nodes)) {
-        // Every daemon may ask, and Slurm refuses all but the first.
-        let _ = Command::new(&words[0]).args(&words[1..]).stdin(Stdio::null()).output();
+/// A command that ends or requeues this job.
+pub struct Ending(Vec<String>);
+
+impl Ending {
+    /// Under `--no-kill`, Slurm keeps a job that has lost the node with its script, idle, until its
+    /// time limit. If this job has, gives what Slurm does without that option.
+    pub fn for_lack_of_script() -> Option<Ending> {
+        ending_without_script(&own_job()?, &env::var("SLURM_JOB_NODELIST").ok()?).map(Ending)
     }
+
+    /// `None` unless this is a batch job that may be requeued.
+    pub fn requeue() -> Option<Ending> {
+        let job = own_job()?;
+        let is_allowed = field(&job, "BatchFlag")? != "0" && field(&job, "Requeue")? != "0";
+        is_allowed.then_some(Ending(vec!["scontrol".into(), "requeue".into(), sole_id(&job)?]))
+    }
+
+    /// Says whether Slurm agreed. Every daemon may ask, and it refuses all but the first.
+    pub fn carry_out(self) -> bool {
+        let said = Command::new(&self.0[0]).args(&self.0[1..]).stdin(Stdio::null()).output();
+        said.is_ok_and(|it| it.status.success())
+    }
+}
+
+/// The nodes that the allocation still has. Slurm never gives back one that it has taken away.
+pub fn nodes_left() -> Option<Vec<String>> {
+    hostlist::expand(field(&own_job()?, "NodeList")?)
 }
 
 fn ending_without_script(job: &str, first_nodes: &str) -> Option<Vec<String>> {

@@ -33,13 +33,17 @@ const TASK_OPTIONS: [&str; 12] = [
 const IGNORES_SIGNALS_FROM: (u32, u32) = (26, 5);
 
 /// A step for each node, so that none shares another's fate.
-pub(crate) fn command(host: &Host, executable: &Path) -> Command {
+pub(crate) fn command(step: &str, host: &Host, executable: &Path) -> Command {
     let mut srun = Command::new("srun");
     srun.args(["--nodes=1", "--ntasks=1", "--nodelist", &host.name]);
     srun.args(host.cores.map(|cores| format!("--cpus-per-task={cores}")));
     srun.args(["--overlap", "--mem=0", "--no-kill", "--kill-on-bad-exit=0", "--mpi=none"]);
     srun.args(can_ignore_signals().then_some("--ignore-signals=HUP,INT,QUIT,TERM,USR1,USR2"));
-    srun.args(["--job-name=tessellate", "--export=ALL", "--chdir=/", "--quiet"]).arg(executable);
+    srun.arg(format!("--job-name={step}"));
+    srun.args(["--export=ALL", "--chdir=/", "--quiet"]).arg(executable);
+    // Otherwise it kills its step when the connection for its input and output is reset. Slurm does
+    // not document this. Where it has no effect, the node is lost and taken back.
+    srun.env("SLURM_PTY_PORT", "0");
     for (name, _) in env::vars_os() {
         if TASK_OPTIONS.iter().any(|option| name.to_string_lossy().starts_with(option)) {
             srun.env_remove(name);

@@ -28,7 +28,8 @@ const RAREST_TRIAL: Duration = Duration::from_secs(60);
 impl Scribe {
     /// The members whose stores are not left out.
     pub fn in_use(&self) -> impl Iterator<Item = &Member> {
-        self.members.iter().filter(|member| !self.out.contains(&member.name))
+        let borrowed = self.borrowed.iter().filter(|_| self.mirrors.is_none());
+        self.members.iter().filter(|member| !self.out.contains(&member.name)).chain(borrowed)
     }
 
     pub fn is_left_out(&self, store: &Member) -> bool {
@@ -38,6 +39,7 @@ impl Scribe {
     /// Asks the stores what they have, and leaves out or takes back whichever it must. Says whether
     /// the others are on two machines, and fails if one is needed and does not answer.
     pub fn check_machines(&mut self) -> Result<bool> {
+        self.return_borrowed_store();
         self.heed_trials();
         self.each_left_out().iter().for_each(|store| self.left_out.review(&self.client, store));
         self.take_back(|scribe, store| !scribe.left_out.contains(&store.name));
@@ -238,7 +240,7 @@ impl Scribe {
         self.leader.use_members(self.in_use().map(|it| it.store.clone()).collect());
     }
 
-    fn on_change(&mut self) {
+    pub(super) fn on_change(&mut self) {
         self.leader.use_members(self.in_use().map(|it| it.store.clone()).collect());
         if let Some(mirrors) = &mut self.mirrors {
             mirrors.drop_from_choice(&self.out);

@@ -1,5 +1,6 @@
 //! Carries out against real stores what [`tessellate_protocol::commit`] decides.
 
+mod borrowing;
 mod bulk;
 mod ending;
 mod fitness;
@@ -20,7 +21,7 @@ pub use ending::{
 pub use landmark::Landmark;
 pub use manifest::{Ending, Manifest, SavedNode, Stage};
 pub use mirrors::{GENERATIONS, room_in_mirrors, room_of};
-pub use opening::{Opened, begin, give_back, reopen};
+pub use opening::{Opened, begin, client, give_back, reopen};
 pub use roll_call::identify;
 pub use salvage::salvage;
 pub use scribe::{Lost, Scribe, is_dropped_connection, is_refusal};

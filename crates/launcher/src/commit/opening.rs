@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use std::{mem, thread};
 
 use anyhow::{Result, bail, ensure};
 use tessellate_store::{self as store, Catalog, Cause, Client, Reader};
@@ -15,12 +15,13 @@ use super::witness::{self, Outdated};
 use super::{Ending, Manifest, Scribe, Stage};
 use crate::pool::{Member, Pool};
 use crate::record::{Deposed, JobRecord, Keeper, encode};
+use crate::vigil::Vigil;
 
-/// How long to wait for nodes or the record to come back, when the job cannot go on without them.
-const OUTAGE_PATIENCE: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Enough for a node that spoils every attempt to be left out.
 const ATTEMPTS: u32 = 5;
+/// Nodes that were away together come back at about the same time.
+const TIME_FOR_STRAGGLERS: Duration = Duration::from_secs(3);
 
 pub struct Opened {
     pub scribe: Scribe,
@@ -60,13 +61,26 @@ pub fn begin(keeper: &Arc<Keeper>, pool: &Pool, members: Vec<Member>) -> Opened 
 
 /// Any later epoch. It fails only if the job cannot go on. `has_run` is whether this launcher has
 /// had threads running.
-pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool, has_run: bool) -> Result<Opened> {
-    let (started, mut failures) = (Instant::now(), 0);
-    let mut has_fallen_silent = false;
+pub fn reopen(
+    keeper: &Arc<Keeper>,
+    pool: &mut Pool,
+    has_run: bool,
+    vigil: &mut Vigil,
+) -> Result<Opened> {
+    let (mut failures, mut absent) = (0, BTreeSet::new());
+    let (mut has_fallen_silent, mut has_allowed_for_stragglers) = (false, false);
     for attempt in 0.. {
         // One that has just been waited for is not waited for long again, at first.
         pool.is_in_haste = attempt == 0 || has_fallen_silent;
         let error = match open(keeper, pool, attempt, None, has_run) {
+            Ok(opened)
+                if vigil.has_been_long()
+                    && pool.vacancies(opened.scribe.members.len()) > 0
+                    && !mem::replace(&mut has_allowed_for_stragglers, true) =>
+            {
+                thread::sleep(TIME_FOR_STRAGGLERS);
+                continue;
+            }
             Ok(opened) => return Ok(opened),
             Err(error) => error,
         };
@@ -87,14 +101,24 @@ pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool, has_run: bool) -> Result<Op
             has_fallen_silent = matches!(cause, Cause::Silent)
                 && culprit.is_some_and(|name| pool.silent.insert(name));
         }
-        if !error.is::<Deposed>() && attempt < ATTEMPTS as usize && pool.stand_in_for_absent() {
+        if error.is::<Deposed>() || error.is::<Outdated>() {
+            return Err(error);
+        }
+        // It may be the network, and then starting a daemon would take long. So the user is told first.
+        let is_outage = 2 * pool.silent.len() > pool.names().len();
+        if is_outage && vigil.has_yet_to_tell() && vigil.awaits_stores(pool, &error) {
             continue;
         }
-        let may_pass = !pool.silent.is_empty() || error.is::<tessellate_record::Error>();
-        let is_worth_waiting = may_pass && started.elapsed() < OUTAGE_PATIENCE;
-        // Waiting uses up none: a machine that comes back refuses calls until its daemon is up.
-        failures += u32::from(!is_worth_waiting && !can_do_without);
-        if error.is::<Deposed>() || error.is::<Outdated>() || failures >= ATTEMPTS {
+        let has_changed = mem::replace(&mut absent, pool.absent.clone()) != absent;
+        if (has_changed || attempt < ATTEMPTS as usize) && pool.stand_in_for_absent() {
+            continue;
+        }
+        // Waiting uses up no attempt.
+        if !can_do_without && vigil.awaits_stores(pool, &error) {
+            continue;
+        }
+        failures += u32::from(!can_do_without);
+        if failures >= ATTEMPTS || vigil.is_cut_short() {
             return Err(error);
         }
         thread::sleep(RETRY_PAUSE);
@@ -129,7 +153,9 @@ fn open(
     stores: Option<&BTreeSet<String>>,
     has_run: bool,
 ) -> Result<Opened> {
+    pool.absent.clear();
     let record = keeper.update(|record| record.standing = record.standing.successor())?;
+    pool.take_on_new_daemons();
     let (client, names) = (client(pool, &record), &record.stores | &pool.names());
     let Answers { present, mut diskless } = roll_call(&client, pool, &names);
     if !keeper.is_trusted() {

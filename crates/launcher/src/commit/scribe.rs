@@ -33,8 +33,12 @@ pub struct Scribe {
     pub members: Vec<Member>,
     /// Set if the members' stores are all in the job's directory, which may be lost.
     pub(super) mirrors: Option<Mirrors>,
+    /// That of a node which is about to join a job on one machine. It counts as a member's.
+    pub(super) borrowed: Option<Member>,
+    /// Some former member has been told in this epoch to delete all that it has.
+    pub(super) has_dismissed: bool,
     /// Other stores that can be reached, and may hold something.
-    formers: Vec<Member>,
+    pub(super) formers: Vec<Member>,
     /// The stores in the job's directory that are no member's. A lost node's has no daemon.
     pub left_behind: Vec<PathBuf>,
     pub(super) keeper: Arc<Keeper>,
@@ -87,6 +91,8 @@ impl Scribe {
             client,
             members,
             mirrors: None,
+            borrowed: None,
+            has_dismissed: false,
             formers,
             left_behind: Vec::new(),
             keeper,
@@ -221,9 +227,17 @@ impl Scribe {
         let first = self.first_for(index);
         let others =
             Vec::from_iter(self.places_from(first).filter(|&it| machine(it) != machine(first)));
-        let other = others[self.turn.checked_rem(others.len())?];
+        let other = match self.turn.checked_rem(others.len()) {
+            Some(turn) => (others[turn], &self.members[others[turn]]),
+            None => (
+                index,
+                self.borrowed
+                    .as_ref()
+                    .filter(|it| self.machines.get(&it.store) != machine(first))?,
+            ),
+        };
         match &self.mirrors {
-            None => Some((other, &self.members[other])),
+            None => Some(other),
             Some(mirrors) => mirrors.for_member(index, self.turn).map(|it| (it.0, &it.1)),
         }
     }
@@ -327,6 +341,7 @@ impl Scribe {
         );
         if let Some(all) = self.leader.dismissal() {
             let formers = mem::take(&mut self.formers);
+            self.has_dismissed |= !formers.is_empty() || !self.left_behind.is_empty();
             self.ask::<()>(formers, Routine::Collect(all.clone()));
             self.left_behind.iter().for_each(|it| Store::sweep_unserved(it, self.client.job, &all));
         }

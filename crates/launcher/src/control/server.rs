@@ -3,7 +3,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -26,9 +26,9 @@ use super::{
     DEFAULT_JOB_DIRS, Directory, LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status,
     check_job_dir,
 };
-use crate::board::{Board, Wish};
-use crate::{Nodes, tell_user};
-use crate::{pool, record};
+use crate::board::{Board, Joiner, Wish};
+use crate::steward::Applicant;
+use crate::{deputy, pool, record, tell_user};
 
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(30);
 const BETWEEN_NOTES: Duration = Duration::from_secs(2);
@@ -87,6 +87,7 @@ impl JobDir {
         };
         let is_ours = |name: &str| {
             [SOCKET, seal::NAME, record::POINTER, record::SUBDIRECTORY].contains(&name)
+                || deputy::FILES.contains(&name)
                 || is_note(name)
                 || is_undo(name)
                 || pool::is_local(name)
@@ -112,7 +113,11 @@ impl JobDir {
             let (name, path) = entry.map(|it| (it.file_name(), it.path()))?;
             if name.to_str().is_some_and(is_undo) {
                 fs::remove_dir_all(path)?;
-            } else if [SOCKET, LAST_STATUS, LAST_LIVE].iter().any(|it| name == *it) {
+            } else if [SOCKET, LAST_STATUS, LAST_LIVE]
+                .iter()
+                .chain(&deputy::FILES)
+                .any(|it| name == *it)
+            {
                 fs::remove_file(path)?;
             }
         }
@@ -208,9 +213,13 @@ impl Control {
         send(client, &outcome.map_err(|why| format!("{why:#}")))
     }
 
+    fn check_takes_checkpoints(&self) -> Result<()> {
+        let pace = self.board.keeper.record().recipe.checkpoint_every;
+        pace.map(drop).context("the job takes no checkpoints: see --checkpoint-every")
+    }
+
     fn order(&self, wish: Result<Wish>) -> Result<String> {
-        let takes_checkpoints = self.board.keeper.record().recipe.checkpoint_every.is_some();
-        ensure!(takes_checkpoints, "the job takes no checkpoints: see --checkpoint-every");
+        self.check_takes_checkpoints()?;
         self.board.order(wish?).recv()?.map_err(|why| anyhow!(why))
     }
 
@@ -221,20 +230,16 @@ impl Control {
     }
 
     fn wish_to_join(&self, host: Option<String>) -> Result<Wish> {
+        self.check_takes_checkpoints()?;
+        let (reply, enlisted) = mpsc::channel();
+        self.board.applicants.lock().push(Applicant(host, reply));
+        self.board.job().inspect(|job| job.call_steward());
+        let (name, label, post) = enlisted.recv()??;
+        let daemon = post.summon().with_context(|| format!("cannot use {label}"))?;
         let record = self.board.keeper.record();
-        match (&host, record.recipe.nodes) {
-            (_, Nodes::Hired(_)) => {
-                bail!("stop the job with SIGTERM, and run it again on more nodes")
-            }
-            (None, Nodes::Local { .. }) => {}
-            (None, Nodes::Hosts { .. }) => bail!("say which host is to join"),
-            (Some(_), Nodes::Local { .. }) => bail!("the job's nodes are local: name no host"),
-            (Some(host), Nodes::Hosts { .. }) => {
-                Client::new(self.credentials.clone(), record.job, record.standing.epoch)
-                    .list(host)?;
-            }
-        }
-        Ok(Wish::Join(host))
+        Client::new(self.credentials.clone(), record.job, record.standing.epoch)
+            .list(&daemon.address)?;
+        Ok(Wish::Join(Joiner { name, label, daemon }))
     }
 
     fn place(&self, nodes: u16) -> Result<()> {

@@ -39,6 +39,8 @@ pub enum Event {
     Heartbeats(Vec<NodeId>),
     Loaded(NodeId, Result<BTreeSet<(Segment, String)>, String>),
     Committed,
+    /// It is the [steward](crate::steward)'s turn.
+    Tend,
     /// Its checkpoint is committed, and the threads are still stopped.
     Regroup(Arc<Order>),
     Halt(anyhow::Error),
@@ -152,6 +154,10 @@ impl Job {
         if let Some(post) = &*self.post.lock() {
             let _ = post.answers.send(None);
         }
+    }
+
+    pub fn call_steward(&self) {
+        self.report(Event::Tend);
     }
 
     pub fn is_traced(&self) -> bool {

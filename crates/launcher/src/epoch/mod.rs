@@ -10,6 +10,7 @@ mod start;
 mod supervisor;
 
 use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
@@ -36,6 +37,7 @@ const MAX_IO_THREADS: usize = 4;
 /// How long to wait for the workers' figures: at the end of the job, and when it must go on.
 const FIGURES_PATIENCE: Duration = Duration::from_secs(10);
 const FIGURES_HASTE: Duration = Duration::from_millis(200);
+const BETWEEN_TENDINGS: Duration = Duration::from_millis(250);
 
 pub enum End {
     /// The program ended with this status. Its held output is still in the origin.
@@ -147,11 +149,20 @@ fn show(driver: &Driver, members: &[Member], fleet: &Fleet) {
     scene.nodes = nodes.collect();
 }
 
-fn watch(driver: &mut Driver, job: &Job, supervisor: &mut Supervisor) -> Result<End> {
+fn watch(driver: &mut Driver, job: &Arc<Job>, supervisor: &mut Supervisor) -> Result<End> {
+    if driver.can_recover() {
+        let job = Arc::downgrade(job);
+        thread::Builder::new().name("steward".into()).spawn(move || {
+            while job.upgrade().filter(|it| it.is_current()).map(|it| it.call_steward()).is_some() {
+                thread::sleep(BETWEEN_TENDINGS);
+            }
+        })?;
+    }
     loop {
         match supervisor.next()? {
             Event::Ended(status) => return Ok(End::Exited(status, job.origin().clone())),
             Event::Regroup(order) => return Ok(End::Regroup(order)),
+            Event::Tend => driver.tend(),
             Event::Committed => driver.on_commit(),
             _ => return Err(out_of_turn()),
         }

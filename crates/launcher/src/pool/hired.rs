@@ -6,22 +6,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::env;
-use std::io::ErrorKind;
-use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use tessellate_hosts::{Access, Crew, Daemon, Failure, Host, Shelf, Venue};
 use tessellate_net::Credentials;
-use tessellate_store::{Store, at_each};
+use tessellate_store::Store;
 
 use super::Name;
 use super::local::{self, is_local};
+use super::post::Starter;
 use crate::state_files::StateFiles;
 use crate::{Site, tell_user};
 
-const KNOCK_PATIENCE: Duration = Duration::from_secs(5);
 const MIRROR_PREFIX: &str = "the disk of ";
 /// For a job whose hosts have no room for the second copy.
 pub const OTHER_PLACES: &str = "give --store DIR to keep both copies on a disk that each node has, \
@@ -30,16 +29,18 @@ pub const OTHER_PLACES: &str = "give --store DIR to keep both copies on a disk t
 
 pub struct Hired {
     crew: Crew,
-    /// Those that answered, each with its own store's name.
+    new_crew: Arc<dyn Fn() -> Result<Crew> + Send + Sync>,
+    /// Each with its own store's name.
     hosts: Vec<(Name, Host)>,
     shelves: BTreeMap<Name, Shelf>,
+    /// The last of each host that has had one.
+    pub daemons: BTreeMap<Name, Daemon>,
+    /// Those of the daemons and their mirrors, and of stores that no host of ours has for its own.
     addresses: BTreeMap<Name, String>,
     /// Second daemons, for stores in the job's directory whose own have stopped answering.
     stand_ins: BTreeMap<Name, String>,
     /// The mirror beside each store that has one. `None` if the job needs none.
     pub mirrors: Option<BTreeMap<Name, Name>>,
-    /// Why these have no store on their own disks.
-    pub store_failures: BTreeMap<Name, String>,
     job_dir: Option<PathBuf>,
 }
 
@@ -54,37 +55,40 @@ impl Hired {
         let state = StateFiles::of_user().ok().map(|it| it.directory().to_owned());
         let places = [site.job_dir.clone().or_else(|| env::current_dir().ok()), state];
         let (access, signals) = (venue.access.clone(), site.stop_signals.clone());
-        let mut crew = Crew::new(access, credentials, signals, places.into_iter().flatten())?;
-        let job_dir = site.job_dir.clone().filter(|_| needs_stores);
-        let place = |(number, host): (usize, &Host)| match (&venue.store, &job_dir) {
-            (None, Some(job_dir)) => {
-                let shelf = if venue.has_mirrors() { Shelf::Mirrored } else { Shelf::Shared };
-                (local::name_of(number), shelf(job_dir.join(local::name_of(number)).into()))
-            }
-            (Some(disk), Some(_)) => (name_of(host), Shelf::own(disk.as_ref(), host)),
-            (_, None) => (name_of(host), Shelf::None),
+        let new_crew = Arc::new(move || {
+            let places = places.iter().flatten().cloned();
+            Crew::new(access.clone(), credentials.clone(), signals.clone(), places)
+        });
+        let (crew, job_dir) = (new_crew()?, site.job_dir.clone().filter(|_| needs_stores));
+        let mirrors = (venue.has_mirrors() && job_dir.is_some()).then(BTreeMap::new);
+        let (hosts, shelves, daemons, addresses, stand_ins) = Default::default();
+        let mut hired = Hired {
+            crew,
+            new_crew,
+            hosts,
+            shelves,
+            daemons,
+            addresses,
+            stand_ins,
+            mirrors,
+            job_dir,
         };
-        let (names, shelves): (Vec<_>, Vec<_>) = venue.hosts.iter().enumerate().map(place).unzip();
-        let answers = crew.hire(&Vec::from_iter(venue.hosts.iter().zip(shelves.clone())))?;
-        let shelves = names.iter().cloned().zip(shelves).collect();
+        let add = |(number, host)| hired.add(venue, host, local::name_of(number));
+        let names = Vec::from_iter(venue.hosts.iter().enumerate().map(add));
+        let posts = hired.hosts.iter().map(|(name, host)| (host, hired.shelves[name].clone()));
+        let answers = hired.crew.hire(&Vec::from_iter(posts))?;
 
-        let (hosts, addresses, stand_ins, mirrors, store_failures) = Default::default();
-        let mut hired =
-            Hired { crew, hosts, shelves, addresses, stand_ins, mirrors, store_failures, job_dir };
         // An allocation still lists the nodes that it has lost.
+        let answered = answers.iter().flatten().count();
         let can_do_without = (site.may_lack_hosts || matches!(venue.access, Access::Srun))
-            && answers.iter().any(Result::is_ok);
-        let (mut started, mut daemons) = (Vec::new(), Vec::new());
-        for ((host, name), answer) in venue.hosts.iter().zip(names).zip(answers) {
+            && answered > 0
+            || answered + venue.spares >= names.len();
+        let mut started = Vec::new();
+        for ((host, name), answer) in venue.hosts.iter().zip(&names).zip(answers) {
             match answer {
                 Ok(daemon) => {
-                    hired.hosts.push((name.clone(), host.clone()));
-                    hired.addresses.insert(name.clone(), daemon.address.clone());
-                    hired
-                        .store_failures
-                        .extend(daemon.store_failure.clone().map(|why| (name.clone(), why)));
-                    started.push(name);
-                    daemons.push(daemon);
+                    hired.take_on(name, daemon);
+                    started.push(name.clone());
                 }
                 Err(Failure::Absent(why)) if can_do_without => {
                     tell_user(format_args!("warning: going without {}: {why}", host.name));
@@ -96,29 +100,77 @@ impl Hired {
             }
         }
         hired.check_addresses(&started)?;
-        if venue.has_mirrors() && hired.job_dir.is_some() {
-            let found = hired.find_mirrors(&daemons);
-            // One host takes no checkpoints, and a job that has lost hosts is better off going on.
-            if started.len() > 1 && !site.may_lack_hosts {
-                found?;
-            }
+        // One host takes no checkpoints, and a job that has lost hosts is better off going on.
+        if started.len() > 1 && !site.may_lack_hosts {
+            hired.check_mirrors()?;
         }
-        Ok((hired, started))
+        Ok((hired, names))
     }
 
-    /// Fails if there is none. `daemons` are in the order of the hosts.
-    fn find_mirrors(&mut self, daemons: &[Daemon]) -> Result<()> {
-        let (mirrors, mut lack) = (self.mirrors.insert(BTreeMap::new()), "");
-        let daemons = Vec::from_iter(daemons);
-        for ((name, host), daemon) in self.hosts.iter().zip(&daemons) {
-            match daemon.mirror.as_ref().expect("it was ordered") {
-                Ok(address) => drop(self.addresses.insert(mirror_of(host), address.clone())),
-                Err(why) => lack = why,
+    /// `store` is the name that it has if its store is in the job's directory.
+    fn add(&mut self, venue: &Venue, host: &Host, store: Name) -> Name {
+        let (shelf, name) = match (&venue.store, &self.job_dir) {
+            (None, Some(job_dir)) => {
+                let shelf = if venue.has_mirrors() { Shelf::Mirrored } else { Shelf::Shared };
+                (shelf(job_dir.join(&store).into()), store)
             }
-            mirrors.extend(daemon.mirror_among(&daemons).map(|_| (name.clone(), mirror_of(host))));
+            (Some(disk), Some(_)) => (Shelf::own(disk.as_ref(), host), name_of(host)),
+            (_, None) => (Shelf::None, name_of(host)),
+        };
+        self.hosts.push((name.clone(), host.clone()));
+        self.shelves.insert(name.clone(), shelf);
+        name
+    }
+
+    /// The node on this host. If there is none, it makes one that has no daemon yet.
+    pub fn enlist(&mut self, venue: &Venue, host: &str) -> Result<Name> {
+        let is_named = |it: &&(Name, Host)| host.split_whitespace().next() == Some(&it.1.name);
+        if let Some((name, _)) = self.hosts.iter().find(is_named) {
+            return Ok(name.clone());
         }
+        let taken = local::stores_in(self.job_dir.as_ref().expect("it takes checkpoints"))?;
+        let is_free = |name: &Name| !taken.contains(name) && !self.shelves.contains_key(name);
+        let store = (0..).map(local::name_of).find(is_free).expect("there is no last number");
+        Ok(self.add(venue, &venue.newcomer(host)?, store))
+    }
+
+    pub fn starter(&self, name: &Name) -> Starter {
+        let (host, shelf) =
+            (self.host(name).expect("it is ours").clone(), self.shelves[name].clone());
+        let (new_crew, mut kept) = (self.new_crew.clone(), None);
+        Box::new(move || {
+            match kept.insert(new_crew()?).hire(&[(&host, shelf.clone())])?.remove(0) {
+                Ok(daemon) => Ok(daemon),
+                Err(Failure::Absent(why) | Failure::Unfit(why)) => bail!(why),
+            }
+        })
+    }
+
+    /// From now on, this is the node's daemon.
+    pub fn take_on(&mut self, name: &Name, daemon: Daemon) {
+        let mirror = mirror_of(&self.host(name).expect("it is ours").name);
+        self.addresses.insert(name.clone(), daemon.address.clone());
+        self.addresses.extend(daemon.mirror.clone().and_then(|it| Some((mirror, it.ok()?))));
+        self.stand_ins.remove(name);
+        self.daemons.insert(name.clone(), daemon);
+
+        let all = Vec::from_iter(self.daemons.values());
+        let beside = |(name, host): &(Name, Host)| {
+            self.daemons
+                .get(name)?
+                .mirror_among(&all)
+                .map(|_| (name.clone(), mirror_of(&host.name)))
+        };
+        if let Some(mirrors) = &mut self.mirrors {
+            *mirrors = self.hosts.iter().filter_map(beside).collect();
+        }
+    }
+
+    fn check_mirrors(&self) -> Result<()> {
+        let lack =
+            self.daemons.values().find_map(|it| it.mirror.clone()?.err()).unwrap_or_default();
         ensure!(
-            !mirrors.is_empty(),
+            self.mirrors.as_ref().is_none_or(|mirrors| !mirrors.is_empty()),
             "a checkpoint needs a second copy away from the job's directory, and no node has a disk \
              for that ({lack}): {OTHER_PLACES}"
         );
@@ -130,42 +182,22 @@ impl Hired {
         let Some(job_dir) = &self.job_dir else { return Ok(()) };
         let mut names = local::stores_in(job_dir)?;
         names.retain(|name| is_wanted(name) && !self.addresses.contains_key(name));
-        let served = self.serve(names, &BTreeSet::new())?;
-        self.addresses.extend(served);
+        for (name, address) in self.serve(names, &BTreeSet::new())? {
+            match self.shelves.contains_key(&name) {
+                true => self.stand_ins.insert(name, address),
+                false => self.addresses.insert(name, address),
+            };
+        }
         Ok(())
     }
 
     /// Has the hosts that are left serve the stores of the `absent`, if those are in the job's directory.
     pub fn stand_in_for(&mut self, absent: &BTreeSet<Name>) -> Result<bool> {
-        let names =
-            absent.iter().filter(|name| is_local(name) && self.addresses.contains_key(*name));
+        let names = absent.iter().filter(|name| is_local(name) && self.address(name).is_some());
         let served = self.serve(names.cloned().collect(), absent)?;
         let has_helped = !served.is_empty();
         self.stand_ins.extend(served);
         Ok(has_helped)
-    }
-
-    /// Starts new daemons for those of the `wanted` whose machines are up and have none, as after a
-    /// reset of the connection of their `srun` or `ssh`. Says whether any has started.
-    pub fn replace_dead(&mut self, wanted: &[Name]) -> Result<bool> {
-        let hosts = Vec::from_iter(self.hosts.iter().filter(|(name, _)| wanted.contains(name)));
-        let addresses = Vec::from_iter(hosts.iter().map(|(name, _)| &self.addresses[name]));
-        let are_dead = at_each(&addresses, refuses_calls);
-        let dead = Vec::from_iter(hosts.into_iter().zip(are_dead).filter(|it| it.1).map(|it| it.0));
-        let posts = dead.iter().map(|(name, host)| (host, self.shelves[name].clone()));
-        let answers = self.crew.hire(&Vec::from_iter(posts))?;
-        let mut started = Vec::new();
-        for ((name, host), answer) in dead.into_iter().zip(answers) {
-            let Ok(daemon) = answer else { continue };
-            self.addresses.insert(name.clone(), daemon.address);
-            self.addresses.extend(daemon.mirror.and_then(|it| Some((mirror_of(host), it.ok()?))));
-            self.stand_ins.remove(name);
-            started.push(&*host.name);
-        }
-        if !started.is_empty() {
-            tell_user(format_args!("started new daemons on {}", started.join(", ")));
-        }
-        Ok(!started.is_empty())
     }
 
     pub fn stand_in(&self, name: &Name) -> Option<String> {
@@ -176,12 +208,13 @@ impl Hired {
     /// Slurm would not let us on hosts that the job has left.
     pub fn recall_former_stores(&mut self, venue: &Venue, stores: &[&Name]) -> Result<()> {
         let formers = venue.former_hosts.iter().filter(|_| matches!(venue.access, Access::Ssh(_)));
-        let posts = self.hosts.iter().map(|(_, host)| host).chain(formers).flat_map(|host| {
+        let hosts = Vec::from_iter(self.started().map(|it| it.1.clone()));
+        let posts = hosts.iter().chain(formers).flat_map(|host| {
             let own = venue
                 .store
                 .iter()
                 .map(move |disk| (name_of(host), (host, Shelf::own(disk.as_ref(), host))));
-            own.chain([(mirror_of(host), (host, Shelf::Mirror))])
+            own.chain([(mirror_of(&host.name), (host, Shelf::Mirror))])
         });
         let (names, posts): (Vec<_>, Vec<_>) = posts
             .filter(|(name, _)| stores.contains(&name) && !self.addresses.contains_key(name))
@@ -196,45 +229,45 @@ impl Hired {
         let Some(job_dir) = &self.job_dir else { return Ok(Vec::new()) };
         let shelves = names.iter().map(|name| Shelf::Shared(job_dir.join(name).into()));
         let is_up = |name: &Name| !absent.contains(name) && !self.stand_ins.contains_key(name);
-        let hosts = self.hosts.iter().filter(|(name, _)| is_up(name)).map(|(_, host)| host).cycle();
-        let answers = self.crew.hire(&Vec::from_iter(hosts.zip(shelves)))?;
+        let hosts =
+            Vec::from_iter(self.started().filter(|(name, _)| is_up(name)).map(|it| it.1.clone()));
+        let answers = self.crew.hire(&Vec::from_iter(hosts.iter().cycle().zip(shelves)))?;
         Ok(served(names.into_iter(), answers))
     }
 
+    fn started(&self) -> impl Iterator<Item = &(Name, Host)> {
+        self.hosts.iter().filter(|(name, _)| self.daemons.contains_key(name))
+    }
+
     pub fn names(&self) -> impl Iterator<Item = &Name> {
-        self.addresses.keys()
+        self.addresses.keys().chain(self.stand_ins.keys())
     }
 
-    pub fn host(&self, name: &Name) -> Option<&str> {
-        self.hosts.iter().find(|it| it.0 == *name).map(|it| &*it.1.name)
-    }
-
-    /// A drained host may be shut down, which sends its daemons `SIGTERM`.
-    pub fn excuse(&self, name: &Name, is_excused: bool) {
-        self.host(name).inspect(|host| self.crew.excuse(host, is_excused));
+    pub fn host(&self, name: &Name) -> Option<&Host> {
+        self.hosts.iter().find(|it| it.0 == *name).map(|it| &it.1)
     }
 
     pub fn address(&self, name: &Name) -> Option<String> {
-        self.addresses.get(name).cloned()
+        self.addresses.get(name).or(self.stand_ins.get(name)).cloned()
     }
 
     /// Ends the daemons, and removes their stores from the job's directory.
     pub fn clean(self) {
+        let shared = Vec::from_iter(self.names().filter(|name| is_local(name)).cloned());
         drop(self.crew);
         let Some(job_dir) = self.job_dir else { return };
-        let shared = self.addresses.keys().filter(|name| is_local(name));
-        shared.for_each(|name| Store::demolish(&job_dir.join(name)));
+        shared.iter().for_each(|name| Store::demolish(&job_dir.join(name)));
     }
 
     fn check_addresses(&self, names: &[Name]) -> Result<()> {
         let is_loopback = |name: &Name| {
             self.addresses[name].parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback())
         };
-        if let Some(place) = names.iter().position(is_loopback) {
+        if let Some(host) = names.iter().find(|it| is_loopback(it)).and_then(|it| self.host(it)) {
             ensure!(
                 names.iter().all(is_loopback),
                 "the other nodes cannot reach {} on loopback: give it address=IP in the host file",
-                self.hosts[place].1.name
+                host.name
             );
         }
         Ok(())
@@ -248,20 +281,12 @@ fn served(
     names.zip(answers).filter_map(|(name, answer)| Some((name, answer.ok()?.address))).collect()
 }
 
-/// A machine that is down does not even refuse.
-fn refuses_calls(address: &str) -> bool {
-    let knock = |it| TcpStream::connect_timeout(&it, KNOCK_PATIENCE).map_err(|why| why.kind());
-    let answers = Vec::from_iter(address.to_socket_addrs().into_iter().flatten().map(knock));
-    answers.iter().all(Result::is_err)
-        && answers.iter().any(|it| matches!(it, Err(ErrorKind::ConnectionRefused)))
-}
-
 fn name_of(host: &Host) -> Name {
     format!("host-{}", host.name)
 }
 
-fn mirror_of(host: &Host) -> Name {
-    format!("{MIRROR_PREFIX}{}", host.name)
+pub fn mirror_of(host: &str) -> Name {
+    format!("{MIRROR_PREFIX}{host}")
 }
 
 pub fn is_mirror(name: &str) -> bool {

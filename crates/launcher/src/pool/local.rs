@@ -1,4 +1,4 @@
-//! The daemons that a launcher starts on its own host. One that dies stays dead, as a machine would.
+//! The daemons that a launcher starts on its own host.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -6,10 +6,12 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use tessellate_hosts::Daemon;
 use tessellate_net::Credentials;
 use tessellate_node::LocalDaemon;
 use tessellate_store::Store;
 
+use super::post::Starter;
 use super::scratch::Scratch;
 use super::{Name, cores};
 
@@ -17,7 +19,10 @@ const STORE_PREFIX: &str = "node-";
 
 pub struct Locals {
     credentials: Credentials,
-    daemons: BTreeMap<Name, LocalDaemon>,
+    daemons: Vec<LocalDaemon>,
+    /// Each node's, and that of its present daemon.
+    cores: BTreeMap<Name, Vec<usize>>,
+    pub addresses: BTreeMap<Name, String>,
     /// Where their stores are.
     parent: Option<PathBuf>,
     scratch: Option<Scratch>,
@@ -40,7 +45,9 @@ impl Locals {
     pub fn new(credentials: Credentials, job_dir: Option<&Path>) -> Locals {
         Locals {
             credentials,
-            daemons: BTreeMap::new(),
+            daemons: Vec::new(),
+            cores: BTreeMap::new(),
+            addresses: BTreeMap::new(),
             parent: job_dir.map(Into::into),
             scratch: None,
         }
@@ -55,33 +62,32 @@ impl Locals {
         (0..).zip(shares).map(|(number, cores)| self.start(name_of(number), &cores)).collect()
     }
 
-    pub fn start_another(
-        &mut self,
-        members: usize,
-        cores_each: Option<NonZeroUsize>,
-    ) -> Result<Name> {
-        let name = (0..).map(name_of).find(|name| !self.daemons.contains_key(name));
-        let shares = cores::share_out(members + 1, cores_each)?;
-        self.start(name.expect("there is no last number"), &shares[members])
+    /// It has no daemon yet.
+    pub fn add(&mut self, members: usize, cores_each: Option<NonZeroUsize>) -> Result<Name> {
+        let name = (0..).map(name_of).find(|name| !self.cores.contains_key(name));
+        let name = name.expect("there is no last number");
+        self.cores.insert(name.clone(), cores::share_out(members + 1, cores_each)?.remove(members));
+        Ok(name)
+    }
+
+    pub fn starter(&self, name: &Name) -> Starter {
+        let (credentials, cores) = (self.credentials.clone(), self.cores[name].clone());
+        let (store, mut kept) = (self.path(name).expect("a node has started"), None);
+        Box::new(move || {
+            let daemon = kept.insert(LocalDaemon::start(&credentials, &cores, &store)?);
+            Ok(Daemon { address: daemon.address.to_string(), ..Daemon::default() })
+        })
     }
 
     pub fn serve_the_rest(&mut self, is_wanted: impl Fn(&Name) -> bool) -> Result<()> {
         let Some(parent) = &self.parent else { return Ok(()) };
         let cores = cores::share_out(1, None)?.concat();
         for name in stores_in(parent)?.into_iter().filter(is_wanted) {
-            if !self.daemons.contains_key(&name) {
+            if !self.cores.contains_key(&name) {
                 self.start(name, &cores)?;
             }
         }
         Ok(())
-    }
-
-    pub fn names(&self) -> impl Iterator<Item = &Name> {
-        self.daemons.keys()
-    }
-
-    pub fn address(&self, name: &Name) -> Option<String> {
-        Some(self.daemons.get(name)?.address.to_string())
     }
 
     pub fn path(&self, name: &Name) -> Option<PathBuf> {
@@ -89,8 +95,8 @@ impl Locals {
     }
 
     pub fn clean(&mut self) {
-        for (name, daemon) in std::mem::take(&mut self.daemons) {
-            drop(daemon);
+        self.daemons.clear();
+        for name in std::mem::take(&mut self.cores).into_keys() {
             Store::demolish(&self.parent.as_ref().expect("it has a store").join(name));
         }
     }
@@ -101,7 +107,10 @@ impl Locals {
             self.parent = Some(self.scratch.insert(scratch).path().into());
         }
         let store = self.parent.as_ref().expect("it was just set").join(&name);
-        self.daemons.insert(name.clone(), LocalDaemon::start(&self.credentials, cores, &store)?);
+        let daemon = LocalDaemon::start(&self.credentials, cores, &store)?;
+        self.addresses.insert(name.clone(), daemon.address.to_string());
+        self.cores.insert(name.clone(), cores.into());
+        self.daemons.push(daemon);
         Ok(name)
     }
 }

@@ -1,32 +1,39 @@
 //! The machines that a job may use, and the choice among them for each epoch.
 
+mod attendance;
+mod choice;
+mod chorus;
+mod conduct;
 mod cores;
 mod hired;
 mod left_out;
 mod local;
 mod loopback;
+mod post;
 mod scratch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tessellate_net::{Credentials, SlowLink};
 
+use crate::deputy::Succession;
 use crate::{Nodes, Site};
+use chorus::Chorus;
+use conduct::Conduct;
 use hired::Hired;
-pub use hired::{OTHER_PLACES, is_mirror};
+pub use hired::{OTHER_PLACES, is_mirror, mirror_of};
 pub use left_out::LeftOut;
 use local::Locals;
 pub use local::{is_local, stores_in};
 pub use loopback::hidden_on_loopback;
-
-/// A node that fails this often, with no checkpoint in between, is used only as a last resort.
-const STRIKES: u32 = 3;
-const STRIKES_OF_LAST_RESORT: u32 = 2 * STRIKES;
+pub use post::Post;
 
 /// How a node is found: `HOST:PORT`, a store's directory in the job's, or a hired host.
 pub type Name = String;
@@ -58,11 +65,25 @@ pub struct Pool {
     pub left_out: LeftOut,
     /// Some epoch has had a member that the one before had not.
     pub has_tried_newcomers: bool,
+    /// Each candidate's, unless the job could neither hear of signals nor change its members.
+    posts: BTreeMap<Name, Post>,
+    chorus: Arc<Mutex<Chorus>>,
+    /// If the daemons agree on one of these, it is raised in this process too.
+    stop_signals: Vec<i32>,
+    succession: Option<Succession>,
+    /// All that have been members, and so may hold something that the job needs.
+    veterans: BTreeSet<Name>,
+    conduct: BTreeMap<Name, Conduct>,
+    /// Those that should be in the next epoch. One that is not has failed.
+    expected: BTreeSet<Name>,
+    /// Failures since the last checkpoint.
     strikes: BTreeMap<Name, u32>,
     /// These ran threads in the epoch that they last ended.
     able: BTreeSet<Name>,
-    /// The others have too little memory, so strikes count for nothing.
+    /// The others have too little memory, so every node that is up is used.
     needs_all: bool,
+    /// The last choice left out one that was up, and had room for it.
+    has_passed_over: bool,
     /// Pairs that could not reach each other: the accuser, and the accused.
     quarrels: BTreeSet<(Name, Name)>,
 }
@@ -83,7 +104,7 @@ impl Pool {
             Nodes::Hired(venue) => {
                 let (crew, names) = Hired::start(venue, credentials.clone(), site, needs_stores)?;
                 hired = Some(crew);
-                (names.clone(), names.len())
+                (names, nodes.count())
             }
             Nodes::Local { count, cores_each, .. } => {
                 (locals.start_first(count.get(), *cores_each)?, count.get().into())
@@ -101,7 +122,15 @@ impl Pool {
         };
         let (silent, absent, strikes, able, quarrels) = Default::default();
         let nodes = nodes.clone();
-        Ok(Pool {
+        let mut pool = Pool {
+            posts: BTreeMap::new(),
+            chorus: Arc::default(),
+            stop_signals: if hired.is_some() { site.stop_signals.clone() } else { Vec::new() },
+            succession: needs_stores.then(|| Succession::of(site, &nodes)).flatten(),
+            veterans: candidates[..wanted].iter().cloned().collect(),
+            conduct: BTreeMap::new(),
+            expected: BTreeSet::new(),
+            has_passed_over: false,
             credentials,
             key: key.cloned(),
             nodes,
@@ -118,7 +147,12 @@ impl Pool {
             is_in_haste: true,
             has_tried_newcomers: false,
             quarrels,
-        })
+        };
+        pool.chorus.lock().members = pool.veterans.clone();
+        if needs_stores || pool.hired.is_some() {
+            pool.candidates.clone().iter().try_for_each(|name| pool.post(name).map(drop))?;
+        }
+        Ok(pool)
     }
 
     /// Serves the stores that former local nodes left in the job's directory.
@@ -131,18 +165,12 @@ impl Pool {
 
     /// Says whether a store that was absent can now be reached in another way.
     pub fn stand_in_for_absent(&mut self) -> bool {
-        let absent = std::mem::take(&mut self.absent);
-        self.hired.as_mut().is_some_and(|hired| hired.stand_in_for(&absent).unwrap_or(false))
-    }
-
-    /// For a job that would halt otherwise. Says whether that has brought any node back.
-    pub fn replace_dead_daemons(&mut self) -> bool {
-        self.hired.as_mut().is_some_and(|it| it.replace_dead(&self.candidates).unwrap_or(false))
+        self.hired.as_mut().is_some_and(|hired| hired.stand_in_for(&self.absent).unwrap_or(false))
     }
 
     /// Why the daemon that was started for this node has no store, if it was to have one.
     pub fn store_failure(&self, name: &Name) -> Option<&str> {
-        self.hired.as_ref()?.store_failures.get(name).map(|why| &**why)
+        self.hired.as_ref()?.daemons.get(name)?.store_failure.as_deref()
     }
 
     /// The address of a second daemon for this node's store. It runs no worker.
@@ -153,7 +181,8 @@ impl Pool {
     /// Those beside the `members`, each after its member's place. `None` if the job needs none.
     pub fn mirrors(&self, members: &[Member]) -> Option<Vec<(usize, Member)>> {
         let mirrors = self.hired.as_ref()?.mirrors.as_ref()?;
-        let is_trusted = |name: &&Name| self.strikes.get(*name).is_none_or(|&it| it < STRIKES);
+        let is_trusted =
+            |name: &&Name| self.strikes.get(*name).is_none_or(|&it| it < choice::STRIKES);
         let beside = |(place, member): (usize, &Member)| {
             Some((place, self.locate(mirrors.get(&member.name).filter(is_trusted)?)))
         };
@@ -168,13 +197,15 @@ impl Pool {
 
     /// For when the job is over. Whoever then asks them finds out whether it worked.
     pub fn recall_former_stores(&mut self, stores: &[&Name]) {
+        self.take_on_new_daemons();
         if let (Some(hired), Nodes::Hired(venue)) = (&mut self.hired, &self.nodes) {
             let _ = hired.recall_former_stores(venue, stores);
         }
     }
 
     pub fn locate(&self, name: &Name) -> Member {
-        let address = self.locals.address(name).or_else(|| self.hired.as_ref()?.address(name));
+        let address =
+            self.locals.addresses.get(name).cloned().or_else(|| self.hired.as_ref()?.address(name));
         let address = address.unwrap_or(name.clone());
         Member { name: name.clone(), address, store: name.clone() }
     }
@@ -185,14 +216,30 @@ impl Pool {
             Nodes::Local { .. } => crate::host_name(),
             Nodes::Hosts { .. } => name.rsplit_once(':').map_or(&**name, |it| it.0).into(),
             Nodes::Hired(_) => {
-                self.hired.as_ref().and_then(|it| it.host(name)).unwrap_or(name).into()
+                self.hired.as_ref().and_then(|it| it.host(name)).map_or(name, |it| &it.name).into()
             }
         }
     }
 
+    /// Tells it from the job's other nodes too.
+    pub fn label(&self, name: &Name) -> String {
+        if self.hired.is_some() { self.host(name) } else { name.clone() }
+    }
+
+    pub fn list<'a>(&self, names: impl Iterator<Item = &'a Name>) -> String {
+        let labels = Vec::from_iter(names.map(|name| self.label(name)));
+        tessellate_report::host_list(labels.iter().map(String::as_str))
+    }
+
+    /// Whether it has ever had one, as far as we know.
+    fn has_daemon(&self, name: &Name) -> bool {
+        self.hired.as_ref().is_none_or(|hired| hired.daemons.contains_key(name))
+    }
+
     pub fn names(&self) -> BTreeSet<Name> {
         let hired = self.hired.iter().flat_map(Hired::names);
-        self.candidates.iter().chain(self.locals.names()).chain(hired).cloned().collect()
+        let started = self.candidates.iter().filter(|name| self.has_daemon(name));
+        started.chain(self.locals.addresses.keys()).chain(hired).cloned().collect()
     }
 
     pub fn is_candidate(&self, name: &Name) -> bool {
@@ -222,151 +269,42 @@ impl Pool {
                 *addresses = self.candidates.clone();
                 *spares = addresses.split_off(self.wanted);
             }
-            Nodes::Hired(_) => {}
+            Nodes::Hired(venue) => {
+                let hired = self.hired.as_ref().expect("they were started");
+                let hosts = Vec::from_iter(self.candidates.iter().filter_map(|it| hired.host(it)));
+                venue.hosts.extend(Vec::from_iter(
+                    hosts.into_iter().filter(|it| !venue.hosts.contains(it)).cloned(),
+                ));
+                venue.spares = self.candidates.len() - self.wanted;
+            }
         }
         nodes
     }
 
-    /// The members of the next epoch, from those that `is_up`.
-    pub fn choose(&mut self, is_up: impl Fn(&Name) -> bool) -> Vec<Member> {
-        // If either is down, that explains the quarrel.
-        self.quarrels.retain(|(accuser, accused)| is_up(accuser) && is_up(accused));
-        let strikes = |name: &Name| self.strikes.get(name).copied().unwrap_or(0);
-        let mut usable: Vec<_> = self.candidates.iter().filter(|name| is_up(name)).collect();
-        // One node alone could take no checkpoint.
-        let is_short = usable.iter().filter(|name| strikes(name) < STRIKES).count() < 2;
-        let is_trusted = |name: &Name| match is_short && self.able.contains(name) {
-            true => strikes(name) < STRIKES_OF_LAST_RESORT,
-            false => strikes(name) < STRIKES,
-        };
-        if !self.needs_all && usable.iter().any(|name| is_trusted(name)) {
-            usable.retain(|name| is_trusted(name));
-        }
-        let chosen = at_peace(usable, &self.quarrels);
-        let chosen: Vec<_> =
-            chosen.into_iter().take(self.wanted).map(|it| self.locate(it)).collect();
-        // A spare that has stepped in keeps its place when the lost node returns.
-        self.candidates.sort_by_key(|name| !chosen.iter().any(|member| member.name == *name));
-        chosen
-    }
-
-    pub fn blame(&mut self, name: &Name) {
-        *self.strikes.entry(name.clone()).or_default() += 1;
-        self.able.remove(name);
-    }
-
-    /// Whether this is a mirror on its way to being left out. Any number of them may be.
-    pub fn is_failing_mirror(&self, name: &Name) -> bool {
-        is_mirror(name) && self.strikes.get(name).is_some_and(|&it| it <= STRIKES)
-    }
-
-    /// It has just been blamed, but its threads had been running.
-    pub fn note_ability(&mut self, name: &Name) {
-        self.able.insert(name.clone());
-    }
-
-    /// Says whether that may bring any node back.
-    pub fn overlook_strikes(&mut self) -> bool {
-        self.strikes.values().any(|&it| it >= STRIKES)
-            && !std::mem::replace(&mut self.needs_all, true)
-    }
-
-    pub fn note_quarrel(&mut self, accuser: &Name, accused: &Name) {
-        self.quarrels.insert((accuser.clone(), accused.clone()));
-    }
-
-    /// For when the job has made progress.
-    pub fn forgive(&mut self) {
-        self.strikes.clear();
-        self.needs_all = false;
-    }
-
-    /// No spare takes its place.
-    pub fn drain(&mut self, name: &Name, members: usize) {
-        self.candidates.retain(|candidate| candidate != name);
-        self.hired.iter().for_each(|hired| hired.excuse(name, true));
-        self.wanted = members - 1;
-    }
-
-    /// For a newcomer that turns out to be of no use.
-    pub fn turn_away(&mut self, name: &Name) {
-        self.candidates.retain(|candidate| candidate != name);
-        self.wanted = self.wanted.min(self.candidates.len());
-    }
-
-    /// Adds a host, or else a new local node. It follows the present `members`.
-    pub fn join(&mut self, host: Option<&str>, members: usize) -> Result<Name> {
-        let name = match (host, &self.nodes) {
-            (None, Nodes::Local { cores_each, .. }) => {
-                self.locals.start_another(members, *cores_each)?
-            }
-            (host, _) => host.expect("the order was checked").into(),
-        };
-        self.candidates.retain(|candidate| *candidate != name);
-        self.hired.iter().for_each(|hired| hired.excuse(&name, false));
-        self.candidates.insert(members, name.clone());
-        self.wanted = self.wanted.max(members + 1);
-        self.quarrels.retain(|(one, other)| *one != name && *other != name);
-        self.strikes.remove(&name);
-        self.silent.remove(&name);
-        Ok(name)
-    }
-
     /// Ends the daemons that it started, and removes the stores in the job's directory.
     pub fn clean(&mut self) {
+        self.close_posts();
         self.locals.clean();
         self.hired.take().into_iter().for_each(Hired::clean);
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        self.close_posts();
     }
 }
 
 /// Otherwise whatever runs out first would fail in a way of its own, or look like a silent node.
 fn check_descriptor_limit(nodes: &Nodes) -> Result<()> {
     let count = nodes.count() as u64;
-    // Our own files, several connections to each node at the top of the tree, and one to any other.
-    let needed = 100 + 8 * count.min(32) + count;
+    // Our own files, several connections to each node at the top of the tree, one to any other, and
+    // each one's post.
+    let needed = 100 + 8 * count.min(32) + 3 * count;
     let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
     ensure!(
         limit >= needed,
         "this job needs {needed} open files or more, and may have {limit}: raise `ulimit -Hn`"
     );
     Ok(())
-}
-
-/// Drops whoever is in the most quarrels, until there is none. In a tie the accused goes.
-fn at_peace<'a>(mut names: Vec<&'a Name>, quarrels: &BTreeSet<(Name, Name)>) -> Vec<&'a Name> {
-    loop {
-        let mut scores = BTreeMap::<&Name, (u32, u32)>::new();
-        for (accuser, accused) in quarrels {
-            if names.contains(&accuser) && names.contains(&accused) {
-                scores.entry(accuser).or_default().0 += 1;
-                let score = scores.entry(accused).or_default();
-                *score = (score.0 + 1, score.1 + 1);
-            }
-        }
-        let Some((worst, _)) = scores.into_iter().max_by_key(|&(_, score)| score) else {
-            return names;
-        };
-        names.retain(|name| *name != worst);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    fn survivors(quarrels: &[&str]) -> String {
-        let names = ["a", "b", "c", "d"].map(String::from);
-        let quarrels = quarrels.iter().map(|pair| (pair[..1].into(), pair[1..].into())).collect();
-        super::at_peace(names.iter().collect(), &quarrels).into_iter().cloned().collect()
-    }
-
-    #[test]
-    fn one_of_a_quarrelling_pair_goes() {
-        assert_eq!(survivors(&[]), "abcd");
-        assert_eq!(survivors(&["ba"]), "bcd");
-        assert_eq!(survivors(&["ab", "cd"]), "ac");
-    }
-
-    #[test]
-    fn a_node_that_accuses_everyone_goes_itself() {
-        assert_eq!(survivors(&["ba", "bc"]), "acd");
-    }
 }

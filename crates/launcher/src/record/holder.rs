@@ -1,3 +1,4 @@
+use std::sync::LazyLock;
 use std::{fs, process};
 
 use serde::{Deserialize, Serialize};
@@ -5,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// The launcher that holds the record.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {
-    token: u64,
+    pub token: u64,
     pid: u32,
     /// The kernel and namespace in which `pid` means something.
     home: Option<String>,
@@ -13,7 +14,8 @@ pub struct Holder {
 
 impl Holder {
     pub fn this() -> Holder {
-        Holder { token: rand::random(), pid: process::id(), home: home() }
+        static TOKEN: LazyLock<u64> = LazyLock::new(rand::random);
+        Holder { token: *TOKEN, pid: process::id(), home: home() }
     }
 
     /// False if that cannot be told from here.

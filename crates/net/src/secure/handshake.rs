@@ -45,6 +45,8 @@ pub enum Purpose {
     Store,
     /// To examine its machine.
     Doctor,
+    /// To hear of its signals, and to be missed by it.
+    Lifeline,
 }
 
 pub struct Ciphers {

@@ -87,11 +87,6 @@ pub struct RunArguments {
     #[arg(value_parser = values::address)]
     #[arg(help_heading = "Machines")]
     pub hosts: Vec<String>,
-    /// Running nodes that take the place of lost ones
-    #[arg(long, value_name = "H[:PORT],...", value_delimiter = ',', requires = "hosts")]
-    #[arg(value_parser = values::address)]
-    #[arg(help_heading = "Machines")]
-    pub spare: Vec<String>,
     /// The key that those nodes hold
     #[arg(long, value_name = "FILE", requires = "hosts")]
     #[arg(help_heading = "Machines")]
@@ -131,7 +126,7 @@ pub struct RunArguments {
     #[arg(long, value_name = "TIME", value_parser = values::schedule)]
     #[arg(help_heading = "Checkpoints")]
     pub checkpoint_every: Option<values::Schedule>,
-    /// Keep the job's record in etcd, so that a standby can take over
+    /// Keep the job's record in etcd, and not in its directory
     ///
     /// etcds uses TLS, with $ETCDCTL_CACERT, $ETCDCTL_CERT and $ETCDCTL_KEY.
     #[arg(long, value_name = "etcd[s]://H[:PORT],.../KEY", requires = "job_dir")]
@@ -210,10 +205,6 @@ pub struct ResumeArguments {
     /// Go on with these running nodes
     #[arg(long, value_name = "H[:PORT],...", value_delimiter = ',', value_parser = values::address)]
     pub hosts: Vec<String>,
-    /// Running nodes that take the place of lost ones
-    #[arg(long, value_name = "H[:PORT],...", value_delimiter = ',', requires = "hosts")]
-    #[arg(value_parser = values::address)]
-    pub spare: Vec<String>,
     /// The key that the nodes hold [default: the file that the job last used]
     #[arg(long, value_name = "FILE")]
     pub key: Option<PathBuf>,
@@ -230,6 +221,9 @@ pub struct ResumeArguments {
     /// Wait while the job has a launcher, and take over when that fails
     #[arg(long)]
     pub standby: bool,
+    /// A daemon has started this, since it has lost that launcher
+    #[arg(long, hide = true, requires = "standby")]
+    pub deputy_of: Option<u64>,
     /// The record is lost: fence all of the old nodes, and rebuild it from their stores
     #[arg(long, conflicts_with = "standby")]
     pub from_copies: bool,
@@ -271,6 +265,14 @@ pub struct Launching {
     /// Write one `NAME [slots=CORES]` to a line.
     #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
     pub hostfile: Option<PathBuf>,
+    /// Use these machines only in place of lost ones
+    ///
+    /// With --hosts they are more running nodes. Otherwise they are in the allocation, or ssh reaches them.
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', conflicts_with = "nodes")]
+    pub spare: Vec<String>,
+    /// The same, for the last N machines of the allocation, the host file or --hosts
+    #[arg(long, value_name = "N", conflicts_with = "nodes")]
+    pub spares: Option<usize>,
     /// How to reach those hosts
     #[arg(long, value_name = "COMMAND", env = "TESSELLATE_SSH", default_value = "ssh")]
     pub ssh: String,
@@ -312,6 +314,12 @@ pub struct Stopping {
     /// Take a checkpoint and exit on these signals, or "none" [default: TERM,HUP,INT; under Slurm also USR1,USR2]
     #[arg(long, value_name = "SIGNAL,...", env = "TESSELLATE_STOP_ON", value_parser = values::signals)]
     pub stop_on: Option<values::Signals>,
+    /// Halt after waiting this long for nodes that the job cannot do without [default: no limit]
+    #[arg(long, value_name = "TIME", env = "TESSELLATE_MAX_WAIT", value_parser = values::time)]
+    pub max_wait: Option<Duration>,
+    /// If this machine is lost, let no node take the job over
+    #[arg(long)]
+    pub no_standby: bool,
     /// Standard output is only a log: after a stop, a new one need not have what the old one got
     #[arg(long)]
     pub stdout_is_log: bool,

@@ -111,8 +111,7 @@ Its output goes where it did, and whoever is waiting for it gets the job's exit 
     Join {
         #[arg(help = JOB)]
         job: PathBuf,
-        /// A running node. Leave it out if the job was started with --nodes
-        #[arg(value_name = "H[:PORT]", value_parser = values::address)]
+        /// A running node, a node of the allocation, or a line of a host file. Leave it out if the job was started with --nodes
         host: Option<String>,
     },
     /// Check that a job could run on these machines, and say how to fix what would stop it
@@ -149,6 +148,10 @@ Its output goes where it did, and whoever is waiting for it gets the job's exit 
         #[arg(long)]
         detach: bool,
     },
+    #[command(hide = true)]
+    Sentry { wrapper: Option<i32> },
+    #[command(hide = true)]
+    Deputy { succession: String, key: Option<PathBuf> },
     #[command(hide = true)]
     TryKernel,
     #[command(hide = true)]

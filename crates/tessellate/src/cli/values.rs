@@ -1,14 +1,12 @@
 //! Reads the values of options.
 
-use std::net::Ipv6Addr;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tessellate_launcher::Pace;
+pub use tessellate_launcher::standing_address as address;
 use tessellate_types::JobId;
-
-const DEFAULT_PORT: u16 = 7740;
 
 /// In powers of 1,024, as memory is counted.
 pub fn size(text: &str) -> Result<u64> {
@@ -74,19 +72,6 @@ pub fn signals(text: &str) -> Result<Signals> {
 
 pub fn job(text: &str) -> Result<JobId> {
     u64::from_str_radix(text, 16).map(JobId).context("expected a job's id, in hexadecimal")
-}
-
-/// `HOST[:PORT]`, with the port filled in.
-pub fn address(text: &str) -> Result<String> {
-    if let Ok(bare) = text.trim_matches(['[', ']']).parse::<Ipv6Addr>() {
-        return Ok(format!("[{bare}]:{DEFAULT_PORT}"));
-    }
-    let (host, port) = match text.rsplit_once(':') {
-        Some((host, port)) => (host, port.parse().context("expected a port number")?),
-        None => (text, DEFAULT_PORT),
-    };
-    ensure!(!host.is_empty(), "expected a host");
-    Ok(format!("{host}:{port}"))
 }
 
 /// A port alone is for this machine only, since whoever can connect can read.

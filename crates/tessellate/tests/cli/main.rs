@@ -30,5 +30,6 @@ mod support;
 mod switches;
 mod trace;
 mod tree;
+mod unattended;
 mod upgrade;
 mod watching;

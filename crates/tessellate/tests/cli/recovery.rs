@@ -187,7 +187,7 @@ fn a_panic_costs_a_rollback_and_halts_the_job_only_if_it_recurs() {
 
 #[test]
 fn a_job_halts_when_both_copies_are_gone_or_memory_is_short() {
-    let mut bank = on_nodes(4);
+    let mut bank = Bank::open(&format!("--nodes 4 --max-wait 0s {BY_HAND}"));
     bank.order("checkpoint");
     let daemons = [1, 2].map(|node| bank.pid(node, DAEMON));
     daemons.into_iter().for_each(|pid| signal(pid, Signal::STOP));
@@ -195,7 +195,7 @@ fn a_job_halts_when_both_copies_are_gone_or_memory_is_short() {
     bank.assert_halts("cannot recover: both copies");
     assert_eq!(bank.read("stderr").lines().count(), 1);
 
-    let mut bank = Bank::open(&format!("--nodes 2 --memory-per-node 7M {BY_HAND}"));
+    let mut bank = Bank::open(&format!("--nodes 2 --memory-per-node 7M --max-wait 0s {BY_HAND}"));
     assert_refused(&tessellate(["drain", &bank.job_dir, "1"]), 125, &["too little memory"]);
     bank.await_progress();
     signal(bank.pid(1, DAEMON), Signal::KILL);

@@ -103,8 +103,18 @@ impl Daemon {
     }
 
     /// `command` runs Tessellate.
-    pub fn start_by(mut command: Command, key: &KeyFile, store: TempDir) -> Daemon {
-        command.args(["node", "--listen", "127.0.0.1:0", "--key", &key.path]);
+    pub fn start_by(command: Command, key: &KeyFile, store: TempDir) -> Daemon {
+        Daemon::start_at("127.0.0.1:0", command, key, store)
+    }
+
+    /// With the same address and store.
+    pub fn restart(self, key: &KeyFile) -> Daemon {
+        drop(self.process);
+        Daemon::start_at(&self.address, Command::new(TESSELLATE), key, self.store)
+    }
+
+    pub fn start_at(address: &str, mut command: Command, key: &KeyFile, store: TempDir) -> Daemon {
+        command.args(["node", "--listen", address, "--key", &key.path]);
         command.arg("--store").arg(store.path()).arg("--machine").arg(store.path());
         let mut process = Owned(command.stderr(Stdio::piped()).spawn().unwrap());
         let mut line = String::new();

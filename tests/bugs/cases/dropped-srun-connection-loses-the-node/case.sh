@@ -2,11 +2,6 @@
 # Promise: docs/promises.md, `SlightFaultsOnlyStall`: "A short pause, a dropped connection ... lose no work"
 # Shows: in a real Slurm, the TCP connection between one `srun` and its step is reset. The node is lost, and the job goes
 #   back to its last checkpoint. The answer is right.
-# Cause: that connection is the daemon's standard input and output, and Slurm never makes it again. The `srun` kills its step with SIGKILL, so no daemon can wait it out.
-#   By reading, it is the same over ssh. The node is started again only when the job would halt without it.
-# Tried: with SLURM_PTY_PORT set, which Slurm does not document for this, `srun` spares its step, and the job stays in its first epoch. But that connection also
-#   carries the news of signals. After a reset of them all, the job took no notice of SIGUSR1 or SIGTERM to its steps, so it would miss the warning of its time limit.
-#   That needs a second connection from the launcher to each daemon, which was not tried.
 # Seen: every time. Control: it holds with CONTROL=1, where all of Tessellate's own connections are reset instead.
 if [ $$ != 1 ]; then
   needs_root; needs unshare ip ss salloc /usr/sbin/{slurmd,slurmctld,munged}

@@ -1,7 +1,6 @@
 # Class: hang
 # Promise: README.md: a Slurm job survives a lost node.
 # Shows: in a real Slurm, a job with `--no-kill` and `--binary` loses the node with its script after one run of the program, and before the next. It stays RUNNING, and idle.
-# Cause: only our daemons on the other nodes requeue it, and there are none between two runs. Slurm does the same to any script with `--no-kill`.
 # Seen: every time. Control: it holds with CONTROL=1, which leaves out `--no-kill`.
 # Limit: 150
 if [ $$ != 1 ]; then

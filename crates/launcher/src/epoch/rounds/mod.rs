@@ -23,9 +23,8 @@ use tessellate_wire::{DISK_PATIENCE, Progress, SavedPages};
 
 use super::job::{Event, Job, Post, Trouble};
 use crate::Pace;
-use crate::board::{Answer, Board, Order, Wish};
+use crate::board::{Answer, Board, Joiner, Order, Wish};
 use crate::commit::{Lost, Scribe, is_dropped_connection, is_refusal};
-use crate::pace::Timing;
 use crate::record::Deposed;
 
 /// After the program was found in a state that cannot be saved.
@@ -51,8 +50,6 @@ pub struct Rounds {
     cluster: Cluster,
     budgets: Vec<u64>,
     pace: Pace,
-    /// Of the last checkpoint that was committed in this epoch.
-    timing: Timing,
     /// The number of the last attempt.
     attempt: Checkpoint,
     /// The last checkpoint that was committed in this epoch.
@@ -99,7 +96,6 @@ impl Rounds {
             cluster,
             budgets,
             pace,
-            timing: Timing::default(),
             attempt,
             base: None,
             patience: DISK_PATIENCE,
@@ -146,6 +142,7 @@ impl Rounds {
     fn verdict_on(&self, order: &Order) -> Answer {
         let name = order.carried_out_on.get().expect("it was carried out");
         let place = self.scribe.members.iter().position(|member| member.name == *name);
+        let name = if let Wish::Join(joiner) = &order.wish { &joiner.label } else { name };
         match (&order.wish, place) {
             (Wish::Drain(_), _) if self.scribe.is_on_one_machine() => {
                 Ok(format!("{name} is drained. One machine is left, and it has the only copy"))
@@ -162,11 +159,16 @@ impl Rounds {
 
     fn keep_going(&mut self) -> Result<(), Over> {
         let waited = self.board.tally.lock().last_commit.elapsed();
-        let mut since = Instant::now() - self.pace.head_start(waited);
+        let mut since = Instant::now() - self.board.experience.lock().head_start(self.pace, waited);
         loop {
             self.show_stores();
             let order = self.await_occasion(since)?;
             let wish = order.as_ref().map_or(Wish::Checkpoint, |order| order.wish.clone());
+            // Several may have been carried out while the job was waiting for nodes.
+            if let Some(order) = order.as_ref().filter(|it| it.carried_out_on.get().is_some()) {
+                self.board.answer(order, self.verdict_on(order));
+                continue;
+            }
             if let Err(why) = self.check_sense(&wish) {
                 order.inspect(|order| self.board.answer(order, Err(why)));
                 continue;
@@ -283,8 +285,8 @@ impl Rounds {
             Wish::Drain(name) if self.scribe.needs_disk_of(name) => {
                 Err(format!("another node's disk has failed, so checkpoints need that of {name}"))
             }
-            Wish::Join(Some(name)) if is_member(name) => {
-                Err(format!("{name} is in the job already"))
+            Wish::Join(Joiner { name, label, .. }) if is_member(name) => {
+                Err(format!("{label} is in the job already"))
             }
             _ => Ok(()),
         }
@@ -333,7 +335,10 @@ impl Rounds {
         loop {
             self.rest(Duration::ZERO)?;
             let is_wanted = self.job.wants_checkpoint.load(Ordering::Relaxed);
-            let usual = self.pace.interval_after(self.timing);
+            let usual = self.board.experience.lock().interval(self.pace, Instant::now());
+            if since.elapsed() >= usual {
+                self.board.take_up_deferred();
+            }
             let interval = if is_wanted { usual.min(SOON) } else { usual };
             let (order, left) = (self.board.next_order(), interval.saturating_sub(since.elapsed()));
             if order.is_some() || left.is_zero() {

@@ -32,16 +32,13 @@ impl Rounds {
     pub(super) fn take(&mut self, order: Option<&Arc<Order>>) -> Result<()> {
         let wish = order.map_or(&Wish::Checkpoint, |order| &order.wish);
         let change = order.filter(|_| matches!(wish, Wish::Drain(_) | Wish::Join(_)));
-        let has_two_machines = self.scribe.check_machines()?;
+        let has_two_machines = self.scribe.check_machines()?
+            || matches!(wish, Wish::Join(joiner) if self.scribe.borrow_store_of(joiner)?);
         if self.follow_stores() && self.scribe.committed() > Checkpoint(0) {
             // Saving may take long. If this fails, the commit makes the copies or says why it cannot.
             let _ = self.scribe.mend();
         }
         self.job.origin().note_store_disks(&self.scribe.disks);
-        // A job that is down to one machine can only gain by a second, even if it must go back.
-        if !has_two_machines && matches!(wish, Wish::Join(_)) {
-            return Ok(());
-        }
         ensure!(!self.scribe.lacks_mirrors(), "no node's own disk can take the second copy");
         let what =
             if self.scribe.in_use().eq(&self.scribe.members) { "nodes" } else { "sound disks" };
@@ -75,8 +72,9 @@ impl Rounds {
         let (saved, has_let_go) = hold.during(|stall| self.save(snapshot, stall));
         drop(until_saved);
         let saved = saved.and_then(|manifest| {
-            self.timing = Timing { took: began.elapsed(), cost: until_resumed + manifest.cost() };
-            self.board.tally.lock().note_timing(&manifest, pause, self.timing);
+            let timing = Timing { took: began.elapsed(), cost: until_resumed + manifest.cost() };
+            self.board.tally.lock().note_timing(&manifest, pause, timing);
+            self.board.experience.lock().last_checkpoint = timing;
             ensure!(!has_let_go, LetGo);
             self.check_room(wish, &manifest)
         });

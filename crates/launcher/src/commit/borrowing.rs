@@ -1,0 +1,45 @@
+//! Lets a job that is down to one machine take the checkpoint at which another joins.
+//!
+//! The newcomer's store is taken into use before its node is, just as a mended one would be.
+
+use anyhow::Result;
+
+use super::Scribe;
+use super::roll_call::mend_ledger;
+use crate::board::Joiner;
+use crate::pool::{Member, mirror_of};
+
+impl Scribe {
+    /// Says whether there are now two machines. That lasts until the stores are next checked.
+    pub fn borrow_store_of(&mut self, Joiner { name, label, daemon }: &Joiner) -> Result<bool> {
+        let address = daemon.address.clone();
+        let inventory = mend_ledger(&self.client, &address, self.client.list(&address)?)?;
+        let store = Member { name: name.clone(), address, store: inventory.identity };
+        let needs_its_disk = self.mirrors.is_none() || self.lacks_mirrors();
+        // A dismissal may arrive late, and one store must not count twice under two names.
+        if needs_its_disk
+            && (self.has_dismissed || self.members.iter().any(|it| it.store == store.store))
+        {
+            return Ok(false);
+        }
+        if self.mirrors.is_none() {
+            self.formers.retain(|former| former.store != store.store);
+            self.machines.insert(store.store.clone(), inventory.machine);
+        } else if let Some(Ok(address)) =
+            daemon.mirror.clone().filter(|_| needs_its_disk && !daemon.has_job_dir)
+        {
+            let (name, client) = (mirror_of(label), self.client.clone());
+            let mirror = Member { store: name.clone(), name, address };
+            self.use_mirrors(vec![(0, mirror)], |it| client.list(&it.address).ok());
+        }
+        self.borrowed = Some(store);
+        self.on_change();
+        Ok(self.replica_for(0).is_some())
+    }
+
+    pub(super) fn return_borrowed_store(&mut self) {
+        if self.borrowed.take().is_some() {
+            self.on_change();
+        }
+    }
+}

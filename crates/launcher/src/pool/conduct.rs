@@ -1,0 +1,54 @@
+//! How long a node that has failed *rests* before it is taken back.
+
+use std::time::{Duration, Instant};
+
+use crate::pace::ONE_INCIDENT;
+
+/// Each failure makes it four times as long.
+const FIRST_REST: Duration = Duration::from_secs(15);
+const LONGEST_REST: Duration = Duration::from_secs(4 * 3600);
+/// One failure is forgotten for each such time after a rest.
+const FORGETTING: Duration = Duration::from_secs(3600);
+/// With fewer failures than this, a resting node is still used if the job must go back anyway.
+const HABITUAL: u32 = 3;
+
+#[derive(Clone, Copy)]
+pub struct Conduct {
+    failures: u32,
+    last: Instant,
+}
+
+impl Conduct {
+    pub fn after_failure(before: Option<Conduct>, now: Instant) -> Conduct {
+        let Some(before) = before else { return Conduct { failures: 1, last: now } };
+        let since = now - before.last;
+        if since < ONE_INCIDENT {
+            return before;
+        }
+        let forgotten = since.saturating_sub(before.rest()).div_duration_f32(FORGETTING) as u32;
+        Conduct { failures: before.failures.saturating_sub(forgotten) + 1, last: now }
+    }
+
+    pub fn rest(self) -> Duration {
+        LONGEST_REST.min(FIRST_REST * 4_u32.saturating_pow(self.failures - 1))
+    }
+
+    pub fn is_resting(self) -> bool {
+        self.last.elapsed() < self.rest()
+    }
+
+    /// Whether it is used only as a last resort.
+    pub fn is_barred(self) -> bool {
+        self.failures >= HABITUAL && self.is_resting()
+    }
+}
+
+#[test]
+fn a_rest_grows_with_each_incident_and_shrinks_with_good_hours() {
+    let (start, mut conduct) = (Instant::now(), None);
+    let rests = [0, 5, 60, 200, 500, 9000, 99_000].map(|second| {
+        let now = start + Duration::from_secs(second);
+        conduct.insert(Conduct::after_failure(conduct, now)).rest().as_secs()
+    });
+    assert_eq!(rests, [15, 15, 60, 240, 960, 240, 15]);
+}

@@ -1,0 +1,208 @@
+//! Does what an operator would: drains nodes that are about to go, and has lost ones join again.
+//!
+//! It gives the same orders as the commands do, so it can cost time but break no promise. It runs on
+//! the thread that watches the epoch, and so never waits.
+
+use std::collections::BTreeSet;
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tessellate_store::{Client, at_each};
+
+use crate::board::{Answer, Board, Joiner, SIGNAL_SPREAD, Wish};
+use crate::pool::{Name, Pool, Post};
+use crate::{Nodes, commit, tell_user, warn_user};
+
+/// The least that nodes which are back wait for a checkpoint that is due anyway.
+const LEAST_WAIT: Duration = Duration::from_secs(30);
+/// A change of members takes about this many times as long as a checkpoint.
+const CHANGE_PER_CHECKPOINT: u32 = 3;
+const BETWEEN_EXAMINATIONS: Duration = Duration::from_secs(5);
+
+/// A host that the user wants to join, or else a new local node, and who is to be told its name,
+/// its label and its post.
+pub struct Applicant(pub Option<String>, pub Sender<Result<(Name, String, Post)>>);
+
+/// For one epoch, and the change of members that ends it.
+#[derive(Default)]
+pub struct Steward {
+    /// Nodes that have been warned, and the order that is to make the job do without them.
+    leaving: Option<(Vec<Name>, Leave, Receiver<Answer>)>,
+    returning: Return,
+}
+
+#[derive(PartialEq)]
+enum Leave {
+    Drain,
+    /// The job cannot do without them, but can lose little when they go.
+    Checkpoint,
+}
+
+#[derive(Default)]
+enum Return {
+    #[default]
+    Nobody,
+    Examined(Instant, Receiver<Vec<Joiner>>),
+    /// They join at the next checkpoint, or at this time.
+    Due(Instant, Vec<Name>, Receiver<Answer>),
+}
+
+impl Steward {
+    /// Call it several times a second while the `members` run threads.
+    pub fn tend(&mut self, pool: &mut Pool, board: &Board, members: &[Name]) {
+        enlist_applicants(pool, board, members.len());
+        if !board.is_stopping() {
+            self.heed_warnings(pool, board, members);
+            self.take_back(pool, board, members);
+        }
+    }
+
+    /// For when an epoch has ended. The next has whoever is back by then, without an order.
+    pub fn end_epoch(&mut self, pool: &mut Pool, board: &Board) {
+        if let Return::Due(_, names, _) = &self.returning {
+            names.iter().for_each(|name| pool.welcome(name));
+        }
+        if board.withdraw_deferred() {
+            self.returning = Return::Nobody;
+        }
+    }
+
+    fn heed_warnings(&mut self, pool: &Pool, board: &Board, members: &[Name]) {
+        if let Some((names, leave, answer)) = &mut self.leaving {
+            let Ok(outcome) = answer.try_recv() else { return };
+            let has_left = names.iter().all(|name| !members.contains(name));
+            match outcome {
+                Err(why) if *leave == Leave::Drain && !has_left => {
+                    warn_user(&format!(
+                        "the job cannot do without {}: {why}",
+                        pool.list(names.iter())
+                    ));
+                    (*leave, *answer) = (Leave::Checkpoint, board.order_unasked(Wish::Checkpoint));
+                    return;
+                }
+                _ if has_left => {
+                    tell_user(format_args!("going on without {}", pool.list(names.iter())))
+                }
+                _ => {}
+            }
+            pool.posts().filter(|it| names.contains(it.0)).for_each(|(_, post)| post.release());
+            self.leaving = None;
+        }
+        let warned =
+            pool.posts().filter(|(_, post)| post.warned().is_some() && !post.is_released());
+        let (needed, others): (Vec<_>, Vec<_>) = warned.partition(|it| members.contains(it.0));
+        others.iter().for_each(|(_, post)| post.release());
+        // Until then it may be a signal to the whole job.
+        if needed.iter().all(|(_, post)| post.warned() < Some(SIGNAL_SPREAD)) {
+            return;
+        }
+        let names = Vec::from_iter(needed.iter().map(|it| it.0.clone()));
+        let (leave, wish) = match pool.nodes() {
+            _ if 2 * names.len() <= members.len() => (Leave::Drain, Wish::Drain(names[0].clone())),
+            Nodes::Hosts { .. } => (Leave::Checkpoint, Wish::Checkpoint),
+            // It was one, and the user has chosen to leave it to the program.
+            _ => return needed.iter().for_each(|(_, post)| post.disregard_warning()),
+        };
+        warn_user(&format!("{} got SIGTERM: taking a checkpoint", pool.list(names.iter())));
+        self.leaving = Some((names, leave, board.order_unasked(wish)));
+    }
+
+    fn take_back(&mut self, pool: &mut Pool, board: &Board, members: &[Name]) {
+        let mut wanted = pool.outsiders(members);
+        wanted.retain(|name| pool.may_return(name));
+        pool.send_for(&wanted);
+        match &self.returning {
+            Return::Nobody if wanted.iter().all(|name| pool.joiner(name).is_none()) => {}
+            Return::Nobody => {
+                let (examine, (report, fit)) = (examination(pool, board, &wanted), mpsc::channel());
+                // Without a thread, none is found fit this time.
+                let _ = thread::Builder::new().spawn(move || report.send(examine()));
+                self.returning = Return::Examined(Instant::now(), fit);
+            }
+            Return::Examined(since, fit) => match fit.try_recv() {
+                Ok(mut fit) => {
+                    fit.retain(|it| wanted.contains(&it.name));
+                    fit.truncate(pool.vacancies(members.len()));
+                    let Some(first) = fit.first().cloned() else { return };
+                    let due = Instant::now() + patience(board, members.len(), fit.len());
+                    let names = fit.into_iter().map(|it| it.name).collect();
+                    self.returning = Return::Due(due, names, board.defer(Wish::Join(first)));
+                }
+                Err(TryRecvError::Disconnected) if since.elapsed() > BETWEEN_EXAMINATIONS => {
+                    self.returning = Return::Nobody;
+                }
+                Err(_) => {}
+            },
+            Return::Due(due, names, answer) => {
+                let is_ready = |it: &Name| wanted.contains(it) && pool.joiner(it).is_some();
+                if answer.try_recv().is_ok() {
+                    let (back, out): (Vec<_>, Vec<_>) =
+                        names.iter().cloned().partition(|name| members.contains(name));
+                    if !back.is_empty() {
+                        tell_user(format_args!("going on with {} again", pool.list(back.iter())));
+                    }
+                    for name in out.iter().filter(|name| wanted.contains(*name)) {
+                        pool.welcome(name);
+                        pool.note_failure(name);
+                    }
+                    self.returning = Return::Nobody;
+                } else if !names.iter().all(is_ready) && board.withdraw_deferred() {
+                    self.returning = Return::Nobody;
+                } else if Instant::now() >= *due {
+                    board.take_up_deferred();
+                }
+            }
+        }
+    }
+}
+
+/// Waiting longer for a checkpoint would cost more, in idle nodes, than the change of members does.
+fn patience(board: &Board, members: usize, returning: usize) -> Duration {
+    let change = CHANGE_PER_CHECKPOINT * board.experience.lock().last_checkpoint.took;
+    match members {
+        // No checkpoint is coming.
+        1 => Duration::ZERO,
+        _ => LEAST_WAIT.max(change * members as u32 / returning as u32),
+    }
+}
+
+/// What it returns takes seconds, and finds which of `names` take new connections and can reach the
+/// nodes that they could not before.
+pub fn examination(
+    pool: &Pool,
+    board: &Board,
+    names: &BTreeSet<Name>,
+) -> impl FnOnce() -> Vec<Joiner> + use<> {
+    let client = commit::client(pool, &board.keeper.record());
+    let describe = |name: &Name| Some((pool.joiner(name)?, pool.estranged_from(name)));
+    let nodes = Vec::from_iter(names.iter().filter_map(describe));
+    move || {
+        let is_fit = |address: &str| {
+            let own = nodes.iter().filter(|it| it.0.daemon.address == address);
+            is_within_reach(
+                &client,
+                address,
+                &Vec::from_iter(own.flat_map(|it| &it.1).map(String::as_str)),
+            )
+        };
+        let verdicts =
+            at_each(&Vec::from_iter(nodes.iter().map(|it| &it.0.daemon.address)), is_fit);
+        nodes.into_iter().zip(verdicts).filter(|it| it.1).map(|((node, _), _)| node).collect()
+    }
+}
+
+fn is_within_reach(client: &Client, address: &str, others: &[&str]) -> bool {
+    let fails = |from: &str, to: &[&str]| client.are_same_from(from, to).contains(&Some(false));
+    client.can_reach(address)
+        && others.iter().all(|other| !fails(address, &[other]) && !fails(other, &[address]))
+}
+
+pub fn enlist_applicants(pool: &mut Pool, board: &Board, members: usize) {
+    for Applicant(host, reply) in board.applicants.lock().drain(..) {
+        let enlisted = pool.enlist(host.as_deref(), members);
+        // The operator may have stopped waiting.
+        let _ = reply.send(enlisted.map(|(name, post)| (name.clone(), pool.label(&name), post)));
+    }
+}

@@ -1,0 +1,167 @@
+//! The daemon's end of its lifelines. Signals come to a whole process, so there is one of all this.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::{Arc, LazyLock, OnceLock};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use parking_lot::{Condvar, Mutex};
+use rustix::net::{RecvFlags, recv};
+use signal_hook::iterator::Signals;
+use tessellate_net::{Error, Session};
+
+use super::{Bell, Terms, WARNING};
+use crate::child;
+use crate::tenancy::SILENCE_LIMIT;
+
+/// A launcher whose connection was only reset calls again at once.
+const REDIAL_TIME: Duration = Duration::from_secs(2);
+const LOOK: Duration = Duration::from_millis(200);
+
+static NUMBER: LazyLock<u64> = LazyLock::new(rand::random);
+static KEY: OnceLock<PathBuf> = OnceLock::new();
+static STATE: LazyLock<Mutex<State>> = LazyLock::new(Mutex::default);
+static CHANGED: Condvar = Condvar::new();
+
+#[derive(Default)]
+struct State {
+    signals: Vec<i32>,
+    lines: BTreeMap<u64, Line>,
+    /// As the last line to end has left it.
+    aftermath: Attendance,
+    /// Those of the last launcher to call.
+    terms: Option<Terms>,
+    deputies: usize,
+}
+
+struct Line {
+    launcher: u64,
+    bell: Arc<Bell>,
+    is_released: bool,
+}
+
+/// Whether anyone has a use for this daemon.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Attendance {
+    /// No launcher has called, or the last one has ended.
+    #[default]
+    Nobody,
+    /// A launcher, or a deputy.
+    Somebody,
+    /// The last line broke at this time.
+    CutOff(Instant),
+}
+
+pub fn attendance() -> Attendance {
+    let state = STATE.lock();
+    if state.lines.is_empty() && state.deputies == 0 {
+        state.aftermath
+    } else {
+        Attendance::Somebody
+    }
+}
+
+/// A deputy is told of this file, since the launcher's may be on the machine that was lost.
+pub fn use_key(file: &Path) -> io::Result<()> {
+    std::path::absolute(file).map(|file| _ = KEY.set(file))
+}
+
+/// From now on these and the [`WARNING`] do nothing but go to the launchers.
+pub fn report_signals(signals: &[i32]) -> io::Result<()> {
+    let mut signals = Signals::new(signals.iter().chain([&WARNING]))?;
+    let report = move || {
+        for signal in signals.forever() {
+            change(|state| {
+                state.signals.push(signal);
+                state.lines.values().for_each(|line| line.bell.ring());
+            });
+        }
+    };
+    thread::Builder::new().name("signals".into()).spawn(report).map(drop)
+}
+
+/// The [`WARNING`] ends this process once no job needs it, or when it comes a second time.
+pub fn end_when_released() -> io::Result<()> {
+    let is_needed = |state: &mut State| match state.signals.len() {
+        0 => true,
+        1 => state.lines.values().any(|line| !line.is_released),
+        _ => false,
+    };
+    thread::Builder::new().spawn(move || {
+        CHANGED.wait_while(&mut STATE.lock(), is_needed);
+        signal_hook::low_level::emulate_default_handler(WARNING)
+    })?;
+    report_signals(&[])
+}
+
+/// For a daemon that has learnt in another way that its launcher's machine is lost. Returns when the
+/// deputy has ended, and says whether there was one.
+pub fn call_deputy() -> bool {
+    let terms = STATE.lock().terms.clone();
+    terms.is_some_and(|terms| run_deputy(&terms).unwrap_or(false))
+}
+
+pub(crate) fn serve(mut session: Session) -> Result<(), Error> {
+    session.keep_alive(SILENCE_LIMIT)?;
+    session.send(&*NUMBER)?;
+    let (terms, told): (Terms, usize) = session.receive()?;
+    let (id, bell) = (rand::random(), Arc::new(Bell::new()?));
+    change(|state| {
+        let line = Line { launcher: terms.launcher, bell: bell.clone(), is_released: false };
+        state.lines.insert(id, line);
+        state.terms = Some(terms.clone());
+    });
+    let outcome = attend(session, &bell, id, told);
+    change(|state| {
+        state.lines.remove(&id);
+        state.aftermath = match outcome {
+            Ok(()) => Attendance::Nobody,
+            Err(_) => Attendance::CutOff(Instant::now()),
+        };
+    });
+    if outcome.is_err() && !is_back_within(REDIAL_TIME, &terms) {
+        run_deputy(&terms)?;
+    }
+    Ok(())
+}
+
+/// Returns when the launcher has ended. Fails if the connection does.
+fn attend(mut session: Session, bell: &Bell, id: u64, mut told: usize) -> Result<(), Error> {
+    loop {
+        let untold = Vec::from_iter(STATE.lock().signals.iter().skip(told).copied());
+        untold.iter().try_for_each(|signal| session.send(signal))?;
+        told += untold.len();
+        if bell.has_news(&session)? {
+            // A session does not tell an orderly end from a reset.
+            if recv(&session, &mut [0], RecvFlags::PEEK)?.0 == 0 {
+                return Ok(());
+            }
+            session.receive::<()>()?;
+            change(|state| _ = state.lines.entry(id).and_modify(|line| line.is_released = true));
+        }
+    }
+}
+
+/// The end of its standard input tells it that the launcher has called again.
+fn run_deputy(terms: &Terms) -> io::Result<bool> {
+    let Some(succession) = &terms.succession else { return Ok(false) };
+    let mut command = child::command("deputy");
+    let mut deputy = command.arg(succession).args(KEY.get()).stdin(Stdio::piped()).spawn()?;
+    change(|state| state.deputies += 1);
+    while matches!(deputy.try_wait(), Ok(None)) && !is_back_within(LOOK, terms) {}
+    let ended = deputy.wait();
+    change(|state| state.deputies -= 1);
+    ended.map(|_| true)
+}
+
+fn is_back_within(time: Duration, terms: &Terms) -> bool {
+    let is_away = |state: &mut State| state.lines.values().all(|it| it.launcher != terms.launcher);
+    !CHANGED.wait_while_for(&mut STATE.lock(), is_away, time).timed_out()
+}
+
+fn change(act: impl FnOnce(&mut State)) {
+    act(&mut STATE.lock());
+    CHANGED.notify_all();
+}
