@@ -1,4 +1,4 @@
-"""Machines and disks that can fail. They are made inside the namespaces that `campaign` gives each scenario."""
+"""Machines and disks that can fail. They are made inside the namespaces that campaign.py gives each scenario."""
 
 from __future__ import annotations
 

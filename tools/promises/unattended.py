@@ -39,9 +39,13 @@ def signal_each(pids: list[int], *numbers: Signals) -> None:
 
 
 def pids_on(machine: Any) -> list[int]:
-    network = os.readlink(f"/proc/{machine.holder.pid}/ns/net")
-    here = (int(it) for it in os.listdir("/proc") if it.isdigit() and os.path.realpath(f"/proc/{it}/ns/net").endswith(network))
-    return [pid for pid in here if pid != machine.holder.pid]
+    def network(pid: int) -> str | None:
+        with suppress(OSError):
+            return os.readlink(f"/proc/{pid}/ns/net")
+        return None
+
+    others = (int(it) for it in os.listdir("/proc") if it.isdigit() and int(it) != machine.holder.pid)
+    return [pid for pid in others if network(pid) == network(machine.holder.pid)]
 
 
 class Unattended:
