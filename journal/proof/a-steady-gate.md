@@ -62,6 +62,20 @@ The binary was some minutes older than the cases, and 14 of the newest failed to
 Lint, the packages, glibc's tests, the two old releases, the release build and the tests' build were made in turn. On 32 cores the last two took 58 and 94 s, and the first of them left half of the cores idle.
 They now run side by side. We did not overlap one stage of tests with another, since that is what starves them.
 
+## Two lanes
+
+On 32 cores the gate later took 855 s, of which cargo's test binaries took 465, one after another.
+
+| Binaries | Seconds | Tests at once |
+|---|--:|---|
+| `conformance` and `cli` | 226 | Eight, which mostly wait |
+| The memory and litmus tests | 109 | One, of eight threads at most |
+| All small ones | 90 | Often one, the longest of its binary |
+| The share of the fault campaign | 31 | Twenty jobs |
+
+From 32 cores on, the second and third rows now run on ten cores, beside the first on the rest. They share no core, so neither starves the other. The fourth still has the machine, with only the documents' examples beside it.
+No test is shorter, and no more of one binary's run at once. By arithmetic that saves about 200 s. `long.txt` had also missed cases of 20 to 44 s, which began last, and is made again from that run.
+
 ## Review of the changed tests
 
 A second engineer, who wrote none of them, read each change.
