@@ -103,6 +103,8 @@ struct World {
     lent_on_request: u64,
     /// What most calls are, for a while: from which node, on which descriptor, and whether writes.
     fashion: (usize, usize, bool),
+    /// How many times rarer it is that something breaks the fashion. Loans then last longer.
+    calm: u32,
     served_on_loan: u64,
 }
 
@@ -133,6 +135,7 @@ impl World {
             asks: Vec::new(),
             lent_on_request: 0,
             fashion: (0, 0, false),
+            calm: 1,
             served_on_loan: 0,
         }
     }
@@ -140,10 +143,11 @@ impl World {
     fn invent(&mut self) -> Pending {
         let rng = &mut self.rng;
         let whim = (rng.random_range(0..NODES), rng.random_range(0..3), rng.random());
-        if rng.random_ratio(1, 40) {
+        if rng.random_ratio(1, 40 * self.calm) {
             self.fashion = whim;
         }
-        let (node, number, writes) = if rng.random_ratio(1, 20) { whim } else { self.fashion };
+        let (node, number, writes) =
+            if rng.random_ratio(1, 20 * self.calm) { whim } else { self.fashion };
         let longest = if rng.random_ratio(1, 10) { LARGEST_PIECE + 2 } else { 6 };
         let len = rng.random_range(1..=longest);
         let near = self.model.offsets[self.model.descriptions[number]] + rng.random_range(0..4);
@@ -185,7 +189,7 @@ impl World {
                 }
             }
         }
-        if makes_calls && self.rng.random_ratio(1, 200) {
+        if makes_calls && self.rng.random_ratio(1, 200 * self.calm) {
             let file = descriptor(if self.rng.random() { LOG } else { self.fashion.1 });
             let node = if self.rng.random() { node } else { self.fashion.0 };
             self.borrowers[node].expect_write(file);
@@ -242,7 +246,7 @@ impl World {
                 assert_eq!(self.real.serve(number, call), self.model.serve(number, call));
                 self.maybe_lend(node, number, matches!(call, Call::Write(_)));
                 let any_node = self.rng.random_range(0..NODES);
-                self.maybe_lend(any_node, LOG, true);
+                self.maybe_lend(if self.calm == 1 { any_node } else { node }, LOG, true);
                 return None;
             }
         };
@@ -326,6 +330,8 @@ fn loans_cannot_be_told_from_one_kernel() {
         println!("seed {seed}");
         let mut world = World::new(seed);
         (0..5000).for_each(|_| world.step(true));
+        world.calm = 5;
+        (0..2000).for_each(|_| world.step(true));
         (0..1000).for_each(|_| world.step(false));
         assert!(world.threads.iter().all(Option::is_none), "a call is stuck");
         world.lender.impose(Scope::Everything);
@@ -335,6 +341,7 @@ fn loans_cannot_be_told_from_one_kernel() {
         served_on_loan += world.served_on_loan;
         lent_on_request += world.lent_on_request;
     }
+    println!("{served_on_loan} calls were served on loan");
     assert!(lent_on_request > 1000, "only {lent_on_request} loans were made on request");
-    assert!(served_on_loan > 100_000, "only {served_on_loan} calls were served on loan");
+    assert!(served_on_loan > 200_000, "only {served_on_loan} calls were served on loan");
 }
