@@ -4,6 +4,8 @@
 use rustix::fs::{FileType, tell};
 use rustix::termios::tcgetattr;
 use tessellate_linux::Errno;
+use tessellate_linux::calls::Fd;
+use tessellate_types::Tid;
 
 use super::{Description, Files, Kind};
 use crate::epoch::Rollback;
@@ -64,6 +66,15 @@ impl Files {
                 .map_err(|error| tracker.halt(format!("{error:#}")))?;
         }
         Ok(())
+    }
+
+    /// A command that does not inherit the program's standard input may still open it in `/proc`.
+    pub fn offer_input_of(&self, program: Tid) {
+        let input = self.table(program).and_then(|table| table.lock().get(Fd(0)));
+        if let (Some(rollback), Ok(input)) = (&self.rollback, input) {
+            // Few commands want it, so a launcher that lacks the pipe goes on.
+            let _ = rollback.host.streams.is_wanted(input.inode);
+        }
     }
 
     /// A pipe that is open both ways may carry questions and answers, so nothing in it is held.

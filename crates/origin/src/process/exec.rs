@@ -74,6 +74,7 @@ pub fn spawn(
     let recipe = recipe(job, caller.process, command, blocked)?;
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
     job.files.will_start_child(recipe.settings.path.as_bytes(), &open)?;
+    job.files.offer_input_of(job.pid);
     job.files.note_named_inputs(&recipe.cwd, &recipe.settings);
     job.files.expect_writes_by(&recipe);
     job.watching_room(|| start(job, caller, recipe, embargo)).map_err(|failure| match failure {

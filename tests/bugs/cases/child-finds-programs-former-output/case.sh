@@ -6,6 +6,7 @@
 cat >job.sh <<'END'
 say() { sh -c "echo $1 >>/proc/\$PPID/$2" </dev/null; }
 say first fd/1
+sh -c 'cat /proc/$PPID/fd/0' </dev/null
 mkdir below && cd below && echo new input >in
 exec <in >>out 2>>err
 say output fd/1; say error fd/2; say here cwd/made
