@@ -23,6 +23,9 @@ It *is* held to the variables, though that refuses a script which exports the ti
 - Ignore them. Then `for K in 21 31; do tessellate run ... >out.$K; done`, stopped at 31 and requeued, puts 31's answer in `out.21`.
 - Count them only if the output differs, or if the same command has already finished in this submission. That misses a script which takes its next sample from a queue.
 - Count those that a binary mentions, as before. That misses a name that is put together, or read by one of the machine's own programs.
+- Ignore them if the run has the same position among its submission's runs. `export X=$(date +%s)` and `export X=$(next-sample)`, each followed by `tessellate run ... >out; mv out $X.out`, are both the first run.
+- Count those whose values the program has read. That would be exact, but the environment is plain memory, and `getenv` is only one of its readers. It would take a page for each value,
+  and a saved note of which were touched. Any shell, interpreter or `execve` reads them all. It is not built.
 
 `PATH` and `LD_LIBRARY_PATH` are [compared by what they lead to](../reviews/same-command-and-outside.md#a-requeues-search-paths).
 
