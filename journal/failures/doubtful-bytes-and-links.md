@@ -38,8 +38,29 @@ So it is taken on the inherited one, with our own closed, and the file is cut on
 | If the lease is refused | Result |
 |---|---|
 | A new inode, as for other files | Kept, unless the launcher's parent has the file open. With `script >>results`, later steps' output would go to the kept file, with status 0 |
-| Halt | Kept for that case |
-| Hold the output like a log, so that it is never cut | Not built as a default. `resume` with `>`, or with no redirection, restores such a file, and would then leave it short with status 0. Output would also appear only at checkpoints. `--stdout-is-log` gives it to those who want it |
+| Halt | Kept for that case at first. But `tail -f` or `2>>` was enough to meet it |
+| Hold the output like a log, so that it is never cut | Not the default for every file. `resume` with `>`, or with no redirection, restores such a file, and would then leave it short with status 0. Output would also appear only at checkpoints. `--stdout-is-log` gives it to those who want it |
 
 Linux has no call that cuts a file only if it has not grown. A lease keeps out neither a process that shares the description nor another machine,
 and to halt every job that appends to a file on NFS would cost far more nights than it saves lines. That is stated as a limit.
+
+## The file of `script >>out`
+
+The first launcher looks once at such a file, and chooses.
+
+| The file | What is done |
+|---|---|
+| On ext4 or XFS, and not empty | Written at once. A rollback takes out a range of known bytes, which no other writer can spoil |
+| The same but empty, with our messages going there too, as under `nohup` | The same. A range cannot be the whole file, so a message of ours stays as its first line |
+| Any other, NFS included | Held like a log, and never cut |
+
+To hold all three would have been simpler, but `tail -f nohup.out` would then show output only at checkpoints. The record notes a held file, so every later launcher
+goes on with it whatever it is given, and fills it again from the transcript if `>` has emptied it. The transcript has 256 MiB at most, and beyond that the launcher halts.
+
+A file given with `>` is not held, since each byte would be written twice. It keeps its limit. So does `tessellate run >>out` on NFS, where open(2) promises appenders nothing.
+
+| Also considered (*reasoned*) | Why not |
+|---|---|
+| Cut, and ask inotify whether anybody wrote meanwhile | The event comes after the write has let go of the inode, at no bounded time, and the line is lost all the same |
+| Look in `/proc` for writers, and cut if there are only readers | It does not show other users' processes |
+| A read lease, which readers do not break | The kernel refuses it while our own description can write |

@@ -40,6 +40,13 @@ pub fn may_be_remote(file: impl AsFd) -> bool {
     !fstatfs(file).is_ok_and(|it| PROMPT_FILE_SYSTEMS.contains(&it.f_type))
 }
 
+/// No file system takes out a single byte, but those that know the call say so differently.
+pub fn can_collapse(file: impl AsFd) -> bool {
+    let range = rustix::fs::FallocateFlags::COLLAPSE_RANGE;
+    let ask = || rustix::fs::fallocate(&file, range, i32::MAX as u64, 1);
+    !may_be_remote(&file) && ask() == Err(Errno::INVAL)
+}
+
 /// Whether the error says that there was no room.
 pub fn is_full(errno: i32) -> bool {
     [libc::ENOSPC, libc::EDQUOT].contains(&errno)

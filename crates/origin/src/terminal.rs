@@ -16,7 +16,7 @@ use rustix::termios::{isatty, tcgetpgrp, tcgetwinsize};
 use crate::files::Inode;
 use crate::process::process_group;
 
-const SIGNATURE: &str = "tessellate: ";
+pub(crate) const SIGNATURE: &str = "tessellate: ";
 const ERASE_REST: &str = "\x1b[K";
 
 struct Screen {

@@ -1,6 +1,7 @@
 //! The descriptors that the launcher was started with, and how each is made safe to roll back.
 
 mod originals;
+mod script;
 
 use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
@@ -45,6 +46,8 @@ pub struct Slot {
     is_missing: bool,
     /// It is `/dev/null`, say, where the job had a terminal. So its end is not that of the input.
     pub is_mute: bool,
+    /// It is held only because no rollback could cut it, and so must come to have the whole output.
+    pub is_uncuttable: bool,
     /// The job's file that this one stands for.
     pub key: Option<Key>,
 }
@@ -59,6 +62,7 @@ impl Slot {
             is_attached: false,
             is_missing: false,
             is_mute: false,
+            is_uncuttable: false,
             key: None,
         })
     }
@@ -91,8 +95,18 @@ pub struct Given {
 }
 
 impl Given {
-    pub fn new(descriptors: Vec<(i32, OwnedFd)>, settings: &Settings) -> Result<Given> {
-        let mut slots = slots(descriptors, settings.output_is_log)?;
+    pub fn new(mut descriptors: Vec<(i32, OwnedFd)>, settings: &Settings) -> Result<Given> {
+        let mut slots = match &settings.originals {
+            None => slots(
+                descriptors,
+                settings.output_is_log,
+                script::uncuttable(settings.output_is_log),
+            )?,
+            Some(originals) => {
+                let uncuttable = originals.find_uncuttable(&mut descriptors, settings)?;
+                slots(descriptors, settings.output_is_log, uncuttable)?
+            }
+        };
         if let Some(originals) = settings.originals.as_ref().filter(|_| settings.is_standby) {
             originals.set_logs_apart(&mut slots);
         }
@@ -157,16 +171,23 @@ impl Given {
     }
 }
 
-fn slots(mut descriptors: Vec<(i32, OwnedFd)>, output_is_log: bool) -> Result<BTreeMap<i32, Slot>> {
+fn slots(
+    mut descriptors: Vec<(i32, OwnedFd)>,
+    output_is_log: bool,
+    uncuttable: Option<Inode>,
+) -> Result<BTreeMap<i32, Slot>> {
     descriptors.sort_by_key(|(number, _)| *number);
     let mut slots = BTreeMap::<i32, Slot>::new();
     let is_stream = |file: &OwnedFd| output_is_log || is_out_of_reach(file);
     for (number, file) in descriptors {
+        let is_uncuttable =
+            number == libc::STDOUT_FILENO && uncuttable == Some(Inode::of(&fstat(&file)?));
         let role = match role(number, &file)? {
+            _ if is_uncuttable => Role::Held,
             Role::Written if number == libc::STDOUT_FILENO && is_stream(&file) => Role::Held,
             role => role,
         };
-        let mut slot = Slot::new(number, file, role)?;
+        let mut slot = Slot { is_uncuttable, ..Slot::new(number, file, role)? };
         for earlier in slots.values().filter(|earlier| earlier.inode == slot.inode) {
             match (earlier.role, role) {
                 (Role::Held, Role::Held) | (Role::Replayed, Role::Replayed) => {}

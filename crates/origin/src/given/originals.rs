@@ -6,13 +6,15 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use libc::STDOUT_FILENO;
 use rustix::fs::{self, Mode, OFlags, SeekFrom, fcntl_getfl, fstat, tell};
 use rustix::pipe::{PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
 
-use super::{Given, Role, Slot};
-use crate::files::{Kind, examine, reopen};
+use super::{Given, Role, Slot, script};
+use crate::files::{Inode, Kind, examine, reopen};
 use crate::undo::{FileIdentity, Location};
+use crate::{Settings, terminal};
 
 /// Empty if the job's first launcher did not note them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -36,6 +38,8 @@ enum Sort {
     Device,
     Terminal,
     Stream,
+    /// See [`Slot::is_uncuttable`].
+    Uncuttable,
 }
 
 impl Sort {
@@ -53,7 +57,7 @@ impl Originals {
     /// Those that a [`Host`](crate::Host) made in this process would have.
     pub fn of_launcher(output_is_log: bool) -> Result<Originals> {
         let descriptors = tessellate_sys::descriptor::duplicate_inherited()?;
-        Originals::of(&super::slots(descriptors, output_is_log)?)
+        Originals::of(&super::slots(descriptors, output_is_log, script::uncuttable(output_is_log))?)
     }
 
     pub fn are_known(&self) -> bool {
@@ -61,14 +65,60 @@ impl Originals {
     }
 
     pub(super) fn of(slots: &BTreeMap<i32, Slot>) -> Result<Originals> {
-        let describe = |(&number, &Slot { ref file, role, leader, .. })| {
+        let describe = |(&number, &Slot { ref file, role, leader, is_uncuttable, .. })| {
             let (status, flags) = (examine(file)?, fcntl_getfl(file)?.bits());
             let (sort, name, identity) =
                 (Sort::of(file)?, Location::of(file), FileIdentity::of(&status));
+            let sort = if is_uncuttable { Sort::Uncuttable } else { sort };
             let (offset, len) = (tell(file).unwrap_or(0), status.stx_size);
             Ok((number, Original { role, leader, sort, name, identity, flags, offset, len }))
         };
         slots.iter().map(describe).collect::<Result<_>>().map(Originals)
+    }
+
+    fn uncuttable(&self) -> Option<&Original> {
+        self.0.get(&STDOUT_FILENO).filter(|it| it.sort == Sort::Uncuttable)
+    }
+
+    /// If the job's output was such a file, makes that its standard output again. Only an empty file
+    /// can take its place.
+    pub(super) fn find_uncuttable(
+        &self,
+        descriptors: &mut Vec<(i32, OwnedFd)>,
+        settings: &Settings,
+    ) -> Result<Option<Inode>> {
+        let Some(original) = self.uncuttable() else { return Ok(None) };
+        let own = descriptors.extract_if(.., |it| it.0 == STDOUT_FILENO).next().map(|it| it.1);
+        let serves = |status: fs::Stat| {
+            let is_new = status.st_size == 0 && !settings.is_standby && !settings.output_is_log;
+            let is_old = |inode| original.name.as_ref().is_some_and(|it| it.leads_to(inode));
+            matches!(Kind::of(&status), Kind::Regular(inode) if is_new || is_old(inode))
+        };
+        let file = match own.filter(|own| fstat(own).is_ok_and(serves)) {
+            Some(own) => own,
+            None => {
+                let slot =
+                    Original { sort: Sort::File, ..original.clone() }.open_again(STDOUT_FILENO)?;
+                let name = Location::shown(&slot.file);
+                terminal::tell(&format!("the program's output goes on into {}", name.display()));
+                slot.file.try_clone()?
+            }
+        };
+        let inode = Inode::of(&fstat(&file)?);
+        descriptors.push((STDOUT_FILENO, file));
+        Ok(Some(inode))
+    }
+
+    /// For a job that has finished. An empty file would pass for its result.
+    pub fn check_uncuttable(&self) -> Result<()> {
+        let Some(name) = self.uncuttable().and_then(|it| it.name.as_ref()) else { return Ok(()) };
+        let is_empty = |it: fs::Stat| matches!(Kind::of(&it), Kind::Regular(_)) && it.st_size == 0;
+        ensure!(
+            !fstat(std::io::stdout()).is_ok_and(is_empty),
+            "any output went to {}, and this command's is empty: `tessellate status` only asks how it ended",
+            name.display()
+        );
+        Ok(())
     }
 
     /// Nobody looks for the job's output in a standby's own log, so that takes no file's place.
@@ -167,7 +217,7 @@ impl Original {
             (_, own) if number == libc::STDERR_FILENO => own,
             (Sort::Device, Some(own)) if self.is_behind(&own) => Some(own),
             // As with any output, the user may choose where the rest goes.
-            (Sort::Device, Some(own)) if !self.can_be_read() || number == libc::STDOUT_FILENO => {
+            (Sort::Device, Some(own)) if !self.can_be_read() || number == STDOUT_FILENO => {
                 Some(own)
             }
             (Sort::Device, _) => Some(self.open_again(number)?),

@@ -31,7 +31,9 @@ impl Host {
         let is_shown = |real: &Arc<OwnedFd>| {
             real.is_terminal() || fstat(real).is_ok_and(|it| Kind::of(&it) == Kind::Device)
         };
-        let is_log = self.settings.output_is_log && number == libc::STDOUT_FILENO
+        let is_whole = self.given.get(number).is_ok_and(|it| it.is_uncuttable);
+        let is_log = is_whole
+            || self.settings.output_is_log && number == libc::STDOUT_FILENO
             || real.as_ref().is_some_and(is_shown);
         let archive = Archive::open(fence, number, saved.start, fence.is_durable && !is_log)?;
         let mut spool = saved.load(fence, source)?;
@@ -55,8 +57,8 @@ impl Host {
 
         let released = Progress::find_released(fence, number, saved, &spool, &self.settings)?;
         let is_slurms = is_log && self.settings.submission.is_some();
-        let transcript = match real.as_ref().filter(|_| is_slurms) {
-            Some(log) => self.refill_log(fence, number, log, released)?,
+        let transcript = match real.as_ref().filter(|_| is_slurms || is_whole) {
+            Some(log) => self.refill_log(fence, number, log, released, is_whole)?,
             None => None,
         };
         // Any other file that the shell has emptied gets the whole output again.
@@ -91,9 +93,17 @@ impl Host {
         number: i32,
         log: &OwnedFd,
         released: u64,
+        is_whole: bool,
     ) -> Result<Option<Transcript>> {
-        let Some(mut transcript) = Transcript::open(fence, number, log)? else { return Ok(None) };
+        let Some(mut transcript) = Transcript::open(fence, number, log, is_whole)? else {
+            return Ok(None);
+        };
         let lacking = transcript.refill(log, released)?;
+        ensure!(
+            lacking == 0 || !is_whole,
+            "standard output lacks {lacking} bytes that the program wrote before, and no copy of them \
+             is kept: append to the file that has them, or discard the job with `tessellate remove`"
+        );
         ensure!(
             lacking == 0 || !self.settings.is_rerun,
             "the log has been emptied, and lacks {lacking} bytes of the program's output: go on \

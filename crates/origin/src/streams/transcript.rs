@@ -43,8 +43,14 @@ struct Mark {
 }
 
 impl Transcript {
-    /// `None` unless `log` is a file that we may read.
-    pub fn open(fence: &Fence, number: i32, log: &OwnedFd) -> Result<Option<Transcript>> {
+    /// `None` unless `log` is a file that we may read. If it `is_whole`, it must also have what any
+    /// other file was given.
+    pub fn open(
+        fence: &Fence,
+        number: i32,
+        log: &OwnedFd,
+        is_whole: bool,
+    ) -> Result<Option<Transcript>> {
         let is_file = rustix::fs::fstat(log)?.st_mode & libc::S_IFMT == libc::S_IFREG;
         let Some(Ok(log)) = is_file.then(|| reopen(log, OFlags::RDONLY).map(File::from)) else {
             return Ok(None);
@@ -54,7 +60,7 @@ impl Transcript {
             File::options().create(true).read(true).write(true).truncate(false).open(name)?;
         let mark = unframe::<Mark>(Kind::TRANSCRIPT, &read(&file, 0, HEAD)?).map(|(mark, _)| mark);
         let inode = log.metadata()?.ino();
-        Ok(Some(Transcript { file, log, mark: mark.filter(|it| it.inode == inode) }))
+        Ok(Some(Transcript { file, log, mark: mark.filter(|it| is_whole || it.inode == inode) }))
     }
 
     /// If the log has been emptied, gives it again what it had before `end`. Returns how many bytes

@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fstatvfs};
-use rustix::io::Errno;
 use tessellate_sys::lease::Lease;
 
 use crate::disk;
 use crate::files::reopen_as_owner;
+use crate::terminal::{SIGNATURE, inode_of};
 
 const MOST_TRIES_FOR_LEASE: usize = 20;
 const MOST_TRIES_FOR_PADDING: usize = 100;
@@ -45,17 +45,8 @@ pub fn shorten_shared(
         spare(file)?;
         return Ok(file.set_len(len)?);
     }
-    if len > 0 && can_collapse(file) {
-        for _ in 0..MOST_TRIES_FOR_PADDING {
-            let end = file.metadata()?.len();
-            spare(file)?;
-            match pad(file, len, end) {
-                Ok(Some(cut)) if cut.collapse(file)? => return Ok(()),
-                Ok(None) => {}
-                // The disk may be full.
-                _ => break,
-            }
-        }
+    if len > 0 && take_out(file, len, b"", &mut spare)? {
+        return Ok(());
     }
     match given {
         // Nothing keeps other machines out, and a new inode would be lost on whoever gave us this one.
@@ -63,9 +54,39 @@ pub fn shorten_shared(
             spare(file)?;
             Ok(file.set_len(len)?)
         }
-        Some(given) => shorten_given(file, given, len, spare),
+        Some(given) => shorten_given(file, given, len, &mut spare).or_else(|error| {
+            // Something must stay, and a message of ours is in its place there.
+            let is_our_log = len == 0 && inode_of(&*file) == inode_of(io::stderr());
+            let line = format!("{SIGNATURE}the program's output begins again\n");
+            let is_done =
+                error.is::<InUse>() && is_our_log && take_out(file, 0, line.as_bytes(), spare)?;
+            if is_done { Ok(()) } else { Err(error) }
+        }),
         None => bail!(InUse),
     }
+}
+
+/// Puts `instead` in the place of the spared bytes from `len` on. Returns whether it could.
+fn take_out(
+    file: &File,
+    len: u64,
+    instead: &[u8],
+    mut spare: impl FnMut(&File) -> Result<()>,
+) -> Result<bool> {
+    if !disk::can_collapse(file) {
+        return Ok(false);
+    }
+    for _ in 0..MOST_TRIES_FOR_PADDING {
+        let end = file.metadata()?.len();
+        spare(file)?;
+        match pad(file, len, instead, end) {
+            Ok(Some(cut)) => return Ok(cut.collapse(file)?),
+            Ok(None) => {}
+            // The disk may be full.
+            Err(_) => break,
+        }
+    }
+    Ok(false)
 }
 
 /// Only `given` can have the lease, since we cannot close it. It need not be open for reading, so
@@ -108,12 +129,6 @@ fn have_alone(file: &impl AsFd) -> Option<Lease<'_>> {
     None
 }
 
-/// No file system takes out a single byte, but those that know the call say so differently.
-fn can_collapse(file: &File) -> bool {
-    let ask = || fallocate(file, FallocateFlags::COLLAPSE_RANGE, i32::MAX as u64, 1);
-    !disk::may_be_remote(file) && ask() == Err(Errno::INVAL)
-}
-
 /// Only whole blocks can go, and not the last. So what `stays` of the block at `from` is first put
 /// in a new last block at `to`, which then takes that one's place.
 struct Cut {
@@ -135,14 +150,15 @@ impl Cut {
 }
 
 /// Prepares to take out the bytes from `len` to `end`. `None` if the file has grown beyond that.
-fn pad(file: &File, len: u64, end: u64) -> io::Result<Option<Cut>> {
+fn pad(file: &File, len: u64, instead: &[u8], end: u64) -> io::Result<Option<Cut>> {
     let block = fstatvfs(file)?.f_bsize;
     if end <= len || block == 0 {
         return Err(ErrorKind::InvalidInput.into());
     }
-    let (from, to) = ((len - 1) / block * block, end.next_multiple_of(block));
+    let (from, to) = (len.saturating_sub(1) / block * block, end.next_multiple_of(block));
     let mut stays = vec![0; (len - from) as usize];
     file.read_exact_at(&mut stays, from)?;
+    stays.extend(instead);
     // If it lands too late, only empty lines are set aside with others' bytes.
     let padding = vec![b'\n'; (to - end) as usize + stays.len()];
     fallocate(file, FallocateFlags::KEEP_SIZE, end, padding.len() as u64)?;
@@ -165,7 +181,7 @@ fn only_the_end_goes_whatever_the_lengths() {
             other.write_all(&text[..end]).unwrap();
             let mut file = other.reopen().unwrap();
             let left = match shorten_shared(&mut file, None, len as u64, |_| Ok(())) {
-                Err(error) if error.is::<InUse>() && !can_collapse(&file) => end,
+                Err(error) if error.is::<InUse>() && !disk::can_collapse(&file) => end,
                 cut => cut.map(|()| len).unwrap(),
             };
             assert!(std::fs::read(other.path()).unwrap() == text[..left], "{end} to {len}");
