@@ -122,6 +122,7 @@ fn take_over(resumption: &Resumption, site: &Site, has_waited: &mut bool) -> Res
             if !site.is_standby && !site.output_is_log {
                 let first = record.recipe.output.as_ref().map(AsRef::as_ref);
                 let checked = record.outputs.check_standard_output(first);
+                let checked = checked.and_then(|()| record.originals.check_uncuttable());
                 checked.context(format!("the job has already finished, with status {status}"))?;
             }
             commit::drop_copies(site.job_dir.as_deref(), record.job);

@@ -69,7 +69,6 @@ pub fn check_outputs(record: &JobRecord, job_dir: Option<&Path>, status: u8) -> 
         job_dir.and_then(|it| record::decode(&ours::read(&list_of(it, record.job)).ok()?).ok());
     let outputs = whole.as_ref().unwrap_or(&record.outputs);
     outputs.check(undo_directory(job_dir, record.job).as_deref()).context(finished(status))?;
-    record.originals.check_uncuttable().context(finished(status))?;
     check_complete(outputs, status)
 }
 
