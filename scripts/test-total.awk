@@ -4,8 +4,8 @@
 /^RETURNED EARLY / { passed--; skipped++ }
 /^SKIPPED / { skipped++ }
 
-# scripts/test-bugs and scripts/test-promises, which have named those that they skipped.
-/^(bugs|promises): [0-9]+ held/ { passed += $2; failed += $4 }
+# scripts/test-bugs, scripts/test-night and scripts/test-promises, which have named those that they skipped.
+/^(bugs|night|promises): [0-9]+ held/ { passed += $2; failed += $4 }
 
 # scripts/bench: "4 of 5 workloads right".
 /^[0-9]+ of [0-9]+ workloads right/ { passed += $1; failed += $3 - $1 }
