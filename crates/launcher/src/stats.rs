@@ -146,6 +146,7 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         "split_pages": total(|node| node.split_pages),
         "part_misses": total(|node| node.part_misses),
         "remote_additions": total(|node| node.remote_additions),
+        "visits": total(|node| node.visits),
         "origin_calls": total(|node| node.origin_calls),
         "huge_first_touches": total(|node| node.huge_first_touches),
         "input_bytes_read_directly": total(|node| node.input_bytes_read_directly),

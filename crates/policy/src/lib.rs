@@ -14,6 +14,7 @@ pub mod scheduler;
 pub mod sections;
 pub mod spin;
 pub mod splitting;
+pub mod visits;
 
 pub use eviction::{Lap, Urgency, Watermarks, Worth};
 pub use heat::Heat;

@@ -17,7 +17,7 @@ pub use checkpoint::{
     Share, Step, ThreadImage,
 };
 use serde::{Deserialize, Serialize};
-pub use shortcuts::{Consistency, Placement, Shortcuts};
+pub use shortcuts::{Consistency, Placement, Shortcuts, Visiting};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted, Program};
 use tessellate_net::{Loss, Packing};
@@ -146,6 +146,8 @@ pub struct NodeStats {
     /// Those of the remote faults that were for parts of split pages.
     pub part_misses: u64,
     pub remote_additions: u64,
+    /// Those that committed.
+    pub visits: u64,
     /// First touches that were answered with a huge frame.
     pub huge_first_touches: u64,
     /// Calls that waited for the origin, and those that a file on loan served instead.

@@ -5,7 +5,7 @@ use clap::ArgAction::SetFalse;
 use clap::{Args, ValueEnum};
 use serde::{Deserialize, Serialize};
 
-/// Ways to save time. Each field is true unless its switch is given, and says what that switch does.
+/// Ways to save time. Each flag is true unless its switch is given, and says what that switch does.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Args)]
 pub struct Shortcuts {
     /// Keep all memory in 4 KiB frames
@@ -30,6 +30,20 @@ pub struct Shortcuts {
     /// Leave the program with glibc's own malloc, which mixes different threads' data in a page
     #[arg(long = "no-allocator", alias = "no-padding", action = SetFalse)]
     pub allocator: bool,
+    /// When a thread's critical section is run on the node that has its lock
+    // It spares a lock its tour of the nodes, and is off until the campaigns have passed with it:
+    // see journal/several-nodes/visits.md.
+    #[arg(long, value_enum, default_value_t = Visiting::Never, hide = true, overrides_with = "visits")]
+    pub visits: Visiting,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+pub enum Visiting {
+    /// Whenever that is measured to be quicker than fetching the lock's page
+    Auto,
+    Never,
+    /// For testing: at half of all misses
+    Random,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]

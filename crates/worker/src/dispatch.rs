@@ -191,6 +191,8 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::Query(asker, question, nodes) => node.queries.ask(asker, question, nodes),
 
         Peer::Thread(image, working_set) => node.hosts.receive(*image, working_set),
+        Peer::Visit(visit) => node.visits.on_visit(*visit),
+        Peer::CallBack(asker) => node.visits.on_call_back(asker),
         Peer::Placement(message) => node.placer.on_message(message),
         Peer::BeginFork(asker, tid) => node.forks.on_begin(asker, tid),
         Peer::EndFork => node.forks.on_end(),

@@ -11,14 +11,14 @@
 //! - [`threads`] lists and stops the guest threads, whose [`usage`] is summed.
 //! - [`sections`] knows which of them holds a shared mutex, and [`origin`] gets their system calls answered.
 //! - The [`sampler`] finds out what they are doing, and [`placement`] moves them.
-//! - Each thread guesses what to [`prefetch`], serves its own [`faults`] and makes its own [`futex`] calls.
+//! - Each thread guesses what to [`prefetch`], serves its own [`faults`], [`visits`] locks and makes its own [`futex`] calls.
 //! - [`guest`] is its trap loop, and [`checkpoint`] saves and restores all that.
 //! - [`node`] puts the parts together, and [`dispatch`] hands each message to one of them.
 //!
-//! Only guest threads, the evictor, the splitter and checkpoints ever wait for another node.
+//! Only guest threads, the evictor, the splitter, errands and checkpoints ever wait for another node.
 //! Whatever handles a message finishes without waiting.
 //!
-//! Lock order: the mapping authority, shards in ascending order, cached mappings, the thread table,
+//! Lock order: the host of visits, files on loan, the mapping authority, shards in ascending order, cached mappings, the thread table,
 //! mailboxes, the scheduler.
 
 mod checkpoint;
@@ -50,6 +50,7 @@ mod stats;
 mod threads;
 mod tracing;
 mod usage;
+mod visits;
 
 use std::sync::Arc;
 use std::{panic, process, thread};

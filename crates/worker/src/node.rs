@@ -30,6 +30,7 @@ use crate::splitter::Splitter;
 use crate::stats::Stats;
 use crate::threads::{Forks, ThreadTable};
 use crate::usage::Accounting;
+use crate::visits::Visits;
 use crate::{checkpoint, faults, placement, sampler, tracing};
 
 /// What a worker has before it is given a plan.
@@ -59,6 +60,7 @@ pub struct Node {
     pub sampler: &'static Sampler,
     pub placer: &'static Placer,
     pub hosts: &'static HostThreads,
+    pub visits: &'static Visits,
     pub checkpoint_steps: Sender<Step>,
 }
 
@@ -108,6 +110,7 @@ impl Node {
             predictors,
             meter,
         };
+        let visits = forever(Visits::new(faults, mailboxes, lease.clone()));
         let services = Services {
             link,
             mailboxes,
@@ -119,6 +122,7 @@ impl Node {
             lease,
             recent_usage: Default::default(),
             faults,
+            visits,
         };
         let hosts = forever(HostThreads::new(forever(services)));
         let saved = forever(checkpoint::Parts {
@@ -133,6 +137,7 @@ impl Node {
             threads,
             accounting,
             hosts,
+            visits,
         });
         let (checkpoint_steps, steps) = mpsc::channel();
         let node = forever(Node {
@@ -150,6 +155,7 @@ impl Node {
             sampler,
             placer,
             hosts,
+            visits,
             checkpoint_steps,
         });
         link.loop_back(move |message| on_peer(node, link.id, message));

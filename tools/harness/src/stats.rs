@@ -24,6 +24,8 @@ pub struct Stats {
     #[serde(default)]
     pub remote_additions: u64,
     #[serde(default)]
+    pub visits: u64,
+    #[serde(default)]
     pub prefetch_requests: u64,
 }
 

@@ -10,6 +10,7 @@ pub const STEPS: &[Step] = &[
     Add("JobRecord", "may_lack_store", || Bool(false)),
     Remove("Ledger", &["altered"]),
     Add("Recipe", "script", || Zero),
+    Add("Shortcuts", "visits", || variant("Auto", [])),
     Add("Venue", "spares", || Zero),
     // The origin.
     Remove("SavedFeed", &["acted_at"]),

@@ -27,7 +27,7 @@ pub const GATE: u64 = WINDOW.end.0 + (1 << 40);
 /// The gate's page ends with these words.
 const HOST_CLOCK: u64 = PAGE_SIZE - 24;
 const OFFSET_POINTER: u64 = PAGE_SIZE - 16;
-const REALTIME_AT_ZERO: u64 = PAGE_SIZE - 8;
+pub const REALTIME_AT_ZERO: u64 = PAGE_SIZE - 8;
 
 static OPENED: OnceLock<Gate> = OnceLock::new();
 
@@ -110,14 +110,20 @@ fn host_vdso() -> Option<(u64, Range<u64>)> {
 
 /// If the guest was stopped inside the gate, finishes its reading and returns true.
 pub(crate) fn leave_gate(registers: &mut Registers, xsave_area: &[u8]) -> bool {
-    const XMM0: usize = 160;
     let rip = registers.rip;
     let is_inside =
         |gate: &&Gate| (GATE..GATE + PAGE_SIZE).contains(&rip) || gate.host_vdso.contains(&rip);
     let Some(gate) = OPENED.get().filter(is_inside) else { return false };
     let offset_ns = gate.offset_ns.load(Ordering::Acquire);
     let monotonic = crate::read_clock(libc::CLOCK_MONOTONIC).expect("Linux has this clock");
-    registers.rax = (monotonic.as_nanos() as u64).wrapping_add_signed(offset_ns);
-    registers.rip = u64::from_le_bytes(*xsave_area[XMM0..].first_chunk().expect("it is longer"));
+    let now = (monotonic.as_nanos() as u64).wrapping_add_signed(offset_ns);
+    finish_reading(registers, xsave_area, now);
     true
+}
+
+/// Does all that the gate promises.
+pub fn finish_reading(registers: &mut Registers, xsave_area: &[u8], job_time_ns: u64) {
+    const XMM0: usize = 160;
+    registers.rax = job_time_ns;
+    registers.rip = u64::from_le_bytes(*xsave_area[XMM0..].first_chunk().expect("it is longer"));
 }

@@ -27,6 +27,7 @@ use crate::messages::Content;
 use crate::splitter::Splitter;
 use crate::threads::ThreadTable;
 use crate::usage::Accounting;
+use crate::visits::Visits;
 
 /// What is left in flight once threads have stopped takes a round trip or two.
 const SETTLE_POLL: Duration = Duration::from_micros(100);
@@ -44,6 +45,7 @@ pub struct Parts {
     pub threads: &'static ThreadTable,
     pub accounting: &'static Accounting,
     pub hosts: &'static HostThreads,
+    pub visits: &'static Visits,
 }
 
 impl tessellate_checkpoint::Node for Parts {
@@ -108,7 +110,8 @@ impl Checkpointer {
                 memory.refuse_offers(true);
                 let mailbox = self.parts.mailboxes.open();
                 // The second look is for a marker that was still on its way here.
-                while !(splitter.join_all(&mailbox)
+                while !(self.parts.visits.settle()
+                    && splitter.join_all(&mailbox)
                     && memory.awaits_nothing()
                     && splitter.join_all(&mailbox)
                     && mappings.authority.lock().is_settled())

@@ -4,6 +4,7 @@
 //! A [`split`] page is fetched in parts. The runtime's own accesses [`copy`] by the same path.
 //! The pages of a [`direct`] mapping never come.
 
+mod bare;
 mod copy;
 pub mod direct;
 mod miss;
@@ -16,6 +17,7 @@ mod undo;
 use std::rc::Rc;
 use std::time::Duration;
 
+pub use bare::fetch_bare;
 pub use copy::{
     Originals, compare_exchange, copy_in, copy_to, copy_touched_pages, read_touched_pages,
 };

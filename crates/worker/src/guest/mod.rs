@@ -42,6 +42,7 @@ use crate::origin::OriginClient;
 use crate::placement::{Placer, Profile};
 use crate::threads::{Forks, ThreadHandle, ThreadTable};
 use crate::usage::RecentUsage;
+use crate::visits::{Traveller, Visits};
 
 /// The parts of the node that a guest thread calls on.
 pub struct Services {
@@ -55,6 +56,7 @@ pub struct Services {
     pub lease: Arc<Lease>,
     pub recent_usage: RecentUsage,
     pub faults: Parts,
+    pub visits: &'static Visits,
 }
 
 struct Guest {
@@ -65,6 +67,7 @@ struct Guest {
     mailbox: Rc<Mailbox>,
     handle: Arc<ThreadHandle>,
     faults: Faults,
+    traveller: Traveller,
     mappings: MappingClient,
     origin: OriginClient,
     /// The separate child that it belongs to, once it has run on this node.
@@ -99,6 +102,7 @@ impl Guest {
             tid: caller.thread,
             host,
             faults: Faults::new(faults, mailbox.clone(), caller),
+            traveller: Traveller::new(services.visits, mailbox.clone()),
             mappings: MappingClient::new(faults.mappings, mailbox.clone()),
             origin: OriginClient::new(faults.origin, mailbox.clone()),
             child: None,
@@ -243,7 +247,8 @@ impl Guest {
             Trap::Stepped | Trap::Interrupted => Flow::Resume,
             Trap::Fault(fault) => {
                 self.spin.on_wait();
-                match self.faults.on_fault(&mut thread.registers, fault) {
+                match self.traveller.on_fault(&mut self.faults, &mut self.host.vcpu, thread, fault)
+                {
                     // If it was interrupted, the instruction faults again wherever it next runs.
                     Ok(()) | Err(Miss::Interrupted) => Flow::Resume,
                     Err(Miss::Direct) => {

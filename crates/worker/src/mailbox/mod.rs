@@ -225,6 +225,10 @@ impl Mailbox {
         self.admission().without_core(Wake::Start, sleep)
     }
 
+    pub fn is_guests(&self) -> bool {
+        self.admission.is_some()
+    }
+
     pub fn admission(&self) -> &Admission {
         self.admission.as_ref().expect("only guest threads are admitted to cores")
     }

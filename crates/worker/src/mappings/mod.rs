@@ -4,9 +4,12 @@
 //! requests through a [`client`].
 
 mod client;
+mod reliance;
 
 pub use client::MappingClient;
 use parking_lot::Mutex;
+pub use reliance::Reliance;
+use reliance::Reliances;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::{Asker, Authority, Effect, Reply};
 use tessellate_types::Span;
@@ -24,18 +27,20 @@ pub struct Mappings {
     memory: &'static Memory,
     discarder: &'static Discarder,
     pub authority: Mutex<Authority>,
+    pub reliances: Reliances,
 }
 
 impl Mappings {
     pub fn new(mailboxes: &'static Mailboxes, discarder: &'static Discarder) -> Mappings {
         let &Discarder { link, queries, memory, .. } = discarder;
         let authority = Mutex::new(Authority::new(link.id, link.plan.nodes));
-        Mappings { link, mailboxes, queries, memory, discarder, authority }
+        let reliances = Reliances::default();
+        Mappings { link, mailboxes, queries, memory, discarder, authority, reliances }
     }
 
     pub fn on_revoke(&self, asker: Asker, span: Span) {
         self.memory.cached_mappings.revoke(span);
-        self.link.reply(asker, PeerReply::Ack);
+        self.reliances.acknowledge(self.link, asker, span);
     }
 
     pub fn on_reply(&self, ticket: Ticket, reply: Reply) {

@@ -34,6 +34,21 @@ impl Content {
         &self.bytes
     }
 
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+
+    /// It is the content of `pages`. Returns the same, with all of them stored.
+    pub fn with_zeroes(self, pages: PageSet) -> Content {
+        if self.stored == pages {
+            return self;
+        }
+        let of = |slot| {
+            if self.stored.contains(slot) { self.run(slot..slot + 1, PAGE) } else { &[0; PAGE] }
+        };
+        Content::from_parts(pages, Vec::from_iter(pages.slots().map(of)).concat())
+    }
+
     pub fn stored(&self) -> PageSet {
         self.stored
     }

@@ -3,6 +3,7 @@
 mod buffer;
 mod content;
 mod directory;
+mod visit;
 
 pub use content::Content;
 pub use directory::{DirectoryMessage, SHARDS, Search, shard_index};
@@ -13,6 +14,7 @@ use tessellate_protocol::mapping::{self, Asker, Request};
 use tessellate_protocol::{Ticket, coherence};
 use tessellate_types::{Extent, NodeId, Page, PageSet, Span, Tid, Usage};
 use tessellate_wire::{Down, ThreadImage, Up};
+pub use visit::{Homecoming, Visit, VisitEnd};
 
 /// A message with more pages than this would hold up the faults behind it.
 pub const MOST_URGENT_PAGES: u32 = 4;
@@ -44,6 +46,9 @@ pub enum Peer {
 
     /// With its working set, if that is to follow it.
     Thread(Box<ThreadImage>, Vec<Page>),
+    Visit(Box<Visit>),
+    /// Ends that visit, if it is waiting.
+    CallBack(Asker),
     Placement(PlacementMessage),
     /// To the node that takes turns for forks: stop every thread but this one.
     BeginFork(Asker, Tid),
@@ -76,6 +81,7 @@ pub enum PeerReply {
     },
     Adopting(Vec<(Extent, PageSet)>),
     Usage(Usage),
+    Visit(VisitEnd),
     Ack,
     /// Another thread is forking.
     Busy,

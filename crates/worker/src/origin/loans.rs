@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tessellate_linux::calls::{CHUNK, Caller, FileCall, FileReply, Position};
 use tessellate_net::Lane;
 use tessellate_protocol::Ticket;
@@ -23,6 +23,9 @@ struct State {
     borrower: Borrower,
     waiting: Vec<Ticket>,
 }
+
+/// No loan ends, and no other thread uses one, while this is kept.
+pub struct HeldLoans(&'static Loans, MutexGuard<'static, State>);
 
 impl Loans {
     pub fn new(link: &'static Link, mailboxes: &'static Mailboxes) -> Loans {
@@ -65,8 +68,20 @@ impl Loans {
         })
     }
 
+    pub fn hold(&'static self) -> HeldLoans {
+        HeldLoans(self, self.state.lock())
+    }
+
     fn with_loan<T>(&self, file: Descriptor, step: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.state.lock();
+        self.finish(self.state.lock(), file, step)
+    }
+
+    fn finish<T>(
+        &self,
+        mut state: MutexGuard<State>,
+        file: Descriptor,
+        step: impl FnOnce(&mut State) -> T,
+    ) -> T {
         let (result, messages) = (step(&mut state), state.borrower.poll(file));
         drop(state);
         for (file, message) in messages {
@@ -75,6 +90,19 @@ impl Loans {
             self.link.mesh.send(NodeId::LAUNCHER, lane, &ToLauncher::Loan(file, message));
         }
         result
+    }
+}
+
+impl HeldLoans {
+    /// It asks for the file's loan, if need be.
+    pub fn write(self, file: Descriptor, bytes: &[u8]) -> Attempt<()> {
+        let HeldLoans(loans, state) = self;
+        loans.finish(state, file, |State { borrower, .. }| {
+            if loans.link.plan.shortcuts.file_loans {
+                borrower.expect_write(file);
+            }
+            borrower.write(file, bytes)
+        })
     }
 }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 pub use lines::Lines;
-pub use loans::Loans;
+pub use loans::{HeldLoans, Loans};
 use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::{
@@ -95,7 +95,9 @@ impl OriginClient {
         stats.origin_calls.add(1);
         let id = CallId(self.mailbox.ticket().0);
         let cancel = || link.tell_launcher(&ToLauncher::Cancel(id));
-        if let Some(mut line) = lines.take() {
+        if self.mailbox.is_guests()
+            && let Some(mut line) = lines.take()
+        {
             let makes_thread = matches!(call, Call::Process(ProcessCall::NewThread));
             let missed_pokes = makes_thread.then(|| threads.missed_pokes());
             line.send(&(id, caller, call));

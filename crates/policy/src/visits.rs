@@ -1,0 +1,234 @@
+//! Whether a thread that misses at a lock should visit it, or fetch its page.
+//!
+//! A thread that works for `g` between visits of `v` is busy for `g / (g + v)` of its time. If the page
+//! went round the `n` nodes that want it, each would work for `1 / n` of the time at best. So visits
+//! pay while `g (n - 1) > v`. Each thread measures both times, and keeps the difference in its [`Budget`].
+//! The host counts the nodes, in [`Crowds`]. A node's [`Habits`] say which pages are worth a try.
+
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tessellate_types::{Addr, JobTime, NodeId, PAGE_SIZE, PART_SIZE, Page, Span};
+
+use crate::contention::COOLED;
+
+/// In visits. A thread may make so many in a burst.
+const MOST_CREDIT: f64 = 16.0;
+/// Of pages, and of addresses.
+const MOST_RECORDS: usize = 4096;
+/// A failure counts for this many successes.
+const FAILURE: u8 = 4;
+const MOST_DOUBT: u8 = 3 * FAILURE;
+/// In visits' times. It doubles until visits succeed again.
+const SHORTEST_BAN: u32 = 64;
+const LONGEST_BAN: Duration = Duration::from_secs(4);
+/// A node is one of a page's crowd for one or two of these after its last visit.
+const CROWD_PERIOD: Duration = Duration::from_secs(1);
+/// Until a page has had so many visits, one node's threads may only have come first.
+const FIRST_VISITS: u8 = 64;
+
+/// A visit cannot catch a page that is going from node to node. So it goes to this one, which fetches the page.
+pub fn meeting_place(page: Page, nodes: u16) -> NodeId {
+    NodeId(((u64::from(page.extent().home(nodes).0) + page.0) % u64::from(nodes)) as u16)
+}
+
+/// Whether the code is likely to come to a locked instruction soon.
+pub fn approaches_lock(code: &[u8]) -> bool {
+    let is_exchange = |it: &[u8]| matches!(it, [0x86 | 0x87, ..] | [0x40..=0x4f, 0x86 | 0x87, ..]);
+    let is_locked = |it: &[u8]| {
+        let opcode = if it[1] & 0xf0 == 0x40 { &it[2..] } else { &it[1..] };
+        it[0] == 0xf0 && matches!(opcode, [0x0f, 0xb0 | 0xb1 | 0xc1, ..])
+    };
+    code.starts_with(&[0xf0]) || is_exchange(code) || code.windows(4).any(is_locked)
+}
+
+/// What one thread's visits have gained.
+pub struct Budget {
+    credit: f64,
+    /// Since it last earned, and not counting its misses.
+    worked: Duration,
+    working_since: Option<JobTime>,
+    /// Of its last visit.
+    cost: Duration,
+    other_nodes: u32,
+}
+
+impl Default for Budget {
+    fn default() -> Budget {
+        let (worked, working_since, cost, other_nodes) = Default::default();
+        Budget { credit: MOST_CREDIT, worked, working_since, cost, other_nodes }
+    }
+}
+
+impl Budget {
+    pub fn on_miss(&mut self, now: JobTime) {
+        self.worked += self.working_since.take().map_or(Duration::ZERO, |it| now.since(it));
+    }
+
+    pub fn on_resume(&mut self, now: JobTime) {
+        self.working_since = Some(now);
+    }
+
+    /// Returns whether it could pay for a visit.
+    pub fn spend(&mut self) -> bool {
+        let gained = std::mem::take(&mut self.worked) * self.other_nodes;
+        if !gained.is_zero() {
+            self.credit = MOST_CREDIT.min(self.credit + gained.div_duration_f64(self.cost));
+        }
+        let can_pay = self.credit >= 1.0;
+        self.credit -= f64::from(can_pay);
+        can_pay
+    }
+
+    pub fn on_visit(&mut self, cost: Duration, nodes: u32) {
+        (self.cost, self.other_nodes) = (cost, nodes.saturating_sub(1).max(1));
+    }
+
+    pub fn cost(&self) -> Duration {
+        self.cost
+    }
+}
+
+/// What a node's threads have learnt of the pages and parts where they miss.
+#[derive(Default)]
+pub struct Habits {
+    units: FxHashMap<Page, Habit>,
+    /// Words that only share a page with a lock.
+    bystanders: FxHashSet<Addr>,
+}
+
+#[derive(Default)]
+struct Habit {
+    used_at: JobTime,
+    host: Option<NodeId>,
+    /// Visitors from here have stored to it.
+    is_guarded: bool,
+    doubt: u8,
+    ban: Duration,
+    banned_until: JobTime,
+}
+
+impl Habits {
+    /// A thread has missed at `word`, in `unit`. It is near a lock if its code comes to one, or if the
+    /// unit is kept here for visitors.
+    pub fn suggest_visit(
+        &mut self,
+        unit: Page,
+        word: Addr,
+        is_near_lock: bool,
+        now: JobTime,
+    ) -> bool {
+        match self.units.get_mut(&unit) {
+            _ if self.bystanders.contains(&word) => false,
+            Some(habit) if is_near_lock || habit.is_guarded => {
+                let is_warm = now.since(std::mem::replace(&mut habit.used_at, now)) < COOLED;
+                habit.is_guarded &= is_warm || is_near_lock;
+                (is_warm || habit.is_guarded) && now >= habit.banned_until
+            }
+            // One miss is no sign that any other node wants it.
+            None if is_near_lock => {
+                self.habit(unit, now);
+                false
+            }
+            _ => false,
+        }
+    }
+
+    pub fn host(&self, unit: Page) -> Option<NodeId> {
+        self.units.get(&unit)?.host
+    }
+
+    pub fn set_host(&mut self, unit: Page, host: Option<NodeId>, now: JobTime) {
+        self.habit(unit, now).host = host;
+    }
+
+    pub fn on_stored(&mut self, unit: Page, host: NodeId, now: JobTime) {
+        let habit = self.habit(unit, now);
+        (habit.host, habit.is_guarded) = (Some(host), true);
+    }
+
+    pub fn on_bystander(&mut self, word: Addr) {
+        if self.bystanders.len() == MOST_RECORDS {
+            self.bystanders.clear();
+        }
+        self.bystanders.insert(word);
+    }
+
+    pub fn on_success(&mut self, unit: Page, now: JobTime) {
+        let habit = self.habit(unit, now);
+        habit.doubt = habit.doubt.saturating_sub(1);
+    }
+
+    /// A visit that costs so much was of no use, or could not be paid for.
+    pub fn on_failure(&mut self, unit: Page, cost: Duration, now: JobTime) {
+        let habit = self.habit(unit, now);
+        habit.doubt = MOST_DOUBT.min(habit.doubt + FAILURE);
+        if habit.doubt == MOST_DOUBT && now >= habit.banned_until {
+            let is_relapse = now.since(habit.banned_until) < habit.ban;
+            let doubled = if is_relapse { 2 * habit.ban } else { Duration::ZERO };
+            habit.ban = doubled.max(SHORTEST_BAN * cost).min(LONGEST_BAN);
+            (habit.banned_until, habit.is_guarded) = (now + habit.ban, false);
+        }
+    }
+
+    fn habit(&mut self, unit: Page, now: JobTime) -> &mut Habit {
+        if self.units.len() == MOST_RECORDS {
+            self.units.retain(|_, it| it.host.is_some() && now.since(it.used_at) < COOLED);
+            if self.units.len() > MOST_RECORDS / 2 {
+                self.units.clear();
+            }
+        }
+        let habit = self.units.entry(unit).or_default();
+        habit.used_at = now;
+        habit
+    }
+}
+
+/// What a host has seen of its visitors.
+#[derive(Default)]
+pub struct Crowds(FxHashMap<Page, Crowd>);
+
+#[derive(Default)]
+struct Crowd {
+    /// In this period and the last. Nodes 64 apart count as one.
+    nodes: [u64; 2],
+    period_began: JobTime,
+    visits: u8,
+    /// A bit for each word that a section has stored to.
+    guarded: [u64; (PAGE_SIZE / PART_SIZE / 64) as usize],
+}
+
+impl Crowds {
+    /// Returns how many nodes have lately visited the page.
+    pub fn on_visit(&mut self, page: Page, from: NodeId, now: JobTime) -> u32 {
+        let crowd = self.crowd(page);
+        let age = now.since(crowd.period_began);
+        if age >= CROWD_PERIOD {
+            let last = if age < 2 * CROWD_PERIOD { crowd.nodes[0] } else { 0 };
+            (crowd.nodes, crowd.period_began) = ([0, last], now);
+        }
+        crowd.nodes[0] |= 1 << (from.0 % 64);
+        crowd.visits = crowd.visits.saturating_add(1);
+        (crowd.nodes[0] | crowd.nodes[1])
+            .count_ones()
+            .max(1 + u32::from(crowd.visits < FIRST_VISITS))
+    }
+
+    /// A section has stored to `span`, which lies in one page.
+    pub fn on_guarded(&mut self, span: Span) {
+        let guarded = &mut self.crowd(span.start.page()).guarded;
+        span.parts().for_each(|(at, words)| guarded[at.0 as usize % guarded.len()] |= words.0);
+    }
+
+    pub fn is_guarded(&self, word: Addr) -> bool {
+        let index = (word.offset_in_page() / PART_SIZE) as usize;
+        self.0.get(&word.page()).is_some_and(|it| it.guarded[index / 64] >> (index % 64) & 1 == 1)
+    }
+
+    fn crowd(&mut self, page: Page) -> &mut Crowd {
+        if self.0.len() == MOST_RECORDS {
+            self.0.clear();
+        }
+        self.0.entry(page).or_default()
+    }
+}

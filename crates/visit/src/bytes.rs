@@ -1,0 +1,235 @@
+//! The memory that a visitor sees, and how to undo its stores.
+
+use tessellate_interpreter::{Memory, Refused};
+use tessellate_types::{Access, Addr, LONGEST_INSTRUCTION, PAGE_SIZE, Page, Span};
+
+use crate::locks::Locks;
+use crate::patch::LINE;
+use crate::{Host, Patch, Visitor};
+
+const PAGE: usize = PAGE_SIZE as usize;
+/// Code is loaded so many bytes at a time.
+const CODE_PIECE: usize = 128;
+/// A load this close to the word that was missed is of the same structure.
+const NEAR: u64 = 64 << 10;
+
+pub struct Bytes<'a, H> {
+    pub host: &'a mut H,
+    pub locks: Locks<'a>,
+    /// Where the thread missed.
+    word: Addr,
+    /// It has yet to come to the lock that it was sent for.
+    pub is_approaching: bool,
+    lent: Vec<Lent>,
+    /// Of the host's bytes, oldest first. What they held is in `overwritten`.
+    pub stored: Vec<Span>,
+    overwritten: Vec<u8>,
+    pub has_changed_any: bool,
+    /// Whether the host's bytes have been used since this was cleared.
+    pub is_of_use: bool,
+    /// The byte that the last refusal was for.
+    pub missing: Option<Addr>,
+    code: (Span, [u8; CODE_PIECE]),
+    rip: Addr,
+}
+
+struct Lent {
+    page: Page,
+    bytes: Vec<u8>,
+    changed_lines: u64,
+    is_used: bool,
+}
+
+impl<'a, H: Host> Bytes<'a, H> {
+    pub fn new(host: &'a mut H, locks: Locks<'a>, visitor: &Visitor, word: Addr) -> Self {
+        let unpack = |(page, patch): &(Page, Patch)| {
+            let mut bytes = vec![0; PAGE];
+            patch.apply(&mut bytes);
+            Lent { page: *page, bytes, changed_lines: 0, is_used: false }
+        };
+        Bytes {
+            host,
+            locks,
+            word,
+            is_approaching: false,
+            lent: visitor.lent.iter().map(unpack).collect(),
+            stored: Vec::new(),
+            overwritten: Vec::new(),
+            has_changed_any: false,
+            is_of_use: false,
+            missing: None,
+            code: (Span::at(Addr::NULL, 0), [0; CODE_PIECE]),
+            rip: Addr::NULL,
+        }
+    }
+
+    pub fn undo(&mut self) {
+        while let Some(span) = self.stored.pop() {
+            let start = self.overwritten.len() - span.len() as usize;
+            let bytes = self.host.withdrawn(span.start).expect("it stays withdrawn");
+            bytes[..span.len() as usize].copy_from_slice(&self.overwritten[start..]);
+            self.overwritten.truncate(start);
+        }
+    }
+
+    /// The changes to those lent pages that were used.
+    pub fn patches(&self) -> Vec<(Page, Patch)> {
+        let patch = |it: &Lent| Patch::of_lines(&it.bytes, |n, _| it.changed_lines >> n & 1 == 1);
+        self.lent.iter().filter(|it| it.is_used).map(|it| (it.page, patch(it))).collect()
+    }
+
+    pub fn is_lent(&self, addr: Addr) -> bool {
+        self.lent.iter().any(|it| it.page == addr.page())
+    }
+
+    /// Of any length.
+    pub fn read(&mut self, mut addr: Addr, mut into: &mut [u8]) -> Result<(), Refused> {
+        self.check_canonical(addr)?;
+        while !into.is_empty() {
+            let len = self.read_some(addr, into).ok_or_else(|| self.refuse(addr))?;
+            (addr, into) = (addr + len as u64, &mut into[len..]);
+        }
+        Ok(())
+    }
+
+    fn read_some(&mut self, addr: Addr, into: &mut [u8]) -> Option<usize> {
+        if let Some(bytes) = self.private(addr) {
+            let len = bytes.len().min(into.len());
+            into[..len].copy_from_slice(&bytes[..len]);
+            return Some(len);
+        }
+        self.is_of_use |= addr.0.abs_diff(self.word.0) < NEAR;
+        // The next part of a split page may be withdrawn.
+        let lens = [PAGE, 8].map(|unit| into.len().min(unit - addr.0 as usize % unit));
+        let tries = if lens[0] == lens[1] { 1 } else { 2 };
+        lens.into_iter().take(tries).find(|&len| self.host.load(addr, &mut into[..len]))
+    }
+
+    /// Makes sure that nobody else can reach these bytes.
+    pub fn claim(&mut self, addr: Addr, len: usize) -> Result<(), Refused> {
+        self.check_canonical(addr)?;
+        let (mut at, end) = (addr, addr + len as u64);
+        while at < end {
+            if self.private(at).is_none() && self.belongs_to_section(at) {
+                self.host.withdraw(at);
+            }
+            at = at + self.private(at).map(|it| it.len() as u64).ok_or_else(|| self.refuse(at))?;
+        }
+        Ok(())
+    }
+
+    /// Otherwise the thread has gone back to its own work.
+    fn belongs_to_section(&self, addr: Addr) -> bool {
+        let is_beside = |word: Addr| word.page() == addr.page();
+        self.locks.is_inside
+            || self.is_approaching
+            || is_beside(self.word)
+            || self.locks.last.is_some_and(is_beside)
+            || self.instruction().starts_with(&[0xf0])
+    }
+
+    /// From `addr` to the end of its page or part, if that is lent or withdrawn.
+    fn private(&mut self, addr: Addr) -> Option<&mut [u8]> {
+        if let Some(lent) = self.lent.iter_mut().find(|it| it.page == addr.page()) {
+            lent.is_used = true;
+            return Some(&mut lent.bytes[addr.offset_in_page() as usize..]);
+        }
+        self.host.withdrawn(addr).inspect(|_| self.is_of_use = true)
+    }
+
+    /// They have been claimed.
+    fn write(&mut self, mut addr: Addr, mut new: &[u8]) {
+        while !new.is_empty() {
+            let offset = addr.offset_in_page() as usize;
+            let mut len = new.len().min(PAGE - offset);
+            if let Some(lent) = self.lent.iter_mut().find(|it| it.page == addr.page()) {
+                lent.bytes[offset..][..len].copy_from_slice(&new[..len]);
+                lent.changed_lines |= 1 << (offset / LINE) | 1 << ((offset + len - 1) / LINE);
+            } else {
+                let bytes = self.host.withdrawn(addr).expect("it was claimed");
+                len = len.min(bytes.len());
+                self.stored.push(Span::at(addr, len as u64));
+                self.overwritten.extend_from_slice(&bytes[..len]);
+                self.has_changed_any |= bytes[..len] != new[..len];
+                bytes[..len].copy_from_slice(&new[..len]);
+            }
+            (addr, new) = (addr + len as u64, &new[len..]);
+        }
+    }
+
+    fn check_canonical(&mut self, addr: Addr) -> Result<(), Refused> {
+        if addr.0 >> 47 == 0 { Ok(()) } else { Err(Refused) }
+    }
+
+    fn refuse(&mut self, addr: Addr) -> Refused {
+        self.missing = Some(addr);
+        Refused
+    }
+
+    /// It begins with the instruction that was last fetched.
+    pub fn instruction(&self) -> &[u8] {
+        &self.code.1[(self.rip - self.code.0.start) as usize..self.code.0.len() as usize]
+    }
+
+    fn load_code(&mut self, addr: Addr) {
+        let (start, mut len) = (Addr(addr.0 & !7), 0);
+        while start + (len as u64) < addr + LONGEST_INSTRUCTION as u64 {
+            let at = start + len as u64;
+            let end = CODE_PIECE.min(len + PAGE - at.offset_in_page() as usize);
+            if !self.host.load_code(at, &mut self.code.1[len..end]) {
+                break;
+            }
+            len = end;
+        }
+        self.code.0 = if len == 0 { Span::at(addr, 0) } else { Span::at(start, len as u64) };
+    }
+}
+
+impl<H: Host> Memory for Bytes<'_, H> {
+    fn fetch(&mut self, addr: Addr, into: &mut [u8; LONGEST_INSTRUCTION]) -> usize {
+        if !self.code.0.covers(Span::at(addr, LONGEST_INSTRUCTION as u64)) {
+            self.load_code(addr);
+        }
+        self.rip = addr;
+        if let Some(whole) = self.instruction().first_chunk() {
+            *into = *whole;
+            return LONGEST_INSTRUCTION;
+        }
+        let code = self.instruction();
+        into[..code.len()].copy_from_slice(code);
+        code.len()
+    }
+
+    fn load(&mut self, addr: Addr, into: &mut [u8], access: Access) -> Result<(), Refused> {
+        if access == Access::Write {
+            self.claim(addr, into.len())?;
+        }
+        self.read(addr, into)
+    }
+
+    fn store(&mut self, addr: Addr, bytes: &[u8], mask: u64) -> Result<(), Refused> {
+        self.claim(addr, bytes.len())?;
+        if mask.count_ones() as usize == bytes.len() {
+            self.write(addr, bytes);
+            self.locks.on_store(addr, bytes);
+        } else {
+            let chosen = (0..bytes.len()).filter(|n| mask >> n & 1 == 1);
+            chosen.for_each(|n| self.write(addr + n as u64, &bytes[n..=n]));
+        }
+        Ok(())
+    }
+
+    /// Its load has claimed the bytes, so they cannot have changed.
+    fn compare_exchange(&mut self, addr: Addr, old: &[u8], new: &[u8]) -> Result<bool, Refused> {
+        self.store(addr, new, u64::MAX >> (64 - new.len()))?;
+        if !self.is_lent(addr) {
+            let code = &self.code.1[(self.rip - self.code.0.start) as usize..];
+            self.locks.on_locked(addr, [old, new], self.rip.0, code);
+            self.is_approaching = false;
+        }
+        Ok(true)
+    }
+
+    /// No store is buffered, and the CPU keeps loads in order.
+    fn fence(&mut self) {}
+}

@@ -1,0 +1,118 @@
+//! The system calls that a visitor can make. They take effect only when it commits.
+
+use tessellate_interpreter::Refused;
+use tessellate_types::{Access, Addr, Registers, Span};
+
+use crate::bytes::Bytes;
+use crate::{Host, Obstacle};
+
+/// As much as a visitor can lend.
+const MOST_WRITTEN: u64 = 256 << 10;
+const MOST_BUFFERS: u64 = 8;
+/// A mutex's value while threads sleep on it.
+const CONTENDED: u32 = 2;
+
+#[derive(Default)]
+pub struct Calls {
+    /// Each word, and how many of its sleepers are to wake.
+    wakes: Vec<(Addr, u32)>,
+    written: Option<(i32, Vec<u8>)>,
+}
+
+impl Calls {
+    /// Returns the call's result, or `None` if the thread should go home and sleep in it.
+    pub fn make(
+        &mut self,
+        registers: &Registers,
+        bytes: &mut Bytes<impl Host>,
+    ) -> Result<Option<u64>, Obstacle> {
+        let &Registers { rax, rdi, rsi, rdx, .. } = registers;
+        let (word, is_inside) = (Addr(rdi), bytes.locks.is_inside);
+        match (rax as i64, rsi as i32 & !libc::FUTEX_PRIVATE_FLAG) {
+            (libc::SYS_futex, libc::FUTEX_WAKE) => self.wake(word, rdx as i32, bytes).map(Some),
+            (libc::SYS_futex, _) if bytes.locks.last == Some(word) && rdx as u32 == CONTENDED => {
+                Err(Obstacle::Locked(word))
+            }
+            (libc::SYS_futex, _) => Ok(None),
+            (libc::SYS_write, _) if is_inside => {
+                self.write(rdi as i32, &[[rsi, rdx]], bytes).map(Some)
+            }
+            (libc::SYS_writev, _) if is_inside && rdx <= MOST_BUFFERS => {
+                let mut list = vec![0; 16 * rdx as usize];
+                read(bytes, Addr(rsi), &mut list)?;
+                let words =
+                    Vec::from_iter(list.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it)));
+                self.write(rdi as i32, words.as_chunks().0, bytes).map(Some)
+            }
+            _ => Err(Obstacle::Unsuitable),
+        }
+    }
+
+    fn wake(
+        &mut self,
+        word: Addr,
+        count: i32,
+        bytes: &mut Bytes<impl Host>,
+    ) -> Result<u64, Obstacle> {
+        if !word.0.is_multiple_of(4) || bytes.is_lent(word) {
+            return Err(Obstacle::Unsuitable);
+        }
+        bytes.claim(word, 4).map_err(|Refused| lack(bytes, word, 4, Access::Write))?;
+        let woken: u32 = self.wakes.iter().filter(|it| it.0 == word).map(|it| it.1).sum();
+        let asleep = bytes.host.sleepers(word) - woken;
+        // Linux wakes one waiter before it looks at the count.
+        let count = asleep.min(count.max(1) as u32);
+        // A mutex's sleepers would wake each other a round trip apart. As visitors they cannot
+        // collide, and a waiter may always be woken early.
+        self.wakes.push((word, if bytes.locks.freed.contains(&word) { asleep } else { count }));
+        Ok(count.into())
+    }
+
+    /// Each buffer is a start and a length.
+    fn write(
+        &mut self,
+        fd: i32,
+        buffers: &[[u64; 2]],
+        bytes: &mut Bytes<impl Host>,
+    ) -> Result<u64, Obstacle> {
+        let mut data = Vec::new();
+        let earlier = self.written.as_ref().map_or(0, |(_, earlier)| earlier.len());
+        for &[start, len] in buffers {
+            let done = data.len();
+            if len > MOST_WRITTEN - (earlier + done) as u64 {
+                return Err(Obstacle::Unsuitable);
+            }
+            data.resize(done + len as usize, 0);
+            read(bytes, Addr(start), &mut data[done..])?;
+        }
+        let len = data.len() as u64;
+        match &mut self.written {
+            // A call that writes nothing still has errors to find.
+            _ if len == 0 => return Err(Obstacle::Unsuitable),
+            Some((first, _)) if *first != fd => return Err(Obstacle::Unsuitable),
+            Some((_, earlier)) => earlier.append(&mut data),
+            None => self.written = Some((fd, data)),
+        }
+        bytes.host.hold_files();
+        Ok(len)
+    }
+
+    /// If this fails, none has taken effect.
+    pub fn commit(&self, host: &mut impl Host) -> Result<(), Obstacle> {
+        self.written.iter().try_for_each(|(fd, data)| host.write(*fd, data))?;
+        self.wakes.iter().filter(|it| it.1 > 0).for_each(|&(word, count)| host.wake(word, count));
+        Ok(())
+    }
+}
+
+fn read(bytes: &mut Bytes<impl Host>, from: Addr, into: &mut [u8]) -> Result<(), Obstacle> {
+    bytes.read(from, into).map_err(|Refused| lack(bytes, from, into.len(), Access::Read))
+}
+
+/// For an access that has just been refused.
+pub fn lack(bytes: &mut Bytes<impl Host>, start: Addr, len: usize, access: Access) -> Obstacle {
+    match bytes.missing.take() {
+        Some(missing) => Obstacle::Lacks(Span { start: missing, end: start + len as u64 }, access),
+        None => Obstacle::Unsuitable,
+    }
+}

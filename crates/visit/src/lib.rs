@@ -1,0 +1,86 @@
+//! A *visit* runs a thread's critical section on the node that has its lock, wholly or not at all.
+//!
+//! The [`Visitor`] brings its registers and a copy of some pages that it has *lent*. The [`Host`]
+//! has the rest. A [`Runner`] interprets the visitor until it has left the section.
+//!
+//! # Why that is exact
+//!
+//! A visitor stores only to bytes that nobody else can reach until the visit is over: those that it
+//! has lent, and those that the host has *withdrawn*. Anything else it loads from the host's page
+//! tables, one instruction at a time. So each access can be taken to happen at the moment when it is
+//! interpreted, in the one order that all threads see, and no fence is needed.
+//!
+//! For the same reason, a visit that meets an [`Obstacle`] is simply undone. Its futex wakes and
+//! its writes to a file are made only when it commits.
+//!
+//! Where a section begins and ends is only a guess: see `locks`. A visit may commit after any instruction.
+
+mod bytes;
+mod calls;
+mod locks;
+mod patch;
+mod run;
+
+pub use patch::Patch;
+pub use run::Runner;
+use serde::{Deserialize, Serialize};
+use tessellate_types::{Access, Addr, JobTime, Page, Registers, Span};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Visitor {
+    pub registers: Registers,
+    /// On the way out, each patch is to zeroes. On the way back, it is to what was sent.
+    pub vectors: Patch,
+    /// Only those that were used come back.
+    pub lent: Vec<(Page, Patch)>,
+}
+
+/// A visit that has committed.
+#[derive(Debug)]
+pub struct Commit {
+    pub visitor: Visitor,
+    /// Of the host's bytes.
+    pub stored: Vec<Span>,
+    /// It made a locked access to the host's bytes.
+    pub has_locked: bool,
+    /// It would have gone on using them for a long time.
+    pub is_dense: bool,
+    /// It ended early for want of this byte.
+    pub lacked: Option<Addr>,
+}
+
+/// Why a visit had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    Lacks(Span, Access),
+    LacksCode(Addr),
+    /// It would sleep or spin until another thread changes this word.
+    Locked(Addr),
+    /// Its file may be ready soon.
+    FileBusy,
+    /// The section is too long, or does what only its own node can.
+    Unsuitable,
+}
+
+/// The node that is visited. No method waits for another.
+pub trait Host {
+    /// The bytes from `addr` to the end of its page or part, if that is withdrawn and the program
+    /// may write it. It stays so until the visit is over.
+    fn withdrawn(&mut self, addr: Addr) -> Option<&mut [u8]>;
+    /// Makes it so, if it can.
+    fn withdraw(&mut self, addr: Addr);
+    /// From one page of the page tables, as an instruction would. Returns whether it could.
+    fn load(&mut self, addr: Addr, into: &mut [u8]) -> bool;
+    /// The same, for bytes that the program may run and cannot change during the visit.
+    fn load_code(&mut self, addr: Addr, into: &mut [u8]) -> bool;
+    fn now(&mut self) -> JobTime;
+
+    /// For a word that is withdrawn.
+    fn sleepers(&mut self, word: Addr) -> u32;
+    fn wake(&mut self, word: Addr, count: u32);
+
+    /// From now until the visit is over, nobody else may look at a file that [`Host::write`] can write.
+    fn hold_files(&mut self);
+    /// All of the bytes, at the file's offset, or none.
+    fn write(&mut self, fd: i32, bytes: &[u8]) -> Result<(), Obstacle>;
+}

@@ -1,0 +1,78 @@
+//! Guessing which words are locks, so that a visit does not end inside a section.
+//!
+//! A lock is a word that an exchange changes from zero, and that is zero again when it is free. A
+//! slot of a table is claimed in the same way, and never freed. So instructions are told apart by
+//! what has followed them before.
+
+use rustc_hash::FxHashMap;
+use tessellate_types::Addr;
+
+/// For each instruction that is known, whether it takes locks.
+#[derive(Default)]
+pub struct Takers(FxHashMap<u64, bool>);
+
+pub struct Locks<'a> {
+    takers: &'a mut Takers,
+    /// Each with the instruction that took it.
+    taken: Vec<(Addr, u64)>,
+    pub is_inside: bool,
+    pub freed: Vec<Addr>,
+    /// The word of the last locked instruction.
+    pub last: Option<Addr>,
+    pub locked_accesses: u32,
+    /// The first exchange that has found its word taken.
+    loser: Option<u64>,
+}
+
+impl Locks<'_> {
+    pub fn new(takers: &mut Takers) -> Locks<'_> {
+        let (taken, is_inside, freed, last, locked_accesses, loser) = Default::default();
+        Locks { takers, taken, is_inside, freed, last, locked_accesses, loser }
+    }
+
+    /// `code` begins with the instruction, which is at `rip`.
+    pub fn on_locked(&mut self, word: Addr, [old, new]: [&[u8]; 2], rip: u64, code: &[u8]) {
+        (self.last, self.locked_accesses) = (Some(word), self.locked_accesses + 1);
+        if is_exchange(code) && !is_zero(old) {
+            self.loser.get_or_insert(rip);
+        } else if is_exchange(code) && !is_zero(new) {
+            self.taken.push((word, rip));
+            self.review();
+        }
+    }
+
+    pub fn on_store(&mut self, addr: Addr, bytes: &[u8]) {
+        if let Some(index) = self.taken.iter().position(|it| it.0 == addr && is_zero(bytes)) {
+            self.takers.0.insert(self.taken.remove(index).1, true);
+            self.freed.push(addr);
+            self.review();
+        }
+    }
+
+    /// Nobody waits for a slot.
+    pub fn on_blocked(&mut self) {
+        self.takers.0.extend(self.loser.map(|rip| (rip, true)));
+    }
+
+    /// The section seems to have no end. Returns whether it is now thought not to be one.
+    pub fn doubt(&mut self) -> bool {
+        self.taken.iter().for_each(|&(_, rip)| _ = self.takers.0.entry(rip).or_insert(false));
+        self.review();
+        !self.is_inside
+    }
+
+    fn review(&mut self) {
+        self.is_inside = self.taken.iter().any(|(_, rip)| self.takers.0.get(rip) != Some(&false));
+    }
+}
+
+fn is_zero(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
+}
+
+/// `xchg`, `cmpxchg` or `bts`.
+fn is_exchange(code: &[u8]) -> bool {
+    let is_prefix = |byte: &&u8| matches!(byte, 0xf0 | 0x66 | 0x40..=0x4f);
+    let opcode = &code[code.iter().take_while(is_prefix).count()..];
+    matches!(opcode, [0x86 | 0x87, ..] | [0x0f, 0xb0 | 0xb1 | 0xab | 0xba, ..])
+}

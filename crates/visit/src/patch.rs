@@ -1,0 +1,50 @@
+//! The lines in which one page, or less, differs from another.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+pub(crate) const LINE: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub struct Patch {
+    lines: u64,
+    bytes: ByteBuf,
+}
+
+impl Patch {
+    pub fn from_zeroes(new: &[u8]) -> Patch {
+        Patch::of_lines(new, |_, line| *line != [0; LINE])
+    }
+
+    pub fn between(old: &[u8], new: &[u8]) -> Patch {
+        Patch::of_lines(new, |n, line| *line != old.as_chunks().0[n])
+    }
+
+    pub(crate) fn of_lines(new: &[u8], differs: impl Fn(usize, &[u8; LINE]) -> bool) -> Patch {
+        let (mut lines, mut bytes) = (0, Vec::new());
+        for (n, line) in new.as_chunks().0.iter().enumerate().filter(|(n, it)| differs(*n, it)) {
+            lines |= 1 << n;
+            bytes.extend_from_slice(line);
+        }
+        Patch { lines, bytes: bytes.into() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lines == 0
+    }
+
+    pub fn apply(&self, to: &mut [u8]) {
+        let lines = to.as_chunks_mut::<LINE>().0.iter_mut().enumerate();
+        let changed = lines.filter(|(n, _)| self.lines >> n & 1 == 1);
+        changed.zip(self.bytes.as_chunks().0).for_each(|((_, line), new)| *line = *new);
+    }
+}
+
+/// Never the bytes: they are the user's data.
+impl fmt::Debug for Patch {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Patch({:#x})", self.lines)
+    }
+}

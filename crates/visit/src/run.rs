@@ -1,0 +1,197 @@
+//! Interpreting a visitor, and choosing where to stop.
+
+use std::{io, mem};
+
+use tessellate_interpreter::{Code, Exact, Stop};
+use tessellate_sys::vdso;
+use tessellate_types::{Addr, LONGEST_INSTRUCTION, Registers, VectorState};
+
+use crate::bytes::Bytes;
+use crate::calls::{Calls, lack};
+use crate::locks::{Locks, Takers};
+use crate::{Commit, Host, Obstacle, Patch, Visitor};
+
+/// About 0.3 ms of the host's time.
+const MOST_STEPS: u32 = 12_000;
+/// A thread has left its section after so many with no lock, and no use of the host's bytes.
+const QUIET_STEPS: u32 = 64;
+/// A thread that makes so many in one visit is in a tight loop.
+const MOST_LOCKED_ACCESSES: u32 = 48;
+/// A section that has been sent back this often may not be one.
+const MOST_ATTEMPTS: u32 = 12;
+const PAUSE: [u8; 2] = [0xf3, 0x90];
+const SYSCALL_LEN: u64 = 2;
+
+/// Keeps what has been learnt of the program's code.
+pub struct Runner {
+    code: Code,
+    takers: Takers,
+}
+
+/// One pass through a visit.
+struct Pass<'a, H> {
+    code: &'a mut Code,
+    cpu: Exact,
+    vectors: VectorState,
+    bytes: Bytes<'a, H>,
+    calls: Calls,
+    steps: u32,
+    /// How many there had been when it last left a section.
+    steps_to_exit: u32,
+}
+
+impl Runner {
+    pub fn new() -> io::Result<Runner> {
+        Ok(Runner { code: Code::new()?, takers: Takers::default() })
+    }
+
+    /// The thread has missed at `word`, perhaps on its way to a lock, and has made so many `attempts` before.
+    pub fn run(
+        &mut self,
+        host: &mut impl Host,
+        visitor: &Visitor,
+        (word, expects_lock): (Addr, bool),
+        attempts: u32,
+    ) -> Result<Commit, Obstacle> {
+        if self.code.is_full() {
+            self.code = Code::new().or(Err(Obstacle::Unsuitable))?;
+        }
+        let (mut limit, mut vectors) = (MOST_STEPS, VectorState(vec![0; VectorState::SIZE]));
+        visitor.vectors.apply(&mut vectors.0);
+        loop {
+            let mut pass = Pass {
+                code: &mut self.code,
+                cpu: Exact::new(&visitor.registers, &vectors),
+                vectors: vectors.clone(),
+                bytes: Bytes::new(host, Locks::new(&mut self.takers), visitor, word),
+                calls: Calls::default(),
+                steps: 0,
+                steps_to_exit: 0,
+            };
+            pass.bytes.is_approaching = expects_lock;
+            let stop = pass.run(limit, word).err();
+            let Some(obstacle) = pass.objection(stop) else {
+                return pass.commit(&vectors, stop);
+            };
+            pass.bytes.undo();
+            let locks = &mut pass.bytes.locks;
+            let is_endless = obstacle == Obstacle::Unsuitable || attempts >= MOST_ATTEMPTS;
+            match obstacle {
+                Obstacle::Locked(_) => locks.on_blocked(),
+                Obstacle::LacksCode(_) => return Err(obstacle),
+                _ if is_endless && locks.is_inside && locks.doubt() => continue,
+                _ => {}
+            }
+            // The sections before this one can still commit.
+            if !(1..limit).contains(&pass.steps_to_exit) {
+                return Err(obstacle);
+            }
+            limit = pass.steps_to_exit;
+        }
+    }
+}
+
+impl<H: Host> Pass<'_, H> {
+    fn run(&mut self, limit: u32, word: Addr) -> Result<(), Obstacle> {
+        let mut quiet = 0;
+        while self.bytes.locks.is_inside || quiet < QUIET_STEPS && !self.is_dense() {
+            if self.steps == limit {
+                return Err(Obstacle::Unsuitable);
+            }
+            let was_inside = self.bytes.locks.is_inside;
+            self.step()?;
+            self.steps += 1;
+            quiet = if mem::take(&mut self.bytes.is_of_use) { 0 } else { quiet + 1 };
+            if was_inside && !self.bytes.locks.is_inside {
+                self.steps_to_exit = self.steps;
+            }
+            if self.bytes.instruction().starts_with(&PAUSE) {
+                return Err(Obstacle::Locked(self.bytes.locks.last.take().unwrap_or(word)));
+            }
+        }
+        Ok(())
+    }
+
+    fn step(&mut self) -> Result<(), Obstacle> {
+        let rip = self.cpu.cpu().rip;
+        if rip == vdso::GATE {
+            let (mut registers, now) = (self.save(), self.bytes.host.now());
+            vdso::finish_reading(&mut registers, &self.vectors.0, now.0);
+            self.cpu = Exact::new(&registers, &self.vectors);
+            return Ok(());
+        }
+        match self.cpu.step(self.code, &mut self.bytes) {
+            Ok(()) => Ok(()),
+            Err(Stop::SystemCall) => self.call(),
+            Err(Stop::Refused { addr, .. })
+                if self.bytes.missing.is_none()
+                    && addr.0.wrapping_sub(rip) < LONGEST_INSTRUCTION as u64 =>
+            {
+                Err(Obstacle::LacksCode(addr))
+            }
+            Err(Stop::Refused { addr, len, access }) => {
+                Err(lack(&mut self.bytes, addr, len, access))
+            }
+            Err(Stop::Exception | Stop::Unsupported | Stop::Unknown) => Err(Obstacle::Unsuitable),
+        }
+    }
+
+    fn call(&mut self) -> Result<(), Obstacle> {
+        // With a prefix it would be longer.
+        if !self.bytes.instruction().starts_with(&[0x0f]) {
+            return Err(Obstacle::Unsuitable);
+        }
+        let before = self.save();
+        let Some(rax) = self.calls.make(&before, &mut self.bytes)? else {
+            // Whoever is to wake it may first have to see what it has stored.
+            self.bytes.locks.is_inside = false;
+            return Err(Obstacle::Unsuitable);
+        };
+        let rip = before.rip + SYSCALL_LEN;
+        let after = Registers { rax, rip, rcx: rip, r11: before.rflags, ..before };
+        self.cpu = Exact::new(&after, &self.vectors);
+        Ok(())
+    }
+
+    /// Brings `vectors` up to date too.
+    fn save(&mut self) -> Registers {
+        // The CPU sets it for a fault, and clears it after one instruction.
+        const RESUME_FLAG: u64 = 1 << 16;
+        self.cpu.cpu().save_vectors(&mut self.vectors);
+        let registers = self.cpu.cpu().registers();
+        Registers { rflags: registers.rflags & !RESUME_FLAG, ..registers }
+    }
+
+    fn is_dense(&self) -> bool {
+        self.steps == MOST_STEPS || self.bytes.locks.locked_accesses >= MOST_LOCKED_ACCESSES
+    }
+
+    /// What stopped it, if that makes this a bad place to commit.
+    fn objection(&self, stop: Option<Obstacle>) -> Option<Obstacle> {
+        let Bytes { locks, is_approaching, has_changed_any, .. } = &self.bytes;
+        stop.filter(|stop| match stop {
+            _ if locks.is_inside || self.steps == 0 => true,
+            // A thread may spin for an answer to its own store, as at a barrier.
+            Obstacle::Locked(word) => locks.last == Some(*word) || !has_changed_any,
+            Obstacle::Lacks(..) => *is_approaching,
+            Obstacle::LacksCode(_) => true,
+            Obstacle::FileBusy | Obstacle::Unsuitable => false,
+        })
+    }
+
+    fn commit(mut self, vectors: &VectorState, stop: Option<Obstacle>) -> Result<Commit, Obstacle> {
+        self.calls.commit(self.bytes.host).inspect_err(|_| self.bytes.undo())?;
+        let (registers, lent) = (self.save(), self.bytes.patches());
+        Ok(Commit {
+            visitor: Visitor {
+                registers,
+                vectors: Patch::between(&vectors.0, &self.vectors.0),
+                lent,
+            },
+            has_locked: self.bytes.locks.locked_accesses > 0,
+            is_dense: self.is_dense(),
+            lacked: if let Some(Obstacle::Lacks(span, _)) = stop { Some(span.start) } else { None },
+            stored: self.bytes.stored,
+        })
+    }
+}

@@ -1,0 +1,47 @@
+//! A thread's visit to a lock, and how that ends.
+
+use serde::{Deserialize, Serialize};
+use tessellate_protocol::mapping::Asker;
+use tessellate_types::{Access, Addr, Page, Span, Tid};
+use tessellate_visit::Visitor;
+
+/// It is answered exactly once.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Visit {
+    pub asker: Asker,
+    pub process: Tid,
+    pub visitor: Visitor,
+    /// Where the thread missed.
+    pub word: Addr,
+    pub expects_lock: bool,
+    /// How many were made before this one.
+    pub attempts: u32,
+    /// Pages that those lacked, and that the thread cannot lend.
+    pub to_fetch: Vec<Page>,
+}
+
+/// Only the first has had any effect.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum VisitEnd {
+    Done(Box<Homecoming>),
+    /// Another node owns the word.
+    Elsewhere,
+    Lacks(Span, Access),
+    /// It was still waiting when it was called back.
+    CalledBack,
+    Unsuitable,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Homecoming {
+    pub visitor: Visitor,
+    /// The host's pages and parts that its section stored to.
+    pub stored: Vec<Page>,
+    /// How many nodes have lately visited the word's page.
+    pub crowd: u32,
+    /// The word has nothing to do with any lock.
+    pub is_bystander: bool,
+    /// These two are as in [`tessellate_visit::Commit`].
+    pub is_dense: bool,
+    pub lacked: Option<Addr>,
+}

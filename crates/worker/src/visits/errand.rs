@@ -1,0 +1,68 @@
+//! What visitors wait for at their host. Threads of the runtime's see to it, since no handler may wait.
+
+use std::rc::Rc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
+
+use antidote::Mutex;
+use tessellate_linux::calls::Caller;
+use tessellate_types::{Access, Addr, Span, Tid};
+
+use super::{Visits, is_fixed_code, is_plain};
+use crate::faults::{Faults, fetch_bare};
+
+const THREADS: usize = 8;
+/// Between two looks at what somebody else has to change.
+const POLL: Duration = Duration::from_micros(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Errand {
+    /// Within one page.
+    Fetch(Span, Access),
+    FetchCode(Span),
+    AwaitLock(Addr),
+    AwaitFile,
+}
+
+/// Its threads start with the first errand.
+#[derive(Default)]
+pub struct Errands(OnceLock<Sender<Order>>);
+
+/// And whether it has just been done in vain.
+type Order = (Errand, bool);
+
+impl Errands {
+    pub fn send(&self, visits: &'static Visits, process: Tid, order: Order) {
+        let start = || {
+            let (sender, orders) = mpsc::channel();
+            let orders = Arc::new(Mutex::new(orders));
+            for orders in std::iter::repeat_n(orders, THREADS) {
+                visits.parts.link.spawn("errands", move || serve(visits, process, &orders));
+            }
+            sender
+        };
+        self.0.get_or_init(start).send(order).expect("those threads never end");
+    }
+}
+
+fn serve(visits: &'static Visits, process: Tid, orders: &Mutex<Receiver<Order>>) {
+    let (mailbox, caller) = (Rc::new(visits.mailboxes.open()), Caller { process, thread: process });
+    let mut faults = Faults::new(&visits.parts, mailbox, caller);
+    loop {
+        let (errand, is_repeat) = orders.lock().recv().expect("the sender lasts for ever");
+        if is_repeat {
+            thread::sleep(POLL);
+        }
+        let is_possible = match errand {
+            Errand::Fetch(span, access) => {
+                fetch_bare(&mut faults, span, access, |it| access == Access::Read || is_plain(it))
+            }
+            Errand::FetchCode(span) => fetch_bare(&mut faults, span, Access::Read, is_fixed_code),
+            Errand::AwaitLock(_) | Errand::AwaitFile => true,
+        };
+        visits.host.lock().on_errand_done(visits, errand, is_possible);
+        visits.parts.link.mesh.send_queued();
+    }
+}

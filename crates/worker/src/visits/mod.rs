@@ -1,0 +1,89 @@
+//! Sending a critical section to its lock, so that the lock stays where it is: see [`tessellate_visit`].
+//!
+//! A thread that misses becomes a [`traveller`], with a [`loan`] of the pages in its [`luggage`]. The word's owner is
+//! its [`host`], and runs it on a [`bench`] of withdrawn pages. What it must wait for there is an [`errand`].
+//!
+//! The thread waits for its answer whatever happens, so it neither moves, stops nor takes a signal
+//! while it is away. No visit is under way, then, at a checkpoint or a fork. If either node is lost,
+//! the whole job goes back to a checkpoint.
+//!
+//! A visit that waits may be in another's way, through its loan. So its thread calls it back after a time.
+
+mod bench;
+mod errand;
+mod host;
+mod loan;
+mod luggage;
+mod traveller;
+
+use std::sync::Arc;
+
+use antidote::Mutex;
+use errand::Errands;
+use host::Host;
+use tessellate_policy::visits::Habits;
+use tessellate_protocol::mapping::Asker;
+use tessellate_types::{Access, Addr, Region, Sharing};
+pub use traveller::Traveller;
+
+use crate::faults::Parts;
+use crate::lease::Lease;
+use crate::mailbox::Mailboxes;
+use crate::memory::Memory;
+use crate::messages::{SHARDS, Visit};
+
+pub struct Visits {
+    parts: Parts,
+    mailboxes: &'static Mailboxes,
+    lease: Arc<Lease>,
+    /// No other lock is taken while this one is held.
+    habits: Mutex<Habits>,
+    /// Its lock comes before all others.
+    host: Mutex<Host>,
+    errands: Errands,
+}
+
+impl Visits {
+    pub fn new(parts: Parts, mailboxes: &'static Mailboxes, lease: Arc<Lease>) -> Visits {
+        let (habits, host, errands) = Default::default();
+        Visits { parts, mailboxes, lease, habits, host, errands }
+    }
+
+    pub fn on_visit(&'static self, visit: Visit) {
+        self.host.lock().serve(self, vec![visit], None);
+    }
+
+    /// Ignored unless that visit is waiting here.
+    pub fn on_call_back(&self, asker: Asker) {
+        self.host.lock().send_back(self, asker);
+    }
+
+    /// For a cut, once all threads have stopped. Returns whether nothing is left of any visit.
+    pub fn settle(&self) -> bool {
+        let (host, memory) = (self.host.lock(), self.parts.memory);
+        for index in 0..SHARDS {
+            for extent in memory.with_shard(index, |it| Vec::from_iter(it.extents_with_kept())) {
+                memory.as_handler(|actions| {
+                    memory.shard(extent).step(actions, |shard, host| shard.map_kept(host, extent))
+                });
+            }
+        }
+        host.is_idle()
+    }
+}
+
+/// Whether visitors may store there. Other processes may use a shared mapping.
+fn is_plain(region: Region) -> bool {
+    region.mapping.sharing == Sharing::Private && region.mapping.prot.allows(Access::Write)
+}
+
+fn is_known_plain(memory: &Memory, addr: Addr) -> bool {
+    memory.cached_mappings.region(addr).is_some_and(is_plain)
+}
+
+fn is_fixed_code(region: Region) -> bool {
+    let prot = region.mapping.prot;
+    prot.covers(tessellate_types::Prot::EXEC)
+        && !prot.allows(Access::Write)
+        && region.mapping.sharing == Sharing::Private
+}

@@ -1,0 +1,306 @@
+//! A thread's side of its visits.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessellate_figures::Doing;
+use tessellate_linux::Thread;
+use tessellate_policy::splitting::{LOCK_APPROACH, jumps_through_slot};
+use tessellate_policy::visits::{Budget, approaches_lock, meeting_place};
+use tessellate_protocol::futex::{Answer, Op};
+use tessellate_sys::{Cause, PageFault, Vcpu};
+use tessellate_trace::{self as trace, Event};
+use tessellate_types::{Access, Addr, NodeId, PAGE_SIZE, Page, Registers, Span};
+use tessellate_visit::{Patch, Visitor};
+use tessellate_wire::Visiting;
+
+use super::loan::Loan;
+use super::luggage::{Luggage, is_own, pages_from};
+use super::{Visits, is_known_plain};
+use crate::cores::Wake;
+use crate::faults::{Faults, Miss, Parts, fetch_bare};
+use crate::mailbox::{Mail, Mailbox, Patience};
+use crate::messages::{Homecoming, Peer, PeerReply, Visit, VisitEnd, unpack};
+
+/// Enough to follow a page on its last tour of many nodes. To give up sooner would start another.
+const MOST_ATTEMPTS: u32 = 40;
+/// A visit is called back after this long and so many round trips, and given up after so many calls.
+const LONGEST_WAIT: (Duration, u32) = (Duration::from_millis(40), 16);
+const MOST_CALLS_BACK: u32 = 3;
+
+pub struct Traveller {
+    visits: &'static Visits,
+    mailbox: Rc<Mailbox>,
+    budget: Budget,
+    luggage: Luggage,
+    /// The longest that a host has taken to turn it away at once.
+    round_trip: Duration,
+}
+
+/// One miss that is to be served by a visit.
+struct Journey {
+    word: Addr,
+    /// The word's page or part, as this node knows it.
+    unit: Page,
+    expects_lock: bool,
+    attempts: u32,
+    to_fetch: Vec<Page>,
+}
+
+impl Traveller {
+    pub fn new(visits: &'static Visits, mailbox: Rc<Mailbox>) -> Traveller {
+        let (budget, luggage, round_trip) = Default::default();
+        Traveller { visits, mailbox, budget, luggage, round_trip }
+    }
+
+    /// Serves a fault of the thread's own code, by a visit or else by fetching the page.
+    pub fn on_fault(
+        &mut self,
+        faults: &mut Faults,
+        vcpu: &mut Vcpu,
+        thread: &mut Thread,
+        fault: PageFault,
+    ) -> Result<(), Miss> {
+        let served = match self.try_visit(faults, vcpu, thread, fault) {
+            true => Ok(()),
+            false => faults.on_fault(&mut thread.registers, fault),
+        };
+        self.budget.on_resume(self.visits.parts.link.now());
+        served
+    }
+
+    /// Returns whether the thread should go on.
+    fn try_visit(
+        &mut self,
+        faults: &mut Faults,
+        vcpu: &mut Vcpu,
+        thread: &mut Thread,
+        fault: PageFault,
+    ) -> bool {
+        let Parts { link, meter, .. } = self.visits.parts;
+        let began = link.now();
+        self.budget.on_miss(began);
+        let journey = self.plan(&thread.registers, fault).filter(|_| !faults.is_forked_child());
+        let Some(mut journey) = journey else { return false };
+        let _span = trace::span(|| Event::Note { text: "visit".into(), value: fault.addr.0 });
+        self.luggage.begin(&thread.registers);
+        let goes_on = self.travel(faults, vcpu, thread, &mut journey);
+        meter.iter().for_each(|meter| meter.on_repeat(link.now().since(began)));
+        goes_on
+    }
+
+    fn plan(&mut self, registers: &Registers, fault: PageFault) -> Option<Journey> {
+        let (Parts { link, memory, .. }, word) = (self.visits.parts, fault.addr);
+        let (mode, rip) = (link.plan.shortcuts.visits, Addr(registers.rip));
+        let unit = match fault.cause {
+            _ if mode == Visiting::Never || fault.fetch || link.plan.nodes == 1 => return None,
+            Cause::Absent => word.page(),
+            Cause::Parts { .. } => word.part(),
+            _ => return None,
+        };
+        // The next page may be absent, which would cost a signal.
+        let mut code = [0; LOCK_APPROACH];
+        let code = &mut code[..LOCK_APPROACH.min((PAGE_SIZE - rip.offset_in_page()) as usize)];
+        memory.window.try_read(rip, code).ok()?;
+        let expects_lock = approaches_lock(code);
+        let journey = Journey { word, unit, expects_lock, attempts: 0, to_fetch: Vec::new() };
+
+        let shard = memory.shard(unit.extent());
+        let is_withdrawn = shard.protocol.withdrawn(unit.extent()).contains(unit.slot());
+        let is_private = shard.holdings(unit.extent()).writable.contains(unit.slot());
+        drop(shard);
+        let is_chosen = match mode {
+            _ if is_private && !is_withdrawn => false,
+            Visiting::Random => rand::random(),
+            _ => !jumps_through_slot(code) && self.is_worthwhile(&journey, is_withdrawn),
+        };
+        (is_chosen && is_known_plain(memory, word)).then_some(journey)
+    }
+
+    fn is_worthwhile(&mut self, journey: &Journey, is_withdrawn: bool) -> bool {
+        let (&Journey { word, unit, expects_lock, .. }, now) =
+            (journey, self.visits.parts.link.now());
+        let mut habits = self.visits.habits.lock();
+        if !habits.suggest_visit(unit, word, expects_lock || is_withdrawn, now) {
+            return false;
+        }
+        let can_pay = self.budget.spend();
+        if !can_pay {
+            habits.on_failure(unit, self.budget.cost(), now);
+        }
+        can_pay
+    }
+
+    fn travel(
+        &mut self,
+        faults: &mut Faults,
+        vcpu: &mut Vcpu,
+        thread: &mut Thread,
+        journey: &mut Journey,
+    ) -> bool {
+        let (Visits { parts: Parts { link, .. }, habits, .. }, unit) = (self.visits, journey.unit);
+        let (mut calls_back, mut lacks, mut has_moved, mut next) = (0, 0, false, None);
+        let is_at_random = link.plan.shortcuts.visits == Visiting::Random;
+        while journey.attempts < MOST_ATTEMPTS {
+            let known = next.or_else(|| habits.lock().host(unit));
+            let Some(host) = known.or_else(|| self.locate(journey)) else { return false };
+            let began = link.now();
+            let end = self.attempt(vcpu, thread, journey, host);
+            let (now, cost) = (link.now(), link.now().since(began));
+            match end {
+                VisitEnd::Done(homecoming) => {
+                    self.learn(journey, host, cost, &homecoming);
+                    return true;
+                }
+                VisitEnd::Elsewhere => {
+                    let has_fled = std::mem::replace(&mut has_moved, true) || known.is_none();
+                    next = has_fled.then(|| meeting_place(journey.word.page(), link.plan.nodes));
+                    let mut habits = habits.lock();
+                    if habits.host(unit) == Some(host) {
+                        habits.set_host(unit, next, now);
+                    }
+                }
+                VisitEnd::Lacks(span, _) => {
+                    self.provide(faults, &thread.registers, journey, span, lacks);
+                    lacks += 1;
+                }
+                VisitEnd::CalledBack if self.mailbox.status.is_wanted() => {}
+                VisitEnd::CalledBack if calls_back < MOST_CALLS_BACK => calls_back += 1,
+                VisitEnd::CalledBack | VisitEnd::Unsuitable => {
+                    habits.lock().on_failure(unit, cost.min(self.round_trip), now);
+                    return false;
+                }
+            }
+            // The instruction faults again wherever it next runs.
+            if self.mailbox.status.is_wanted() {
+                return true;
+            }
+            if is_at_random && rand::random_ratio(1, 3) {
+                break;
+            }
+            journey.attempts += 1;
+        }
+        false
+    }
+
+    fn locate(&mut self, &Journey { word, unit, .. }: &Journey) -> Option<NodeId> {
+        let (Parts { link, memory, .. }, status) = (self.visits.parts, &self.mailbox.status);
+        let (ticket, began) = (self.mailbox.ticket(), link.now());
+        memory.step(unit.extent(), |shard, host| shard.futex(host, ticket, word, Op::Locate));
+        let _waiting = (status.stall(), status.show(Doing::FoughtPage, word));
+        let answer = unpack!(self.mailbox.wait(), Mail::Futex(answer) => answer);
+        let Answer::Owner(host) = answer else { return None };
+        if self.round_trip.is_zero() {
+            self.round_trip = link.now().since(began);
+        }
+        self.visits.habits.lock().set_host(unit, Some(host), link.now());
+        Some(host)
+    }
+
+    /// One trip there and back. If the visit commits, this brings the thread up to date.
+    fn attempt(
+        &mut self,
+        vcpu: &mut Vcpu,
+        thread: &mut Thread,
+        journey: &Journey,
+        host: NodeId,
+    ) -> VisitEnd {
+        let (&Journey { word, expects_lock, attempts, .. }, parts) = (journey, &self.visits.parts);
+        let mut loan = Loan::new(parts, &self.luggage.pages(&thread.registers));
+        let (mut vectors, began) = (vcpu.vector_state(), parts.link.now());
+        let visitor = Visitor {
+            registers: thread.registers,
+            vectors: Patch::from_zeroes(&vectors.0),
+            lent: loan.pack(),
+        };
+        let (asker, to_fetch) = (self.mailbox.asker(), journey.to_fetch.clone());
+        let process = thread.caller().process;
+        let visit = Visit { asker, process, visitor, word, expects_lock, attempts, to_fetch };
+        let end = self.send_and_wait(host, visit);
+        if let VisitEnd::Done(homecoming) = &end {
+            let Visitor { registers, vectors: changes, lent } = &homecoming.visitor;
+            loan.apply(lent);
+            thread.registers = *registers;
+            if !changes.is_empty() {
+                changes.apply(&mut vectors.0);
+                if vcpu.set_vector_state(&vectors).is_err() {
+                    parts
+                        .link
+                        .fail(format!("{} uses registers that this node's CPU lacks", thread.tid));
+                }
+            }
+        }
+        let took = parts.link.now().since(began);
+        if host != parts.link.id && (self.round_trip.is_zero() || took < self.round_trip) {
+            self.round_trip = took;
+        }
+        end
+    }
+
+    fn send_and_wait(&self, host: NodeId, visit: Visit) -> VisitEnd {
+        let (link, status, asker) = (self.visits.parts.link, &self.mailbox.status, visit.asker);
+        let _waiting = (status.stall(), status.show(Doing::FoughtPage, visit.word));
+        link.tell(host, Peer::Visit(Box::new(visit)));
+        let limit = match link.plan.shortcuts.visits {
+            Visiting::Random => Duration::from_millis(1),
+            _ => LONGEST_WAIT.0 + LONGEST_WAIT.1 * self.round_trip,
+        };
+        let (mut patience, mut limit) = (Patience::UntilWanted, limit);
+        loop {
+            // It may have committed, so there is no going on without the answer.
+            match self.mailbox.next(Wake::Reply, patience, Some(link.now() + limit)) {
+                Ok(Some(mail)) => return unpack!(mail, Mail::Peer(PeerReply::Visit(end)) => end),
+                _ => link.tell(host, Peer::CallBack(asker)),
+            }
+            (patience, limit) = (Patience::UntilDone, 2 * limit);
+        }
+    }
+
+    /// The next attempt lends those pages of `span` that seem to be the thread's, and has the host
+    /// fetch the others. A page that is lent wrongly is soon fetched for another thread.
+    fn provide(
+        &mut self,
+        faults: &mut Faults,
+        registers: &Registers,
+        journey: &mut Journey,
+        span: Span,
+        earlier_lacks: u32,
+    ) {
+        let memory = self.visits.parts.memory;
+        // A copy finds its buffer one page at a time.
+        for page in pages_from(span, (1 << earlier_lacks.min(4)) - 1) {
+            let (has, is_needed) = (memory.holdings(page.extent()), page.span().overlaps(span));
+            let is_mine = (has.writable - has.split).contains(page.slot());
+            let is_ready = is_mine && has.resident.contains(page.slot());
+            if !is_needed {
+                if !(is_ready && self.luggage.add(page)) {
+                    break;
+                }
+            } else if !((is_mine || is_own(registers, page.addr())) && self.luggage.add(page)) {
+                journey.to_fetch.push(page);
+            } else if !is_ready {
+                fetch_bare(faults, page.span(), Access::Write, super::is_plain);
+            }
+        }
+    }
+
+    fn learn(&mut self, journey: &Journey, host: NodeId, cost: Duration, news: &Homecoming) {
+        let (Parts { link, stats, .. }, visitor) = (self.visits.parts, &news.visitor);
+        stats.visits.add(1);
+        if host != link.id {
+            stats.remote_fault(cost);
+        }
+        self.budget.on_visit(cost, news.crowd);
+        self.luggage.on_visit(|page| visitor.lent.iter().any(|it| it.0 == page));
+        if let Some(addr) = news.lacked.filter(|&addr| is_own(&visitor.registers, addr)) {
+            self.luggage.add(addr.page());
+        }
+        let (mut habits, now) = (self.visits.habits.lock(), link.now());
+        news.stored.iter().for_each(|&unit| habits.on_stored(unit, host, now));
+        match () {
+            () if news.is_bystander => habits.on_bystander(journey.word),
+            () if news.is_dense || news.crowd == 1 => habits.on_failure(journey.unit, cost, now),
+            () => habits.on_success(journey.unit, now),
+        }
+    }
+}
