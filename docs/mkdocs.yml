@@ -37,6 +37,7 @@ nav:
       - docs/guide.md
       - docs/adopting.md
       - docs/failures.md
+      - docs/unattended.md
       - docs/sockets.md
       - docs/children.md
       - docs/troubleshooting.md

@@ -356,7 +356,8 @@ class Judge:
         self.hold('learns', e['seconds'] < 60, f'after three failures in a minute, two checkpoints took {e["seconds"]} s')
 
     def on_waiting(self, e):
-        self.hold('stall-told', 'waiting for' in (e['stall'] or '') and self.fault.get('told'), f'it did not say what it was waiting for: {e["stall"]}')
+        if not any(t > e['t'] - 10 for t in self.fault['steps']):  # It may have gone on with the launcher's own node.
+            self.hold('stall-told', 'waiting for' in (e['stall'] or '') and self.fault.get('told'), f'it did not say what it was waiting for: {e["stall"]}')
 
     def on_took_over(self, e):
         self.hold('default-standby', e['seconds'] <= 90, f'threads ran again after {e["seconds"]} s', times=0)

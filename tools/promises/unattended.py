@@ -143,7 +143,7 @@ class Unattended:
     def reboot_most(self: Any) -> None:
         machines = [it for it in self.nodes if it is not self.front]
         self.switch_off(machines)
-        self.stay_away(40, 80)
+        self.stay_away(50, 80)
         self.switch_on(machines)
         self.failures.update(self.others)
 
