@@ -163,6 +163,7 @@ impl Node {
         link.plan.is_traced.then(|| link.spawn("trace", tracing::start(&link.mesh)));
         link.spawn("huge-pages", || make_huge_pages(link, memory, huge));
         link.spawn("page-tables", || free_page_tables(memory));
+        link.spawn("copier", || predictors.copier.run(link, memory));
         link.spawn("evictor", || evict(link, memory, stats, mailboxes.open()));
         if link.plan.shortcuts.split_pages {
             link.spawn("splitter", || splitter.serve(mailboxes.open(), || placer.is_spread()));

@@ -42,7 +42,7 @@ impl History {
     }
 
     /// This many pages have been asked for, from that of the last fault.
-    pub(super) fn extend(&mut self, pages: u64) {
+    pub fn extend(&mut self, pages: u64) {
         let stream = &mut self.streams[0];
         stream.end = stream.end.max(stream.last + pages);
     }

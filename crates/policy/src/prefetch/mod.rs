@@ -5,9 +5,12 @@
 //!
 //! One rule decides which are acted on. The node measures the [`accuracy`] of each instruction's
 //! guesses, and that must be at least the [`Pressure`] on its link and its memory.
+//!
+//! A large table that is only read is not guessed at, but found by a [`survey`] and copied whole.
 
 mod accuracy;
 mod history;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -15,17 +18,18 @@ use std::time::Duration;
 
 use accuracy::{Accuracy, Kind};
 pub use history::History;
+pub use survey::Survey;
 use tessellate_types::{Access, Addr, EXTENT_PAGES, JobTime, Page};
 
 use crate::splitting::REACH;
 
 /// What happened longer ago than this belongs to another phase of the program.
 pub(crate) const RECENT: Duration = Duration::from_millis(250);
-/// With this many pages on their way to a node, they queue on any link: 2 MiB is 10 ms on a slow
-/// one, and ten round trips on a fast one.
-const FULL_LINK: u64 = 512;
-/// No guess, however good, adds to this many. One stream may have half of them.
-const MOST_ON_THEIR_WAY: u64 = 2048;
+/// No guess, however good, adds to a *window* of pages on their way to a node. One stream may have half
+/// of it, and with a quarter they queue. It is this, or more on a link that has proved fast.
+pub const LEAST_WINDOW: u64 = 2048;
+/// A record may cross a page or two. Faults that climb through this many are a scan.
+const LEAST_SCAN: u64 = 4;
 /// The least accuracy for a copy, on an idle link. A miss costs as much as carrying about four pages.
 const TO_READ: f32 = 0.25;
 /// The same for ownership, where a wrong guess may cost another node a miss.
@@ -34,28 +38,31 @@ const TO_WRITE: f32 = 0.5;
 const WHEN_FULL: f32 = 0.8;
 
 /// What a wasted page costs: nothing on an idle link, and 1 or more on a full one.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Pressure(f32);
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Pressure {
+    load: f32,
+    window: u64,
+}
 
 impl Pressure {
-    const OVERLOADED: Pressure = Pressure::of_link(MOST_ON_THEIR_WAY);
+    const OVERLOADED: f32 = 4.0;
 
-    pub const fn of_link(pages_on_their_way: u64) -> Pressure {
-        Pressure(pages_on_their_way as f32 / FULL_LINK as f32)
+    pub const fn of_link(pages_on_their_way: u64, window: u64) -> Pressure {
+        Pressure { load: Pressure::OVERLOADED * pages_on_their_way as f32 / window as f32, window }
     }
 
     /// If memory is full, a wasted page pushes out another, which costs as much as on a full link.
     pub fn with_memory(self, is_full: bool) -> Pressure {
-        Pressure(self.0.max(is_full.into()))
+        Pressure { load: self.load.max(is_full.into()), ..self }
     }
 
     /// The accuracy that a guess needs.
     fn required(self, access: Access) -> f32 {
         let least = if access == Access::Write { TO_WRITE } else { TO_READ };
-        if self.0 >= Pressure::OVERLOADED.0 {
+        if self.load >= Pressure::OVERLOADED {
             f32::INFINITY
         } else {
-            self.0.clamp(least, WHEN_FULL)
+            self.load.clamp(least, WHEN_FULL)
         }
     }
 }
@@ -97,6 +104,8 @@ pub struct Widening {
     pub pages: u64,
     /// Whether to fetch the rest of the extent too.
     pub is_table: bool,
+    /// See [`Predictor::is_lookup`].
+    pub is_lookup: bool,
 }
 
 /// How much to fetch for a miss that is foreseen.
@@ -127,17 +136,24 @@ impl Predictor {
         now: JobTime,
     ) -> Widening {
         let fault = Touch { access: self.foresee_store(history, fault), ..fault };
-        let (pages, is_table) = match history.follow(fault.page) {
+        let come = history.follow(fault.page);
+        let (pages, is_table) = match come {
             // A stream wastes only its last window, so that is kept to a share of what it has used.
             Some(come) => {
-                let share = (1.0 - pressure.0).max(TO_READ / 2.0);
-                (((come as f32 * share).ceil() as u64).min(MOST_ON_THEIR_WAY / 2), false)
+                let share = (1.0 - pressure.load).max(TO_READ / 2.0);
+                (((come as f32 * share).ceil() as u64).min(pressure.window / 2), false)
             }
             None if self.is_table(fault, visit, pressure) => (1, true),
             None => (self.slice(fault, pressure, now), false),
         };
         history.extend(pages);
-        Widening { access: fault.access, pages, is_table }
+        let is_lookup = come < Some(LEAST_SCAN) && self.is_lookup(fault, visit);
+        Widening { access: fault.access, pages, is_table, is_lookup }
+    }
+
+    /// Whether it is a load that follows no order, from memory that nobody seems to be writing.
+    pub fn is_lookup(&mut self, touch: Touch, visit: Visit) -> bool {
+        touch.access == Access::Read && visit != Visit::Disturbed && !self.scans(touch.instruction)
     }
 
     /// Whether it is worth running ahead of a thread that waits at this instruction.
@@ -203,11 +219,16 @@ impl Predictor {
             let (source, next) = ((fault.instruction, Kind::Slice(power)), 1 << power);
             // Only the first page of each step is tested, and the rest may be wasted.
             let required = pressure.required(fault.access);
-            let required = if power > 0 { required.max(2.0 * pressure.0) } else { required };
+            let required = if power > 0 { required.max(2.0 * pressure.load) } else { required };
             !self.accuracy.trusts_page(source, Page(fault.page.0 + next), required, now)
         };
         let longest = EXTENT_PAGES.ilog2() as u8;
         1 << (0..longest).find(is_doubtful).unwrap_or(longest)
+    }
+
+    fn scans(&mut self, instruction: Addr) -> bool {
+        let mut accuracy = |kind| self.accuracy.of((instruction, kind));
+        accuracy(Kind::Slice(0)).max(accuracy(Kind::Stream)) >= TO_WRITE
     }
 
     /// An instruction that keeps coming back to scattered pages of an extent may need them all in
@@ -215,10 +236,9 @@ impl Predictor {
     fn is_table(&mut self, fault: Touch, visit: Visit, pressure: Pressure) -> bool {
         let (source, required) =
             ((fault.instruction, Kind::Table), pressure.required(fault.access));
-        let is_dense = visit == Visit::Dense && pressure.0 < 1.0;
+        let is_dense = visit == Visit::Dense && pressure.load < 1.0;
         // Threads that each read their own slice of an array also come back to its extents.
-        let mut accuracy = |kind| self.accuracy.of((fault.instruction, kind));
-        if accuracy(Kind::Slice(0)).max(accuracy(Kind::Stream)) >= TO_WRITE {
+        if self.scans(fault.instruction) {
             return is_dense;
         }
         match visit {

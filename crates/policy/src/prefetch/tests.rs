@@ -6,6 +6,12 @@ use super::*;
 use crate::Heat;
 
 /// One thread on a node, to which pages come at once.
+impl Default for Pressure {
+    fn default() -> Pressure {
+        IDLE
+    }
+}
+
 #[derive(Default)]
 struct Node {
     predictor: Predictor,
@@ -60,7 +66,7 @@ impl Node {
     }
 }
 
-const IDLE: Pressure = Pressure(0.0);
+const IDLE: Pressure = Pressure::of_link(0, LEAST_WINDOW);
 
 fn slices(pages: u64) -> impl Iterator<Item = u64> {
     (1..=500).flat_map(move |n| n * 1000..n * 1000 + pages)
@@ -97,7 +103,7 @@ fn a_table_is_copied_in_little_more_than_a_miss_for_each_extent() {
 #[test]
 fn a_table_is_not_copied_over_a_full_link_or_while_it_is_written() {
     let Node { misses, fetched, .. } =
-        Node::after(Pressure::of_link(MOST_ON_THEIR_WAY), at_random(1000).take(10_000));
+        Node::after(Pressure::of_link(LEAST_WINDOW, LEAST_WINDOW), at_random(1000).take(10_000));
     assert!(fetched < misses * 11 / 10, "{misses} misses, {fetched} pages");
 
     let mut node = Node::default();
@@ -134,7 +140,7 @@ fn a_guess_that_is_often_wrong_stands_down_as_the_link_fills() {
         }
     };
     assert!(foreseen(IDLE, half_right) > 700);
-    assert!(foreseen(Pressure(0.8), half_right) < 100);
+    assert!(foreseen(Pressure { load: 0.8, ..IDLE }, half_right) < 100);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! A stop waits for the guessing thread, and then for its transfers, so they cannot cross a cut.
 
 mod arrival;
+mod copier;
 mod runahead;
 
 use std::collections::VecDeque;
@@ -10,18 +11,20 @@ use std::rc::Rc;
 
 use antidote::Mutex;
 pub use arrival::fetch_on_arrival;
+use copier::{Copier, copy_along_chain};
 use runahead::{Interpreters, Runahead};
+use tessellate_figures::Doing;
 use tessellate_policy::prefetch::{History, Predictor, Pressure, Touch, Visit};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::PageFault;
 use tessellate_types::{
-    Access, Addr, Backing, Extent, PAGE_SIZE, Page, PageSet, Prot, Region, Registers, Span,
-    USER_SPACE,
+    Access, Addr, Backing, Extent, JobTime, PAGE_SIZE, Page, PageSet, Prot, Region, Registers,
+    Span, USER_SPACE,
 };
 
 use crate::directory::Directory;
 use crate::link::Link;
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Mailbox, Patience};
 use crate::mappings::MappingClient;
 use crate::memory::Memory;
 
@@ -29,7 +32,9 @@ use crate::memory::Memory;
 const BUDGET_SHARE: u64 = 64;
 /// This many resident pages just below a first touch show that memory is being filled in order.
 const UNBROKEN_RUN: u64 = 8;
-/// 4 MiB, which is as much as one stream may have on its way.
+/// A scan that fetches this far ahead is long enough to wait its turn behind other nodes' scans.
+const LEAST_CHAINED_BYTES: u64 = 2 * Extent::SIZE;
+/// 4 MiB, which is as much as one stream may have on its way over any link.
 const WORKING_SET_PAGES: usize = 1024;
 
 /// What to ask for, and what to start fetching once that request has gone.
@@ -43,6 +48,8 @@ pub struct FaultPlan {
     registers: Option<Registers>,
     /// Whether other nodes are likely to be waiting for the page too.
     is_hot: bool,
+    /// When it began, if it is a look-up.
+    lookup: Option<JobTime>,
 }
 
 /// What all of a node's threads learn together about the program's instructions.
@@ -50,6 +57,7 @@ pub struct FaultPlan {
 pub struct Predictors {
     predictor: Mutex<Predictor>,
     interpreters: Interpreters,
+    pub copier: Copier,
 }
 
 /// One thread's guesses.
@@ -108,7 +116,7 @@ impl Prefetcher {
         let (has, tables_fit) = (shard.holdings(extent), shard.has_room_for_whole_extents(access));
         drop(shard);
 
-        let pressure = Pressure::of_link(self.memory.frames.awaited()).with_memory(is_squeezed);
+        let pressure = pressure_on(self.memory).with_memory(is_squeezed);
         let is_here = has.meeting(access.into()).contains(page.slot());
         let visit = match heat.visit(page.slot(), access, now) {
             _ if is_squeezed => Visit::Inconclusive,
@@ -121,8 +129,17 @@ impl Prefetcher {
         predictor.on_fault(page, is_here || is_on_its_way, now);
         let guess = predictor.widen(&mut self.history, touch, visit, pressure, now);
         drop(predictor);
+        let lookup = (guess.is_lookup && !is_here && !hot.contains(page.slot())).then_some(now);
+        if lookup.is_some() && !is_on_its_way && self.wait_for_turn(fault.addr, now) {
+            return FaultPlan { lookup, ..self.plan_access(fault, region, page.span()) };
+        }
 
-        let ahead = Span::at(page.addr(), guess.pages * PAGE_SIZE);
+        let mut ahead = Span::at(page.addr(), guess.pages * PAGE_SIZE);
+        if ahead.len() >= LEAST_CHAINED_BYTES {
+            // A chain passes on whole extents.
+            ahead.end = (ahead.end - 1).page().extent().span().end;
+            self.history.extend(ahead.len() / PAGE_SIZE);
+        }
         // A page that is fetched for a store can no longer be dropped, and stops following its file.
         let (copies, is_hot) = (region.mapping.copies_on_write(), hot.contains(page.slot()));
         let access = match () {
@@ -141,7 +158,21 @@ impl Prefetcher {
         }
         // If the page has been asked for already, so has whatever lies just beyond it.
         let registers = (!is_on_its_way).then_some(*registers);
-        FaultPlan { registers, is_hot, ..plan }
+        FaultPlan { registers, is_hot, lookup, ..plan }
+    }
+
+    /// Returns whether a table is being copied. See [`Copier::take_turn`].
+    fn wait_for_turn(&self, addr: Addr, now: JobTime) -> bool {
+        let Some(turn) = self.shared.copier.take_turn(addr.page().extent(), now) else {
+            return false;
+        };
+        if turn > now {
+            let _stalled = self.mailbox.status.stall();
+            let _shown = self.mailbox.status.show(Doing::Page, addr);
+            // If the thread is wanted, its wait for the page gives up too.
+            let _ = self.mailbox.sleep(Patience::UntilWanted, Some(turn));
+        }
+        true
     }
 
     /// An allocator grows a heap by making its next pages writable, and touches them at once.
@@ -213,6 +244,7 @@ impl Prefetcher {
             claims,
             registers: None,
             is_hot: false,
+            lookup: None,
         }
     }
 
@@ -220,9 +252,9 @@ impl Prefetcher {
     pub fn while_waiting(&self, plan: &FaultPlan) {
         self.fetch_stream(plan);
         let Prefetcher { link, memory, ref mappings, ref mailbox, .. } = *self;
-        let Predictors { predictor, interpreters } = self.shared;
+        let Predictors { predictor, interpreters, copier } = self.shared;
         if let Some(registers) = &plan.registers {
-            Runahead { link, memory, predictor, interpreters, mappings, mailbox }
+            Runahead { link, memory, predictor, interpreters, copier, mappings, mailbox }
                 .run(registers, plan.is_hot);
         }
     }
@@ -230,6 +262,12 @@ impl Prefetcher {
     /// The fault's page is here. `was_unpopulated` says whether that was its first touch.
     pub fn on_arrival(&mut self, plan: &FaultPlan, has_waited: bool, was_unpopulated: bool) {
         let Need { extent, goal, pages, .. } = plan.need;
+        if let Some(began) = plan.lookup {
+            let now = self.link.now();
+            self.shared.copier.on_lookup(extent, now.since(began), now);
+        } else if has_waited {
+            self.shared.copier.on_other_miss(extent);
+        }
         if !has_waited {
             self.fetch_stream(plan);
         } else if goal == Goal::Write && !was_unpopulated {
@@ -255,10 +293,25 @@ impl Prefetcher {
     }
 
     fn fetch_stream(&self, plan: &FaultPlan) {
-        for extent in Extent::covering(plan.further) {
-            self.memory.prefetch(extent, plan.need.goal, extent.pages_in(plan.further));
+        let (memory, goal) = (self.memory, plan.need.goal);
+        if plan.further.is_empty() || memory.is_draining() {
+            return;
         }
+        let is_chained = goal == Goal::Read && plan.further.len() >= LEAST_CHAINED_BYTES;
+        memory.with_actions(|actions| {
+            for extent in Extent::covering(plan.further) {
+                let pages = extent.pages_in(plan.further);
+                match is_chained {
+                    true => _ = copy_along_chain(memory, actions, extent, pages),
+                    false => _ = memory.prefetch_with(actions, extent, goal, pages),
+                }
+            }
+        });
     }
+}
+
+fn pressure_on(memory: &Memory) -> Pressure {
+    Pressure::of_link(memory.frames.awaited(), memory.bulk.intake.window())
 }
 
 /// A page that is filled on a guess keeps its frame even if it is never used. So a node that is

@@ -1,13 +1,15 @@
 //! Running ahead of a thread while it waits for a page, and fetching what that finds.
 
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use antidote::{Mutex, MutexGuard};
-use tessellate_policy::prefetch::{Amount, Predictor, Pressure, Touch, Visit};
+use tessellate_policy::prefetch::{Amount, Predictor, Touch, Visit};
 use tessellate_runahead::{Interpreter, LINE_SIZE, Miss, Paged, Pages, Present};
 use tessellate_sys::thread::current_core;
 use tessellate_types::{Access, Addr, Extent, PageSet, Registers};
 
+use super::{Copier, pressure_on};
 use crate::link::Link;
 use crate::mailbox::Mailbox;
 use crate::mappings::MappingClient;
@@ -43,6 +45,7 @@ pub struct Runahead<'a> {
     pub memory: &'static Memory,
     pub predictor: &'static Mutex<Predictor>,
     pub interpreters: &'static Interpreters,
+    pub copier: &'static Copier,
     pub mappings: &'a MappingClient,
     pub mailbox: &'a Mailbox,
 }
@@ -101,12 +104,21 @@ impl Runahead<'_> {
         };
         drop(shard);
 
-        let pressure = Pressure::of_link(frames.awaited()).with_memory(is_full);
+        let pressure = pressure_on(self.memory).with_memory(is_full);
         let found = Touch { instruction, page, access };
-        match self.predictor.lock().judge(found, is_stream, visit, pressure, now) {
+        let mut predictor = self.predictor.lock();
+        let amount = predictor.judge(found, is_stream, visit, pressure, now);
+        let is_lookup = !is_stream && predictor.is_lookup(found, visit);
+        drop(predictor);
+        match amount {
             None => return false,
+            _ if is_lookup && self.copier.is_copying(extent) => return false,
             Some(Amount::AsFound) => {}
             Some(Amount::Extent) => pages |= PageSet::ALL - hot,
+        }
+        match is_lookup {
+            true => self.copier.on_lookup(extent, Duration::ZERO, now),
+            false => self.copier.on_other_miss(extent),
         }
         match self.memory.cached_mappings.region(page.addr()) {
             Some(region) if !region.mapping.prot.allows(access) => return false,

@@ -5,9 +5,12 @@
 //! waits here as a few words, and not as its pages in a send buffer. To the protocol that is only a
 //! slow network. The queues are bounded by the frames that requesters have reserved.
 
+mod intake;
+
 use std::collections::VecDeque;
 
 use antidote::Mutex;
+use intake::Intake;
 use tessellate_protocol::coherence::Message;
 use tessellate_types::NodeId;
 
@@ -21,6 +24,7 @@ const LEAST_PAGES: u32 = 16;
 type Received = (NodeId, Message<Content>);
 
 pub struct BulkQueue {
+    pub intake: Intake,
     link: &'static Link,
     stats: &'static Stats,
     queues: Mutex<Queues>,
@@ -34,12 +38,20 @@ struct Queues {
 
 impl BulkQueue {
     pub fn new(link: &'static Link, stats: &'static Stats) -> BulkQueue {
-        BulkQueue { link, stats, queues: Mutex::default() }
+        BulkQueue {
+            intake: Intake::new(link.cores.allowed().len()),
+            link,
+            stats,
+            queues: Mutex::default(),
+        }
     }
 
     /// Gives the message back if it is to be handled at once.
     pub fn offer(&self, from: NodeId, message: Message<Content>) -> Option<Message<Content>> {
         let (pages, asks) = (message.pages_to_copy(), message.content_pages() == 0);
+        if !asks && pages > 1 {
+            self.intake.on_arrival(pages, self.link.now());
+        }
         let is_postponed = asks && pages > MOST_URGENT_PAGES && self.link.mesh.is_congested();
         if pages < LEAST_PAGES && !is_postponed {
             return Some(message);

@@ -1,0 +1,178 @@
+//! Copying a whole table in the background, once the [`Survey`] has found that threads read it at random.
+//!
+//! All nodes copy in order of address, so they fall into one chain, and the owner sends each page once.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use antidote::Mutex;
+use tessellate_policy::prefetch::Survey;
+use tessellate_types::{EXTENT_PAGES, Extent, JobTime, PageSet};
+
+use crate::link::Link;
+use crate::memory::{Actions, Memory};
+
+/// 16 MiB. Misses soon fetch less than this by themselves.
+const LEAST_PAGES: u64 = 4096;
+const TICK: Duration = Duration::from_millis(1);
+/// How often a copy takes in what has been found since, and measures its speed.
+const REVIEW: Duration = Duration::from_millis(50);
+/// After finding a table too large.
+const BACK_OFF: Duration = Duration::from_secs(1);
+/// All nodes' look-ups together may take one part in this many of the owner's link during a copy.
+const LOOKUP_SHARE: u32 = 16;
+const LONGEST_TURN: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Copier {
+    survey: Mutex<Survey>,
+    thread: OnceLock<Thread>,
+    /// In nanoseconds: the time between look-ups' turns during a copy, and when the last one is.
+    gap: AtomicU64,
+    last_turn: AtomicU64,
+}
+
+impl Copier {
+    /// A sample is enough, so neither this nor the next waits for the lock.
+    pub(super) fn on_lookup(&self, extent: Extent, waited: Duration, now: JobTime) {
+        let Ok(mut survey) = self.survey.try_lock() else { return };
+        survey.on_lookup(extent, waited, now);
+        self.thread.get().filter(|_| survey.has_found_table()).inspect(|thread| thread.unpark());
+    }
+
+    pub(super) fn on_other_miss(&self, extent: Extent) {
+        self.survey.try_lock().into_iter().for_each(|mut survey| survey.on_other_miss(extent));
+    }
+
+    pub(super) fn is_copying(&self, extent: Extent) -> bool {
+        self.gap.load(Relaxed) > 0 && self.survey.lock().is_copied(extent)
+    }
+
+    /// During a copy, when a look-up may ask for its page. A thousand threads that asked at will
+    /// would leave the owner no time for the copy, and would only miss again.
+    pub(super) fn take_turn(&self, extent: Extent, now: JobTime) -> Option<JobTime> {
+        let gap = self.is_copying(extent).then(|| self.gap.load(Relaxed))?;
+        let next = |last: u64| (last + gap).clamp(now.0, (now + LONGEST_TURN).0);
+        let last = self.last_turn.fetch_update(Relaxed, Relaxed, |last| Some(next(last))).ok()?;
+        Some(JobTime(next(last)))
+    }
+
+    /// The thread that does it.
+    pub fn run(&self, link: &'static Link, memory: &'static Memory) {
+        self.thread.get_or_init(thread::current);
+        loop {
+            thread::park();
+            if self.survey.lock().has_found_table() {
+                let (wanted, asked) = Default::default();
+                Copy { copier: self, link, memory, wanted, asked }.run();
+                self.gap.store(0, Relaxed);
+                memory.bulk.intake.left_to_copy.store(0, Relaxed);
+                self.survey.lock().doubt();
+            }
+        }
+    }
+}
+
+/// Returns the pages that it asked for, or `None` while a checkpoint is being prepared.
+pub fn copy_along_chain(
+    memory: &'static Memory,
+    actions: &mut Actions,
+    extent: Extent,
+    pages: PageSet,
+) -> Option<PageSet> {
+    let mut shard = memory.shard(extent);
+    // No stop waits for the copier, so it must look for a cut under the shard's lock.
+    let may_ask = !memory.is_draining() && !memory.is_refusing_offers();
+    may_ask.then(|| shard.step(actions, |it, host| it.copy_along_chain(host, extent, pages)))
+}
+
+struct Copy<'a> {
+    copier: &'a Copier,
+    link: &'static Link,
+    memory: &'static Memory,
+    wanted: BTreeSet<Extent>,
+    asked: VecDeque<(Extent, PageSet)>,
+}
+
+impl Copy<'_> {
+    fn run(&mut self) {
+        if !self.take_in_outline(LEAST_PAGES) {
+            return thread::sleep(BACK_OFF);
+        }
+        let began = self.link.now();
+        let (mut review, mut arrived) = (began, 0);
+        while self.pages_left() > 0 {
+            arrived += self.count_arrivals();
+            self.ask();
+            self.memory.bulk.intake.left_to_copy.store(self.pages_left(), Relaxed);
+            thread::sleep(TICK);
+            let (now, frames) = (self.link.now(), &self.memory.frames);
+            if now < review {
+                continue;
+            }
+            if self.copier.survey.lock().is_over(now) || frames.reserved() > frames.marks.tight() {
+                return;
+            }
+            self.take_in_outline(0);
+            let for_a_page = now.since(began).as_nanos() as u64 / arrived.max(EXTENT_PAGES.into());
+            let readers = u32::from(self.link.plan.nodes - 1);
+            self.copier.gap.store(for_a_page * u64::from(readers * LOOKUP_SHARE), Relaxed);
+            review = now + REVIEW;
+        }
+    }
+
+    fn pages_left(&self) -> u64 {
+        (self.wanted.len() + self.asked.len()) as u64 * u64::from(EXTENT_PAGES)
+    }
+
+    /// Wants what is new in the outline, if at least so many pages of it are lacking. Returns
+    /// whether there is room for it.
+    fn take_in_outline(&mut self, least_pages: u64) -> bool {
+        let frames = &self.memory.frames;
+        let most = (frames.marks.tight() / u64::from(EXTENT_PAGES)) as usize;
+        let found = Vec::from_iter(self.copier.survey.lock().uncopied().take(most));
+        let lacking: u64 = found.iter().map(|&it| u64::from(self.lacking(it).count())).sum();
+        let fits = found.len() < most
+            && frames.reserved() + self.pages_left() + lacking <= frames.marks.tight();
+        if fits && lacking >= least_pages {
+            let mut survey = self.copier.survey.lock();
+            self.wanted.extend(found.into_iter().inspect(|&it| survey.note_copied(it)));
+        }
+        fits
+    }
+
+    fn lacking(&self, extent: Extent) -> PageSet {
+        let (readable, shard) =
+            (self.memory.cached_mappings.readable(extent), self.memory.shard(extent));
+        readable - shard.holdings(extent).held - shard.policy.contention.bouncing_pages(extent)
+    }
+
+    /// In pages.
+    fn count_arrivals(&mut self) -> u64 {
+        let mut arrived = 0;
+        self.asked.retain(|&(extent, pages)| {
+            let is_awaited = self.memory.shard(extent).protocol.asked(extent).overlaps(pages);
+            arrived += if is_awaited { 0 } else { u64::from(pages.count()) };
+            is_awaited
+        });
+        arrived
+    }
+
+    fn ask(&mut self) {
+        let memory = self.memory;
+        let window = (memory.bulk.intake.window() / u64::from(EXTENT_PAGES)) as usize;
+        memory.with_actions(|actions| {
+            while self.asked.len() < window
+                && let Some(&extent) = self.wanted.first()
+                && let Some(asked) = copy_along_chain(memory, actions, extent, self.lacking(extent))
+            {
+                self.asked.extend((!asked.is_empty()).then_some((extent, asked)));
+                self.wanted.pop_first();
+            }
+        });
+    }
+}
