@@ -35,7 +35,9 @@ impl Service for Inbox {
 
     fn poll(&self, caller: Poller) -> bool {
         let Some(node) = self.node.get() else { return self.receive(None) };
-        let found = node.memory.as_handler(|actions| self.receive(Some(actions)));
+        let found = node.memory.as_handler(|actions| {
+            self.receive(Some(actions)) | node.memory.help_with_arrivals(actions)
+        });
         node.link.mesh.send_queued();
         self.do_bulk_work(node.memory, caller) || found
     }
@@ -86,6 +88,8 @@ impl Inbox {
             cores.ask_for_help();
         }
         memory.as_handler(|actions| memory.handle(actions, from, message));
+        // Or a service core would have to write what every other core has prepared.
+        self.surroundings.mesh.send_queued();
         true
     }
 

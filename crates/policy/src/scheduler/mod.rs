@@ -14,6 +14,7 @@
 //!
 //! A thread is never stopped here: it is named as a victim, and then calls [`Scheduler::preempt`].
 
+pub mod service;
 #[cfg(test)]
 mod tests;
 
@@ -44,6 +45,8 @@ pub enum Wake {
     Lock,
     /// It is new here.
     Start,
+    /// It is to poll on a [`service`] core, and is never told to give way.
+    Service,
 }
 
 /// Where a thread stands with the mutexes that other nodes use too.
@@ -65,6 +68,7 @@ pub struct History {
     runtime: Duration,
     pub last_core: usize,
     is_displaced: bool,
+    serves: bool,
     section: Section,
 }
 
@@ -93,6 +97,7 @@ struct Running<T> {
     since: JobTime,
     is_victim: bool,
     was_displaced: bool,
+    serves: bool,
     section: Section,
 }
 
@@ -172,13 +177,14 @@ impl<T: Clone + PartialEq> Scheduler<T> {
     ) -> Option<Grant<T>> {
         self.raise_floor(now);
         let least = if why == Wake::Start { self.par.max(self.floor) } else { self.floor - SLICE };
-        let section = if why == Wake::Lock { Section::Due } else { Section::Unknown };
-        let past = History { runtime: past.runtime.max(least), section, ..past };
+        let serves = why == Wake::Service;
+        let section = if why == Wake::Lock || serves { Section::Due } else { Section::Unknown };
+        let past = History { runtime: past.runtime.max(least), section, serves, ..past };
         let mut choices = [past.last_core].into_iter().chain(0..self.cores.len());
         match choices.find(|&core| self.cores[core].is_none()) {
             Some(core) => return Some(self.seat(thread, past, core, now)),
             None if why == Wake::Reply => self.replied.push_back((thread, past)),
-            None if why == Wake::Lock => self.replied.push_front((thread, past)),
+            None if section == Section::Due => self.replied.push_front((thread, past)),
             None => self.enqueue(thread, past, now),
         }
         None
@@ -278,7 +284,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         };
         let running = self.cores.iter_mut().enumerate();
         let candidates = running.filter_map(|(core, it)| Some((core, it.as_mut()?)));
-        let best = (candidates.filter(|(_, it)| !it.is_victim))
+        let best = (candidates.filter(|(_, it)| !it.is_victim && !it.serves))
             .min_by_key(|(core, it)| (due(it).max(now), near != Some(*core), it.since));
         match best {
             Some((_, it)) if due(it) > now => Review::Again(due(it)),
@@ -348,6 +354,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             since,
             is_victim: false,
             was_displaced: past.is_displaced,
+            serves: past.serves,
             section: past.section,
         };
         self.cores[core] = Some(running);
@@ -355,7 +362,8 @@ impl<T: Clone + PartialEq> Scheduler<T> {
     }
 
     fn raise_floor(&mut self, now: JobTime) {
-        let running = self.cores.iter().flatten().map(|it| it.runtime_at(now));
+        let running = self.cores.iter().flatten().filter(|it| !it.serves);
+        let running = running.map(|it| it.runtime_at(now));
         let least = running.chain(self.fair.keys().next().map(|&(runtime, _)| runtime)).min();
         self.floor = self.floor.max(least.unwrap_or_default());
     }

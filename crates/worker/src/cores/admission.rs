@@ -21,14 +21,23 @@ use super::{Cores, Wake};
 pub struct Task {
     thread: Thread,
     host: HostThread,
-    kicker: Kicker,
+    /// A service core's thread has none.
+    kicker: Option<Kicker>,
     /// Its lock comes after the scheduler's.
     sleep: Mutex<Sleep>,
     has_core: AtomicBool,
-    is_pinned: AtomicBool,
-    /// It shares a real core with others, and must not be steered.
-    is_confined: Mutex<bool>,
+    affinity: Mutex<Affinity>,
     is_victim: AtomicBool,
+}
+
+/// Where the kernel may run a thread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Affinity {
+    Anywhere,
+    /// On the core that it was last given.
+    Steered(usize),
+    /// It shares a real core with others, and must not be steered.
+    Confined,
 }
 
 #[derive(Default)]
@@ -72,24 +81,26 @@ impl Task {
 
     /// The kernel would wake it on its last core even if that is busy, and leave ours idle.
     pub(super) fn admit(&self, steer_to: Option<usize>) {
-        let is_pinned = steer_to.is_some_and(|core| self.steer(&[core]));
-        self.is_pinned.store(is_pinned, Relaxed);
+        steer_to.inspect(|&core| self.steer(core));
         self.has_core.store(true, SeqCst);
         self.thread.unpark();
     }
 
-    fn steer(&self, cores: &[usize]) -> bool {
-        let is_confined = self.is_confined.lock();
-        !*is_confined && self.host.pin(cores).is_ok()
+    fn steer(&self, core: usize) {
+        let (mut affinity, wanted) = (self.affinity.lock(), Affinity::Steered(core));
+        if ![Affinity::Confined, wanted].contains(&affinity) && self.host.pin(&[core]).is_ok() {
+            *affinity = wanted;
+        }
     }
 
     /// When this returns, it runs nowhere else.
     pub(super) fn confine(&self, core: Option<usize>, allowed: &[usize]) -> io::Result<()> {
-        let mut is_confined = self.is_confined.lock();
-        match (std::mem::replace(&mut *is_confined, core.is_some()), core) {
+        let mut affinity = self.affinity.lock();
+        let new = if core.is_some() { Affinity::Confined } else { Affinity::Anywhere };
+        match (std::mem::replace(&mut *affinity, new), core) {
             (_, Some(core)) => self.host.pin(&[core]),
-            (true, None) => self.host.pin(allowed),
-            (false, None) => Ok(()),
+            (Affinity::Anywhere, None) => Ok(()),
+            (_, None) => self.host.pin(allowed),
         }
     }
 
@@ -102,9 +113,7 @@ impl Task {
     }
 
     pub(super) fn kick(&self) {
-        if !self.is_current() {
-            self.kicker.kick();
-        }
+        self.kicker.iter().filter(|_| !self.is_current()).for_each(Kicker::kick);
     }
 }
 
@@ -122,14 +131,26 @@ pub struct Admission {
 
 impl Admission {
     pub fn new(cores: &'static Cores, kicker: Kicker) -> Admission {
+        Admission::asleep(cores, Some(kicker), Wake::Start)
+    }
+
+    /// Waits for a core, which the calling thread keeps until it drops the result.
+    pub(super) fn for_service(cores: &'static Cores) -> Admission {
+        // Its creator may have been steered. This fails only if cores have been taken from the process.
+        let _ = HostThread::current().pin(&cores.allowed);
+        let admission = Admission::asleep(cores, None, Wake::Service);
+        admission.start();
+        admission
+    }
+
+    fn asleep(cores: &'static Cores, kicker: Option<Kicker>, why: Wake) -> Admission {
         let task = Arc::new(Task {
             thread: thread::current(),
             host: HostThread::current(),
             kicker,
-            sleep: Mutex::new(Sleep { asleep: Some(Wake::Start), ..Sleep::default() }),
+            sleep: Mutex::new(Sleep { asleep: Some(why), ..Sleep::default() }),
             has_core: false.into(),
-            is_pinned: false.into(),
-            is_confined: Mutex::new(false),
+            affinity: Mutex::new(Affinity::Anywhere),
             is_victim: false.into(),
         });
         Admission {
@@ -159,6 +180,18 @@ impl Admission {
     pub fn start(&self) {
         self.wake_self();
         self.await_core();
+        self.unsteer();
+    }
+
+    /// Lets the kernel move the thread again. One that only goes from miss to miss stays steered, which
+    /// saves two system calls for each.
+    pub fn unsteer(&self) {
+        let mut affinity = self.task.affinity.lock();
+        if let Affinity::Steered(_) = *affinity {
+            // It fails only if cores have been taken from the process, and then it is moved anyway.
+            let _ = self.task.host.pin(&self.cores.allowed);
+            *affinity = Affinity::Anywhere;
+        }
     }
 
     /// Between two runs of guest code: takes any interrupt, and gives way if it must.
@@ -206,7 +239,11 @@ impl Admission {
             return;
         }
         let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
-        if self.cores.is_coalescing() {
+        if deadline.is_some() {
+            // The kernel will wake it, and should be free to choose an idle core.
+            self.unsteer();
+        }
+        if self.cores.batch.is_under_way() {
             self.lend(|| self.cores.before_sleep());
         }
         if !self.release(Some(why)) {
@@ -228,6 +265,7 @@ impl Admission {
 
     /// For a wait that is not ended through the task.
     pub fn without_core<T>(&self, why: Wake, wait: impl FnOnce() -> T) -> T {
+        self.unsteer();
         self.release(None);
         self.leave_interrupts();
         let result = wait();
@@ -310,10 +348,6 @@ impl Admission {
     fn await_core(&self) {
         while !self.task.has_core() {
             thread::park();
-        }
-        if self.task.is_pinned.swap(false, Relaxed) {
-            // It fails only if cores have been taken from the process, and then it is moved anyway.
-            self.task.steer(&self.cores.allowed);
         }
         // On a host that is slow to wake threads, each in turn would give way without having run.
         if self.task.is_victim.load(SeqCst) {

@@ -3,7 +3,7 @@
 //! No thread is woken to handle a message while any core is busy. An [`interrupt`] borrows a running
 //! guest thread for it, and a thread that waits for a reply looks for it on the core that it has
 //! given up. Only [`idle`] cores run threads of the runtime's own. A saturated node does without most
-//! interrupts, by [`coalescing`] them.
+//! interrupts, by [`coalescing`] them, and a large one with many messages leaves them to [`service`] cores.
 //!
 //! A guest thread holds an [`Admission`], and others wake it through its [`Task`].
 
@@ -12,6 +12,7 @@ mod alarm;
 mod coalescing;
 mod confinement;
 mod idle;
+mod service;
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -24,6 +25,7 @@ use antidote::{Mutex, MutexGuard};
 use coalescing::Batch;
 use confinement::Confinements;
 use idle::Idle;
+use service::ServiceCores;
 use smallvec::SmallVec;
 use tessellate_net::monotonic_now;
 pub use tessellate_policy::scheduler::Wake;
@@ -43,7 +45,7 @@ pub trait Service: Sync {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Poller {
-    /// It has guest code to go back to.
+    /// It has guest code, or more polling, to go back to.
     Busy,
     Idle,
 }
@@ -62,6 +64,7 @@ pub struct Cores {
     confinements: Confinements,
     alarm: Alarm,
     idle: Idle,
+    service_cores: ServiceCores,
     service: OnceLock<&'static dyn Service>,
 }
 
@@ -77,6 +80,7 @@ impl Cores {
             confinements: Confinements::default(),
             alarm: Alarm::new()?,
             idle: Idle::default(),
+            service_cores: ServiceCores::default(),
             service: OnceLock::new(),
             allowed,
         })
@@ -118,19 +122,23 @@ impl Cores {
 
     /// If so, the service will be polled soon. Whoever has queued a message must ask afterwards.
     pub fn is_coalescing(&self) -> bool {
-        self.batch.is_under_way()
+        self.service_cores.are_polling() || self.batch.is_under_way()
     }
 
     /// Has the service's timers served, and the service polled, within `time` or as this batch ends.
     pub fn set_alarm(&self, time: Duration) {
-        if !self.is_coalescing() {
-            self.alarm.set(monotonic_now() + time);
+        if !self.batch.is_under_way() {
+            self.set_alarm_at(monotonic_now() + time);
         }
+    }
+
+    fn set_alarm_at(&self, at: JobTime) {
+        self.alarm.set(at, || self.service_cores.are_polling());
     }
 
     /// Has the service polled soon, and by another core if there is one.
     pub fn ask_for_help(&self) {
-        if !self.wake_idle_core() {
+        if !self.wake_idle_core() && !self.service_cores.are_polling() {
             interrupt::raise();
         }
     }
@@ -175,8 +183,11 @@ impl Cores {
             .for_each(|(it, taken)| it.store(taken, Relaxed));
         self.waiting.store(scheduler.waiting(), Relaxed);
         let mut victims = SmallVec::<[_; 2]>::new();
-        let again =
-            if self.is_coalescing() { None } else { self.review(&mut scheduler, &mut victims) };
+        let again = if self.batch.is_under_way() {
+            None
+        } else {
+            self.review(&mut scheduler, &mut victims)
+        };
         drop(scheduler);
         if let Some(Grant { thread, core, has_moved }) = grant {
             // Or the kernel might wake it on a core that we are about to give to another.
@@ -184,7 +195,7 @@ impl Cores {
             thread.admit((is_astray && self.steers.load(Relaxed)).then(|| self.allowed[core]));
         }
         victims.iter().for_each(|victim| victim.kick());
-        again.inspect(|&at| self.alarm.set(at));
+        again.inspect(|&at| self.set_alarm_at(at));
     }
 
     /// Names the threads that must give way, and begins a batch if that is not enough. Returns when
@@ -201,7 +212,9 @@ impl Cores {
                     victim.mark_victim();
                     victims.extend([victim]);
                 }
-                _ if scheduler.is_saturated() => return Some(self.batch.begin(now)),
+                _ if scheduler.is_saturated() && !self.service_cores.are_polling() => {
+                    return Some(self.batch.begin(now));
+                }
                 Review::Again(at) => return Some(at),
                 Review::Nothing => return None,
             }
@@ -217,20 +230,23 @@ impl Cores {
         self.has_free() && self.here().is_none_or(|core| !self.is_taken[core].load(Relaxed))
     }
 
-    fn on_interrupt(&self) {
+    fn on_interrupt(&'static self) {
         let now = monotonic_now();
         // The alarm first: once it has been taken, it is the end of this batch that serves timers.
         let rang = self.alarm.take_due(now);
         match self.batch.on_interrupt(now) {
-            Some(deadline) => self.alarm.set(deadline),
+            Some(deadline) => self.set_alarm_at(deadline),
             None => _ = self.serve(Poller::Busy, rang),
         }
+        self.service_cores.on_interrupt(self, now);
     }
 
     /// For a thread that is about to give up its core.
-    fn before_sleep(&self) {
+    fn before_sleep(&'static self) {
         if self.batch.is_over_at_switch(self.is_crowded(), monotonic_now) {
+            let began = monotonic_now();
             self.poll(Poller::Busy);
+            self.service_cores.on_interrupt(self, began);
         }
     }
 

@@ -230,6 +230,9 @@ impl Guest {
                 self.host.vcpu.run_with(self.services.faults.memory.window, &mut thread.registers)
             }
         };
+        if !matches!(trap, Trap::Fault(_) | Trap::Interrupted) {
+            self.mailbox.admission().unsteer();
+        }
         self.mailbox.status.wait_state.on_trap(&thread.registers);
         let _span = traps::trap(self.services.faults.memory, self.tid, &thread.registers, &trap);
         self.on_trap(thread, let_go, trap)

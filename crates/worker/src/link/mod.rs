@@ -93,6 +93,12 @@ impl Link {
 
     pub fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'static) {
         let builder = thread::Builder::new().name(name.into());
+        let cores = self.cores;
+        let work = move || {
+            // Its creator may have been steered. This fails only if cores have been taken from the process.
+            let _ = tessellate_sys::thread::pin(cores.allowed());
+            work()
+        };
         if let Err(error) = builder.spawn(work) {
             self.fail(format!("cannot start a thread: {error}: raise `ulimit -u`"));
         }

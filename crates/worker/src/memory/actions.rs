@@ -2,10 +2,10 @@
 
 use tessellate_protocol::coherence::Action;
 
+use super::Memory;
+use super::arrivals::Shootdowns;
 use super::copies::Stepper;
-use super::timers::Timers;
-use crate::link::Link;
-use crate::mailbox::{Mail, Mailboxes};
+use crate::mailbox::Mail;
 use crate::messages::{Content, Peer};
 
 /// See [`Memory::with_actions`](super::Memory::with_actions).
@@ -13,25 +13,28 @@ use crate::messages::{Content, Peer};
 pub struct Actions {
     pub(super) list: tessellate_pager::Actions<Content>,
     pub(super) stepper: Stepper,
+    /// How many [`arrivals`](super::arrivals) have been added, and so must be handled.
+    pub(super) arrivals: usize,
+    /// Otherwise each is done within its step.
+    pub(super) gathers_shootdowns: bool,
 }
 
 impl Actions {
-    /// Each peer is written to once, and on a saturated node not before the next poll.
-    pub(super) fn carry_out(self, link: &Link, mailboxes: &Mailboxes, timers: &Timers) {
-        for action in self.list {
+    /// Messages are only queued, and shootdowns are left to the caller.
+    pub(super) fn carry_out(&mut self, memory: &Memory) -> Shootdowns {
+        let (Memory { link, mailboxes, timers, .. }, mut shootdowns) = (memory, Shootdowns::new());
+        for action in self.list.drain(..) {
             match action {
                 Action::Resolve(ticket, outcome) => mailboxes.deliver(ticket, Mail::Pages(outcome)),
                 Action::Answer(ticket, answer) => mailboxes.deliver(ticket, Mail::Futex(answer)),
                 Action::SetTimer(extent, time) => timers.set(extent, time),
-                Action::Shootdown(_) => unreachable!("each is done within its step"),
+                Action::Shootdown(shootdown) => shootdowns.push(shootdown),
                 Action::Send(to, message) => {
                     let message = Peer::Coherence(message);
                     link.mesh.queue(to, link.lane(to, &message), &message);
                 }
             }
         }
-        if !link.cores.is_coalescing() {
-            link.mesh.send_queued();
-        }
+        shootdowns
     }
 }

@@ -2,15 +2,15 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use smallvec::SmallVec;
 use tessellate_checkpoint::Pages;
 use tessellate_pager::Glimpse;
 use tessellate_policy::contention::FREE;
-use tessellate_protocol::coherence::{Action, Message, NoRoom, Revocation, Shootdown};
+use tessellate_protocol::coherence::{Action, Message, NoRoom, Shootdown};
 use tessellate_trace::Work;
 use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet, Span};
 
 use super::Memory;
+use super::arrivals::shoot_down;
 use super::copies::Stepper;
 use crate::messages::Content;
 use crate::tracing;
@@ -18,6 +18,7 @@ use crate::tracing;
 pub struct Machine<'a> {
     pub(super) memory: &'static Memory,
     pub(super) stepper: &'a mut Stepper,
+    pub(super) gathers_shootdowns: bool,
 }
 
 impl Glimpse for Machine<'_> {
@@ -37,9 +38,8 @@ impl Glimpse for Machine<'_> {
 impl tessellate_pager::Machine for Machine<'_> {
     type Content = Content;
 
-    /// No thread gathers shootdowns, so none would gain by waiting.
-    fn is_prompt(&mut self, _: &Action<Content>) -> bool {
-        true
+    fn is_prompt(&mut self, action: &Action<Content>) -> bool {
+        !(self.gathers_shootdowns && matches!(action, Action::Shootdown(_)))
     }
 
     fn on_send(&mut self, to: NodeId, message: &Message<Content>) {
@@ -85,20 +85,8 @@ impl tessellate_pager::Machine for Machine<'_> {
         self.memory.unsettled.note(extent);
     }
 
-    fn shoot_down(&mut self, Shootdown { extent, pages, revocation }: Shootdown) {
-        let work = if revocation == Revocation::Protect { Work::Protect } else { Work::Remove };
-        let _span = tracing::work(work, extent);
-        let Memory { window, frames, .. } = self.memory;
-        let spans: SmallVec<[Span; 4]> = extent.guest_spans(pages).collect();
-        match (revocation, extent.is_parts()) {
-            (Revocation::Protect, true) => window.split().revoke(&spans, Some(Access::Read)),
-            (Revocation::Protect, false) => spans.iter().for_each(|&it| window.write_protect(it)),
-            (Revocation::Drop, true) => window.split().revoke(&spans, None),
-            (Revocation::Drop, false) => {
-                window.drop_many(&spans);
-                frames.vacate(pages.count());
-            }
-        }
+    fn shoot_down(&mut self, shootdown: Shootdown) {
+        shoot_down(self.memory, &[shootdown]);
     }
 
     fn copy(&mut self, extent: Extent, pages: PageSet) -> Content {

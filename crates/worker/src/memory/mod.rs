@@ -3,10 +3,11 @@
 //! - Each step runs in a locked [`shard`], and changes page tables through the [`machine`].
 //! - The [`cached_mappings`] say which addresses may be touched, and [`frames`] how many pages may be here.
 //! - What else follows from a step are its [`actions`], among them [`timers`].
-//! - A message about many pages waits its turn in the [`bulk`] queue.
+//! - A message about many pages waits its turn in the [`bulk`] queue, and any other among the [`arrivals`].
 //! - While a checkpoint is being saved, a step may force [`copies`].
 
 mod actions;
+mod arrivals;
 mod bulk;
 mod cached_mappings;
 mod copies;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 pub use actions::Actions;
 use antidote::Mutex;
+use arrivals::Arrivals;
 use bulk::BulkQueue;
 use cached_mappings::CachedMappings;
 use copies::{Copies, Stepper};
@@ -65,6 +67,7 @@ pub struct Memory {
     stats: &'static Stats,
     shards: Vec<Mutex<Pager>>,
     timers: Timers,
+    arrivals: Arrivals,
     /// So that no transfer starts while a cut is being made. Read under a shard's lock.
     refusing_offers: AtomicBool,
     /// While the links empty before a checkpoint's pause, only pages that are needed are fetched.
@@ -102,6 +105,7 @@ impl Memory {
             stats,
             shards: (0..SHARDS).map(shard).collect(),
             timers: Timers::new(link.cores),
+            arrivals: Arrivals::new(plan.capacities[link.id.index()].cores.max(1) as usize),
             bulk: BulkQueue::new(link, stats),
             doubts: AtomicU32::new(0),
             refusing_offers: AtomicBool::new(false),
@@ -126,20 +130,25 @@ impl Memory {
 
     /// Does `work`, which may lock shards and take steps, and then carries out their actions.
     /// That may wait for a checkpoint's disk, as may [`Memory::enter`] and all that is built on it.
-    pub fn with_actions<T>(&self, work: impl FnOnce(&mut Actions) -> T) -> T {
+    pub fn with_actions<T>(&'static self, work: impl FnOnce(&mut Actions) -> T) -> T {
         self.act(Stepper::Thread, work)
     }
 
     /// The same, but it never waits. Whatever handles a message or a timer takes its steps in this.
-    pub fn as_handler<T>(&self, work: impl FnOnce(&mut Actions) -> T) -> T {
+    pub fn as_handler<T>(&'static self, work: impl FnOnce(&mut Actions) -> T) -> T {
         self.act(Stepper::Handler, work)
     }
 
-    fn act<T>(&self, stepper: Stepper, work: impl FnOnce(&mut Actions) -> T) -> T {
+    fn act<T>(&'static self, stepper: Stepper, work: impl FnOnce(&mut Actions) -> T) -> T {
         let mut actions = Actions { stepper, ..Actions::default() };
         let result = work(&mut actions);
+        self.arrivals.handle(self, &mut actions);
         let must_wait = actions.stepper == Stepper::ThreadThatCopied;
-        actions.carry_out(self.link, self.mailboxes, &self.timers);
+        assert!(actions.carry_out(self).is_empty(), "a shootdown was left undone");
+        // Each peer is written to once, and on a busy node not before the next poll.
+        if !self.link.cores.is_coalescing() {
+            self.link.mesh.send_queued();
+        }
         if must_wait {
             self.copies.await_room();
         }
@@ -200,10 +209,19 @@ impl Memory {
     ) {
         tracing::received(from, &message);
         self.stats.note_arrival(&message);
-        self.bulk.offer(from, message).into_iter().for_each(|it| self.handle(actions, from, it));
+        if let Some(message) = self.bulk.offer(from, message) {
+            actions.arrivals += 1;
+            self.arrivals.add(self, actions, (from, message));
+        }
     }
 
-    /// The same, but it waits its turn as bulk work.
+    /// Has a chunk handled of those that other cores have read. Returns whether there are any.
+    pub fn help_with_arrivals(&self, actions: &mut Actions) -> bool {
+        actions.arrivals = actions.arrivals.max(1);
+        !self.arrivals.is_empty()
+    }
+
+    /// As [`Memory::on_message`], but it waits its turn as bulk work.
     pub fn put_off(&self, from: NodeId, message: Message<Content>) {
         tracing::received(from, &message);
         self.stats.note_arrival(&message);

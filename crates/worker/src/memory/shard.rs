@@ -25,11 +25,12 @@ impl Locked {
     /// Lends the pager this node's page tables, and tells it the time.
     pub fn enter<T>(
         &mut self,
-        Actions { list, stepper }: &mut Actions,
+        Actions { list, stepper, gathers_shootdowns, .. }: &mut Actions,
         call: impl FnOnce(&mut Pager, &mut Context<Machine>) -> T,
     ) -> T {
-        let (machine, now) = (Machine { memory: self.memory, stepper }, self.memory.now());
-        call(&mut self.pager, &mut Context { machine, now, actions: list })
+        let machine =
+            Machine { memory: self.memory, stepper, gathers_shootdowns: *gathers_shootdowns };
+        call(&mut self.pager, &mut Context { machine, now: self.memory.now(), actions: list })
     }
 
     /// Runs a step of the protocol, and all that follows from it on this node.
