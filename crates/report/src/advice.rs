@@ -3,6 +3,7 @@
 use tessellate_figures::{Doing, Totals};
 
 use crate::estimate::{Machines, estimate};
+use crate::outlook::Outlook;
 use crate::run::{BUSY, EventKind, Run};
 use crate::words::{bytes, percent, ratio, time};
 
@@ -18,7 +19,10 @@ pub struct Verdict {
     pub is_gain: Option<bool>,
 }
 
+/// A job that is still running is judged by what it has done lately.
 pub fn verdict(run: &Run, machines: Machines) -> Verdict {
+    let latest = run.latest_part();
+    let run = latest.as_ref().unwrap_or(run);
     let Some(most) = estimate(run, machines) else {
         let reason = match run.children.outweigh(run.cpu_s) {
             Some(why) => format!("That is because {why}"),
@@ -63,7 +67,19 @@ pub fn advice(run: &Run, machines: Machines) -> Vec<String> {
         return Vec::new();
     }
     let rules = [trust, parallelism, fights, fetches, locks, calls, checkpoints];
-    rules.iter().filter_map(|rule| rule(run)).chain(threads(run, machines)).collect()
+    let first = Outlook::of(run, machines).sentences(machines).chain(lately(run, machines));
+    first.chain(rules.iter().filter_map(|rule| rule(run))).chain(threads(run, machines)).collect()
+}
+
+/// A serial start weighs far more in the part of a job that has run than it will in the whole.
+fn lately(run: &Run, machines: Machines) -> Option<String> {
+    let latest = estimate(&run.latest_part()?, machines)?;
+    Some(format!(
+        "The job has not finished, so its start weighs too much in the table. By the last quarter \
+         of its time alone the speed-up is {:.1}, and the main limit is {}.",
+        latest.speed_up(),
+        latest.limit()
+    ))
 }
 
 fn threads(run: &Run, machines: Machines) -> Option<String> {

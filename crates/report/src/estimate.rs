@@ -284,6 +284,26 @@ mod tests {
     }
 
     #[test]
+    fn a_running_job_is_not_blamed_for_its_serial_start() {
+        let wide = second(&[(Doing::Computing, 8), (Doing::Core, 56)], 0, 0);
+        let serial = second(&[(Doing::Computing, 1)], 0, 0);
+        let finished = trial(&[vec![serial; 6], vec![wide; 2]].concat());
+        let running = Run { state: "running".into(), ..finished.clone() };
+        let blames_it = |run| crate::advice::verdict(run, MACHINES).reason.contains("serial");
+        assert_eq!([&finished, &running].map(blames_it), [true, false]);
+    }
+
+    #[test]
+    fn the_real_jobs_time_is_by_the_lower_of_the_estimate_and_the_ceiling() {
+        let wide = trial(&[second(&[(Doing::Computing, 8), (Doing::Core, 56)], 0, 0)]);
+        let mut run = Run { native_s: Some(4.0), whole_job_s: Some(800.0), ..wide };
+        let expected = |run: &Run| crate::Outlook::of(run, MACHINES).expected_s.unwrap().round();
+        assert_eq!(expected(&run), 100.0);
+        run.second_native = Some(crate::NativeRun { cores: 16, seconds: 2.0 });
+        assert_eq!(expected(&run), 400.0);
+    }
+
+    #[test]
     fn waits_that_were_measured_are_not_estimated_away() {
         check(&[second(&[(Doing::Computing, 4), (Doing::Page, 12)], 0, 0)], 2.0, "waits");
     }

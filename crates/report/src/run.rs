@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tessellate_figures::{Doing, Totals};
 
+use crate::outlook::NativeRun;
 use crate::words::ratio;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,6 +24,10 @@ pub struct Run {
     pub spread_s: f64,
     /// On one node's cores without Tessellate, if the user has timed that.
     pub native_s: Option<f64>,
+    /// The same on another number of cores.
+    pub second_native: Option<NativeRun>,
+    /// What the real job takes without Tessellate, on one of the machines that are asked about.
+    pub whole_job_s: Option<f64>,
     /// Between the nodes, if that is known.
     pub round_trip_s: Option<f64>,
     /// Of the last epoch.
@@ -118,6 +123,15 @@ pub const BUSY: [Doing; 5] =
     [Doing::Computing, Doing::Core, Doing::Page, Doing::FoughtPage, Doing::Lock];
 
 impl Run {
+    /// The last quarter of a job that is still running.
+    pub(crate) fn latest_part(&self) -> Option<Run> {
+        let slices = self.timeline.len() / 4;
+        (self.state == "running" && slices > 1).then(|| {
+            let timeline = self.timeline[self.timeline.len() - slices..].to_vec();
+            Run { timeline, native_s: None, ..self.clone() }
+        })
+    }
+
     pub fn totals(&self) -> Totals {
         self.timeline.iter().copied().sum()
     }

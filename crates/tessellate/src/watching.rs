@@ -5,10 +5,10 @@ use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tessellate_launcher::Watching;
-use tessellate_report::{Machines, Run, estimate};
+use tessellate_report::{Machines, NativeRun, Outlook, Run, estimate};
 
 use crate::cli::values;
 use crate::jobs::{Wanted, find};
@@ -46,6 +46,12 @@ pub struct ReportArguments {
     /// How long the same input takes without Tessellate, on as many cores as one node had
     #[arg(long, value_name = "TIME", value_parser = values::interval)]
     native: Option<Duration>,
+    /// The same on another number of cores, such as 32=2m5s. This gives the program's own ceiling
+    #[arg(long, value_name = "CORES=TIME", value_parser = native_run, requires = "native")]
+    native_on: Option<NativeRun>,
+    /// How long the real job takes without Tessellate on one of the machines. This gives the time to expect
+    #[arg(long, value_name = "TIME", value_parser = values::interval)]
+    whole_job: Option<Duration>,
     /// Estimate the speed-up on this many machines [default: 32]
     #[arg(long, value_name = "N")]
     machines: Option<NonZeroU32>,
@@ -79,7 +85,14 @@ impl WatchingArguments {
 pub fn report(arguments: &ReportArguments) -> Result<()> {
     let mut run = load(arguments.source.as_deref())?;
     run.native_s = arguments.native.map(|it| it.as_secs_f64()).or(run.native_s);
+    run.second_native = arguments.native_on.or(run.second_native);
+    run.whole_job_s = arguments.whole_job.map(|it| it.as_secs_f64()).or(run.whole_job_s);
     let usual = Machines::like(&run);
+    ensure!(
+        run.second_native.is_none_or(|it| it.cores != usual.cores),
+        "--native-on needs another number of cores than {}, which --native is for",
+        usual.cores
+    );
     let machines = Machines {
         count: arguments.machines.map_or(usual.count, NonZeroU32::get),
         cores: arguments.cores.map_or(usual.cores, NonZeroU32::get),
@@ -97,7 +110,14 @@ pub fn report(arguments: &ReportArguments) -> Result<()> {
     }
     let mut all = serde_json::to_value(&run)?;
     all["estimate"] = serde_json::to_value(estimate(&run, machines))?;
+    all["outlook"] = serde_json::to_value(Outlook::of(&run, machines))?;
     show(all.to_string())
+}
+
+fn native_run(text: &str) -> Result<NativeRun> {
+    let (cores, time) = text.split_once('=').context("expected CORES=TIME, such as 32=2m5s")?;
+    let seconds = values::interval(time)?.as_secs_f64();
+    Ok(NativeRun { cores: cores.parse::<NonZeroU32>()?.get(), seconds })
 }
 
 fn load(source: Option<&Path>) -> Result<Run> {
