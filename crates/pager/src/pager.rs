@@ -123,7 +123,7 @@ impl<C, P> Pager<C, P> {
     {
         if let Op::Wait { expected, .. } = op {
             let place = self.protocol.place_of(word);
-            self.policy.observe(&cx.machine, cx.now, Event::Waiting { word, place, expected });
+            self.policy.observe(&cx.machine, cx.now, Event::Waiting { place, expected });
         }
         self.step(cx, |shard, host| shard.futex(host, ticket, word, op));
     }

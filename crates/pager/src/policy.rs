@@ -27,7 +27,6 @@ pub enum Event<'a> {
     Reached(Extent, PageSet),
     /// A thread is about to wait on a word, which is kept at `place`.
     Waiting {
-        word: Addr,
         place: Addr,
         expected: u32,
     },

@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
-use tessellate_types::{Addr, JobTime, NodeId, PAGE_SIZE, PART_SIZE, Page, Span};
+use rustc_hash::FxHashMap;
+use tessellate_types::{Access, Addr, JobTime, NodeId, PAGE_SIZE, PART_SIZE, Page, Span};
 
 use crate::contention::COOLED;
 
@@ -16,6 +16,8 @@ use crate::contention::COOLED;
 const MOST_CREDIT: f64 = 16.0;
 /// Of pages, and of addresses.
 const MOST_RECORDS: usize = 4096;
+/// A lock that no other node wants is missed so often: by a load, and by a store.
+const LONE_MISSES: u8 = 2;
 /// A failure counts for this many successes.
 const FAILURE: u8 = 4;
 const MOST_DOUBT: u8 = 3 * FAILURE;
@@ -93,15 +95,17 @@ impl Budget {
 #[derive(Default)]
 pub struct Habits {
     units: FxHashMap<Page, Habit>,
-    /// Words that only share a page with a lock.
-    bystanders: FxHashSet<Addr>,
+    /// Words that only share a page with a lock, and when that was found.
+    bystanders: FxHashMap<Addr, JobTime>,
 }
 
 #[derive(Default)]
 struct Habit {
     used_at: JobTime,
     host: Option<NodeId>,
-    /// Visitors from here have stored to it.
+    /// In a row, with no long gap.
+    misses: u8,
+    /// Visitors from here store to it.
     is_guarded: bool,
     doubt: u8,
     ban: Duration,
@@ -113,25 +117,34 @@ impl Habits {
     /// unit is kept here for visitors.
     pub fn suggest_visit(
         &mut self,
-        unit: Page,
-        word: Addr,
+        (unit, word, access): (Page, Addr, Access),
         is_near_lock: bool,
         now: JobTime,
     ) -> bool {
-        match self.units.get_mut(&unit) {
-            _ if self.bystanders.contains(&word) => false,
-            Some(habit) if is_near_lock || habit.is_guarded => {
-                let is_warm = now.since(std::mem::replace(&mut habit.used_at, now)) < COOLED;
-                habit.is_guarded &= is_warm || is_near_lock;
-                (is_warm || habit.is_guarded) && now >= habit.banned_until
+        let used_at = match self.units.get(&unit) {
+            _ if self.bystanders.get(&word).is_some_and(|&it| now.since(it) < COOLED) => {
+                return false;
             }
-            // One miss is no sign that any other node wants it.
-            None if is_near_lock => {
-                self.habit(unit, now);
-                false
-            }
-            _ => false,
-        }
+            Some(habit) if is_near_lock || habit.is_guarded => habit.used_at,
+            None if is_near_lock => now,
+            _ => return false,
+        };
+        let (habit, is_warm) = (self.habit(unit, now), now.since(used_at) < COOLED);
+        habit.misses = if is_warm { habit.misses.saturating_add(1) } else { 1 };
+        habit.is_guarded &= is_warm || is_near_lock;
+        // A load on the way to a lock may be of anything.
+        habit.is_guarded |= access == Access::Write && habit.misses > LONE_MISSES;
+        habit.is_guarded && now >= habit.banned_until
+    }
+
+    /// Whether a load has lately missed there, on its way to a lock that may be elsewhere.
+    pub fn is_undecided(&self, unit: Page) -> bool {
+        self.units.get(&unit).is_some_and(|it| !it.is_guarded && it.misses >= LONE_MISSES)
+    }
+
+    /// That miss was served as if it were a store, so no store will miss.
+    pub fn on_fetched_for_store(&mut self, unit: Page, now: JobTime) {
+        self.habit(unit, now).is_guarded = true;
     }
 
     pub fn host(&self, unit: Page) -> Option<NodeId> {
@@ -147,11 +160,11 @@ impl Habits {
         (habit.host, habit.is_guarded) = (Some(host), true);
     }
 
-    pub fn on_bystander(&mut self, word: Addr) {
+    pub fn on_bystander(&mut self, word: Addr, now: JobTime) {
         if self.bystanders.len() == MOST_RECORDS {
             self.bystanders.clear();
         }
-        self.bystanders.insert(word);
+        self.bystanders.insert(word, now);
     }
 
     pub fn on_success(&mut self, unit: Page, now: JobTime) {
@@ -194,6 +207,8 @@ struct Crowd {
     nodes: [u64; 2],
     period_began: JobTime,
     visits: u8,
+    /// Of whether its sections can be finished here.
+    doubt: u8,
     /// A bit for each word that a section has stored to.
     guarded: [u64; (PAGE_SIZE / PART_SIZE / 64) as usize],
 }
@@ -214,15 +229,29 @@ impl Crowds {
             .max(1 + u32::from(crowd.visits < FIRST_VISITS))
     }
 
+    pub fn on_section(&mut self, page: Page, is_finished: bool) {
+        let doubt = &mut self.crowd(page).doubt;
+        *doubt =
+            if is_finished { doubt.saturating_sub(1) } else { MOST_DOUBT.min(*doubt + FAILURE) };
+    }
+
+    /// If so, it is better that one thread takes a lock home than that the page leaves.
+    pub fn mostly_finish(&self, page: Page) -> bool {
+        self.0.get(&page).is_none_or(|it| it.doubt < MOST_DOUBT)
+    }
+
     /// A section has stored to `span`, which lies in one page.
     pub fn on_guarded(&mut self, span: Span) {
         let guarded = &mut self.crowd(span.start.page()).guarded;
         span.parts().for_each(|(at, words)| guarded[at.0 as usize % guarded.len()] |= words.0);
     }
 
-    pub fn is_guarded(&self, word: Addr) -> bool {
+    /// Whether many sections have left the word alone.
+    pub fn is_bystander(&self, word: Addr) -> bool {
         let index = (word.offset_in_page() / PART_SIZE) as usize;
-        self.0.get(&word.page()).is_some_and(|it| it.guarded[index / 64] >> (index % 64) & 1 == 1)
+        self.0.get(&word.page()).is_some_and(|it| {
+            it.visits >= FIRST_VISITS && it.guarded[index / 64] >> (index % 64) & 1 == 0
+        })
     }
 
     fn crowd(&mut self, page: Page) -> &mut Crowd {

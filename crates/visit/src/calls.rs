@@ -12,27 +12,35 @@ const MOST_BUFFERS: u64 = 8;
 /// A mutex's value while threads sleep on it.
 const CONTENDED: u32 = 2;
 
-#[derive(Default)]
 pub struct Calls {
+    may_sleep: bool,
     /// Each word, and how many of its sleepers are to wake.
     wakes: Vec<(Addr, u32)>,
     written: Option<(i32, Vec<u8>)>,
 }
 
 impl Calls {
+    pub fn new(may_sleep: bool) -> Calls {
+        Calls { may_sleep, wakes: Vec::new(), written: None }
+    }
+
+    pub fn writes(&self) -> bool {
+        self.written.is_some()
+    }
+
     /// Returns the call's result, or `None` if the thread should go home and sleep in it.
     pub fn make(
         &mut self,
         registers: &Registers,
         bytes: &mut Bytes<impl Host>,
     ) -> Result<Option<u64>, Obstacle> {
-        let &Registers { rax, rdi, rsi, rdx, .. } = registers;
+        let &Registers { rax, rdi, rsi, rdx, r10: timeout, .. } = registers;
         let (word, is_inside) = (Addr(rdi), bytes.locks.is_inside);
+        let awaits_mutex =
+            bytes.locks.last == Some(word) && (rdx as u32, timeout) == (CONTENDED, 0);
         match (rax as i64, rsi as i32 & !libc::FUTEX_PRIVATE_FLAG) {
             (libc::SYS_futex, libc::FUTEX_WAKE) => self.wake(word, rdx as i32, bytes).map(Some),
-            (libc::SYS_futex, _) if bytes.locks.last == Some(word) && rdx as u32 == CONTENDED => {
-                Err(Obstacle::Locked(word))
-            }
+            (libc::SYS_futex, _) if awaits_mutex && !self.may_sleep => Err(Obstacle::Locked(word)),
             (libc::SYS_futex, _) => Ok(None),
             (libc::SYS_write, _) if is_inside => {
                 self.write(rdi as i32, &[[rsi, rdx]], bytes).map(Some)

@@ -35,6 +35,21 @@ pub struct Visitor {
     pub lent: Vec<(Page, Patch)>,
 }
 
+/// Why a visitor has come, and how it may leave.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Terms {
+    /// Where the thread missed.
+    pub word: Addr,
+    /// Its code seems to come to a lock.
+    pub expects_lock: bool,
+    /// How many were made before this one.
+    pub attempts: u32,
+    /// It has waited long enough for a mutex, and may go home to sleep on it.
+    pub may_sleep: bool,
+    /// Its section may be long. If it cannot be finished here, the thread takes the lock home.
+    pub may_keep_lock: bool,
+}
+
 /// A visit that has committed.
 #[derive(Debug)]
 pub struct Commit {
@@ -43,6 +58,9 @@ pub struct Commit {
     pub stored: Vec<Span>,
     /// It made a locked access to the host's bytes.
     pub has_locked: bool,
+    /// Its section took many steps, or is not finished.
+    pub is_long: bool,
+    pub has_left_section: bool,
     /// It would have gone on using them for a long time.
     pub is_dense: bool,
     /// It ended early for want of this byte.

@@ -9,10 +9,12 @@ use tessellate_types::{Addr, LONGEST_INSTRUCTION, Registers, VectorState};
 use crate::bytes::Bytes;
 use crate::calls::{Calls, lack};
 use crate::locks::{Locks, Takers};
-use crate::{Commit, Host, Obstacle, Patch, Visitor};
+use crate::{Commit, Host, Obstacle, Patch, Terms, Visitor};
 
 /// About 0.3 ms of the host's time.
 const MOST_STEPS: u32 = 12_000;
+/// For the odd long section. To finish it at home would keep its lock for many round trips.
+const MOST_STEPS_INSIDE: u32 = 400_000;
 /// A thread has left its section after so many with no lock, and no use of the host's bytes.
 const QUIET_STEPS: u32 = 64;
 /// A thread that makes so many in one visit is in a tight loop.
@@ -38,6 +40,8 @@ struct Pass<'a, H> {
     steps: u32,
     /// How many there had been when it last left a section.
     steps_to_exit: u32,
+    /// And before it first wrote to a file.
+    steps_to_write: Option<u32>,
 }
 
 impl Runner {
@@ -45,18 +49,17 @@ impl Runner {
         Ok(Runner { code: Code::new()?, takers: Takers::default() })
     }
 
-    /// The thread has missed at `word`, perhaps on its way to a lock, and has made so many `attempts` before.
     pub fn run(
         &mut self,
         host: &mut impl Host,
         visitor: &Visitor,
-        (word, expects_lock): (Addr, bool),
-        attempts: u32,
+        terms @ Terms { word, expects_lock, attempts, .. }: Terms,
     ) -> Result<Commit, Obstacle> {
         if self.code.is_full() {
             self.code = Code::new().or(Err(Obstacle::Unsuitable))?;
         }
-        let (mut limit, mut vectors) = (MOST_STEPS, VectorState(vec![0; VectorState::SIZE]));
+        let mut limit = if terms.may_keep_lock { MOST_STEPS_INSIDE } else { MOST_STEPS };
+        let mut vectors = VectorState(vec![0; VectorState::SIZE]);
         visitor.vectors.apply(&mut vectors.0);
         loop {
             let mut pass = Pass {
@@ -64,22 +67,29 @@ impl Runner {
                 cpu: Exact::new(&visitor.registers, &vectors),
                 vectors: vectors.clone(),
                 bytes: Bytes::new(host, Locks::new(&mut self.takers), visitor, word),
-                calls: Calls::default(),
+                calls: Calls::new(terms.may_sleep),
                 steps: 0,
                 steps_to_exit: 0,
+                steps_to_write: None,
             };
             pass.bytes.is_approaching = expects_lock;
             let stop = pass.run(limit, word).err();
-            let Some(obstacle) = pass.objection(stop) else {
-                return pass.commit(&vectors, stop);
-            };
+            let mut obstacle = pass.objection(stop, terms.may_keep_lock);
+            if obstacle.is_none() {
+                obstacle = pass.calls.commit(pass.bytes.host).err();
+            }
+            let Some(obstacle) = obstacle else { return Ok(pass.into_commit(&vectors, stop)) };
             pass.bytes.undo();
             let locks = &mut pass.bytes.locks;
-            let is_endless = obstacle == Obstacle::Unsuitable || attempts >= MOST_ATTEMPTS;
             match obstacle {
                 Obstacle::Locked(_) => locks.on_blocked(),
-                Obstacle::LacksCode(_) => return Err(obstacle),
-                _ if is_endless && locks.is_inside && locks.doubt() => continue,
+                Obstacle::LacksCode(_) | Obstacle::FileBusy => return Err(obstacle),
+                // The thread must write the file from home.
+                Obstacle::Unsuitable if pass.steps_to_write.is_some() => {
+                    limit = pass.steps_to_write.unwrap_or(0);
+                    continue;
+                }
+                _ if attempts >= MOST_ATTEMPTS && locks.is_inside && locks.doubt() => continue,
                 _ => {}
             }
             // The sections before this one can still commit.
@@ -94,8 +104,10 @@ impl Runner {
 impl<H: Host> Pass<'_, H> {
     fn run(&mut self, limit: u32, word: Addr) -> Result<(), Obstacle> {
         let mut quiet = 0;
-        while self.bytes.locks.is_inside || quiet < QUIET_STEPS && !self.is_dense() {
-            if self.steps == limit {
+        while self.bytes.locks.is_inside
+            || quiet < QUIET_STEPS && self.steps < MOST_STEPS && !self.is_dense()
+        {
+            if self.steps == limit || self.steps == MOST_STEPS && self.bytes.locks.doubt() {
                 return Err(Obstacle::Unsuitable);
             }
             let was_inside = self.bytes.locks.is_inside;
@@ -147,6 +159,7 @@ impl<H: Host> Pass<'_, H> {
             self.bytes.locks.is_inside = false;
             return Err(Obstacle::Unsuitable);
         };
+        self.steps_to_write = self.steps_to_write.or(self.calls.writes().then_some(self.steps));
         let rip = before.rip + SYSCALL_LEN;
         let after = Registers { rax, rip, rcx: rip, r11: before.rflags, ..before };
         self.cpu = Exact::new(&after, &self.vectors);
@@ -167,22 +180,26 @@ impl<H: Host> Pass<'_, H> {
     }
 
     /// What stopped it, if that makes this a bad place to commit.
-    fn objection(&self, stop: Option<Obstacle>) -> Option<Obstacle> {
-        let Bytes { locks, is_approaching, has_changed_any, .. } = &self.bytes;
+    fn objection(&mut self, stop: Option<Obstacle>, may_keep_lock: bool) -> Option<Obstacle> {
+        let Bytes { locks, is_approaching, has_changed_any, .. } = &mut self.bytes;
         stop.filter(|stop| match stop {
-            _ if locks.is_inside || self.steps == 0 => true,
+            _ if self.steps == 0 => true,
+            Obstacle::Unsuitable if locks.is_inside && locks.doubt() => false,
+            Obstacle::Unsuitable if may_keep_lock && self.steps_to_exit == 0 => false,
+            _ if locks.is_inside => true,
             // A thread may spin for an answer to its own store, as at a barrier.
-            Obstacle::Locked(word) => locks.last == Some(*word) || !has_changed_any,
+            Obstacle::Locked(word) => locks.last == Some(*word) || !*has_changed_any,
             Obstacle::Lacks(..) => *is_approaching,
             Obstacle::LacksCode(_) => true,
             Obstacle::FileBusy | Obstacle::Unsuitable => false,
         })
     }
 
-    fn commit(mut self, vectors: &VectorState, stop: Option<Obstacle>) -> Result<Commit, Obstacle> {
-        self.calls.commit(self.bytes.host).inspect_err(|_| self.bytes.undo())?;
+    fn into_commit(mut self, vectors: &VectorState, stop: Option<Obstacle>) -> Commit {
         let (registers, lent) = (self.save(), self.bytes.patches());
-        Ok(Commit {
+        Commit {
+            is_long: self.bytes.locks.is_inside || self.steps > MOST_STEPS,
+            has_left_section: self.steps_to_exit > 0,
             visitor: Visitor {
                 registers,
                 vectors: Patch::between(&vectors.0, &self.vectors.0),
@@ -192,6 +209,6 @@ impl<H: Host> Pass<'_, H> {
             is_dense: self.is_dense(),
             lacked: if let Some(Obstacle::Lacks(span, _)) = stop { Some(span.start) } else { None },
             stored: self.bytes.stored,
-        })
+        }
     }
 }

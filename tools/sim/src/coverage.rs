@@ -77,6 +77,16 @@ pub enum Mark {
     AdditionDeclined,
     AdditionWithoutRights,
 
+    VisitedPage,
+    VisitedPart,
+    VisitedWithLoan,
+    VisitedStoppedNode,
+    VisitedWhileSaving,
+    VisitTurnedAway,
+    KeptPageUsed,
+    WokenByVisitor,
+    RevocationHeldUpByVisit,
+
     RightsRevoked,
     RightsLostInFault,
     AccessRefused,

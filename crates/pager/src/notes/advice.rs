@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use tessellate_policy::prefetch::Visit;
 use tessellate_policy::splitting::neighbours;
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Action, Goal, Need};
+use tessellate_protocol::coherence::{Action, Need};
 use tessellate_protocol::futex::{Answer, Op, Whom};
 use tessellate_types::{Access, Addr, Extent, JobTime, Page, PageSet, Span};
 
@@ -43,11 +43,7 @@ impl<C> Pager<C, Notes> {
                 used.map(|it| it.on_miss(missing, [made, access], now)).unwrap_or_default();
             is_repeat |= again;
             let want = reach.map_or(want, |reach| want & neighbours(pages, reach));
-            let group = self.policy.contention.group(extent);
-            match group.covers(pages) {
-                true => Need { extent, goal: Goal::Write, pages: group, want: PageSet::EMPTY },
-                false => Need { extent, goal: access.into(), pages, want: want - group },
-            }
+            Need { extent, goal: access.into(), pages, want }
         };
         (span.parts().map(need).collect(), is_repeat)
     }

@@ -1,6 +1,5 @@
 //! One function for each policy, which takes what concerns it from each event.
 
-use tessellate_policy::contention::CONTENDED;
 use tessellate_types::JobTime;
 
 use super::{Glimpse, Notes};
@@ -22,7 +21,7 @@ pub fn heat(Notes { extents, .. }: &mut Notes, now: JobTime, event: Event) {
 
 #[inline]
 pub fn contention(notes: &mut Notes, machine: &impl Glimpse, now: JobTime, event: Event) {
-    let Notes { contention, splitting, .. } = notes;
+    let contention = &mut notes.contention;
     match event {
         Event::Missed(miss, _) => {
             for &(page, wanted_since) in &miss.wanted {
@@ -37,12 +36,7 @@ pub fn contention(notes: &mut Notes, machine: &impl Glimpse, now: JobTime, event
         Event::Writable(extent, pages) => {
             contention.on_writable(extent, pages, |word| machine.peek(word));
         }
-        Event::Waiting { word, place, expected } => {
-            if let Some(first) = splitting.group_of_mutex(word).filter(|_| expected == CONTENDED) {
-                contention.add_group(first);
-            }
-            contention.on_wait(place, expected, now);
-        }
+        Event::Waiting { place, expected } => contention.on_wait(place, expected, now),
         _ => {}
     }
 }

@@ -77,7 +77,7 @@ impl<M: Glimpse> Policy<M> for Notes {
     /// do after a split. And the first use of one that was expected is worth seeing.
     fn expose(&mut self, at: Extent, parts: PageSet, access: Access) -> PageSet {
         let is_from_split = (parts, access) == (PageSet::ALL, Access::Write);
-        match is_from_split && self.contention.group(at).is_empty() {
+        match is_from_split {
             true => PageSet::EMPTY,
             false => parts - self.part_use(at).expect("it has a shadow").expected,
         }

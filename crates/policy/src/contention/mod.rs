@@ -19,7 +19,7 @@ use std::time::Duration;
 
 pub use remote::{Counter, Pace};
 pub use streak::Streak;
-use tessellate_types::{Access, Addr, EXTENT_PAGES, Extent, JobTime, Page, PageSet, Span};
+use tessellate_types::{Access, Addr, Extent, JobTime, Page, PageSet, Span};
 
 pub const FREE: u32 = 0;
 pub const CONTENDED: u32 = 2;
@@ -54,8 +54,6 @@ const LOCAL_WAKES_IN_A_ROW: u8 = 127;
 pub struct Contention {
     records: Vec<Record>,
     local_wakes: u8,
-    /// Each of these parts moves as one with all that follow it in its extent, and stands for them.
-    groups: Vec<Page>,
 }
 
 struct Record {
@@ -241,27 +239,7 @@ impl Contention {
     /// A copy of such a page would be of use only to look at the mutex before locking it.
     pub fn has_hot_mutex(&self, page: Page) -> bool {
         let is_mutex = |it: &Record| it.page == page && it.is_hot() && it.mutexes[0].is_some();
-        self.group(page.extent()).contains(page.slot()) || self.records.iter().any(is_mutex)
-    }
-
-    /// From now on the parts from `first` to the end of its extent move as one.
-    pub fn add_group(&mut self, first: Page) {
-        if !self.group(first.extent()).contains(first.slot()) {
-            self.groups.retain(|it| it.extent() != first.extent());
-            self.groups.push(first);
-            self.records.retain(|it| it.page.extent() != first.extent() || it.page <= first);
-        }
-    }
-
-    pub fn group(&self, extent: Extent) -> PageSet {
-        let first = self.groups.iter().find(|it| it.extent() == extent);
-        first.map_or(PageSet::EMPTY, |first| PageSet::run(first.slot()..EXTENT_PAGES))
-    }
-
-    /// The page or part under which this one is tracked.
-    fn unit(&self, page: Page) -> Page {
-        let stands_for = |first: &&Page| first.extent() == page.extent() && **first <= page;
-        *self.groups.iter().find(stands_for).unwrap_or(&page)
+        self.records.iter().any(is_mutex)
     }
 
     /// Whether `word` seems to be a mutex, in a page that another node has lately asked for.
@@ -276,7 +254,6 @@ impl Contention {
     }
 
     fn find(&mut self, page: Page) -> Option<&mut Record> {
-        let page = self.unit(page);
         self.records.iter_mut().find(|record| record.page == page)
     }
 
@@ -286,7 +263,6 @@ impl Contention {
     }
 
     fn track(&mut self, page: Page, now: JobTime) -> &mut Record {
-        let page = self.unit(page);
         if self.find(page).is_none() {
             // A mutex that the node is queueing for was missed longer ago than anything else.
             let worth = |it: &Record| {

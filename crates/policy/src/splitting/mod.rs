@@ -89,8 +89,7 @@ struct Record {
     allowance: f64,
     failures: u32,
     renewals: u32,
-    /// The highest part that a thread has jumped through.
-    last_jump_slot: Option<Page>,
+    has_jump_slots: bool,
 }
 
 /// A leaky bucket of waiting time.
@@ -224,9 +223,7 @@ impl Splitting {
         record.evidence = evidence.min(level);
         // Its last split lasted, and the fight began again when that ended.
         let is_renewal = record.renewals > 0 && is_bystander != Some(false) && waited > usual;
-        record.evidence >= limit
-            || is_renewal
-            || record.last_jump_slot.is_some() && level >= TRIAL_COST
+        record.evidence >= limit || is_renewal || record.has_jump_slots && level >= TRIAL_COST
     }
 
     fn sweep(&mut self, now: JobTime) {
@@ -245,17 +242,13 @@ impl Splitting {
     /// A thread has missed a word that it jumps through.
     pub fn on_jump_slot_miss(&mut self, slot: Addr) {
         if let Some(record) = self.records.get_mut(&slot.page()) {
-            record.last_jump_slot = record.last_jump_slot.max(Some(slot.part()));
+            record.has_jump_slots = true;
         }
     }
 
-    /// A page with jump slots is split only for their sake, and each further miss inside a critical
-    /// section would hold up all nodes. So a mutex in it moves as one with the rest of its extent, or
-    /// with what follows it if that has slots too. Returns the first of those parts.
-    pub fn group_of_mutex(&self, word: Addr) -> Option<Page> {
-        let (slot, part) = (self.records.get(&word.page())?.last_jump_slot?, word.part());
-        Some(if slot.extent() < part.extent() { part.extent().page(0) } else { part })
-            .filter(|&it| it > slot)
+    /// A visit has used its parts, which therefore need not move to be in use.
+    pub fn on_visit(&mut self, page: Page, now: JobTime) {
+        self.records.entry(page).and_modify(|record| record.waits.last = now);
     }
 
     /// Whether a page whose term has ended should stay split: its parts are still moving, or it has
@@ -263,7 +256,7 @@ impl Splitting {
     pub fn outlasts_term(&self, page: Page, now: JobTime) -> bool {
         let Some(record) = self.records.get(&page) else { return false };
         // One store to a whole page of jump slots stops all threads, until it has been split again.
-        let calm = if record.last_jump_slot.is_some() { MEMORY / 2 } else { FIRST_TERM / 2 };
+        let calm = if record.has_jump_slots { MEMORY / 2 } else { FIRST_TERM / 2 };
         let is_moving = now.since(record.waits.last) < calm;
         record.split_at.is_some_and(|split_at| is_moving || now.since(split_at) < FIRST_TERM)
     }
@@ -304,7 +297,7 @@ impl Splitting {
     ) -> bool {
         self.on_found_split(page, now);
         let record = self.records.get_mut(&page).expect("it is there now");
-        if record.last_jump_slot.is_some() {
+        if record.has_jump_slots {
             record.waits.last = now;
             return false;
         }

@@ -79,11 +79,6 @@ fn a_page_with_jump_slots_stays_split_while_its_parts_move() {
     let mut node = Node::new();
     assert_eq!(node.wait(truly_shared, MS), None);
     node.policy.on_jump_slot_miss(PAGE.addr() + 8);
-    let group = |offset| node.policy.group_of_mutex(PAGE.addr() + offset);
-    assert_eq!(
-        [0, 80, 600].map(group),
-        [None, Some(80), Some(512)].map(|it| it.map(|at| (PAGE.addr() + at).part()))
-    );
     assert_eq!(node.wait(truly_shared, MS), Some(1));
     assert_eq!(node.wait(PARTS, 10 * MS), None);
     assert!(node.policy.outlasts_term(PAGE, node.now));

@@ -124,7 +124,7 @@ pub fn pin_parts(
     let (mut shard, reach) = (memory.shard(page.extent()), ahead.map(|it| it.stride.reach()));
     let has_marker = shard.holdings(page.extent()).split.contains(page.slot());
     let (needs, is_repeat) = shard.parts_to_ask(span, accesses, reach, memory.now());
-    let has_mutex = shard.policy.contention.group(needs[0].extent).covers(needs[0].pages);
+    let has_mutex = shard.policy.contention.has_hot_mutex(span.start.part());
     drop(shard);
 
     // Without it the shadow would go with the last part, and the next miss would be for the page.

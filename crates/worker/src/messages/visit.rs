@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Access, Addr, Page, Span, Tid};
-use tessellate_visit::Visitor;
+use tessellate_visit::{Terms, Visitor};
 
 /// It is answered exactly once.
 #[derive(Debug, Serialize, Deserialize)]
@@ -11,12 +11,8 @@ pub struct Visit {
     pub asker: Asker,
     pub process: Tid,
     pub visitor: Visitor,
-    /// Where the thread missed.
-    pub word: Addr,
-    pub expects_lock: bool,
-    /// How many were made before this one.
-    pub attempts: u32,
-    /// Pages that those lacked, and that the thread cannot lend.
+    pub terms: Terms,
+    /// Pages that earlier attempts lacked, and that the thread cannot lend.
     pub to_fetch: Vec<Page>,
 }
 

@@ -114,6 +114,17 @@ impl Splitter {
         }
     }
 
+    /// Threads need a word that only shares `page` with a lock that is visited here.
+    pub fn on_bystander(&self, page: Page) {
+        if self.link.plan.shortcuts.split_pages {
+            self.suggest(Split(page));
+        }
+    }
+
+    pub fn on_visit(&self, page: Page) {
+        self.memory.shard(page.extent()).policy.splitting.on_visit(page, self.link.now());
+    }
+
     pub fn on_jump_slot_miss(&self, slot: Addr) {
         self.memory.shard(slot.page().extent()).policy.splitting.on_jump_slot_miss(slot);
     }

@@ -10,12 +10,13 @@ use antidote::Mutex;
 use tessellate_linux::calls::Caller;
 use tessellate_types::{Access, Addr, Span, Tid};
 
-use super::{Visits, is_fixed_code, is_plain};
+use super::{Visits, Work, is_fixed_code, is_plain};
 use crate::faults::{Faults, fetch_bare};
 
 const THREADS: usize = 8;
-/// Between two looks at what somebody else has to change.
-const POLL: Duration = Duration::from_micros(100);
+/// Between two looks at what somebody else has to change. It grows by this much each time.
+const PAUSE: Duration = Duration::from_micros(100);
+const LONGEST_PAUSE: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Errand {
@@ -30,8 +31,8 @@ pub enum Errand {
 #[derive(Default)]
 pub struct Errands(OnceLock<Sender<Order>>);
 
-/// And whether it has just been done in vain.
-type Order = (Errand, bool);
+/// And how many times in a row it has been done in vain.
+pub type Order = (Errand, u32);
 
 impl Errands {
     pub fn send(&self, visits: &'static Visits, process: Tid, order: Order) {
@@ -51,10 +52,8 @@ fn serve(visits: &'static Visits, process: Tid, orders: &Mutex<Receiver<Order>>)
     let (mailbox, caller) = (Rc::new(visits.mailboxes.open()), Caller { process, thread: process });
     let mut faults = Faults::new(&visits.parts, mailbox, caller);
     loop {
-        let (errand, is_repeat) = orders.lock().recv().expect("the sender lasts for ever");
-        if is_repeat {
-            thread::sleep(POLL);
-        }
+        let (errand, repeats) = orders.lock().recv().expect("the sender lasts for ever");
+        thread::sleep(LONGEST_PAUSE.min(PAUSE * repeats));
         let is_possible = match errand {
             Errand::Fetch(span, access) => {
                 fetch_bare(&mut faults, span, access, |it| access == Access::Read || is_plain(it))
@@ -62,7 +61,8 @@ fn serve(visits: &'static Visits, process: Tid, orders: &Mutex<Receiver<Order>>)
             Errand::FetchCode(span) => fetch_bare(&mut faults, span, Access::Read, is_fixed_code),
             Errand::AwaitLock(_) | Errand::AwaitFile => true,
         };
-        visits.host.lock().on_errand_done(visits, errand, is_possible);
+        visits.inbox.push(Work::FinishErrand(errand, is_possible));
+        visits.work();
         visits.parts.link.mesh.send_queued();
     }
 }

@@ -1,19 +1,24 @@
 //! Serving the visits that come to this node.
 
-use std::collections::hash_map::Entry;
+use std::collections::VecDeque;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tessellate_net::Lane;
 use tessellate_policy::visits::{Crowds, meeting_place};
 use tessellate_protocol::mapping::Asker;
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Page, Span};
-use tessellate_visit::{Commit, Obstacle, Runner};
+use tessellate_visit::{Commit, Obstacle, Runner, Terms};
 
 use super::Visits;
 use super::bench::Bench;
-use super::errand::Errand;
+use super::errand::{Errand, Order};
 use crate::faults::Parts;
-use crate::messages::{Homecoming, PeerReply, Visit, VisitEnd};
+use crate::link::Link;
+use crate::messages::{Homecoming, Peer, PeerReply, Visit, VisitEnd};
+
+/// A section that stores to a part of a split page is taken to store to so many bytes from there.
+const GUARDED_BYTES: u64 = 128;
 
 #[derive(Default)]
 pub struct Host {
@@ -23,35 +28,49 @@ pub struct Host {
     kept: FxHashSet<Page>,
     crowds: Crowds,
     /// For each errand that is under way, in order of arrival.
-    waiting: FxHashMap<Errand, Vec<Visit>>,
+    waiting: FxHashMap<Errand, Queue>,
+}
+
+struct Queue {
+    visits: Vec<Visit>,
+    repeats: u32,
 }
 
 impl Host {
     /// They have just come, or have all waited for the errand that is `done`.
-    pub fn serve(&mut self, visits: &'static Visits, batch: Vec<Visit>, done: Option<Errand>) {
+    pub fn serve(&mut self, visits: &'static Visits, batch: Vec<Visit>, done: Option<Order>) {
         let (Host { runner, kept, crowds, waiting }, parts) = (self, &visits.parts);
         if runner.is_none() {
             *runner = Runner::new().ok();
         }
         parts.memory.as_handler(|actions| {
-            let (mut bench, mut batch) = (Bench::new(parts, actions, kept), batch.into_iter());
-            while let Some(visit) = batch.next() {
+            let (mut bench, mut batch) = (Bench::new(parts, actions, kept), VecDeque::from(batch));
+            while let Some(visit) = batch.pop_front() {
                 let outcome = match runner.as_mut().filter(|_| visits.lease.is_valid()) {
                     Some(runner) => attempt(parts, runner, &mut bench, crowds, &visit),
                     None => Ok(VisitEnd::Unsuitable),
                 };
                 match outcome {
-                    Ok(end) => parts.link.reply(visit.asker, PeerReply::Visit(end)),
-                    Err(errand) => {
-                        let (entry, is_repeat) = (waiting.entry(errand), Some(errand) == done);
-                        if let Entry::Vacant(_) = entry {
-                            visits.errands.send(visits, visit.process, (errand, is_repeat));
+                    Ok(end) => {
+                        // Before any other node can take a lock that it has freed.
+                        if let (VisitEnd::Done(news), None) = (&end, done) {
+                            batch.extend(take_unblocked(waiting, &news.stored));
                         }
-                        let queue = entry.or_default();
+                        answer_soon(parts.link, visit.asker, end)
+                    }
+                    Err(errand) => {
+                        let repeats = done.filter(|it| it.0 == errand).map_or(0, |it| it.1 + 1);
+                        let queue = &mut waiting
+                            .entry(errand)
+                            .or_insert_with(|| {
+                                visits.errands.send(visits, visit.process, (errand, repeats));
+                                Queue { visits: Vec::new(), repeats }
+                            })
+                            .visits;
                         queue.push(visit);
                         // The rest would fare no better.
-                        if is_repeat {
-                            queue.extend(&mut batch);
+                        if repeats > 0 || done.is_none() && matches!(errand, Errand::AwaitLock(_)) {
+                            queue.extend(batch.drain(..));
                         }
                     }
                 }
@@ -60,9 +79,10 @@ impl Host {
     }
 
     pub fn on_errand_done(&mut self, visits: &'static Visits, errand: Errand, is_possible: bool) {
-        let batch = self.waiting.remove(&errand).expect("it was under way");
+        let Queue { visits: batch, repeats } =
+            self.waiting.remove(&errand).expect("it was under way");
         if is_possible {
-            return self.serve(visits, batch, Some(errand));
+            return self.serve(visits, batch, Some((errand, repeats)));
         }
         for visit in batch {
             visits.parts.link.reply(visit.asker, PeerReply::Visit(VisitEnd::Unsuitable));
@@ -71,7 +91,7 @@ impl Host {
 
     pub fn send_back(&mut self, visits: &Visits, asker: Asker) {
         for queue in self.waiting.values_mut() {
-            if queue.extract_if(.., |visit| visit.asker == asker).count() > 0 {
+            if queue.visits.extract_if(.., |visit| visit.asker == asker).count() > 0 {
                 visits.parts.link.reply(asker, PeerReply::Visit(VisitEnd::CalledBack));
             }
         }
@@ -82,6 +102,21 @@ impl Host {
     }
 }
 
+/// Each node is written to once, when the batch ends.
+fn answer_soon(link: &Link, asker @ Asker { node, ticket }: Asker, end: VisitEnd) {
+    match node == link.id {
+        true => link.reply(asker, PeerReply::Visit(end)),
+        false => link.mesh.queue(node, Lane::Urgent, &Peer::Reply(ticket, PeerReply::Visit(end))),
+    }
+}
+
+fn take_unblocked(waiting: &mut FxHashMap<Errand, Queue>, stored: &[Page]) -> Vec<Visit> {
+    let has_changed = |word| stored.iter().any(|unit| unit.guest_span().contains(word));
+    let found =
+        waiting.iter_mut().find(|it| matches!(*it.0, Errand::AwaitLock(word) if has_changed(word)));
+    found.map(|(_, queue)| std::mem::take(&mut queue.visits)).unwrap_or_default()
+}
+
 fn attempt(
     parts: &Parts,
     runner: &mut Runner,
@@ -89,10 +124,12 @@ fn attempt(
     crowds: &mut Crowds,
     visit: &Visit,
 ) -> Result<VisitEnd, Errand> {
-    let _span = trace::span(|| Event::Note { text: "visit served".into(), value: visit.word.0 });
+    let _span =
+        trace::span(|| Event::Note { text: "visit served".into(), value: visit.terms.word.0 });
     bench.process = visit.process;
-    let outcome =
-        runner.run(bench, &visit.visitor, (visit.word, visit.expects_lock), visit.attempts);
+    let page = visit.terms.word.page();
+    let terms = Terms { may_keep_lock: crowds.mostly_finish(page), ..visit.terms };
+    let outcome = runner.run(bench, &visit.visitor, terms);
     bench.release_files();
     match outcome {
         Ok(commit) => Ok(VisitEnd::Done(Box::new(conclude(parts, bench, crowds, visit, commit)))),
@@ -105,11 +142,11 @@ fn attempt(
 }
 
 fn conclude(
-    Parts { link, .. }: &Parts,
+    Parts { link, splitter, .. }: &Parts,
     bench: &mut Bench,
     crowds: &mut Crowds,
     visit: &Visit,
-    Commit { visitor, stored: spans, has_locked, is_dense, lacked }: Commit,
+    Commit { visitor, stored: spans, has_locked, is_long, has_left_section, is_dense, lacked }: Commit,
 ) -> Homecoming {
     let mut stored = Vec::new();
     // This node's own visitors lend little, and so store to their own pages too.
@@ -119,8 +156,14 @@ fn conclude(
     }
     stored.sort_unstable();
     stored.dedup();
-    let crowd = crowds.on_visit(visit.word.page(), visit.asker.node, link.now());
-    let is_bystander = !has_locked && !crowds.is_guarded(visit.word);
+    let crowd = crowds.on_visit(visit.terms.word.page(), visit.asker.node, link.now());
+    if is_long || has_left_section {
+        crowds.on_section(visit.terms.word.page(), !is_long);
+    }
+    let is_bystander = !has_locked && crowds.is_bystander(visit.terms.word);
+    if is_bystander && crowd > 1 {
+        splitter.on_bystander(visit.terms.word.page());
+    }
     Homecoming { visitor, stored, crowd, is_bystander, is_dense, lacked }
 }
 
@@ -130,12 +173,15 @@ fn remedy(parts: &Parts, visit: &Visit, span: Span, access: Access) -> Result<Vi
     let unit = shard.protocol.place_of(span.start).page();
     let has = shard.holdings(unit.extent());
     let is_here = if access == Access::Read { has.held } else { has.owned }.contains(unit.slot());
-    let is_missed = unit.guest_span().contains(visit.word);
+    let is_missed = unit.guest_span().contains(visit.terms.word);
     let is_ours =
         is_here || is_missed && meeting_place(page, parts.link.plan.nodes) == parts.link.id;
     match () {
         () if !is_ours && is_missed => Ok(VisitEnd::Elsewhere),
         () if !is_ours && !visit.to_fetch.contains(&page) => Ok(VisitEnd::Lacks(span, access)),
+        () if unit.is_part() && !is_ours && access == Access::Write => {
+            Err(Errand::Fetch(Span::at(span.start, GUARDED_BYTES).intersect(page.span()), access))
+        }
         () if unit.is_part() => Err(Errand::Fetch(span.intersect(page.span()), access)),
         () => Err(Errand::Fetch(page.span(), access)),
     }

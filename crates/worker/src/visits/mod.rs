@@ -17,9 +17,12 @@ mod luggage;
 mod traveller;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::fence;
 
 use antidote::Mutex;
-use errand::Errands;
+use crossbeam_queue::SegQueue;
+use errand::{Errand, Errands};
 use host::Host;
 use tessellate_policy::visits::Habits;
 use tessellate_protocol::mapping::Asker;
@@ -40,26 +43,63 @@ pub struct Visits {
     habits: Mutex<Habits>,
     /// Its lock comes before all others.
     host: Mutex<Host>,
+    /// For whoever has the host's lock, so that no handler waits for it.
+    inbox: SegQueue<Work>,
     errands: Errands,
+}
+
+enum Work {
+    Serve(Box<Visit>),
+    SendBack(Asker),
+    /// And whether it could be done.
+    FinishErrand(Errand, bool),
 }
 
 impl Visits {
     pub fn new(parts: Parts, mailboxes: &'static Mailboxes, lease: Arc<Lease>) -> Visits {
-        let (habits, host, errands) = Default::default();
-        Visits { parts, mailboxes, lease, habits, host, errands }
+        let (habits, host, inbox, errands) = Default::default();
+        Visits { parts, mailboxes, lease, habits, host, inbox, errands }
     }
 
     pub fn on_visit(&'static self, visit: Visit) {
-        self.host.lock().serve(self, vec![visit], None);
+        self.inbox.push(Work::Serve(Box::new(visit)));
+        self.work();
     }
 
     /// Ignored unless that visit is waiting here.
-    pub fn on_call_back(&self, asker: Asker) {
-        self.host.lock().send_back(self, asker);
+    pub fn on_call_back(&'static self, asker: Asker) {
+        self.inbox.push(Work::SendBack(asker));
+        self.work();
+    }
+
+    fn work(&'static self) {
+        // Either the holder of the lock sees what was pushed, or whoever pushed it gets the lock.
+        let has_work = || {
+            fence(SeqCst);
+            !self.inbox.is_empty()
+        };
+        while has_work()
+            && let Ok(mut host) = self.host.try_lock()
+        {
+            let mut batch = Vec::new();
+            while let Some(work) = self.inbox.pop() {
+                match work {
+                    Work::Serve(visit) => batch.push(*visit),
+                    Work::SendBack(asker) => host.send_back(self, asker),
+                    Work::FinishErrand(errand, is_done) => {
+                        host.on_errand_done(self, errand, is_done)
+                    }
+                }
+            }
+            if !batch.is_empty() {
+                host.serve(self, batch, None);
+            }
+        }
     }
 
     /// For a cut, once all threads have stopped. Returns whether nothing is left of any visit.
-    pub fn settle(&self) -> bool {
+    pub fn settle(&'static self) -> bool {
+        self.work();
         let (host, memory) = (self.host.lock(), self.parts.memory);
         for index in 0..SHARDS {
             for extent in memory.with_shard(index, |it| Vec::from_iter(it.extents_with_kept())) {

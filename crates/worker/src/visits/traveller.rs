@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use tessellate_figures::Doing;
 use tessellate_linux::Thread;
-use tessellate_policy::splitting::{LOCK_APPROACH, jumps_through_slot};
+use tessellate_policy::splitting::LOCK_APPROACH;
 use tessellate_policy::visits::{Budget, approaches_lock, meeting_place};
 use tessellate_protocol::futex::{Answer, Op};
 use tessellate_sys::{Cause, PageFault, Vcpu};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, NodeId, PAGE_SIZE, Page, Registers, Span};
-use tessellate_visit::{Patch, Visitor};
+use tessellate_visit::{Patch, Terms, Visitor};
 use tessellate_wire::Visiting;
 
 use super::loan::Loan;
@@ -24,33 +24,32 @@ use crate::messages::{Homecoming, Peer, PeerReply, Visit, VisitEnd, unpack};
 
 /// Enough to follow a page on its last tour of many nodes. To give up sooner would start another.
 const MOST_ATTEMPTS: u32 = 40;
-/// A visit is called back after this long and so many round trips, and given up after so many calls.
+/// A visit is called back after this long and so many round trips.
 const LONGEST_WAIT: (Duration, u32) = (Duration::from_millis(40), 16);
-const MOST_CALLS_BACK: u32 = 3;
 
 pub struct Traveller {
     visits: &'static Visits,
     mailbox: Rc<Mailbox>,
     budget: Budget,
     luggage: Luggage,
-    /// The longest that a host has taken to turn it away at once.
+    /// The page or part that is being fetched, if it may turn out to have a lock.
+    undecided: Option<Page>,
+    /// The shortest that it has seen.
     round_trip: Duration,
 }
 
 /// One miss that is to be served by a visit.
 struct Journey {
-    word: Addr,
+    terms: Terms,
     /// The word's page or part, as this node knows it.
     unit: Page,
-    expects_lock: bool,
-    attempts: u32,
     to_fetch: Vec<Page>,
 }
 
 impl Traveller {
     pub fn new(visits: &'static Visits, mailbox: Rc<Mailbox>) -> Traveller {
-        let (budget, luggage, round_trip) = Default::default();
-        Traveller { visits, mailbox, budget, luggage, round_trip }
+        let (budget, luggage, undecided, round_trip) = Default::default();
+        Traveller { visits, mailbox, budget, luggage, undecided, round_trip }
     }
 
     /// Serves a fault of the thread's own code, by a visit or else by fetching the page.
@@ -63,10 +62,19 @@ impl Traveller {
     ) -> Result<(), Miss> {
         let served = match self.try_visit(faults, vcpu, thread, fault) {
             true => Ok(()),
-            false => faults.on_fault(&mut thread.registers, fault),
+            false => faults.on_fault(&mut thread.registers, fault).inspect(|()| self.on_fetched()),
         };
         self.budget.on_resume(self.visits.parts.link.now());
         served
+    }
+
+    fn on_fetched(&mut self) {
+        let Parts { link, memory, .. } = self.visits.parts;
+        if let Some(unit) = self.undecided.take()
+            && memory.holdings(unit.extent()).writable.contains(unit.slot())
+        {
+            self.visits.habits.lock().on_fetched_for_store(unit, link.now());
+        }
     }
 
     /// Returns whether the thread should go on.
@@ -103,7 +111,9 @@ impl Traveller {
         let code = &mut code[..LOCK_APPROACH.min((PAGE_SIZE - rip.offset_in_page()) as usize)];
         memory.window.try_read(rip, code).ok()?;
         let expects_lock = approaches_lock(code);
-        let journey = Journey { word, unit, expects_lock, attempts: 0, to_fetch: Vec::new() };
+        let terms =
+            Terms { word, expects_lock, attempts: 0, may_sleep: false, may_keep_lock: false };
+        let journey = Journey { terms, unit, to_fetch: Vec::new() };
 
         let shard = memory.shard(unit.extent());
         let is_withdrawn = shard.protocol.withdrawn(unit.extent()).contains(unit.slot());
@@ -112,16 +122,17 @@ impl Traveller {
         let is_chosen = match mode {
             _ if is_private && !is_withdrawn => false,
             Visiting::Random => rand::random(),
-            _ => !jumps_through_slot(code) && self.is_worthwhile(&journey, is_withdrawn),
+            _ => self.is_worthwhile(&journey, fault.access, is_withdrawn),
         };
         (is_chosen && is_known_plain(memory, word)).then_some(journey)
     }
 
-    fn is_worthwhile(&mut self, journey: &Journey, is_withdrawn: bool) -> bool {
-        let (&Journey { word, unit, expects_lock, .. }, now) =
+    fn is_worthwhile(&mut self, journey: &Journey, access: Access, is_withdrawn: bool) -> bool {
+        let (&Journey { terms: Terms { word, expects_lock, .. }, unit, .. }, now) =
             (journey, self.visits.parts.link.now());
         let mut habits = self.visits.habits.lock();
-        if !habits.suggest_visit(unit, word, expects_lock || is_withdrawn, now) {
+        if !habits.suggest_visit((unit, word, access), expects_lock || is_withdrawn, now) {
+            self.undecided = (expects_lock && habits.is_undecided(unit)).then_some(unit);
             return false;
         }
         let can_pay = self.budget.spend();
@@ -139,9 +150,9 @@ impl Traveller {
         journey: &mut Journey,
     ) -> bool {
         let (Visits { parts: Parts { link, .. }, habits, .. }, unit) = (self.visits, journey.unit);
-        let (mut calls_back, mut lacks, mut has_moved, mut next) = (0, 0, false, None);
+        let (mut lacks, mut has_moved, mut next) = (0, false, None);
         let is_at_random = link.plan.shortcuts.visits == Visiting::Random;
-        while journey.attempts < MOST_ATTEMPTS {
+        while journey.terms.attempts < MOST_ATTEMPTS {
             let known = next.or_else(|| habits.lock().host(unit));
             let Some(host) = known.or_else(|| self.locate(journey)) else { return false };
             let began = link.now();
@@ -154,7 +165,8 @@ impl Traveller {
                 }
                 VisitEnd::Elsewhere => {
                     let has_fled = std::mem::replace(&mut has_moved, true) || known.is_none();
-                    next = has_fled.then(|| meeting_place(journey.word.page(), link.plan.nodes));
+                    next =
+                        has_fled.then(|| meeting_place(journey.terms.word.page(), link.plan.nodes));
                     let mut habits = habits.lock();
                     if habits.host(unit) == Some(host) {
                         habits.set_host(unit, next, now);
@@ -165,8 +177,8 @@ impl Traveller {
                     lacks += 1;
                 }
                 VisitEnd::CalledBack if self.mailbox.status.is_wanted() => {}
-                VisitEnd::CalledBack if calls_back < MOST_CALLS_BACK => calls_back += 1,
-                VisitEnd::CalledBack | VisitEnd::Unsuitable => {
+                VisitEnd::CalledBack => journey.terms.may_sleep = true,
+                VisitEnd::Unsuitable => {
                     habits.lock().on_failure(unit, cost.min(self.round_trip), now);
                     return false;
                 }
@@ -178,12 +190,15 @@ impl Traveller {
             if is_at_random && rand::random_ratio(1, 3) {
                 break;
             }
-            journey.attempts += 1;
+            journey.terms.attempts += 1;
         }
         false
     }
 
-    fn locate(&mut self, &Journey { word, unit, .. }: &Journey) -> Option<NodeId> {
+    fn locate(
+        &mut self,
+        &Journey { terms: Terms { word, .. }, unit, .. }: &Journey,
+    ) -> Option<NodeId> {
         let (Parts { link, memory, .. }, status) = (self.visits.parts, &self.mailbox.status);
         let (ticket, began) = (self.mailbox.ticket(), link.now());
         memory.step(unit.extent(), |shard, host| shard.futex(host, ticket, word, Op::Locate));
@@ -205,7 +220,7 @@ impl Traveller {
         journey: &Journey,
         host: NodeId,
     ) -> VisitEnd {
-        let (&Journey { word, expects_lock, attempts, .. }, parts) = (journey, &self.visits.parts);
+        let (terms, parts) = (journey.terms, &self.visits.parts);
         let mut loan = Loan::new(parts, &self.luggage.pages(&thread.registers));
         let (mut vectors, began) = (vcpu.vector_state(), parts.link.now());
         let visitor = Visitor {
@@ -215,7 +230,7 @@ impl Traveller {
         };
         let (asker, to_fetch) = (self.mailbox.asker(), journey.to_fetch.clone());
         let process = thread.caller().process;
-        let visit = Visit { asker, process, visitor, word, expects_lock, attempts, to_fetch };
+        let visit = Visit { asker, process, visitor, terms, to_fetch };
         let end = self.send_and_wait(host, visit);
         if let VisitEnd::Done(homecoming) = &end {
             let Visitor { registers, vectors: changes, lent } = &homecoming.visitor;
@@ -239,7 +254,7 @@ impl Traveller {
 
     fn send_and_wait(&self, host: NodeId, visit: Visit) -> VisitEnd {
         let (link, status, asker) = (self.visits.parts.link, &self.mailbox.status, visit.asker);
-        let _waiting = (status.stall(), status.show(Doing::FoughtPage, visit.word));
+        let _waiting = (status.stall(), status.show(Doing::FoughtPage, visit.terms.word));
         link.tell(host, Peer::Visit(Box::new(visit)));
         let limit = match link.plan.shortcuts.visits {
             Visiting::Random => Duration::from_millis(1),
@@ -285,8 +300,11 @@ impl Traveller {
     }
 
     fn learn(&mut self, journey: &Journey, host: NodeId, cost: Duration, news: &Homecoming) {
-        let (Parts { link, stats, .. }, visitor) = (self.visits.parts, &news.visitor);
+        let (Parts { link, stats, splitter, .. }, visitor) = (self.visits.parts, &news.visitor);
         stats.visits.add(1);
+        if journey.unit.is_part() {
+            splitter.on_visit(journey.terms.word.page());
+        }
         if host != link.id {
             stats.remote_fault(cost);
         }
@@ -298,7 +316,7 @@ impl Traveller {
         let (mut habits, now) = (self.visits.habits.lock(), link.now());
         news.stored.iter().for_each(|&unit| habits.on_stored(unit, host, now));
         match () {
-            () if news.is_bystander => habits.on_bystander(journey.word),
+            () if news.is_bystander => habits.on_bystander(journey.terms.word, now),
             () if news.is_dense || news.crowd == 1 => habits.on_failure(journey.unit, cost, now),
             () => habits.on_success(journey.unit, now),
         }

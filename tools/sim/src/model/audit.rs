@@ -22,7 +22,7 @@ impl Step<'_> {
                 .map(|(at, _)| at.as_set())
                 .collect()
         };
-        let mapped = has.framed();
+        let mapped = has.framed() - node.pager.protocol.withdrawn(extent);
         let (modified, exposed) = (mapped & has.writable, allowing(Access::Write));
         // These leave Modified pages protected.
         let may_track = node.checkpointer.has_cut || node.memory.has_protected_ahead;
@@ -35,6 +35,12 @@ impl Step<'_> {
                 && (!claim.is_shared || node.pager.protocol.is_pinned(extent, ticket));
             let met = has.meeting(claim.need.goal).covers(claim.need.pages);
             require!(self.oracle, met || !is_pinned, "{me} lost a pinned page");
+            let is_kept = claim.need.pages.overlaps(node.pager.protocol.kept(extent));
+            require!(
+                self.oracle,
+                claim.outcome.is_some() || !is_kept,
+                "{me} keeps a page from a waiter"
+            );
             let lacks = claim.need.pages - has.meeting(claim.need.goal);
             let is_behind_hold = claim.outcome.is_none()
                 && claim.need.goal != Goal::Discard

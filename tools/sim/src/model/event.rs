@@ -6,6 +6,7 @@ use tessellate_protocol::mapping::{Asker, Reply, Request};
 use tessellate_types::{Extent, NodeId, Page, PageSet, Span};
 
 use super::page::Content;
+use super::visit::Stage;
 use crate::coverage::Mark;
 
 /// A thread's place in [`super::Plan::threads`].
@@ -39,6 +40,7 @@ pub enum Event {
         pages: PageSet,
     },
     Run(ThreadId),
+    Visit(NodeId, Stage),
     /// A thread that has run gets round to releasing a pin.
     Unpin(NodeId, Ticket),
     /// The protocol asked for it.

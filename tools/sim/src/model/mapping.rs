@@ -105,7 +105,7 @@ impl Step<'_> {
             Note::Revoke(asker, span) => {
                 node.memory.rights.remove(span);
                 self.driver.note(Mark::RightsRevoked);
-                self.tell(me, asker.node, Note::Revoked(asker.ticket));
+                self.acknowledge_revocation(me, asker);
             }
             Note::Revoked(ticket) => self.on_acknowledged(owner_of(ticket)),
             Note::IsTouched(asker, extent, pages) => {
@@ -240,7 +240,7 @@ impl Step<'_> {
         }
     }
 
-    fn tell(&mut self, from: NodeId, to: NodeId, note: Note) {
+    pub(super) fn tell(&mut self, from: NodeId, to: NodeId, note: Note) {
         self.driver.post(Event::Mapping { from, to, note });
     }
 

@@ -16,6 +16,7 @@ mod round;
 mod split;
 mod thread;
 mod trap;
+mod visit;
 
 use std::collections::BTreeMap;
 
@@ -127,6 +128,7 @@ impl Cluster {
             | Event::Mapping { to, .. }
             | Event::Adopt { to, .. } => to,
             Event::Unpin(node, _)
+            | Event::Visit(node, _)
             | Event::Timer(node, _)
             | Event::ShootDown(node, _)
             | Event::ShotDown(node, _)
@@ -166,6 +168,7 @@ impl Step<'_> {
                 );
             }
             Event::Run(id) => self.run(id),
+            Event::Visit(node, stage) => self.on_stage(node, stage),
             Event::Unpin(node, ticket) => self.release(node, ticket, true),
             Event::Timer(node, extent) => {
                 self.enter(node, &[extent], |pager, cx| pager.on_timer(cx, extent));

@@ -13,6 +13,7 @@ use super::machine::Arbitrary;
 use super::page::{Content, Words, index_of};
 use super::round::{Checkpointer, SavedPages};
 use super::split::Converter;
+use super::visit::Reliances;
 use super::{Driver, Memo};
 use crate::coverage::Mark;
 use crate::oracle::Oracle;
@@ -27,6 +28,7 @@ pub struct Node {
     pub authority: Option<Memo<Authority>>,
     pub checkpointer: Checkpointer,
     pub converter: Converter,
+    pub reliances: Reliances,
 }
 
 impl Node {
@@ -39,6 +41,7 @@ impl Node {
             authority: None,
             checkpointer: Checkpointer::default(),
             converter: Converter::default(),
+            reliances: Reliances::default(),
         });
         nodes.map(Memo::new).collect()
     }

@@ -2,7 +2,7 @@
 
 use tessellate_protocol::futex::{ANY_BITSET, Requeue};
 use tessellate_protocol::mapping::Request;
-use tessellate_types::{Access, Addr, NodeId};
+use tessellate_types::{Access, Addr, NodeId, Page};
 
 /// Each instruction on one word leaves the word's old value in the thread's register.
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -17,6 +17,8 @@ pub enum Op {
     StoreNext(Addr),
     /// Loads some words and increments others, all at one moment.
     Wide(Vec<(Addr, Access)>),
+    /// The same, but if it faults it is first tried at another node.
+    Visit(Visit),
 
     /// Copies the register to a second one.
     Save,
@@ -41,6 +43,15 @@ pub enum Op {
     Change(Request),
 }
 
+/// It also wakes a sleeper on the first word that it withdraws at its host.
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct Visit {
+    /// Without a guess, it goes to the owner of a word that it has not lent.
+    pub host: Option<NodeId>,
+    pub lends: Vec<Page>,
+    pub accesses: Vec<(Addr, Access)>,
+}
+
 impl Op {
     /// The words that it must have the right to.
     pub fn words(&self) -> Vec<(Addr, Access)> {
@@ -53,7 +64,7 @@ impl Op {
             | Op::Increment(word)
             | Op::RemoteIncrement(word, _)
             | Op::StoreNext(word) => vec![(word, Access::Write)],
-            Op::Wide(ref words) => words.clone(),
+            Op::Wide(ref words) | Op::Visit(Visit { accesses: ref words, .. }) => words.clone(),
             Op::Requeue(requeue, to) => vec![(requeue.from, Access::Read), (to, Access::Read)],
             Op::Save | Op::JumpIf(..) | Op::JumpUnless(..) | Op::Change(_) => Vec::new(),
         }

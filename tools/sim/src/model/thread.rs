@@ -21,7 +21,7 @@ pub struct Thread {
     pub fault: Option<Fault>,
     /// How many futex waits it has ended.
     pub waits: u32,
-    /// Its wait was answered `Unpopulated`, or its addition `Declined`.
+    /// Its wait was answered `Unpopulated`, or its addition or visit was turned away.
     pub must_fetch: bool,
 }
 
@@ -39,6 +39,7 @@ pub enum State {
     },
     Waking,
     Adding,
+    Visiting,
     Changing(Change),
     Parked,
     Finished,
@@ -100,6 +101,12 @@ impl<'a> Step<'a> {
             && !thread.must_fetch
         {
             return self.send_increment(id, word, guess);
+        }
+        if let Op::Visit(visit) = op
+            && faults
+            && !thread.must_fetch
+        {
+            return self.begin_visit(id, visit);
         }
         if faults || has_pins {
             if !self.serve_fault(id) {

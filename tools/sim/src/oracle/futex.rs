@@ -137,6 +137,11 @@ impl Oracle {
         }
     }
 
+    /// Of one waiter at most.
+    pub fn on_visitors_wake(&mut self, word: Addr, reported: u32) {
+        self.check_wake(word, ANY_BITSET, 1, OLDEST, reported);
+    }
+
     pub fn on_wait_ended(&mut self, ticket: Ticket, heard: End) {
         let end = self.futexes.ends.remove(&ticket);
         require!(self, end == Some(heard), "a thread took its wait for {heard:?}, not {end:?}");

@@ -229,7 +229,14 @@ impl<'a> Writer<'a> {
                 Access::Write => (self.counted_word(), access),
             }
         });
-        Op::Wide(words.collect())
+        let accesses = Vec::from_iter(words);
+        if self.random.random() {
+            return Op::Wide(accesses);
+        }
+        let host = NodeId(self.random.random_range(0..self.plan.budgets.len() as u16));
+        let host = self.random.random_bool(0.2).then_some(host);
+        let lends = accesses.iter().filter(|_| self.random.random_bool(0.7)).map(|it| it.0.page());
+        Op::Visit(program::Visit { host, lends: lends.collect(), accesses })
     }
 
     /// Nothing promises to wake these waits, so they have time-outs.

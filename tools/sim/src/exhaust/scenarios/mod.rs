@@ -7,6 +7,7 @@ mod checkpoints;
 mod crowds;
 mod shootdowns;
 mod split_pages;
+mod visits;
 
 use tessellate_protocol::coherence::{CENTRAL, Goal, Need};
 use tessellate_protocol::futex::Requeue;
@@ -40,6 +41,7 @@ pub fn scenarios() -> Vec<Scenario> {
         checkpoints::all(),
         split_pages::all(),
         additions::all(),
+        visits::all(),
     ]
     .concat()
 }
