@@ -34,6 +34,7 @@ mod resume;
 mod run;
 mod signal_log;
 mod signals;
+mod slowness;
 mod state_files;
 mod stats;
 mod steward;

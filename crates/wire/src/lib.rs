@@ -54,6 +54,8 @@ pub enum ToWorker {
     RandomMigrate(Tid, NodeId),
     /// For node 0, from `tessellate place`: use this many nodes, whatever the controller would choose.
     Place(u16),
+    /// To be sent straight back, so that a slow node shows.
+    Echo(tessellate_types::JobTime),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -80,6 +82,7 @@ pub enum ToLauncher {
     Lost(NodeId, Loss),
     /// The saving of a cut has got no further for this long.
     SaveStalled(std::time::Duration),
+    Echo(tessellate_types::JobTime),
 }
 
 pub const HEARTBEAT: Duration = Duration::from_secs(1);

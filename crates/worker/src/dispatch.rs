@@ -106,6 +106,7 @@ impl Inbox {
                 let bytes = tessellate_net::unpack(packing, bytes, len);
                 self.on_launcher(&bytes.expect("the same build packed it"));
             }
+            ToWorker::Echo(sent) => self.node().link.tell_launcher(&ToLauncher::Echo(sent)),
             ToWorker::Poke(tid) => self.node().threads.poke(tid),
             ToWorker::Migrate(_, to) if to == self.node().link.id => {}
             ToWorker::Migrate(tid, to) => self.node().threads.send_away(tid, to),

@@ -27,6 +27,7 @@ use super::roster::Roster;
 use crate::board::Order;
 use crate::control::NodeStatus;
 use crate::record::Keeper;
+use crate::slowness::Echoes;
 use crate::tell_user;
 use crate::watch::Watch;
 
@@ -74,6 +75,7 @@ pub struct Job {
     pub roster: Mutex<Roster>,
     /// As of each node's last heartbeat.
     pub usage: Mutex<Vec<Usage>>,
+    pub echoes: Mutex<Vec<Echoes>>,
     pub keeper: Arc<Keeper>,
     pub exit_status: OnceLock<u8>,
     pub wants_checkpoint: AtomicBool,
@@ -92,6 +94,7 @@ impl Job {
     pub fn new(mesh: Mesh, keeper: Arc<Keeper>, watch: Watch, events: Sender<Event>) -> Job {
         Job {
             usage: Mutex::new(vec![Usage::default(); mesh.nodes().into()]),
+            echoes: Mutex::new(vec![Echoes::default(); mesh.nodes().into()]),
             leases: Mutex::new(Leases::new(mesh.nodes())),
             mesh,
             keeper,
@@ -303,6 +306,9 @@ impl Handler for Job {
             Ok(ToLauncher::SaveStalled(time)) => {
                 let mut longest = self.save_stall.lock();
                 *longest = time.max(*longest);
+            }
+            Ok(ToLauncher::Echo(sent)) => {
+                self.echoes.lock()[from.index()].add(self.mesh.now().since(sent))
             }
             Ok(ToLauncher::Trace(batch)) => self.watch.trace.add_batch(from, &batch),
             Ok(ToLauncher::Tree(news)) => self.on_news(news),

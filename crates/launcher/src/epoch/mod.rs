@@ -9,7 +9,7 @@ mod rounds;
 mod start;
 mod supervisor;
 
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use tessellate_net::{IoThreads, Membership, Mesh};
 use tessellate_origin::Origin;
 use tessellate_sys::idle;
 use tessellate_types::NodeId;
+use tessellate_wire::ToWorker;
 
 pub use job::Job;
 
@@ -27,6 +28,7 @@ use crate::control::NodeStatus;
 use crate::driver::Driver;
 use crate::pool::Member;
 use crate::record::Deposed;
+use crate::slowness;
 use fleet::Fleet;
 use job::Event;
 use supervisor::Supervisor;
@@ -37,7 +39,6 @@ const MAX_IO_THREADS: usize = 4;
 /// How long to wait for the workers' figures: at the end of the job, and when it must go on.
 const FIGURES_PATIENCE: Duration = Duration::from_secs(10);
 const FIGURES_HASTE: Duration = Duration::from_millis(200);
-const BETWEEN_TENDINGS: Duration = Duration::from_millis(250);
 
 pub enum End {
     /// The program ended with this status. Its held output is still in the origin.
@@ -151,12 +152,7 @@ fn show(driver: &Driver, members: &[Member], fleet: &Fleet) {
 
 fn watch(driver: &mut Driver, job: &Arc<Job>, supervisor: &mut Supervisor) -> Result<End> {
     if driver.can_recover() {
-        let job = Arc::downgrade(job);
-        thread::Builder::new().name("steward".into()).spawn(move || {
-            while job.upgrade().filter(|it| it.is_current()).map(|it| it.call_steward()).is_some() {
-                thread::sleep(BETWEEN_TENDINGS);
-            }
-        })?;
+        keep_calling_steward(Arc::downgrade(job))?;
     }
     loop {
         match supervisor.next()? {
@@ -167,6 +163,20 @@ fn watch(driver: &mut Driver, job: &Arc<Job>, supervisor: &mut Supervisor) -> Re
             _ => return Err(out_of_turn()),
         }
     }
+}
+
+fn keep_calling_steward(job: Weak<Job>) -> Result<()> {
+    thread::Builder::new().name("steward".into()).spawn(move || {
+        for turn in 0.. {
+            thread::sleep(slowness::BETWEEN_ECHOES);
+            let Some(job) = job.upgrade().filter(|it| it.is_current()) else { return };
+            for node in slowness::asked(turn, job.mesh.nodes()) {
+                job.tell(node, ToWorker::Echo(job.mesh.now()));
+            }
+            job.call_steward();
+        }
+    })?;
+    Ok(())
 }
 
 /// Takes one answer from every node. `next` gives `None` for something else.

@@ -69,6 +69,17 @@ impl Pool {
         }
     }
 
+    /// It is used only as a last resort, until it has rested or is [pardoned](Self::pardon).
+    pub fn note_slowness(&mut self, name: &Name) {
+        self.expected.remove(name);
+        let conduct = Conduct::after_slowness(self.conduct.get(name).copied(), Instant::now());
+        self.conduct.insert(name.clone(), conduct);
+    }
+
+    pub fn pardon(&mut self, name: &Name) {
+        self.conduct.remove(name);
+    }
+
     pub fn blame(&mut self, name: &Name) {
         *self.strikes.entry(name.clone()).or_default() += 1;
         self.able.remove(name);

@@ -29,6 +29,14 @@ impl Conduct {
         Conduct { failures: before.failures.saturating_sub(forgotten) + 1, last: now }
     }
 
+    /// Nothing shows whether it has recovered but to try it, so it rests for long.
+    pub fn after_slowness(before: Option<Conduct>, now: Instant) -> Conduct {
+        Conduct {
+            failures: Conduct::after_failure(before, now).failures.max(HABITUAL + 1),
+            last: now,
+        }
+    }
+
     pub fn rest(self) -> Duration {
         LONGEST_REST.min(FIRST_REST * 4_u32.saturating_pow(self.failures - 1))
     }

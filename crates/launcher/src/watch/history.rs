@@ -98,6 +98,11 @@ impl History {
         self.spread_s + if self.width > 1 { (at_s - self.width_at_s).max(0.0) } else { 0.0 }
     }
 
+    /// Each node's cores, and its figures since the epoch began.
+    pub fn totals(&self) -> impl Iterator<Item = (u32, Totals)> {
+        self.nodes.iter().map(|(node, _)| (node.cores, node.total))
+    }
+
     pub fn hear(&mut self, node: NodeId, usage: Usage) {
         if let Some((node, heard)) = self.nodes.get_mut(node.index()) {
             (node.cpu_s, *heard) = (usage.cpu.as_secs_f64(), Instant::now());

@@ -1,7 +1,9 @@
-//! Does what an operator would: drains nodes that are about to go, and has lost ones join again.
+//! Does what an operator would: drains nodes that are slow or about to go, and takes lost ones back.
 //!
 //! It gives the same orders as the commands do, so it can cost time but break no promise. It runs on
 //! the thread that watches the epoch, and so never waits.
+
+mod laggards;
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
@@ -25,12 +27,12 @@ const BETWEEN_EXAMINATIONS: Duration = Duration::from_secs(5);
 /// its label and its post.
 pub struct Applicant(pub Option<String>, pub Sender<Result<(Name, String, Post)>>);
 
-/// For one epoch, and the change of members that ends it.
 #[derive(Default)]
 pub struct Steward {
     /// Nodes that have been warned, and the order that is to make the job do without them.
     leaving: Option<(Vec<Name>, Leave, Receiver<Answer>)>,
     returning: Return,
+    laggards: laggards::Laggards,
 }
 
 #[derive(PartialEq)]
@@ -56,6 +58,7 @@ impl Steward {
         if !board.is_stopping() {
             self.heed_warnings(pool, board, members);
             self.take_back(pool, board, members);
+            self.laggards.tend(pool, board, members);
         }
     }
 
@@ -64,6 +67,7 @@ impl Steward {
         if let Return::Due(_, names, _) = &self.returning {
             names.iter().for_each(|name| pool.welcome(name));
         }
+        self.laggards.end_epoch();
         if board.withdraw_deferred() {
             self.returning = Return::Nobody;
         }

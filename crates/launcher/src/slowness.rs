@@ -1,0 +1,185 @@
+//! Finds the node that holds the others back.
+//!
+//! Each worker is asked for an *echo* ten times a second. One that is busy answers at once, since a
+//! message interrupts the program. One that is starved of its CPU, or whose link loses packets, is late.
+
+use std::time::{Duration, Instant};
+
+use tessellate_figures::Totals;
+use tessellate_types::NodeId;
+
+pub const BETWEEN_ECHOES: Duration = Duration::from_millis(100);
+/// One that takes longer tells of a pause, which must not outweigh all the others.
+const LONGEST_ECHO: Duration = Duration::from_millis(250);
+/// So many are asked at a time. In a larger job they take turns.
+const ASKED_AT_ONCE: usize = 32;
+const WINDOW: Duration = Duration::from_secs(10);
+/// A node must be late in so many windows in a row.
+const WINDOWS: u32 = 3;
+/// On average.
+const LATE: Duration = Duration::from_millis(5);
+/// And it must be this many times as late as the middle one of the others.
+const TIMES_THE_OTHERS: u32 = 5;
+/// A node that uses more of its cores than this is getting them.
+const BUSY: f64 = 0.5;
+/// If the others use more of theirs than this, nothing is holding them back.
+const UNHINDERED: f64 = 0.8;
+/// So many pages a second may fill a link, if that is twice as many as the others move.
+const HEAVY_TRAFFIC: f64 = 1000.0;
+
+/// One node's, since its epoch began.
+#[derive(Clone, Copy, Default)]
+pub struct Echoes {
+    count: u32,
+    time: Duration,
+}
+
+impl Echoes {
+    pub fn add(&mut self, took: Duration) {
+        *self = Echoes { count: self.count + 1, time: self.time + took.min(LONGEST_ECHO) };
+    }
+}
+
+/// One node's figures, since its epoch began.
+#[derive(Clone, Copy, Default)]
+pub struct Reading {
+    pub echoes: Echoes,
+    pub totals: Totals,
+    pub cores: u32,
+    pub has_threads: bool,
+}
+
+/// What one node did in a window.
+struct Showing {
+    lateness: Duration,
+    busy: f64,
+    traffic: f64,
+    useful_cores: f64,
+}
+
+pub struct Finding {
+    /// How many cores' worth of work the whole job got done.
+    pub pace: f64,
+    /// Each with how late it was, and how late the others.
+    pub slow: Vec<(NodeId, Duration, Duration)>,
+}
+
+/// For one epoch.
+pub struct Gauge {
+    since: Instant,
+    before: Vec<Reading>,
+    late_windows: Vec<u32>,
+}
+
+/// Those that are asked for an echo in this turn.
+pub fn asked(turn: usize, nodes: u16) -> impl Iterator<Item = NodeId> {
+    let groups = usize::from(nodes).div_ceil(ASKED_AT_ONCE);
+    NodeId::all(nodes).skip(turn % groups).step_by(groups)
+}
+
+impl Gauge {
+    pub fn new(nodes: usize) -> Gauge {
+        Gauge {
+            since: Instant::now(),
+            before: vec![Reading::default(); nodes],
+            late_windows: vec![0; nodes],
+        }
+    }
+
+    /// `None` until a window is over.
+    pub fn read(&mut self, readings: impl FnOnce() -> Vec<Reading>) -> Option<Finding> {
+        let length = Some(self.since.elapsed()).filter(|&it| it >= WINDOW)?;
+        self.since = Instant::now();
+        Some(self.judge(readings(), length))
+    }
+
+    fn judge(&mut self, now: Vec<Reading>, length: Duration) -> Finding {
+        let all = Vec::from_iter(self.before.iter().zip(&now).map(|it| Showing::of(it, length)));
+        let mut slow = Vec::new();
+        for (index, own) in all.iter().enumerate() {
+            let others = || {
+                (0..all.len()).filter(|&it| it != index && now[it].has_threads).map(|it| &all[it])
+            };
+            let usual =
+                Duration::from_secs_f64(median(others().map(|it| it.lateness.as_secs_f64())));
+            let is_loaded = own.busy > BUSY
+                || own.traffic > HEAVY_TRAFFIC.max(2.0 * median(others().map(|it| it.traffic)));
+            let is_late = own.lateness > LATE.max(usual * TIMES_THE_OTHERS)
+                && !is_loaded
+                && others().next().is_some()
+                && median(others().map(|it| it.busy)) < UNHINDERED;
+            self.late_windows[index] = if is_late { self.late_windows[index] + 1 } else { 0 };
+            if self.late_windows[index] >= WINDOWS {
+                slow.push((NodeId(index as u16), own.lateness, usual));
+            }
+        }
+        self.before = now;
+        Finding { pace: all.iter().map(|it| it.useful_cores).sum(), slow }
+    }
+}
+
+impl Showing {
+    fn of((before, now): (&Reading, &Reading), length: Duration) -> Showing {
+        let rate = |of: fn(&Totals) -> u64| {
+            (of(&now.totals) - of(&before.totals)) as f64 / length.as_secs_f64()
+        };
+        let waited = now.echoes.time - before.echoes.time;
+        Showing {
+            lateness: waited
+                .checked_div(now.echoes.count - before.echoes.count)
+                .unwrap_or_default(),
+            busy: rate(|it| it.useful_micros + it.wasted_micros) / 1e6 / f64::from(now.cores),
+            traffic: rate(|it| it.pages_sent + it.remote_faults),
+            useful_cores: rate(|it| it.useful_micros) / 1e6,
+        }
+    }
+}
+
+/// The lower, if there are two. 0 if there is none.
+fn median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values = Vec::from_iter(values);
+    let Some(last) = values.len().checked_sub(1) else { return 0.0 };
+    *values.select_nth_unstable_by(last / 2, f64::total_cmp).1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each is how many milliseconds late, what percentage of a core, and how many pages a second.
+    type Node = (u64, u64, u64);
+    const WAITING: Node = (1, 10, 2000);
+
+    /// In which window node 2 of four is found slow, if it is as `odd` says in each.
+    fn found(odd: &[Node], others: Node) -> Option<usize> {
+        let mut gauge = Gauge::new(4);
+        let mut readings = vec![Reading { cores: 1, has_threads: true, ..Reading::default() }; 4];
+        odd.iter().position(|&odd| {
+            for (reading, (late, busy, pages)) in
+                readings.iter_mut().zip([others, others, odd, others])
+            {
+                reading.echoes.count += 100;
+                reading.echoes.time += Duration::from_millis(100 * late);
+                reading.totals.useful_micros += busy * 100_000;
+                reading.totals.pages_sent += pages * 10;
+            }
+            let slow = gauge.judge(readings.clone(), WINDOW).slow;
+            slow.iter().inspect(|it| assert_eq!(it.0, NodeId(2))).count() > 0
+        })
+    }
+
+    #[test]
+    fn a_node_is_slow_once_it_has_long_been_late() {
+        let late = (40, 10, 2000);
+        assert_eq!(found(&[late; 5], WAITING), Some(2));
+        assert_eq!(found(&[late, late, WAITING, late, late], WAITING), None);
+    }
+
+    #[test]
+    fn no_node_is_slow_for_being_busy_or_for_being_like_the_others() {
+        assert_eq!(found(&[(40, 95, 2000); 5], WAITING), None);
+        assert_eq!(found(&[(40, 10, 9000); 5], WAITING), None);
+        assert_eq!(found(&[(40, 10, 2000); 5], (20, 10, 2000)), None);
+        assert_eq!(found(&[(40, 10, 2000); 5], (1, 95, 2000)), None);
+    }
+}
