@@ -24,6 +24,7 @@ impl Scribe {
         }
         if self.mirrors.is_none() {
             self.formers.retain(|former| former.store != store.store);
+            self.left_behind.retain(|path| !path.ends_with(name));
             self.machines.insert(store.store.clone(), inventory.machine);
         } else if let Some(Ok(address)) =
             daemon.mirror.clone().filter(|_| needs_its_disk && !daemon.has_job_dir)
