@@ -15,6 +15,8 @@ from contextlib import suppress
 from pathlib import Path
 
 BEGAN = time.monotonic()
+# Scenarios that run at once must not all crowd the same cores.
+FIRST_CORE = uuid.uuid4().int
 SHARED = Path("/tmp/shared")
 
 
@@ -165,7 +167,7 @@ class Machine:
         sp.run([*self.enter, "ss", "-K", "-t"], capture_output=True)
         if self.service:
             (command, port), cores = self.service, sorted(os.sched_getaffinity(0))
-            start(*self.enter, "taskset", "-c", cores[self.number % len(cores)], *command)
+            start(*self.enter, "taskset", "-c", cores[(FIRST_CORE + self.number) % len(cores)], *command)
             soon(lambda: f":{port:04X} 00000000:0000 0A" in Path(f"/proc/{self.holder}/net/tcp").read_text(), str(command[0]))
         self.cut(False)
         self.is_on = True

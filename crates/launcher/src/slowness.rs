@@ -14,12 +14,18 @@ const LONGEST_ECHO: Duration = Duration::from_millis(250);
 /// So many are asked at a time. In a larger job they take turns.
 const ASKED_AT_ONCE: usize = 32;
 const WINDOW: Duration = Duration::from_secs(10);
-/// A node must be late in so many windows in a row.
-const WINDOWS: u32 = 3;
-/// On average.
-const LATE: Duration = Duration::from_millis(5);
+/// A node must be late in so many windows, with hardly a break, if the job has slowed down since.
+const WINDOWS_AFTER_SLOWING: u32 = 3;
+/// The same, if it has been late all along.
+const WINDOWS_FROM_THE_START: u32 = 6;
+/// The same, if the job has kept its pace. It may have come to a phase in which it could be quicker.
+const WINDOWS_AT_FULL_PACE: u32 = 60;
+/// The job has slowed down if it has less of its pace than this.
+const SLOWED: f64 = 0.7;
+/// On average. A link that loses 5% of its packets is twice as late.
+const LATE: Duration = Duration::from_millis(3);
 /// And it must be this many times as late as the middle one of the others.
-const TIMES_THE_OTHERS: u32 = 5;
+const TIMES_THE_OTHERS: u32 = 4;
 /// A node that uses more of its cores than this is getting them.
 const BUSY: f64 = 0.5;
 /// If the others use more of theirs than this, nothing is holding them back.
@@ -68,7 +74,30 @@ pub struct Finding {
 pub struct Gauge {
     since: Instant,
     before: Vec<Reading>,
-    late_windows: Vec<u32>,
+    cases: Vec<Case>,
+}
+
+#[derive(Clone, Default)]
+struct Case {
+    late_windows: u32,
+    /// The job's pace in the last two windows before those. The lateness may have begun in the last.
+    former_paces: [f64; 2],
+}
+
+impl Case {
+    /// Says whether the node is slow.
+    fn add(&mut self, is_late: bool, pace: f64) -> bool {
+        self.late_windows = if is_late { self.late_windows + 1 } else { self.late_windows * 2 / 3 };
+        if self.late_windows == 0 {
+            self.former_paces = [self.former_paces[1], pace];
+        }
+        let needed = match self.former_paces[0].max(self.former_paces[1]) {
+            0.0 => WINDOWS_FROM_THE_START,
+            former if pace < former * SLOWED => WINDOWS_AFTER_SLOWING,
+            _ => WINDOWS_AT_FULL_PACE,
+        };
+        is_late && self.late_windows >= needed
+    }
 }
 
 /// Those that are asked for an echo in this turn.
@@ -82,7 +111,7 @@ impl Gauge {
         Gauge {
             since: Instant::now(),
             before: vec![Reading::default(); nodes],
-            late_windows: vec![0; nodes],
+            cases: vec![Case::default(); nodes],
         }
     }
 
@@ -95,7 +124,7 @@ impl Gauge {
 
     fn judge(&mut self, now: Vec<Reading>, length: Duration) -> Finding {
         let all = Vec::from_iter(self.before.iter().zip(&now).map(|it| Showing::of(it, length)));
-        let mut slow = Vec::new();
+        let (pace, mut slow) = (all.iter().map(|it| it.useful_cores).sum(), Vec::new());
         for (index, own) in all.iter().enumerate() {
             let others = || {
                 (0..all.len()).filter(|&it| it != index && now[it].has_threads).map(|it| &all[it])
@@ -108,13 +137,12 @@ impl Gauge {
                 && !is_loaded
                 && others().next().is_some()
                 && median(others().map(|it| it.busy)) < UNHINDERED;
-            self.late_windows[index] = if is_late { self.late_windows[index] + 1 } else { 0 };
-            if self.late_windows[index] >= WINDOWS {
+            if self.cases[index].add(is_late, pace) {
                 slow.push((NodeId(index as u16), own.lateness, usual));
             }
         }
         self.before = now;
-        Finding { pace: all.iter().map(|it| it.useful_cores).sum(), slow }
+        Finding { pace, slow }
     }
 }
 
@@ -148,13 +176,15 @@ mod tests {
 
     /// Each is how many milliseconds late, what percentage of a core, and how many pages a second.
     type Node = (u64, u64, u64);
+    const WORKING: Node = (1, 45, 2000);
     const WAITING: Node = (1, 10, 2000);
+    const LAGGING: Node = (40, 10, 2000);
 
-    /// In which window node 2 of four is found slow, if it is as `odd` says in each.
-    fn found(odd: &[Node], others: Node) -> Option<usize> {
+    /// In which window node 2 of four is found slow. Each says how that is, and how the others are.
+    fn found(windows: &[(Node, Node)]) -> Option<usize> {
         let mut gauge = Gauge::new(4);
         let mut readings = vec![Reading { cores: 1, has_threads: true, ..Reading::default() }; 4];
-        odd.iter().position(|&odd| {
+        windows.iter().position(|&(odd, others)| {
             for (reading, (late, busy, pages)) in
                 readings.iter_mut().zip([others, others, odd, others])
             {
@@ -169,17 +199,19 @@ mod tests {
     }
 
     #[test]
-    fn a_node_is_slow_once_it_has_long_been_late() {
-        let late = (40, 10, 2000);
-        assert_eq!(found(&[late; 5], WAITING), Some(2));
-        assert_eq!(found(&[late, late, WAITING, late, late], WAITING), None);
+    fn a_late_node_is_found_slow_soonest_if_the_job_has_slowed_down() {
+        let after = |first| found(&[&[first][..], &[(LAGGING, WAITING); 70]].concat());
+        assert_eq!(after((WORKING, WORKING)), Some(3));
+        assert_eq!(after((LAGGING, WAITING)), Some(5));
+        assert_eq!(after((WAITING, WAITING)), Some(60));
+        assert_eq!(found(&[(WORKING, WORKING), (LAGGING, WAITING)].repeat(50)), None);
     }
 
     #[test]
     fn no_node_is_slow_for_being_busy_or_for_being_like_the_others() {
-        assert_eq!(found(&[(40, 95, 2000); 5], WAITING), None);
-        assert_eq!(found(&[(40, 10, 9000); 5], WAITING), None);
-        assert_eq!(found(&[(40, 10, 2000); 5], (20, 10, 2000)), None);
-        assert_eq!(found(&[(40, 10, 2000); 5], (1, 95, 2000)), None);
+        assert_eq!(found(&[((40, 95, 2000), WAITING); 99]), None);
+        assert_eq!(found(&[((40, 10, 9000), WAITING); 99]), None);
+        assert_eq!(found(&[(LAGGING, (20, 10, 2000)); 99]), None);
+        assert_eq!(found(&[(LAGGING, (1, 95, 2000)); 99]), None);
     }
 }

@@ -1,4 +1,4 @@
-//! Drains a slow node, and takes it back if the job turns out to be slower without it.
+//! Drains a slow node, and takes it back unless the job turns out to be quicker without it.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::Receiver;
@@ -10,10 +10,10 @@ use crate::pool::{Name, Pool};
 use crate::slowness::{Finding, Gauge, Reading};
 use crate::{tell_user, warn_user};
 
-/// The job has so many of the gauge's windows to reach its former pace.
+/// The job has so many of the gauge's windows to become quicker.
 const WINDOWS_OF_TRIAL: u32 = 9;
-/// Or this share of it, since no two windows are alike.
-const AS_QUICK: f64 = 0.9;
+/// By this much, since no two windows are alike.
+const QUICKER: f64 = 1.2;
 /// A node that the job turned out to need is left alone for this long.
 const REPRIEVE: Duration = Duration::from_secs(3600);
 
@@ -83,10 +83,14 @@ impl Laggards {
         let mut objection = None;
         match (trial.drain.as_ref().map(Receiver::try_recv), finding) {
             (Some(Ok(answer)), _) => (trial.drain, objection) = (None, answer.err()),
-            // Another slow node may still be holding the job back.
-            (None, Some(it)) if it.pace >= trial.former_pace * AS_QUICK || !it.slow.is_empty() => {
-                return;
+            (None, Some(it)) if it.pace > trial.former_pace * QUICKER => {
+                let (before, now, name) = (trial.former_pace, it.pace, pool.label(&trial.name));
+                return tell_user(format_args!(
+                    "going on without {name}: the job gets {now:.3} cores' work done, against {before:.3}"
+                ));
             }
+            // Another slow node is still holding the job back.
+            (None, Some(it)) if !it.slow.is_empty() => return,
             (None, Some(_)) if trial.windows_left > 1 => trial.windows_left -= 1,
             (None, Some(_)) => objection = Some("the job is no quicker without it".into()),
             _ => {}

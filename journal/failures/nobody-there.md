@@ -1,0 +1,61 @@
+# With nobody there
+
+The promise check passed because its operator mended each fault within seconds, and then typed `join` and `resume`. Without that operator, 659e4096 gave no wrong answer, but often lost the night.
+All figures are from `scripts/campaign-night` or its forerunner: four to eight machines as namespaces of one host, a guest that mostly sleeps, and one run at each site. Trust the ratios more than the seconds.
+
+| What happens | At 659e4096 | Now | By which change alone |
+|---|---|---|---|
+| No packets for 100 s | Halts after 93 s | Stands still for 101 to 102 s | The vigil |
+| A node that the heap needs reboots for 30 s | Halts after 10 to 22 s | Stands still for 32 to 33 s | The vigil |
+| A node is paused for 12 s | Still out after two minutes | Back 15 to 21 s later | The steward |
+| Three reboots in turn | One node, and no checkpoints | All four, 8 to 14 s after the last | The steward, and the borrowed store |
+| `srun`'s or `ssh`'s connection is reset | The node is lost | Nothing is lost | The lifeline |
+| SIGTERM 30 s before a machine goes | 50 s of work undone | None, and 1 to 2 s of standing still | The lifeline |
+| The launcher's machine is lost | Stays halted | Runs again in 36 to 38 s, or 58 s under Slurm | The deputy |
+@ROWS@
+
+The floor for the first two is the outage itself.
+
+## The lifeline
+
+Four needs had one cause: between epochs, nothing joined a launcher to a daemon but the pipes of `srun` or `ssh`, and standing nodes had not even those.
+
+| Option | Why not, or why |
+|---|---|
+| Ask each store now and then | A warning would wait for the next question, and no daemon could miss its launcher. |
+| Carry signals on the epoch's control connections | They go over the tree, and do not exist while a node is out or the job waits. |
+| **One silent connection to each daemon** | It costs the launcher a thread and two descriptors for each node. The kernel's keep-alive tells a lost machine from a paused process, and an orderly close tells a killed launcher from both. |
+
+## Waiting
+
+The job waits only for nodes that have been members and missed the last roll call. Waiting for any absent node would make damage to both copies wait for ever on a spare that is down.
+A command that someone has just typed still gives up after a minute, since a mistyped host should be reported.
+
+The first version went on as soon as one of several restarted daemons answered, and so ran on two nodes of three for 45 s. An older test caught that. Daemons that are started together are now waited for together.
+
+## Taking nodes back
+
+Starting a new daemon at once would often hire a machine in the midst of its shutdown, and pay for a second rollback. So it waits for the node's rest.
+
+`join` on a job with one machine used to go back to the last checkpoint. Done unasked, that could undo hours, or halt a job that has since used a socket. So the newcomer's store is taken into use first, as a mended one is, and holds the second copy.
+A store that has been dismissed in the same epoch must not be borrowed, since the dismissal may arrive late.
+
+## The deputy
+
+| Option | Why not, or why |
+|---|---|
+| Start `resume --standby` on a node with every job | It takes over from a launcher that is paused for 6 s, which had cost nothing, and brings back a job that was ended with `kill -9`. |
+| **Start it only when a lifeline breaks without closing** | No process exists until then. It is slower, 37 s against 15, since it first makes sure that the record stands still. |
+
+A deputy that nobody knows of is a danger: the user gives the command again, the shell empties the output, and the command is refused while the job writes on into the hole. So a deputy gives way, and the restore brings the output back.
+For the same reason there is none for piped output, which would be released with no reader. Nor is there one before the first checkpoint, when nothing holds the job to the inputs that it began with.
+
+It could use the daemons that are already running, and so need no ssh between the nodes. That was not tried.
+
+## The interval
+
+It is Young's period, from the last checkpoint's cost and the mean time between the last four failures, and never longer than it was before. Failures within 10 s are one, or a single bad minute would pass for a rate.
+
+## Slow nodes
+
+@SLOW@
