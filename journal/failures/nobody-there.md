@@ -12,7 +12,10 @@ All figures are from `scripts/campaign-night` or its forerunner: four to eight m
 | `srun`'s or `ssh`'s connection is reset | The node is lost | Nothing is lost | The lifeline |
 | SIGTERM 30 s before a machine goes | 50 s of work undone | None, and 1 to 2 s of standing still | The lifeline |
 | The launcher's machine is lost | Stays halted | Runs again in 36 to 38 s, or 58 s under Slurm | The deputy |
-@ROWS@
+| A worker is killed every 25 s | 24 to 27% of the work kept | 80% | The interval |
+| Two machines flap, four times each | 8 rollbacks, 76 to 84% of the pace | 6, and 93 to 95% | Rests |
+| One worker of four runs a tenth of the time | 13% of the pace | 89 to 106%, from 28 s after it began | Echoes |
+| One link loses 5% of its packets | 27 to 31% | 96 to 107% | Echoes |
 
 The floor for the first two is the outage itself.
 
@@ -58,4 +61,10 @@ It is Young's period, from the last checkpoint's cost and the mean time between 
 
 ## Slow nodes
 
-@SLOW@
+A node's share of the CPU does not show a bad link, and at a barrier all nodes look equally idle. So the launcher times an echo from each worker. A sound node answered in 0.2 to 0.9 ms on average, the throttled one in 40 ms, and the one that lost packets in 7 to 16 ms.
+
+The first rule drained any node that was five times as late as the others for 30 s, and kept it out unless the job became slower. With eleven scenarios on three cores, it drained six nodes that nobody had touched.
+They shared one overloaded core, and were 9 to 18 ms late. Some of those jobs did become quicker, but one did not. Now the job must also have lost 30% of its pace, or the node is watched for longer, and it is taken back unless the job gains 20%.
+
+The guest sleeps, so it loses nothing with a node. One that computes would keep three quarters of its pace on three nodes of four.
+A CPU that only has a slow clock answers on time, and is not found. A node whose memory the heap needs is named, and keeps its threads.

@@ -84,10 +84,8 @@ impl Laggards {
         match (trial.drain.as_ref().map(Receiver::try_recv), finding) {
             (Some(Ok(answer)), _) => (trial.drain, objection) = (None, answer.err()),
             (None, Some(it)) if it.pace > trial.former_pace * QUICKER => {
-                let (before, now, name) = (trial.former_pace, it.pace, pool.label(&trial.name));
-                return tell_user(format_args!(
-                    "going on without {name}: the job gets {now:.3} cores' work done, against {before:.3}"
-                ));
+                let name = pool.label(&trial.name);
+                return tell_user(format_args!("going on without {name}, since that is quicker"));
             }
             // Another slow node is still holding the job back.
             (None, Some(it)) if !it.slow.is_empty() => return,
