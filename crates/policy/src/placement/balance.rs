@@ -44,12 +44,13 @@ impl Team {
     }
 }
 
-/// Some busy threads should change nodes.
+/// Some threads should change nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
     pub from: NodeId,
     pub to: NodeId,
     pub threads: u32,
+    pub are_busy: bool,
 }
 
 /// The moves that even out `busy` threads. None leaves a node where it has a core to itself. Unless
@@ -85,7 +86,7 @@ pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity], is_new: bool) -> Vec<Move
         let (from, to) = (NodeId(from as u16), NodeId(to as u16));
         match moves.iter_mut().find(|it| (it.from, it.to) == (from, to)) {
             Some(earlier) => earlier.threads += 1,
-            None => moves.push(Move { from, to, threads: 1 }),
+            None => moves.push(Move { from, to, threads: 1, are_busy: true }),
         }
     }
 }

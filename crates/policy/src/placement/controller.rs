@@ -2,12 +2,13 @@
 
 use tessellate_types::Capacity;
 
+use super::outlay::Outlay;
 use super::phases::{Phase, Start, recognise};
-use super::room::{PAGING_SPEED, Room, fetch_time};
+use super::room::{PAGING_SPEED, Room, bytes_to_fetch};
 use super::speed::{Gauge, WORTHWHILE};
 use super::{Layout, Reading, Sample, Spot, WINDOW};
 
-/// What a first trial may lose, times the urgency. Phases that gain have warmed up for about that.
+/// What a first trial may lose, times the root of what it might gain. Good phases warm up in that.
 const FIRST_STAKE: f64 = 0.35;
 /// The share of a phase's age, or of what a trial has gained, that is staked if it is more.
 const STAKED_SHARE: f64 = 0.01;
@@ -29,6 +30,8 @@ pub struct Controller {
     nodes: Vec<Capacity>,
     width: usize,
     gauge: Gauge,
+    outlay: Outlay,
+    has_needed_all: bool,
     window: Window,
     phases: Vec<Phase>,
     /// The phase from which the job was last spread.
@@ -58,7 +61,9 @@ impl Controller {
     }
 
     pub fn on_tick(&mut self, now: &Reading) -> Option<Layout> {
-        let room = Room::of(now.all.owned_bytes, &self.nodes);
+        let room = Room::of(now.all.owned_bytes, &self.nodes, self.has_needed_all);
+        self.has_needed_all |= room.narrowest == self.nodes.len() && !room.may_page;
+        self.outlay.on_tick(now);
         self.keep_score(now, room);
         let (width, reason) = self.decide(now, room).filter(|it| it.0 != self.width)?;
         (self.width, self.window) = (width, Window::default());
@@ -96,7 +101,9 @@ impl Controller {
         };
         if self.width > 1 {
             let warm_loss = seconds * (1.0 - speed.warm / expected);
-            self.shortfall = (self.shortfall - gain + LASTING_WEIGHT * warm_loss.max(0.0)).max(0.0);
+            let invested = self.outlay.invest(-gain, now, self.urgency(self.width));
+            let loss = LASTING_WEIGHT * warm_loss.max(0.0) - gain - invested;
+            self.shortfall = (self.shortfall + loss).max(0.0);
         }
         if let Some(phase) = self.tried {
             let is_over = self.phases[phase].start == Start::FewNodes && !is_measured;
@@ -127,14 +134,15 @@ impl Controller {
             self.tried.map_or((0.0, 0.0), |it| (self.phases[it].age, self.phases[it].gain));
         // Not even thrashing is given up before it has cost what moving the threads would.
         let moves = LASTING_WEIGHT * MOVE * f64::from(all.busy);
-        let first_stake = FIRST_STAKE * self.urgency(self.width) + moves;
+        let first_stake = FIRST_STAKE * (self.cores(self.width) / self.cores(1)).sqrt() + moves;
         first_stake.max(STAKED_SHARE * (age + gain.max(0.0)))
     }
 
     fn gather_if_behind(&mut self, now: &Reading, room: Room) -> Option<(usize, String)> {
         let (all, (width, _)) = (&now.all, self.fallback(room)?);
+        let away = bytes_to_fetch(&now.owned_bytes, &self.nodes[..width]);
         let fetching = match width == room.narrowest {
-            true => LASTING_WEIGHT * fetch_time(&now.owned_bytes, &self.nodes[..width]),
+            true => LASTING_WEIGHT * self.outlay.transfer_time(away),
             false => 0.0,
         };
         if self.width == 1 || self.shortfall <= self.stake(all).max(fetching) {
@@ -142,6 +150,7 @@ impl Controller {
         }
         (self.shortfall, self.speed_before, self.was_just_gathered) = (0.0, None, true);
         let gain = self.tried.map_or(0.0, |it| self.phases[it].gain);
+        self.outlay.settle(gain);
         let state = format!("{:.1} cores useful and {} threads stalled", all.useful, all.stalled);
         let verb = if gain > 0.0 { "gained" } else { "lost" };
         Some((width, format!("{state}; in all, spreading {verb} {:.2} s", gain.abs())))
@@ -213,10 +222,12 @@ impl Controller {
         is_due
     }
 
-    /// The more there is to win, the sooner and the more is staked: but less than in proportion, so
-    /// that a program which gains nothing loses little even on a large cluster.
+    /// The more there is to win, the sooner and the more is staked. On a few nodes, a program that
+    /// gains nothing must lose little. On many, a good phase that is left gathered loses nearly all
+    /// of that time, which is as bad as a failed trial.
     fn urgency(&self, width: usize) -> f64 {
-        (self.cores(width) / self.cores(1)).sqrt()
+        let potential = self.cores(width) / self.cores(1);
+        potential.sqrt().max((potential / 2.0).min(BACK_OFF / 2.0))
     }
 
     fn cores(&self, width: usize) -> f64 {

@@ -17,6 +17,8 @@
 mod balance;
 mod controller;
 mod fetches;
+mod leveller;
+mod outlay;
 mod phases;
 mod room;
 mod sample;
@@ -27,9 +29,10 @@ mod tests;
 
 use std::time::Duration;
 
-pub use balance::{Move, Team, balance, deal, spread};
+pub use balance::{Move, Team, deal, spread};
 pub use controller::Controller;
 pub use fetches::Fetches;
+pub use leveller::Leveller;
 pub use room::Overflow;
 pub use sample::{Reading, Sample, Spot};
 pub use script::Script;

@@ -5,13 +5,13 @@ use tessellate_types::Capacity;
 use super::Sample;
 use crate::Watermarks;
 
-/// A heap that is shared among nodes needs this many times its size, for copies and to grow.
-const HEADROOM: f64 = 1.5;
+/// A heap that needs more nodes than this is never left with one that it does not fit.
+const PAGED_NODES: usize = 8;
 /// The speed that is expected of one node with a heap that does not fit it. A node that cannot hold
 /// even this share of the heap is never left with it: all of it would pass through one link.
 pub const PAGING_SPEED: f64 = 0.25;
-/// Bytes a second that one node takes in: about what ten-gigabit Ethernet carries.
-const FETCH_RATE: f64 = 1e9;
+/// What threads use of a heap below this size is counted with their own moves.
+const SMALL_BYTES: u64 = 2 << 30;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
@@ -22,19 +22,21 @@ pub struct Room {
 }
 
 impl Room {
-    pub fn of(heap_bytes: u64, nodes: &[Capacity]) -> Room {
+    /// A heap that `has_needed_all` nodes keeps them when it shrinks, since it is likely to grow again.
+    pub fn of(heap_bytes: u64, nodes: &[Capacity], has_needed_all: bool) -> Room {
         let room = |width: usize| -> u64 {
             nodes[..width].iter().map(|node| Watermarks { budget: node.memory_bytes }.low()).sum()
         };
-        let is_enough = |&width: &usize| room(width) as f64 >= HEADROOM * heap_bytes as f64;
-        let narrowest = match heap_bytes <= room(1) {
-            true => 1,
-            // Each widening moves working sets, so the first goes half way, on a scale of ratios.
-            false => ((nodes.len() - 1).isqrt() + 1..=nodes.len() / 2)
-                .find(is_enough)
-                .unwrap_or(nodes.len()),
+        // Each widening moves working sets, so the first goes half way, on a scale of ratios.
+        let few = (nodes.len() - 1).isqrt() + 1;
+        let narrowest = match heap_bytes {
+            _ if has_needed_all => nodes.len(),
+            bytes if bytes <= room(1) => 1,
+            bytes if 2 * few <= nodes.len() && bytes as f64 <= share(few) * room(few) as f64 => few,
+            _ => nodes.len(),
         };
-        Room { narrowest, may_page: heap_bytes as f64 * PAGING_SPEED <= room(1) as f64 }
+        let most_paged = if narrowest <= PAGED_NODES { 1.0 / PAGING_SPEED } else { 1.0 };
+        Room { narrowest, may_page: heap_bytes as f64 <= most_paged * room(1) as f64 }
     }
 
     pub fn fits_one(self) -> bool {
@@ -42,12 +44,17 @@ impl Room {
     }
 }
 
-/// How long the `gathered` nodes would take to fetch the rest of a large heap. What threads use of a
-/// small one is counted with their own moves.
-pub fn fetch_time(owned_bytes: &[u64], gathered: &[Capacity]) -> f64 {
+/// How much of a few nodes a heap may fill. It needs room for copies and to grow, and what it has
+/// put there stays when it moves on to all nodes, which should then be about evenly full.
+fn share(few: usize) -> f64 {
+    (2.0 / few as f64).min(2.0 / 3.0)
+}
+
+/// What each of the `gathered` nodes would have to fetch of a large heap.
+pub fn bytes_to_fetch(owned_bytes: &[u64], gathered: &[Capacity]) -> u64 {
     let away: u64 = owned_bytes.iter().skip(gathered.len()).sum();
-    let is_large = away > gathered[0].memory_bytes / 4;
-    if is_large { away as f64 / (gathered.len() as f64 * FETCH_RATE) } else { 0.0 }
+    let is_large = away > SMALL_BYTES.min(gathered[0].memory_bytes / 4);
+    if is_large { away / gathered.len() as u64 } else { 0 }
 }
 
 /// The nodes whose threads have made pages faster than they could be evicted. Moving those threads

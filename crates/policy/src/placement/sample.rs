@@ -24,20 +24,35 @@ pub struct Sample {
     pub wasted: f64,
     /// Waits for pages that the node had not fetched lately. These come to an end.
     pub cold_waits: f64,
+    /// Those of them that were only to read, and leave a copy.
+    pub copy_waits: f64,
     /// Waits for pages that it had fetched and lost again. These do not.
     pub repeat_waits: f64,
     /// Threads that are running or waiting for a core.
     pub awake: u32,
     /// Threads that are waiting for another node.
     pub stalled: u32,
-    /// Threads that have been awake or stalled for most of the last few ticks.
+    /// Threads that have been awake, stalled or queueing for a mutex for most of the last few ticks.
     pub busy: u32,
     /// Threads that nobody put there by hand.
     pub movable: u32,
     /// Each page of the job is owned by exactly one node.
     pub owned_bytes: u64,
+    /// Whether a table is being copied to it in bulk.
+    pub is_streaming: bool,
+    /// Bytes of pages that it sent, for each second.
+    pub send_rate: f64,
     /// Where threads were found, once for each time.
     pub spots: Vec<Spot>,
+}
+
+impl Sample {
+    /// The stalled threads are held until a table has come, so they have no misses to show for it.
+    pub fn note_streaming(&mut self) {
+        self.is_streaming = true;
+        self.cold_waits += f64::from(self.stalled);
+        self.copy_waits += f64::from(self.stalled);
+    }
 }
 
 /// The whole job's last tick.
@@ -50,6 +65,8 @@ pub struct Reading {
     pub has_threads_away: bool,
     /// By node.
     pub owned_bytes: Vec<u64>,
+    /// Of the node that sent most.
+    pub top_send_rate: f64,
     pub all: Sample,
 }
 
@@ -62,7 +79,9 @@ impl Reading {
             all.useful += sample.useful;
             all.wasted += sample.wasted;
             all.cold_waits += sample.cold_waits;
+            all.copy_waits += sample.copy_waits;
             all.repeat_waits += sample.repeat_waits;
+            all.is_streaming |= sample.is_streaming;
             all.awake += sample.awake;
             all.stalled += sample.stalled;
             all.busy += sample.busy;
@@ -71,7 +90,8 @@ impl Reading {
             all.spots.extend(&sample.spots);
         }
         let owned_bytes = samples.iter().map(|sample| sample.owned_bytes).collect();
-        Reading { seconds, running, has_threads_away, owned_bytes, all }
+        let top_send_rate = samples.iter().map(|sample| sample.send_rate).fold(0.0, f64::max);
+        Reading { seconds, running, has_threads_away, owned_bytes, top_send_rate, all }
     }
 }
 

@@ -4,6 +4,8 @@ use super::{Reading, WINDOW};
 
 /// A smaller gain is not worth having, since spread threads also take more CPU time for their work.
 pub const WORTHWHILE: f64 = 1.15;
+/// A job is copying if it waits this many times as long for first copies as for pages that bounce.
+const MOSTLY: f64 = 4.0;
 
 pub struct Speed {
     /// If all CPU time were useful. Only stalls bring it below one.
@@ -21,6 +23,7 @@ pub struct Gauge {
     useful: f64,
     wasted: f64,
     repeat_waits: f64,
+    copy_waits: f64,
 }
 
 impl Gauge {
@@ -31,6 +34,7 @@ impl Gauge {
         self.useful += weight * (all.useful - self.useful);
         self.wasted += weight * (all.wasted - self.wasted);
         self.repeat_waits += weight * (all.repeat_waits - self.repeat_waits);
+        self.copy_waits += weight * (all.copy_waits - self.copy_waits);
         let useful_beside =
             |rest| if rest > 0.0 { self.useful / (self.useful + rest) } else { 1.0 };
         let (awake, stalled) = (f64::from(all.awake), f64::from(all.stalled));
@@ -47,7 +51,9 @@ impl Gauge {
         let crowd = ((awake + stalled) / cores).max(1.0);
         let worth = if crowd > 1.0 { useful_beside(self.wasted) / WORTHWHILE } else { 1.0 };
         let now = unstalled * worth;
-        let warm = now.max(crowd * useful_beside(self.repeat_waits));
+        // Threads that have yet to get their copies show little useful time, but will not wait for ever.
+        let copying = if self.copy_waits > MOSTLY * self.repeat_waits { 1.0 } else { 0.0 };
+        let warm = now.max(crowd * useful_beside(self.repeat_waits)).max(copying);
         Speed { unstalled, now, warm, demand: awake * useful_beside(self.wasted) }
     }
 }

@@ -53,6 +53,10 @@ impl WaitState {
         self.wait.load(Relaxed) >> DOING_SHIFT == Doing::Call as u64
     }
 
+    pub fn is_at_lock(&self) -> bool {
+        self.wait.load(Relaxed) >> DOING_SHIFT == Doing::Lock as u64
+    }
+
     /// For the sampler alone.
     pub fn sample(&self, now: JobTime) -> WaitSample {
         let wait = self.wait.load(Relaxed);

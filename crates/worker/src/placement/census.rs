@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use tessellate_policy::placement::Sample;
+use tessellate_policy::placement::{Move, Sample};
 use tessellate_types::{NodeId, Tid};
 
 use crate::threads::{ThreadHandle, ThreadTable};
@@ -18,7 +18,7 @@ impl Census {
         for (_, thread) in self.0.all() {
             let awake = !thread.status.is_dozing();
             let stalled = !awake && thread.status.is_stalled();
-            thread.on_tick(awake || stalled);
+            thread.on_tick(awake || stalled || thread.status.wait_state.is_at_lock());
             sample.awake += u32::from(awake);
             sample.stalled += u32::from(stalled);
             sample.busy += u32::from(thread.is_busy() && !thread.is_leaving());
@@ -27,12 +27,13 @@ impl Census {
         (!was_stopping && !is_stopping()).then_some(sample)
     }
 
-    /// The youngest go. The oldest tend to be those that read, write and hand out work.
-    pub fn send_busy(&self, count: u32, to: NodeId) {
-        let mut busy = self.movable();
-        busy.retain(|(_, thread)| thread.is_busy());
-        busy.sort_unstable_by_key(|(tid, _)| *tid);
-        busy.iter().rev().take(count as usize).for_each(|(_, thread)| thread.send(to));
+    /// The youngest go, in a row. The oldest tend to be those that read, write and hand out work.
+    pub fn send(&self, order: Move) {
+        let mut alike = self.movable();
+        alike.retain(|(_, thread)| thread.is_busy() == order.are_busy);
+        alike.sort_unstable_by_key(|(tid, _)| *tid);
+        let leaving = alike.iter().rev().take(order.threads as usize);
+        leaving.for_each(|(_, thread)| thread.send(order.to));
     }
 
     pub fn send_all(&self, to: impl Fn(Tid) -> NodeId) {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tessellate_policy::placement::{
-    Controller, Layout, Overflow, Reading, Sample, Script, WINDOW, balance,
+    Controller, Layout, Leveller, Overflow, Reading, Sample, Script, WINDOW,
 };
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::Capacity;
@@ -32,8 +32,7 @@ pub struct Director {
     latest: Vec<Sample>,
     began: Instant,
     width: u16,
-    /// When the threads were last seen to be even, or made so.
-    even_at: Instant,
+    leveller: Leveller,
 }
 
 impl Director {
@@ -54,7 +53,6 @@ impl Director {
             _ => Policy::Measured(Box::new(Controller::new(nodes.clone()))),
         };
         let (latest, began) = (vec![Sample::default(); nodes.len()], Instant::now());
-        let (width, even_at) = (1, began);
         Director {
             link,
             placer,
@@ -65,8 +63,8 @@ impl Director {
             overflow: Overflow::default(),
             latest,
             began,
-            width,
-            even_at,
+            width: 1,
+            leveller: Leveller::default(),
         }
     }
 
@@ -96,19 +94,17 @@ impl Director {
             placer.decisions.lock().push(Decision { at, nodes, reason: reason.clone() });
             sampler.note_layout(tessellate_figures::Layout { at: link.now(), nodes, reason });
         }
-        self.even_out(is_new);
+        self.even_out(seconds, is_new);
     }
 
-    /// A new layout at once, and an old one only if it stays uneven.
-    fn even_out(&mut self, is_new: bool) {
-        let width = self.width.into();
-        let busy = self.latest[..width].iter().map(|node| node.busy).collect();
-        let moves =
-            balance(busy, &self.overflow.usable(&self.nodes[..width], &self.latest), is_new);
-        if is_new || moves.is_empty() || self.even_at.elapsed() >= WINDOW {
-            self.even_at = Instant::now();
-            moves.into_iter().for_each(|it| self.placer.on_message(PlacementMessage::Move(it)));
-        }
+    fn even_out(&mut self, seconds: f64, is_new: bool) {
+        let samples = &self.latest[..self.width.into()];
+        let nodes = self.overflow.usable(&self.nodes[..samples.len()], samples);
+        let moves = match is_new {
+            true => self.leveller.on_layout(samples, &nodes),
+            false => self.leveller.on_tick(seconds, samples, &nodes),
+        };
+        moves.into_iter().for_each(|it| self.placer.on_message(PlacementMessage::Move(it)));
     }
 
     /// The directory is with the threads while they are gathered, if their pages fit too.

@@ -14,6 +14,7 @@ pub struct Meter {
     useful: Nanoseconds,
     wasted: Nanoseconds,
     cold_waits: Nanoseconds,
+    copy_waits: Nanoseconds,
     repeat_waits: Nanoseconds,
     spots: Mutex<Vec<Spot>>,
     fetches: Fetches,
@@ -46,6 +47,9 @@ impl Meter {
         let page = need.extent.page(need.pages.slots().next().unwrap_or(0));
         let is_repeat = self.fetches.note(page, need.goal != Goal::Read, began, ended);
         if is_repeat { &self.repeat_waits } else { &self.cold_waits }.add(ended.since(began));
+        if !is_repeat && need.goal == Goal::Read {
+            self.copy_waits.add(ended.since(began));
+        }
     }
 
     /// A thread waited for something that it will wait for again.
@@ -64,6 +68,7 @@ impl Meter {
             useful: self.useful.take_over(elapsed),
             wasted: self.wasted.take_over(elapsed),
             cold_waits: self.cold_waits.take_over(elapsed),
+            copy_waits: self.copy_waits.take_over(elapsed),
             repeat_waits: self.repeat_waits.take_over(elapsed),
             spots: std::mem::take(&mut self.spots.lock()),
             ..sample

@@ -123,7 +123,7 @@ impl Placer {
             PlacementMessage::Move(order) if order.from != self.link.id => {
                 self.pass_move_down(order)
             }
-            PlacementMessage::Move(Move { to, threads, .. }) => self.census.send_busy(threads, to),
+            PlacementMessage::Move(order) => self.census.send(order),
             PlacementMessage::Leftovers(pages) => {
                 let era = self.era.load(SeqCst);
                 let still_wanted = move || {
@@ -193,7 +193,7 @@ pub fn watch(placer: &'static Placer, directory: &'static Directory, sampler: &'
     tessellate_sys::thread::mark_latency_critical();
     let mut director = (link.id == DIRECTOR).then(|| Director::new(placer, directory, sampler));
     let (mut pages, mut last_sent) = (Pages::new(placer), Sample::default());
-    let mut last_tick = Instant::now();
+    let (mut last_tick, mut pages_sent) = (Instant::now(), 0);
     loop {
         thread::sleep(TICK);
         let elapsed = std::mem::replace(&mut last_tick, Instant::now()).elapsed();
@@ -208,7 +208,12 @@ pub fn watch(placer: &'static Placer, directory: &'static Directory, sampler: &'
         if sample.movable == 0 {
             pages.offer_leftovers();
         }
-        let sample = Sample { owned_bytes: pages.owned_bytes(), ..sample };
+        let sent_before = std::mem::replace(&mut pages_sent, sampler.pages_sent());
+        let send_rate = ((pages_sent - sent_before) * PAGE_SIZE) as f64 / elapsed.as_secs_f64();
+        let mut sample = Sample { owned_bytes: pages.owned_bytes(), send_rate, ..sample };
+        if placer.memory.bulk.intake.left_to_copy.load(SeqCst) > 0 {
+            sample.note_streaming();
+        }
         placer.send_samples((sample != last_sent).then(|| sample.clone()));
         last_sent = sample;
         if let Some(director) = &mut director {

@@ -69,6 +69,10 @@ impl Sampler {
         mem::take(&mut self.news.lock())
     }
 
+    pub fn pages_sent(&self) -> u64 {
+        self.stats.page_transfers.get()
+    }
+
     pub fn note_layout(&self, layout: tessellate_figures::Layout) {
         self.news.lock().layouts.push(layout);
     }

@@ -2,6 +2,7 @@
 
 use tessellate_types::{Capacity, NodeId};
 
+use crate::placement::balance::balance;
 use crate::placement::*;
 
 const GIB: u64 = 1 << 30;
@@ -89,6 +90,9 @@ impl Job {
             awake: (threads - stalled) as u32,
             stalled: stalled.ceil() as u32,
             cold_waits: if phase.repeats { 0.0 } else { stalled },
+            copy_waits: if spread_for < phase.warm_up && !phase.repeats { stalled } else { 0.0 },
+            send_rate: 0.0,
+            is_streaming: false,
             repeat_waits: if phase.repeats { stalled } else { 0.0 },
             busy: threads as u32,
             movable: threads.ceil() as u32,
@@ -219,7 +223,7 @@ fn with_cores<const N: usize>(cores: [u32; N]) -> [Capacity; N] {
 fn threads_are_shared_by_cores() {
     let nodes = with_cores([1, 3]);
     assert_eq!([0, 1, 2, 3, 4].map(|ordinal| deal(ordinal, &nodes).0), [0, 1, 1, 1, 0]);
-    let to_second = |threads| [Move { from: NodeId(0), to: NodeId(1), threads }];
+    let to_second = |threads| [Move { from: NodeId(0), to: NodeId(1), threads, are_busy: true }];
     assert_eq!(balance(vec![4, 0], &nodes, true), to_second(3));
     assert_eq!(balance(vec![2, 2], &nodes, true), to_second(1));
 }
@@ -233,7 +237,7 @@ fn a_heap_of_many_nodes_is_never_gathered() {
 
 #[test]
 fn a_large_heap_stays_on_few_nodes_only_if_those_are_faster() {
-    let large = Phase { threads: 1024.0, heap_bytes: 30 * GIB, seconds: 960.0, ..COMPUTE };
+    let large = Phase { threads: 1024.0, heap_bytes: 27 * GIB, seconds: 960.0, ..COMPUTE };
     let mut job = Job::on(32);
     let took = job.run(Phase { efficiency: 0.3, repeats: true, has_hot_locks: true, ..large });
     assert!(took < 320.0 && job.widths.starts_with(&[6, 32, 6]), "{took} {:?}", job.widths);
@@ -295,4 +299,45 @@ fn a_phase_that_comes_round_again_is_remembered() {
         job.run(index);
     }
     assert_eq!(job.widths, [4, 1].repeat(4), "only to find that each round is over");
+}
+
+#[test]
+fn an_index_that_took_long_to_build_is_copied_without_a_retreat() {
+    let mut job = Job::on(32);
+    let build = Phase { threads: 1.0, heap_bytes: 12 * GIB, seconds: 80.0, ..COMPUTE };
+    job.run(build);
+    let took = job.run(Phase { threads: 1024.0, warm_up: 50.0, seconds: 960.0, ..build });
+    assert!(took < 85.0 && job.widths == [32], "{took} {:?}", job.widths);
+}
+
+#[test]
+fn a_heap_that_has_needed_all_nodes_keeps_them() {
+    let mut job = Job::on(32);
+    let crowd = Phase { threads: 1024.0, ..COMPUTE };
+    job.run(Phase { heap_bytes: 240 * GIB, ..crowd });
+    job.run(Phase { heap_bytes: 20 * GIB, efficiency: 0.005, repeats: true, ..crowd });
+    assert_eq!(job.widths, [32]);
+}
+
+#[test]
+fn a_pool_is_dealt_whole_and_its_helpers_stay() {
+    let moved = |busy, movable| {
+        let samples = [Sample { busy, movable, ..Sample::default() }, Sample::default()];
+        let moves = Leveller::default().on_layout(&samples, &with_cores([8, 8]));
+        Vec::from_iter(moves.iter().map(|it| (it.threads, it.are_busy)))
+    };
+    assert_eq!(moved(16, 20), [(8, true)]);
+    assert_eq!(moved(16, 224), [(8, true), (100, false)]);
+}
+
+#[test]
+fn a_load_that_swings_between_nodes_is_not_chased() {
+    let (mut leveller, mut moved) = (Leveller::default(), 0);
+    for tick in 0..5000 {
+        let busy = if tick / 10 % 2 == 0 { [64, 0] } else { [0, 64] };
+        let samples = busy.map(|busy| Sample { busy, ..Sample::default() });
+        let moves = leveller.on_tick(TICK.as_secs_f64(), &samples, &with_cores([8, 8]));
+        moved += moves.iter().map(|it| it.threads).sum::<u32>();
+    }
+    assert!((1..=2020).contains(&moved), "{moved} in 100 s");
 }
