@@ -40,6 +40,7 @@ mod mapped;
 pub mod memory;
 pub mod ours;
 pub mod outsiders;
+pub mod per_core;
 pub mod process;
 pub mod resolver;
 mod revalidate;

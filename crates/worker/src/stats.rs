@@ -6,6 +6,7 @@ use std::time::Duration;
 use antidote::Mutex;
 use hdrhistogram::Histogram;
 use tessellate_protocol::coherence::{Body, Message};
+use tessellate_sys::per_core::PerCore;
 use tessellate_types::Usage;
 use tessellate_wire::{Decision, NodeStats};
 
@@ -31,19 +32,30 @@ pub struct Stats {
     /// These two are as in [`tessellate_figures::Totals`].
     pub useful_micros: Counter,
     pub wasted_micros: Counter,
-    fault_us: Mutex<Option<Histogram<u64>>>,
+    fault_us: PerCore<Mutex<Waits>>,
+}
+
+struct Waits(Histogram<u64>);
+
+impl Default for Waits {
+    fn default() -> Waits {
+        let mut histogram =
+            Histogram::new_with_max(1_000_000, 2).expect("two significant figures are allowed");
+        histogram.auto(true);
+        Waits(histogram)
+    }
 }
 
 #[derive(Default)]
-pub struct Counter(AtomicU64);
+pub struct Counter(PerCore<AtomicU64>);
 
 impl Counter {
     pub fn add(&self, count: u32) {
-        self.0.fetch_add(count.into(), Ordering::Relaxed);
+        self.0.here().fetch_add(count.into(), Ordering::Relaxed);
     }
 
     pub fn get(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
+        self.0.all().map(|it| it.load(Ordering::Relaxed)).sum()
     }
 }
 
@@ -55,23 +67,22 @@ impl Stats {
     }
 
     pub fn remote_fault(&self, waited: Duration) {
-        let new = || Histogram::new(2).expect("two significant figures are allowed");
-        let recorded =
-            self.fault_us.lock().get_or_insert_with(new).record(waited.as_micros() as u64);
+        let recorded = self.fault_us.here().lock().0.record(waited.as_micros() as u64);
         recorded.expect("the histogram grows to fit");
     }
 
     pub fn remote_faults(&self) -> u64 {
-        self.fault_us.lock().as_ref().map_or(0, Histogram::len)
+        self.fault_us.all().map(|it| it.lock().0.len()).sum()
     }
 
     pub fn report(&self, usage: Usage, decisions: Vec<Decision>) -> NodeStats {
-        let histogram = self.fault_us.lock();
-        let buckets = histogram.iter().flat_map(Histogram::iter_recorded);
+        let Waits(mut histogram) = Waits::default();
+        self.fault_us.all().for_each(|it| histogram += &it.lock().0);
+        let buckets = histogram.iter_recorded();
         NodeStats {
             usage,
             decisions,
-            remote_faults: histogram.as_ref().map_or(0, Histogram::len),
+            remote_faults: histogram.len(),
             fault_us: buckets.map(|b| (b.value_iterated_to(), b.count_at_value())).collect(),
             directory_requests: self.directory_requests.get(),
             prefetch_requests: self.prefetch_requests.get(),

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use serde::Serialize;
 use tessellate_types::NodeId;
 
+use super::outbox::write_unlocked;
 use super::{Lane, Mesh, Route};
 
 const WORD: usize = u64::BITS as usize;
@@ -33,7 +34,7 @@ impl Mesh {
         for (word, channels) in self.0.unsent.0.iter().zip(self.0.channels.chunks(WORD)) {
             let mut bits = if word.load(SeqCst) == 0 { 0 } else { word.swap(0, SeqCst) };
             while bits != 0 {
-                channels[bits.trailing_zeros() as usize].outbox.lock().write_if_room();
+                write_unlocked(&channels[bits.trailing_zeros() as usize].outbox);
                 bits &= bits - 1;
             }
         }

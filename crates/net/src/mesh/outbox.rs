@@ -4,6 +4,7 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use antidote::Mutex;
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{SendFlags, send};
 use serde::Serialize;
@@ -16,6 +17,11 @@ use super::stream::{Filling, Gap, Stream};
 use crate::Session;
 use crate::bulk::credits::Credits;
 use crate::secure::frame::Cipher;
+
+/// The next is made under the lock, or others could keep one thread writing for ever.
+const UNLOCKED_WRITES: usize = 4;
+/// Any more bytes are written from where they are.
+const MOST_COPIED: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -63,6 +69,8 @@ struct Connection {
     congested: bool,
     /// We have asked the peer to hang up.
     is_resting: bool,
+    /// Room for [`write_unlocked`]. While that has it, nobody else writes, and it writes what they add.
+    copy: Option<Vec<u8>>,
 }
 
 impl Outbox {
@@ -203,9 +211,9 @@ impl Outbox {
         // A new socket has room. If it has broken already, the receiving half will find that out.
         let _ = session.send(&self.stream().preamble(written));
         let (socket, opener) = (Arc::new(session.socket), Some(session.opener));
-        let (watch, congested, is_resting) = (None, false, false);
+        let (watch, congested, is_resting, copy) = (None, false, false, Some(Vec::new()));
         self.connection =
-            Some(Connection { socket, opener, watch, written, congested, is_resting });
+            Some(Connection { socket, opener, watch, written, congested, is_resting, copy });
         self.connections += 1;
         self.dial.is_suspect = false;
         self.write();
@@ -241,15 +249,26 @@ impl Outbox {
         }
     }
 
+    /// `None` if there is nothing to write, no room, or too much to copy.
+    fn begin_write(&mut self) -> Option<(Arc<TcpStream>, Vec<u8>)> {
+        let (connection, stream) = (self.connection.as_mut()?, self.stream.as_ref()?);
+        let is_ready = !connection.congested && connection.written < stream.sealed_end();
+        let bytes = is_ready.then(|| stream.at(connection.written))?;
+        let mut copy = connection.copy.take_if(|_| bytes.len() <= MOST_COPIED)?;
+        bytes.clone_into(&mut copy);
+        Some((connection.socket.clone(), copy))
+    }
+
     /// Writes what the socket will take.
     pub fn write(&mut self) {
-        let Some((connection, stream)) = self.connection.as_mut().zip(self.stream.as_ref()) else {
+        let connection = self.connection.as_mut().filter(|it| it.copy.is_some());
+        let Some((connection, stream)) = connection.zip(self.stream.as_ref()) else {
             return;
         };
         let mut is_full = false;
         while !is_full && connection.written < stream.sealed_end() {
             let bytes = stream.at(connection.written);
-            let sent = connection.send(bytes);
+            let sent = send_some(&connection.socket, bytes);
             connection.written += sent as u64;
             is_full = sent < bytes.len();
         }
@@ -264,21 +283,40 @@ impl Outbox {
     }
 }
 
-impl Connection {
+/// As [`Outbox::write_if_room`], but other cores can add small messages during the system call.
+pub fn write_unlocked(lock: &Mutex<Outbox>) {
+    let mut outbox = lock.lock();
+    for _ in 0..UNLOCKED_WRITES {
+        let Some((socket, copy)) = outbox.begin_write() else { break };
+        let number = outbox.connections;
+        drop(outbox);
+        let sent = send_some(&socket, &copy);
+        outbox = lock.lock();
+        let is_same = number == outbox.connections;
+        if let Some(connection) = outbox.connection.as_mut().filter(|_| is_same) {
+            connection.written += sent as u64;
+            connection.set_congested(sent < copy.len());
+            connection.copy = Some(copy);
+        }
+    }
+    outbox.write_if_room();
+}
+
     /// Returns how many bytes are dealt with.
-    fn send(&self, bytes: &[u8]) -> usize {
+    fn send_some(socket: &TcpStream, bytes: &[u8]) -> usize {
         let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-        match retry_on_intr(|| send(&self.socket, bytes, flags)) {
+        match retry_on_intr(|| send(socket, bytes, flags)) {
             Ok(sent) => sent,
             Err(Errno::AGAIN) => 0,
             Err(_) => {
                 // The receiving half sees the break, after the peer's last words.
-                let _ = self.socket.shutdown(Shutdown::Both);
+                let _ = socket.shutdown(Shutdown::Both);
                 bytes.len()
             }
         }
     }
 
+impl Connection {
     fn set_congested(&mut self, congested: bool) {
         if let Some(watch) = self.watch.as_ref().filter(|_| congested != self.congested) {
             watch.change(&self.socket, congested);

@@ -8,14 +8,18 @@ use std::time::Duration;
 
 /// The load is judged this often.
 pub const PERIOD: Duration = Duration::from_millis(10);
-/// What a thread loses to an interrupt, apart from the handling: the signal, and some of its cache.
-pub const SIGNAL_COST: Duration = Duration::from_micros(10);
+/// What an interrupt costs apart from the handling: raising the signal, passing it from thread to
+/// thread, taking it, setting timers, and some of a cache.
+pub const SIGNAL_COST: Duration = Duration::from_micros(25);
 
-/// These are in cores. The first two count interrupts, and the rest a service core's own time.
-const TO_TAKE_SPARE: f64 = 0.03;
+/// What interrupts cost, or would cost, in cores.
+const TO_TAKE_SPARE: f64 = 0.05;
+const TO_KEEP_SPARE: f64 = 0.01;
 const TO_TAKE: f64 = 0.6;
-const TO_KEEP_SPARE: f64 = 0.005;
-const TO_KEEP: f64 = 0.4;
+const TO_KEEP: f64 = 0.3;
+/// With other processes on its core for this share of the time, a poller is slower than a signal.
+const MOST_STOLEN: f64 = 0.25;
+/// The share of a service core's time that is in long polls.
 const BEHIND_TO_ADD: f64 = 0.7;
 const BEHIND_TO_KEEP: f64 = 0.1;
 /// A poll that takes longer has kept messages waiting for about a round trip.
@@ -45,15 +49,22 @@ pub enum Verdict {
 pub struct Load {
     busy: Duration,
     behind: Duration,
+    stolen: Duration,
 }
 
 impl Load {
     /// For a poll that found work.
     pub fn on_poll(&mut self, took: Duration) {
-        self.busy += took;
+        self.busy += took + SIGNAL_COST;
         if took >= LONG_POLL {
             self.behind += took;
         }
+    }
+
+    /// The host has run something else for a long time. Returns whether to leave.
+    pub fn on_theft(&mut self, took: Duration) -> bool {
+        self.stolen += took;
+        self.stolen.div_duration_f64(PERIOD) >= MOST_STOLEN
     }
 
     pub fn verdict(self, elapsed: Duration, is_alone: bool) -> Verdict {
@@ -64,6 +75,37 @@ impl Load {
             true if busy >= TO_KEEP => Verdict::Stay,
             true if busy >= TO_KEEP_SPARE => Verdict::StayWhileSpare,
             _ => Verdict::Leave,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(polls: u32, micros: u64, is_alone: bool) -> Verdict {
+        let mut load = Load::default();
+        (0..polls).for_each(|_| load.on_poll(Duration::from_micros(micros)));
+        load.verdict(PERIOD, is_alone)
+    }
+
+    #[test]
+    fn cores_are_added_and_given_back_with_the_load() {
+        assert_eq!(after(1, 5, true), Verdict::Leave);
+        assert_eq!(after(20, 5, true), Verdict::StayWhileSpare);
+        assert_eq!(after(500, 15, true), Verdict::Stay);
+        assert_eq!(after(20, 450, true), Verdict::AddAnother);
+        assert_eq!(after(20, 250, false), Verdict::Stay);
+        // However many polls find something, short ones show that one core fewer would keep up.
+        assert_eq!(after(500, 15, false), Verdict::Leave);
+    }
+
+    #[test]
+    fn a_load_that_takes_a_core_also_keeps_it() {
+        for (polls, is_spare, kept) in [(17, true, Verdict::StayWhileSpare), (201, false, Verdict::Stay)] {
+            let lost = (SIGNAL_COST + Duration::from_micros(5)) * polls;
+            assert!(is_due(lost, PERIOD, is_spare) && !is_due(lost / 2, PERIOD, is_spare));
+            assert_eq!(after(polls, 5, true), kept);
         }
     }
 }

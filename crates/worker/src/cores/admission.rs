@@ -250,7 +250,8 @@ impl Admission {
             return;
         }
         if why == Wake::Reply {
-            let limit = limit.map_or(SPIN, |limit| limit.min(SPIN));
+            let spin = if super::x(4) { 6 * SPIN } else if super::x(8) && self.cores.service_cores.are_polling() { Duration::ZERO } else { SPIN };
+ let limit = limit.map_or(spin, |limit| limit.min(spin));
             self.lend(|| self.cores.idle.spin(self.cores, limit, |_| self.task.has_core()));
         }
         self.leave_interrupts();

@@ -16,7 +16,7 @@ use super::{Cores, Poller};
 /// A few round trips on a fast network.
 pub const SPIN: Duration = Duration::from_micros(250);
 /// After finding that other processes want the core, nobody spins for this long.
-const BACK_OFF: Duration = Duration::from_millis(50);
+pub const BACK_OFF: Duration = Duration::from_millis(50);
 /// Every core's thread may be in a long system call, and leases must still be renewed.
 const LONGEST_SLEEP: Duration = Duration::from_millis(50);
 /// With the listener, enough to fill a link with pages.
@@ -44,7 +44,7 @@ impl Idle {
     pub fn listen(&'static self, cores: &'static Cores) -> ! {
         self.listener.get_or_init(thread::current);
         tessellate_sys::thread::mark_latency_critical();
-        for _ in 0..MOST_HELPERS.min(cores.allowed.len() - 1) {
+        for _ in 0..(if super::x(2) { cores.allowed.len() / 2 } else { MOST_HELPERS }).min(cores.allowed.len() - 1) {
             // The node is only slower without it.
             let _ = thread::Builder::new().name("idle".into()).spawn(|| self.help(cores));
         }
@@ -68,6 +68,7 @@ impl Idle {
             sleeping.push(me.clone());
             drop(sleeping);
             thread::park();
+            if super::x(2) { self.work_until_idle(cores); continue; }
             while cores.poll(Poller::Idle) && cores.has_free() {}
         }
     }
@@ -99,7 +100,8 @@ impl Idle {
         monotonic_now().0 >= self.no_spinning_until.load(Relaxed)
     }
 
-    pub fn yield_to_host(&self, cores: &Cores) {
+    /// Returns how long the core was gone, if that was long.
+    pub fn yield_to_host(&self, cores: &Cores) -> Option<Duration> {
         let (before, free) = (monotonic_now(), cores.free.load(Relaxed));
         thread::yield_now();
         let now = monotonic_now();
@@ -107,5 +109,6 @@ impl Idle {
         if now.since(before) > SPIN && cores.free.load(Relaxed) >= free {
             self.no_spinning_until.store((now + BACK_OFF).0, Relaxed);
         }
+        Some(now.since(before)).filter(|&time| time > SPIN)
     }
 }

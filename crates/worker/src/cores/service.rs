@@ -15,6 +15,7 @@ use tessellate_policy::scheduler::service::{self, Load, PERIOD, SIGNAL_COST, Ver
 use tessellate_sys::interrupt;
 use tessellate_types::JobTime;
 
+use super::idle::BACK_OFF;
 use super::{Admission, Cores, Poller};
 
 /// For tests and measurements: a node that has its cores to itself keeps so many, whatever the load.
@@ -51,6 +52,9 @@ impl ServiceCores {
         }
         let (Interrupts { since, lost_ns, found_no_core_free }, now) =
             (&self.interrupts, monotonic_now());
+        if now.0 < since.load(Relaxed) {
+            return;
+        }
         lost_ns.fetch_add((now.since(began) + SIGNAL_COST).as_nanos() as u64, Relaxed);
         found_no_core_free.fetch_or(!cores.has_free(), Relaxed);
         let renew = |since| (now >= JobTime(since) + PERIOD).then_some(now.0);
@@ -58,7 +62,7 @@ impl ServiceCores {
         let lost = Duration::from_nanos(lost_ns.swap(0, Relaxed));
         let is_spare = !found_no_core_free.swap(false, Relaxed);
         let is_due = service::is_due(lost, now.since(JobTime(since)), is_spare);
-        if FORCED.is_some() || is_due && cores.idle.may_spin() {
+        if FORCED.is_some() || is_due {
             self.add(cores, 0, if is_spare { Verdict::StayWhileSpare } else { Verdict::Stay });
         }
     }
@@ -91,6 +95,7 @@ impl ServiceCores {
             }
         }
         if self.polling.fetch_sub(1, SeqCst) == 1 {
+            self.interrupts.since.fetch_max(monotonic_now().0, Relaxed);
             cores.alarm.arm();
             // Whoever takes it sends what was left to us, and then runs with the sockets' signal.
             interrupt::raise();
@@ -101,7 +106,7 @@ impl ServiceCores {
         let (began, mut load) = (monotonic_now(), Load::default());
         loop {
             let before = monotonic_now();
-            if FORCED.is_none() && (is_spare && cores.is_crowded() || !cores.idle.may_spin()) {
+            if FORCED.is_none() && is_spare && cores.is_crowded() {
                 return Verdict::Leave;
             }
             if before >= began + PERIOD {
@@ -110,11 +115,16 @@ impl ServiceCores {
                     threads => load.verdict(before.since(began), threads == 1),
                 };
             }
-            if cores.poll(Poller::Busy) {
+            if cores.poll(if super::x(1) { Poller::Idle } else { Poller::Busy }) {
                 load.on_poll(monotonic_now().since(before));
             }
             // Even under load, since another process may be carrying the packets.
-            cores.idle.yield_to_host(cores);
+            let stolen = cores.idle.yield_to_host(cores);
+            if stolen.is_some_and(|time| load.on_theft(time)) && FORCED.is_none() {
+                // No period begins until then.
+                self.interrupts.since.store((monotonic_now() + BACK_OFF).0, Relaxed);
+                return Verdict::Leave;
+            }
         }
     }
 }

@@ -230,8 +230,10 @@ impl Guest {
                 self.host.vcpu.run_with(self.services.faults.memory.window, &mut thread.registers)
             }
         };
-        if !matches!(trap, Trap::Fault(_) | Trap::Interrupted) {
-            self.mailbox.admission().unsteer();
+        match trap {
+            Trap::Fault(_) | Trap::Interrupted => {}
+            Trap::Kicked if self.mailbox.admission().must_give_way() => {}
+            _ => self.mailbox.admission().unsteer(),
         }
         self.mailbox.status.wait_state.on_trap(&thread.registers);
         let _span = traps::trap(self.services.faults.memory, self.tid, &thread.registers, &trap);
