@@ -302,19 +302,19 @@ pub fn write_unlocked(lock: &Mutex<Outbox>) {
     outbox.write_if_room();
 }
 
-    /// Returns how many bytes are dealt with.
-    fn send_some(socket: &TcpStream, bytes: &[u8]) -> usize {
-        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-        match retry_on_intr(|| send(socket, bytes, flags)) {
-            Ok(sent) => sent,
-            Err(Errno::AGAIN) => 0,
-            Err(_) => {
-                // The receiving half sees the break, after the peer's last words.
-                let _ = socket.shutdown(Shutdown::Both);
-                bytes.len()
-            }
+/// Returns how many bytes are dealt with.
+fn send_some(socket: &TcpStream, bytes: &[u8]) -> usize {
+    let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+    match retry_on_intr(|| send(socket, bytes, flags)) {
+        Ok(sent) => sent,
+        Err(Errno::AGAIN) => 0,
+        Err(_) => {
+            // The receiving half sees the break, after the peer's last words.
+            let _ = socket.shutdown(Shutdown::Both);
+            bytes.len()
         }
     }
+}
 
 impl Connection {
     fn set_congested(&mut self, congested: bool) {

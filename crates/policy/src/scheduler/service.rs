@@ -102,7 +102,9 @@ mod tests {
 
     #[test]
     fn a_load_that_takes_a_core_also_keeps_it() {
-        for (polls, is_spare, kept) in [(17, true, Verdict::StayWhileSpare), (201, false, Verdict::Stay)] {
+        for (polls, is_spare, kept) in
+            [(17, true, Verdict::StayWhileSpare), (201, false, Verdict::Stay)]
+        {
             let lost = (SIGNAL_COST + Duration::from_micros(5)) * polls;
             assert!(is_due(lost, PERIOD, is_spare) && !is_due(lost / 2, PERIOD, is_spare));
             assert_eq!(after(polls, 5, true), kept);

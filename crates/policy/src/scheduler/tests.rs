@@ -231,3 +231,15 @@ fn a_holder_is_never_away_for_long_and_starves_nobody() {
     }
     assert!(used.iter().all(|&used| used >= 10 * MS), "{used:?}");
 }
+
+#[test]
+fn a_service_core_goes_first_and_is_never_taken_away() {
+    let mut scheduler = started(2, 4);
+    scheduler.request(8, History::default(), Wake::Reply, at(MS));
+    scheduler.request(9, History::default(), Wake::Service, at(MS));
+    assert_eq!(scheduler.review(Some(0), at(MS)), Review::Preempt(0));
+    assert_eq!(scheduler.preempt(&0, None, false, at(MS)).unwrap().thread, 9);
+    let much_later = at(1000 * MS);
+    assert_eq!(scheduler.review(Some(0), much_later), Review::Preempt(1));
+    assert_eq!(scheduler.review(Some(0), much_later), Review::Nothing);
+}

@@ -14,7 +14,7 @@ use tessellate_policy::scheduler::{History, Section};
 use tessellate_sys::thread::HostThread;
 use tessellate_sys::{Kicker, interrupt};
 
-use super::idle::SPIN;
+use super::idle::{LONG_SPIN, SPIN};
 use super::{Cores, Wake};
 
 /// A guest thread, as those who wake or preempt it see it.
@@ -125,6 +125,7 @@ pub struct Admission {
     /// Spent on the node's work and on spinning, and not on the thread's own.
     borrowed: Cell<Duration>,
     began_late: Cell<bool>,
+    last_reply_was_quick: Cell<bool>,
     /// The one core that the program lets it use, by the program's number.
     only_core: Cell<Option<u32>>,
 }
@@ -158,6 +159,7 @@ impl Admission {
             task,
             borrowed: Cell::default(),
             began_late: Cell::default(),
+            last_reply_was_quick: Cell::default(),
             only_core: Cell::default(),
         }
     }
@@ -249,9 +251,11 @@ impl Admission {
         if !self.release(Some(why)) {
             return;
         }
+        let began = Instant::now();
         if why == Wake::Reply {
-            let spin = if super::x(4) { 6 * SPIN } else if super::x(8) && self.cores.service_cores.are_polling() { Duration::ZERO } else { SPIN };
- let limit = limit.map_or(spin, |limit| limit.min(spin));
+            let is_long = self.last_reply_was_quick.get() && self.cores.steers.load(Relaxed);
+            let spin = if is_long { LONG_SPIN } else { SPIN };
+            let limit = limit.map_or(spin, |limit| limit.min(spin));
             self.lend(|| self.cores.idle.spin(self.cores, limit, |_| self.task.has_core()));
         }
         self.leave_interrupts();
@@ -262,6 +266,9 @@ impl Admission {
             }
         }
         self.await_core();
+        if why == Wake::Reply {
+            self.last_reply_was_quick.set(began.elapsed() < LONG_SPIN);
+        }
     }
 
     /// For a wait that is not ended through the task.

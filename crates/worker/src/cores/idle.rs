@@ -15,6 +15,8 @@ use super::{Cores, Poller};
 
 /// A few round trips on a fast network.
 pub const SPIN: Duration = Duration::from_micros(250);
+/// For a reply, if the last came within this time. To sleep would add about 60 us to it.
+pub const LONG_SPIN: Duration = Duration::from_millis(1);
 /// After finding that other processes want the core, nobody spins for this long.
 pub const BACK_OFF: Duration = Duration::from_millis(50);
 /// Every core's thread may be in a long system call, and leases must still be renewed.
@@ -44,7 +46,7 @@ impl Idle {
     pub fn listen(&'static self, cores: &'static Cores) -> ! {
         self.listener.get_or_init(thread::current);
         tessellate_sys::thread::mark_latency_critical();
-        for _ in 0..(if super::x(2) { cores.allowed.len() / 2 } else { MOST_HELPERS }).min(cores.allowed.len() - 1) {
+        for _ in 0..MOST_HELPERS.min(cores.allowed.len() - 1) {
             // The node is only slower without it.
             let _ = thread::Builder::new().name("idle".into()).spawn(|| self.help(cores));
         }
@@ -68,7 +70,6 @@ impl Idle {
             sleeping.push(me.clone());
             drop(sleeping);
             thread::park();
-            if super::x(2) { self.work_until_idle(cores); continue; }
             while cores.poll(Poller::Idle) && cores.has_free() {}
         }
     }

@@ -263,5 +263,3 @@ impl Cores {
         self.service.get().is_some_and(|service| service.poll(caller))
     }
 }
-
-fn x(bit: u32) -> bool { static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("XX").map_or(0, |it| it.parse().unwrap())); *X & bit != 0 }

@@ -115,7 +115,7 @@ impl ServiceCores {
                     threads => load.verdict(before.since(began), threads == 1),
                 };
             }
-            if cores.poll(if super::x(1) { Poller::Idle } else { Poller::Busy }) {
+            if cores.poll(Poller::Busy) {
                 load.on_poll(monotonic_now().since(before));
             }
             // Even under load, since another process may be carrying the packets.
