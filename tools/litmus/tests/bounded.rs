@@ -5,13 +5,17 @@ use std::time::Duration;
 
 use tessellate_harness::{Outcome, Run, Status};
 
-/// One run at a time: on a small machine, threads that must take turns would hardly race.
 fn litmus(arguments: &str) -> Outcome {
+    litmus_with(|run| run, arguments)
+}
+
+/// One run at a time: on a small machine, threads that must take turns would hardly race.
+fn litmus_with(prepare: impl FnOnce(Run) -> Run, arguments: &str) -> Outcome {
     static MACHINE: Mutex<()> = Mutex::new(());
     let _machine = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
     let run = Run::native(env!("CARGO_BIN_EXE_tessellate-litmus")).args(["--timeout", "120"]);
     // Its own limit comes first, so that it is the one to end a cluster that hangs.
-    run.args(arguments.split(' ')).timeout(Duration::from_secs(300)).finish().unwrap()
+    prepare(run).args(arguments.split(' ')).timeout(Duration::from_secs(300)).finish().unwrap()
 }
 
 fn obeys(model: &str, arguments: &str) {
@@ -60,6 +64,15 @@ fn cluster_splitting_pages_at_random_is_sequentially_consistent() {
 #[test]
 fn cluster_with_shared_nodes_obeys_tso() {
     obeys("x86-TSO", "--trials 2000 -- --nodes 2 --placement spread");
+}
+
+#[test]
+fn cluster_with_service_cores_obeys_tso() {
+    let outcome = litmus_with(
+        |run| run.env("TESSELLATE_SERVICE_CORES", "1"),
+        "--trials 500 -- --nodes 2 --cores-per-node 2 --placement spread --split-at-random",
+    );
+    assert!(outcome.succeeded() && outcome.stdout.contains("obeyed x86-TSO"), "{outcome}");
 }
 
 #[test]

@@ -147,3 +147,30 @@ fn a_probe_finds_out_a_peer_that_nothing_was_sent_to() {
     let loss = Loss::Unreachable(Duration::from_secs(8));
     assert_eq!(members[0].news().err(), Some((NodeId(2), loss)));
 }
+
+/// Each round ends only if no thread's messages were left behind by another that was writing.
+#[test]
+fn batches_of_many_threads_arrive_once_and_in_order_through_resets() {
+    const THREADS: u64 = 4;
+    const LETTERS: u64 = 50;
+    let (members, proxies) = behind_proxies(2);
+    let (mesh, mut next) = (&members[0].mesh, Vec::from_iter(0..THREADS));
+    for round in 0..40 {
+        let post = |thread| {
+            for number in (round * LETTERS..(round + 1) * LETTERS).map(|it| it * THREADS + thread) {
+                let letter = (Lane::Urgent, number, serde_bytes::ByteBuf::from(body(number)));
+                mesh.queue(NodeId(1), Lane::Urgent, &letter);
+                mesh.send_queued();
+            }
+        };
+        thread::scope(|scope| {
+            (0..THREADS).for_each(|thread| drop(scope.spawn(move || post(thread))));
+            proxies.iter().filter(|_| round % 4 == 3).for_each(|proxy| _ = proxy.reset());
+        });
+        for letter in (0..THREADS * LETTERS).map(|_| members[1].letter()) {
+            let expected = &mut next[(letter.number % THREADS) as usize];
+            assert_eq!(letter.number, std::mem::replace(expected, letter.number + THREADS));
+            assert!(letter.body == body(letter.number));
+        }
+    }
+}
