@@ -1,42 +1,126 @@
 //! How pages become a block of a segment, and come back.
 
 use tessellate_net::{Packing, pack, unpack};
-use tessellate_store::{Error, Reader};
-use tessellate_types::{Block, Extent, PAGE_SIZE, PageSet};
+use tessellate_store::{Buffer, Error};
+use tessellate_types::{Block, Extent, PAGE_SIZE, Page, PageSet};
 
-use crate::Chunk;
+use crate::index::{Chunk, SavedBlock, bytes_of};
 
-/// One node's pages of one extent, as they were at a cut.
-pub struct Pages<B> {
-    pub extent: Extent,
-    pub pages: PageSet,
-    /// The pages that are in `bytes`. The others are all zeroes.
-    pub stored: PageSet,
-    pub bytes: B,
+const PAGE: usize = PAGE_SIZE as usize;
+/// So much fits a core's cache, and is likely to be all of one kind.
+const SLICE_BYTES: usize = Extent::SIZE as usize;
+
+/// A block that is being filled with copies of pages.
+#[derive(Default)]
+pub struct Batch {
+    bytes: Buffer,
+    chunks: Vec<Chunk>,
 }
 
-impl<B: AsRef<[u8]>> Pages<B> {
-    /// Has `append` write them, packed if `may_pack` and that is worth it.
+impl Batch {
+    /// Has `read` fill in each of `pages`, in order. The batch must not be full.
+    pub fn add(&mut self, extent: Extent, pages: PageSet, mut read: impl FnMut(Page, &mut [u8])) {
+        let mut stored = PageSet::EMPTY;
+        for slot in pages.slots() {
+            let copy = &mut self.bytes.room()[..PAGE];
+            read(extent.page(slot), copy);
+            if *copy != [0; PAGE] {
+                stored |= PageSet::single(slot);
+                self.bytes.advance(PAGE);
+            }
+        }
+        self.chunks.push(Chunk { extent, pages, stored });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes.len() + Extent::SIZE as usize > Buffer::BYTES
+            || self.chunks.len() == Buffer::BYTES / PAGE
+    }
+
+    /// Has `append` write it, packed if `may_pack` and that is worth it. It is then empty again.
     pub fn write(
-        &self,
+        &mut self,
         may_pack: bool,
         append: impl FnOnce(&[u8]) -> Result<Block, Error>,
-    ) -> Result<Chunk, Error> {
-        let packed = may_pack.then(|| pack(self.bytes.as_ref())).flatten();
-        let (packing, bytes) = match &packed {
-            Some((packing, bytes)) => (*packing, &bytes[..]),
-            None => (Packing::None, self.bytes.as_ref()),
-        };
-        Ok(Chunk { pages: self.pages, stored: self.stored, packing, block: append(bytes)? })
+    ) -> Result<SavedBlock, Error> {
+        let (mut slices, mut end) = (Vec::new(), 0);
+        // No slice grows, so they are packed in place.
+        for start in (0..self.bytes.len()).step_by(SLICE_BYTES) {
+            let slice = start..self.bytes.len().min(start + SLICE_BYTES);
+            let (packing, len) = match may_pack.then(|| pack(&self.bytes[slice.clone()])).flatten()
+            {
+                Some((packing, packed)) => {
+                    self.bytes[end..][..packed.len()].copy_from_slice(&packed);
+                    (packing, packed.len())
+                }
+                None => {
+                    if end < start {
+                        self.bytes.copy_within(slice.clone(), end);
+                    }
+                    (Packing::None, slice.len())
+                }
+            };
+            slices.push((packing, len as u64));
+            end += len;
+        }
+        let (block, chunks) = (append(&self.bytes[..end]), std::mem::take(&mut self.chunks));
+        self.bytes.clear();
+        Ok(SavedBlock { block: block?, slices, chunks })
     }
 }
 
-impl Pages<Vec<u8>> {
-    pub(crate) fn read(reader: &Reader, extent: Extent, chunk: &Chunk) -> Result<Self, String> {
-        let &Chunk { pages, stored, packing, block } = chunk;
-        let packed = reader.read(&block).map_err(|error| error.to_string())?;
-        let bytes = unpack(packing, packed, stored.count() as usize * PAGE_SIZE as usize)
-            .map_err(|error| format!("cannot understand {}: {error}", block.segment))?;
-        Ok(Pages { extent, pages, stored, bytes })
+impl SavedBlock {
+    /// From the block's own bytes.
+    pub(crate) fn unpack(&self, packed: Vec<u8>) -> Result<Vec<u8>, tessellate_net::Error> {
+        let len = self.unpacked_bytes() as usize;
+        if packed.len() == len && self.slices.iter().all(|it| it.0 == Packing::None) {
+            return Ok(packed);
+        }
+        let (mut bytes, mut rest) = (Vec::with_capacity(len), &packed[..]);
+        for &(packing, packed_len) in &self.slices {
+            let slice = rest.split_off(..packed_len as usize).expect("the index is the block's");
+            bytes.extend(unpack(packing, slice.into(), SLICE_BYTES.min(len - bytes.len()))?);
+        }
+        Ok(bytes)
     }
+
+    /// Each live chunk, with its stored pages among the `unpacked` bytes.
+    pub(crate) fn divide<'a>(&self, mut unpacked: &'a [u8]) -> Vec<(Chunk, &'a [u8])> {
+        let mut bytes_of = |chunk: Chunk| {
+            unpacked.split_off(..bytes_of(chunk.stored) as usize).expect("they are the block's")
+        };
+        let all = self.chunks.iter().map(|&chunk| (chunk, bytes_of(chunk)));
+        all.filter(|(chunk, _)| !chunk.pages.is_empty()).collect()
+    }
+}
+
+#[test]
+fn a_block_comes_back_whichever_of_its_slices_were_packed() {
+    // Noise, mostly zeroes and all zeroes, in turn.
+    let read = |page: Page, into: &mut [u8]| {
+        let noise = [PAGE, 99, 0][page.extent().0 as usize % 3];
+        into.fill(0);
+        blake3::Hasher::new()
+            .update(&page.addr().0.to_le_bytes())
+            .finalize_xof()
+            .fill(&mut into[..noise]);
+    };
+    let (mut batch, mut packed) = (Batch::default(), Vec::new());
+    (0..10).for_each(|extent| batch.add(Extent(extent), PageSet::run(1..64), read));
+    let bytes = batch.bytes.to_vec();
+    let (job, epoch) = (tessellate_types::JobId(1), tessellate_types::Epoch(0));
+    let (checkpoint, author) = (tessellate_types::Checkpoint(1), tessellate_types::Author::Files);
+    let segment = tessellate_types::Segment { job, epoch, checkpoint, author };
+    let append = |bytes: &[u8]| {
+        packed = bytes.into();
+        Ok(Block { segment, offset: 0, len: bytes.len() as u64, blake3: [0; 32] })
+    };
+    let saved = batch.write(true, append).unwrap();
+    let plain = saved.slices.iter().filter(|it| it.0 == Packing::None).count();
+    assert_eq!((saved.slices.len(), plain, bytes.len()), (7, 4, 7 * 63 * PAGE));
+    assert!(batch.is_empty() && saved.unpack(packed).unwrap() == bytes);
 }

@@ -7,45 +7,55 @@ use tessellate_types::{Block, Extent, PAGE_SIZE, PageSet, Segment};
 /// Where one node's pages are, as of one checkpoint. Unchanged extents stay in older segments.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Index {
-    pub chunks: BTreeMap<Extent, Chunk>,
+    pub blocks: Vec<SavedBlock>,
     /// How many bytes of pages were written to each segment that is still in use.
     pub segment_bytes: BTreeMap<Segment, u64>,
 }
 
+/// The pages of many extents, which are hashed, written and read as one.
+#[derive(Serialize, Deserialize)]
+pub struct SavedBlock {
+    pub block: Block,
+    /// Each extent's worth of its bytes is packed by itself. This says how, and to what length.
+    pub slices: Vec<(Packing, u64)>,
+    /// In the order of their bytes.
+    pub chunks: Vec<Chunk>,
+}
+
 /// One node's pages of one extent.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chunk {
+    pub extent: Extent,
+    /// There are none if the chunk is *dead*: the extent has changed since.
     pub pages: PageSet,
     /// The pages that are in the block. The others are all zeroes.
     pub stored: PageSet,
-    pub packing: Packing,
-    pub block: Block,
+}
+
+pub(crate) fn bytes_of(pages: PageSet) -> u64 {
+    u64::from(pages.count()) * PAGE_SIZE
+}
+
+impl SavedBlock {
+    pub(crate) fn unpacked_bytes(&self) -> u64 {
+        self.chunks.iter().map(|chunk| bytes_of(chunk.stored)).sum()
+    }
+
+    pub(crate) fn live_chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.chunks.iter().filter(|chunk| !chunk.pages.is_empty())
+    }
+
+    pub(crate) fn resident_bytes(&self) -> u64 {
+        self.chunks.iter().map(|chunk| bytes_of(chunk.pages)).sum()
+    }
 }
 
 impl Index {
-    pub fn has(&self, extent: Extent) -> bool {
-        self.chunks.contains_key(&extent)
-    }
-
-    /// What the next cut should keep of this. The chunks of segments that are mostly dead are saved
-    /// afresh, so that those can go. That keeps a part's segments within about twice its size.
-    pub fn worth_keeping(mut self, is_unchanged: impl Fn(Extent) -> bool) -> Index {
-        self.chunks.retain(|extent, _| is_unchanged(*extent));
-        let mut live = BTreeMap::<Segment, u64>::new();
-        for chunk in self.chunks.values() {
-            *live.entry(chunk.block.segment).or_default() += chunk.block.len;
-        }
-        self.segment_bytes
-            .retain(|segment, all| live.get(segment).is_some_and(|live| live * 2 > *all));
-        self.chunks.retain(|_, chunk| self.segment_bytes.contains_key(&chunk.block.segment));
-        self
-    }
-
     pub fn segments(&self) -> BTreeSet<Segment> {
-        self.chunks.values().map(|chunk| chunk.block.segment).collect()
+        self.blocks.iter().map(|it| it.block.segment).collect()
     }
 
     pub fn resident_bytes(&self) -> u64 {
-        self.chunks.values().map(|chunk| u64::from(chunk.pages.count()) * PAGE_SIZE).sum()
+        self.blocks.iter().map(SavedBlock::resident_bytes).sum()
     }
 }

@@ -2,23 +2,24 @@
 
 use tessellate_formats::{Kind, decode};
 use tessellate_store::Reader;
-use tessellate_types::Extent;
 use tessellate_wire::Share;
 
+use crate::index::{Chunk, Index, SavedBlock};
 use crate::parallel::try_in_parallel;
-use crate::{Chunk, Index, Pages};
 
 /// Each loader waits for a store and then for a home, so there are more of them than cores.
 const LOADERS_PER_CORE: usize = 2;
 /// On all nodes together: enough to fill a link, and far fewer than a store lets dial at once.
 const LOADERS_PER_SHARED_PART: usize = 96;
 
-/// Gives all the pages of `shares` to `install`, on several threads at once.
+/// Gives all the pages of `shares` to `install`, a block's chunks at a time, on several threads at once.
+/// `foresee` hears of each block's before it is read.
 pub fn load(
     reader: &Reader,
     shares: Vec<Share>,
     cores: usize,
-    install: impl Fn(Pages<Vec<u8>>) + Sync,
+    foresee: impl Fn(&[Chunk]) + Sync,
+    install: impl Fn(&[(Chunk, &[u8])]) + Sync,
 ) -> Result<(), String> {
     // A part that many nodes share out comes from one store, over one link. So it is begun at
     // once, beside this node's own, and few loaders are enough.
@@ -26,26 +27,39 @@ pub fn load(
     let (mut own, mut shared_out, mut sharing_loaders) = (Vec::new(), Vec::new(), 0);
     for share in shares {
         let bytes = reader.read(&share.index).map_err(|error| error.to_string())?;
-        let index: Index = decode(Kind::INDEX, &bytes)
+        let index = decode(Kind::INDEX, &bytes)
             .map_err(|error| format!("cannot understand {}: {error}", share.index.segment))?;
-        // Neighbours stay together, since one thread probably uses them all.
-        let bound = |number| index.chunks.len() * usize::from(number) / usize::from(share.of);
-        let (start, end) = (bound(share.number), bound(share.number + 1));
-        let chunks = if share.of == 1 { &mut own } else { &mut shared_out };
-        chunks.extend(index.chunks.into_iter().take(end).skip(start));
+        if share.of == 1 { &mut own } else { &mut shared_out }.extend(blocks_in(index, share));
         if share.of > 1 {
             sharing_loaders =
                 loaders.min(sharing_loaders + LOADERS_PER_SHARED_PART.div_ceil(share.of.into()));
         }
     }
-    for chunks in [&mut own, &mut shared_out] {
-        chunks.sort_unstable_by_key(|(_, chunk)| chunk.block);
+    for blocks in [&mut own, &mut shared_out] {
+        blocks.sort_unstable_by_key(|saved| saved.block);
     }
 
-    let load_one =
-        |(extent, chunk): &(Extent, Chunk)| Pages::read(reader, *extent, chunk).map(&install);
+    let load_one = |saved: &SavedBlock| {
+        foresee(&saved.chunks);
+        let packed = reader.read(&saved.block).map_err(|error| error.to_string())?;
+        let bytes = (saved.unpack(packed))
+            .map_err(|error| format!("cannot understand {}: {error}", saved.block.segment))?;
+        install(&saved.divide(&bytes));
+        Ok(())
+    };
     let groups = [(loaders, own), (sharing_loaders, shared_out)];
-    try_in_parallel(groups.len(), &groups, |(threads, chunks)| {
-        try_in_parallel(*threads, chunks, load_one)
+    try_in_parallel(groups.len(), &groups, |(threads, blocks)| {
+        try_in_parallel(*threads, blocks, load_one)
+    })
+}
+
+/// Neighbours stay together, since one thread probably uses them all. Each block is in exactly one share.
+fn blocks_in(mut index: Index, share: Share) -> impl Iterator<Item = SavedBlock> {
+    let (all, mut before) = (index.resident_bytes().max(1), 0);
+    index.blocks.sort_by_key(|saved| saved.chunks.first().map(|chunk| chunk.extent));
+    index.blocks.into_iter().filter(move |saved| {
+        let number = before * u64::from(share.of) / all;
+        before += saved.resident_bytes();
+        number == u64::from(share.number)
     })
 }

@@ -1,197 +1,289 @@
-//! Writing what has changed, and getting it onto two machines.
+//! Getting what has changed onto two machines.
 
-use std::iter;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::sync::{Arc, OnceLock};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
-use tessellate_net::bulk::{Bulk, Priority};
-use tessellate_store::{Error, Writer};
-use tessellate_types::{Block, Checkpoint, Extent, PAGE_SIZE};
+use parking_lot::Mutex;
+use tessellate_store::{Cause, Error, Home, Stripe, Writer};
+use tessellate_types::{Block, Checkpoint, Extent, Page, PageSet};
 use tessellate_wire::{DISK_PATIENCE, SavedPages};
 
+use crate::backlog::{Backlog, Position};
 use crate::cost::Cost;
-use crate::queue::{Position, Queue};
-use crate::{Changes, Chunk, Index, Pages, in_parallel};
+use crate::index::{SavedBlock, bytes_of};
+use crate::{Base, Changes};
 
-/// Saving takes one core in this many from the guest.
-const CORES_PER_SAVER: usize = 4;
-/// For copies that wait for a writer. Handlers may add as much again, and each waiting thread one more.
-const ROOM_BYTES: u64 = 16 << 20;
+/// For copies that wait for a disk, on a node with no memory to spare. Handlers may add as much again.
+const LEAST_ROOM_BYTES: u64 = 16 << 20;
+/// A lane copies neighbouring extents with about this many bytes at a time.
+const RUN_BYTES: u64 = tessellate_store::Buffer::BYTES as u64;
 /// A smaller part takes neither the link nor the disk for long enough to be worth packing.
 const LEAST_PACKED_BYTES: u64 = 128 << 20;
+const LOOK: Duration = Duration::from_millis(100);
 
 /// What saving needs of the node whose pages it saves.
 pub trait Node: Sync {
     /// Starts a thread that can be left behind.
-    fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'static);
-    /// Has the extent's copy [added](Saving::add), unless it has been already.
-    fn preserve(&self, extent: Extent);
-    /// A copy has left the queue.
+    fn spawn(&self, name: &str, work: Box<dyn FnOnce() + Send>);
+    /// Has each extent's copy [added](Saving::add), unless it has been already. It waits for no room.
+    fn preserve(&self, extents: &[Extent]);
+    /// How much of its budget for memory the program is not using.
+    fn spare_bytes(&self) -> u64;
+    /// Whether the program is waiting for the link.
+    fn wants_link(&self) -> bool;
+    /// Some copies have left the backlog.
     fn on_room(&self);
     /// Nothing has been written for this long.
     fn on_stall(&self, idle: Duration);
 }
 
-/// A cut on its way to disk. Each copy's bytes are in a `B`.
+/// A cut on its way to disk.
 ///
-/// Pages are copied under their shard's lock, and written by threads that take no such lock. Whoever
-/// forces a copy then waits for room, so however fast the guest stores, copies never pile up outside the
-/// node's budget. If the disk is stuck, the checkpoint is given up and the guest goes on.
+/// Each stripe has a *lane*: a thread that copies pages, packs and hashes them, and writes both copies.
+/// The copies that the program's stores force out go first. They may fill the memory that the program is
+/// not using, and only then does it wait. If it waits for a stuck disk, the checkpoint is given up.
 /// Only threads that can be left behind wait for a disk, so the next checkpoint can go elsewhere.
-pub struct Saving<B> {
-    writer: Writer,
-    cores: usize,
-    /// Known once the cut is made.
-    packs: OnceLock<bool>,
-    waiting: Queue<Pages<B>>,
+pub struct Saving {
+    node: &'static dyn Node,
+    home: Home,
+    checkpoint: Checkpoint,
+    backlog: Backlog,
     cost: Cost,
-    /// Since [`Saving::watch`] last looked.
+    /// What no lane has yet set out to copy, with the lowest address last.
+    runs: Mutex<Vec<Vec<Extent>>>,
+    packs: AtomicBool,
+    /// Since the last look.
     has_advanced: AtomicBool,
-    /// The first error spoils the checkpoint, but never disturbs the job.
-    chunks: Mutex<Result<Vec<(Extent, Chunk)>, Error>>,
-    /// The index's place once both copies are synced, or why that is no longer waited for.
-    outcome: Mutex<Option<Result<Block, Error>>>,
-    has_outcome: Condvar,
+    has_filled_link: AtomicBool,
+    tell: Sender<Result<News, Error>>,
+    news: Mutex<Receiver<Result<News, Error>>>,
 }
 
-impl<B: AsRef<[u8]> + Send + 'static> Saving<B> {
-    pub fn new(writer: Writer, cores: usize) -> Saving<B> {
-        let (packs, waiting, cost) = (OnceLock::new(), Queue::new(ROOM_BYTES), Cost::new(cores));
-        let (has_advanced, chunks) = (AtomicBool::new(false), Mutex::new(Ok(Vec::new())));
-        let (outcome, has_outcome) = Default::default();
-        Saving { writer, cores, packs, waiting, cost, has_advanced, chunks, outcome, has_outcome }
-    }
+/// From a lane. Its first error spoils the checkpoint, but never disturbs the job.
+enum News {
+    /// All of its blocks.
+    Written(Vec<SavedBlock>),
+    /// Both copies. The first lane says where the index is.
+    Synced(Option<Block>),
+}
 
-    /// Takes the one copy of a changed extent. It never waits, so a lock may be held.
-    pub fn add(&self, copy: Pages<B>) -> Position {
-        // A buffer may be up to twice as large as what was copied into it.
-        let bytes = u64::from(copy.pages.count().next_power_of_two()) * PAGE_SIZE;
-        self.waiting.push(copy, bytes)
-    }
-
-    /// For a thread that has added a copy, once it holds no lock.
-    pub fn await_room(&self) {
-        let began = Instant::now();
-        self.waiting.await_room();
-        self.cost.add_core(began.elapsed());
-    }
-
-    /// For one who has added that `copy` and may not wait: whether to add no more for now.
-    pub fn is_far_behind(&self, copy: Position) -> bool {
-        self.waiting.bytes_through(copy) > 2 * ROOM_BYTES
+impl Saving {
+    pub fn new(
+        node: &'static dyn Node,
+        home: Home,
+        checkpoint: Checkpoint,
+        cores: usize,
+    ) -> Saving {
+        let (tell, news) = mpsc::channel();
+        Saving {
+            node,
+            home,
+            checkpoint,
+            backlog: Backlog::default(),
+            cost: Cost::new(cores),
+            runs: Mutex::default(),
+            packs: AtomicBool::new(false),
+            has_advanced: AtomicBool::new(false),
+            has_filled_link: AtomicBool::new(false),
+            tell,
+            news: Mutex::new(news),
+        }
     }
 
     pub fn checkpoint(&self) -> Checkpoint {
-        self.writer.segment().checkpoint
+        self.checkpoint
     }
 
-    /// Has [`Saving::finish`] fail soon, whatever the disks do.
+    /// Makes the one copy of a changed extent. It never waits, so a lock may be held.
+    pub fn add(&self, extent: Extent, pages: PageSet, read: impl FnMut(Page, &mut [u8])) {
+        self.backlog.add(extent, pages, read);
+    }
+
+    /// The same, on the program's time.
+    pub fn force(&self, extent: Extent, pages: PageSet, read: impl FnMut(Page, &mut [u8])) {
+        self.cost.hold_up(|| self.add(extent, pages, read));
+    }
+
+    fn room_bytes(&self) -> u64 {
+        LEAST_ROOM_BYTES + self.node.spare_bytes()
+    }
+
+    /// The backlog's end, if that is beyond its room.
+    pub fn overflow(&self) -> Option<Position> {
+        Some(self.backlog.end()).filter(|&end| self.backlog.bytes_before(end) > self.room_bytes())
+    }
+
+    /// Whether copies are in memory that the program may come to want.
+    pub fn is_borrowing(&self) -> bool {
+        let bytes = self.backlog.bytes_before(self.backlog.end());
+        (2 * LEAST_ROOM_BYTES..self.room_bytes()).contains(&bytes)
+    }
+
+    /// For a thread that has made a copy or taken more memory, once it holds no lock.
+    pub fn await_room(&self) {
+        if let Some(end) = self.overflow() {
+            self.cost.hold_up(|| self.backlog.await_room(end, || self.room_bytes()));
+        }
+    }
+
+    /// For one who found that `overflow` and may not wait: whether to add no more for now.
+    pub fn is_far_behind(&self, overflow: Position) -> bool {
+        self.backlog.bytes_before(overflow) > self.room_bytes() + LEAST_ROOM_BYTES
+    }
+
+    /// Has [`Saving::run`] fail soon, whatever the disks do.
     pub fn give_up(&self) {
-        let error = self.writer.abandon();
-        *self.chunks.lock() = Err(error.clone());
-        self.waiting.abandon();
-        self.conclude(Err(error));
+        let error = Error::At { store: self.home.store().into(), cause: Cause::Abandoned };
+        self.report(Err(error));
     }
 
-    fn conclude(&self, outcome: Result<Block, Error>) {
-        self.outcome.lock().get_or_insert(outcome);
-        self.has_outcome.notify_all();
+    fn report(&self, news: Result<News, Error>) {
+        self.tell.send(news).expect("it holds both ends");
     }
 
-    /// Tells the node whenever a disk seems to be stuck, and gives up if the guest waits for it,
-    /// until the other end of `over` is dropped.
-    pub fn watch(&self, node: &impl Node, patience: Duration, over: Receiver<()>) {
-        const LOOK: Duration = Duration::from_millis(100);
+    /// Returns once the node's part is on two machines, or will not be. Nothing is added afterwards.
+    /// The node is told whenever nothing has been written for as long as `patience`.
+    pub fn run(
+        self: &Arc<Self>,
+        changes: Changes,
+        stripes: Vec<Stripe>,
+        patience: Duration,
+    ) -> Result<(Base, SavedPages), Error> {
+        tessellate_sys::thread::mark_batch();
+        let runs = runs_of(&changes);
+        self.backlog.expect(changes.changed().count());
+        self.packs.store(changes.bytes() >= LEAST_PACKED_BYTES, Relaxed);
+        *self.runs.lock() = runs.clone();
+        self.lead(changes, stripes, patience).inspect_err(|_| {
+            self.backlog.abandon();
+            self.node.on_room();
+            // Or they would still be owed at the next cut.
+            runs.iter().for_each(|run| self.node.preserve(run));
+        })
+    }
+
+    fn lead(
+        self: &Arc<Self>,
+        changes: Changes,
+        stripes: Vec<Stripe>,
+        patience: Duration,
+    ) -> Result<(Base, SavedPages), Error> {
+        let (began, lanes) = (Instant::now(), stripes.len());
+        let (send_index, index) = mpsc::channel();
+        let mut index = Some(index);
+        for (number, stripe) in (0..).zip(stripes) {
+            let (saving, index) = (self.clone(), index.take());
+            let lane = move || saving.report(saving.write_stripe(number, &stripe, index));
+            self.node.spawn("save-lane", Box::new(lane));
+        }
+
+        let (mut written, mut synced) = (Vec::new(), Vec::new());
+        let mut hear = |written: &mut Vec<_>| {
+            match self.await_news(patience)? {
+                News::Written(blocks) => written.push(blocks),
+                News::Synced(index) => synced.push(index),
+            }
+            Ok(synced.len())
+        };
+        while written.len() < lanes {
+            hear(&mut written)?;
+        }
+        let blocks = Vec::from_iter(written.drain(..).flatten());
+        let written_bytes = blocks.iter().map(|it| it.block.len).sum();
+        let index = changes.into_index(blocks);
+        send_index.send(tessellate_formats::encode(&index)).expect("the first lane waits for it");
+        let (mut segments, resident_bytes) = (index.segments(), index.resident_bytes());
+        let base = Base::new(index);
+        while hear(&mut written)? < lanes {}
+
+        let index = synced.into_iter().flatten().next().expect("the first lane wrote it");
+        segments.insert(index.segment);
+        let cost = self.cost.total().min(began.elapsed());
+        Ok((base, SavedPages { index, segments, resident_bytes, written_bytes, cost }))
+    }
+
+    /// Meanwhile it tells the node whenever a disk seems to be stuck, and gives up if the program waits for it.
+    fn await_news(&self, patience: Duration) -> Result<News, Error> {
         // Counted and not timed, so that a pause of the whole process is only one look.
         let mut idle = Duration::ZERO;
-        while over.recv_timeout(LOOK) == Err(RecvTimeoutError::Timeout) {
+        loop {
+            if let Ok(news) = self.news.lock().recv_timeout(LOOK) {
+                return news;
+            }
+            if self.has_filled_link.swap(false, Relaxed) && self.node.wants_link() {
+                self.cost.add_node(LOOK);
+            }
             idle =
                 if self.has_advanced.swap(false, Relaxed) { Duration::ZERO } else { idle + LOOK };
-            if idle + LOOK >= DISK_PATIENCE && self.waiting.is_overfull() {
+            if idle + LOOK >= DISK_PATIENCE && self.overflow().is_some() {
                 self.give_up();
             }
             if idle >= patience {
-                node.on_stall(idle);
+                self.node.on_stall(idle);
             }
         }
     }
 
-    fn write(&self, copy: Pages<B>) {
-        if self.chunks.lock().is_err() {
-            return;
-        }
-        let written = copy.write(self.packs.get() == Some(&true), |it| self.writer.append(it));
-        self.has_advanced.store(true, Relaxed);
-        match (&mut *self.chunks.lock(), written) {
-            (Ok(chunks), Ok(chunk)) => chunks.push((copy.extent, chunk)),
-            (chunks @ Ok(_), Err(error)) => *chunks = Err(error),
-            (Err(_), _) => {}
-        }
-    }
-
-    /// Saves whatever the guest has not already forced out. Nothing is added once this has returned.
-    pub fn write_all(self: &Arc<Self>, node: &'static impl Node, changes: &Changes) {
+    /// A lane's work. The first also gets the `index`.
+    fn write_stripe(
+        &self,
+        number: u16,
+        stripe: &Stripe,
+        index: Option<Receiver<Vec<u8>>>,
+    ) -> Result<News, Error> {
         tessellate_sys::thread::mark_batch();
-        self.packs.get_or_init(|| changes.bytes() >= LEAST_PACKED_BYTES);
-
-        let savers = self.cores.div_ceil(CORES_PER_SAVER);
-        // Savers keep half of them busy, and the rest are for copies that the guest forces.
-        for saving in iter::repeat_n(self, 2 * savers).cloned() {
-            node.spawn("save-write", move || {
-                saving.waiting.serve(|copy| {
-                    node.on_room();
-                    saving.write(copy)
-                });
-                saving.cost.add_core(tessellate_sys::thread::cpu_time());
-            });
-        }
-        in_parallel(savers, &changes.extents(), |&extent| {
-            self.waiting.await_fewer_than(savers);
-            node.preserve(extent);
-            self.writer.pace();
-        });
-        // Each extent was last copied before its own turn ended, so no more can come.
-        self.waiting.close();
-        self.waiting.await_fewer_than(1);
-    }
-
-    /// Ends the segment with its `index`, and makes the second copy.
-    fn seal(&self, link: Arc<Bulk>, index: &[u8], to: &str) -> Result<Block, Error> {
-        let block = self.writer.append(index)?;
-        let on_burst = |burst| {
-            self.has_advanced.store(true, Relaxed);
-            self.cost.add_burst(burst);
+        let stores = stripe.stores.iter().map(String::as_str);
+        let mut writer = self.home.writer(self.checkpoint, number, stores)?;
+        let blocks = self.write_blocks(&mut writer, stripe)?;
+        self.cost.add_core(tessellate_sys::thread::cpu_time());
+        self.report(Ok(News::Written(blocks)));
+        let index = match index.map(|it| it.recv()) {
+            // The checkpoint has failed, and nobody is listening.
+            Some(Err(_)) => return Ok(News::Synced(None)),
+            Some(Ok(index)) => Some(writer.append(&index)?),
+            None if self.backlog.is_abandoned() => return Ok(News::Synced(None)),
+            None => None,
         };
-        self.writer.finish_with(&Priority::Background(link), to, on_burst).map(|()| block)
+        writer.finish().map(|()| News::Synced(index))
     }
 
-    /// Follows [`Saving::write_all`], and returns once the node's part is on two machines.
-    pub fn finish(
-        self: &Arc<Self>,
-        node: &impl Node,
-        changes: Changes,
-        link: &Arc<Bulk>,
-        replica: String,
-    ) -> Result<(Index, SavedPages), Error> {
-        let written = std::mem::replace(&mut *self.chunks.lock(), Ok(Vec::new()))?;
-        let index = changes.into_index(self.writer.segment(), written);
-        let written_bytes = index.segment_bytes[&self.writer.segment()];
-
-        let bytes = tessellate_formats::encode(&index);
-        let (saving, link) = (self.clone(), link.clone());
-        node.spawn("save-seal", move || saving.conclude(saving.seal(link, &bytes, &replica)));
-        let mut outcome = self.outcome.lock();
-        self.has_outcome.wait_while(&mut outcome, |it| it.is_none());
-        let block = outcome.take().expect("it was waited for")?;
-
-        let mut segments = index.segments();
-        segments.insert(block.segment);
-        let resident_bytes = index.resident_bytes();
-        let cost = self.cost.total();
-        Ok((index, SavedPages { index: block, segments, resident_bytes, written_bytes, cost }))
+    fn write_blocks(&self, writer: &mut Writer, stripe: &Stripe) -> Result<Vec<SavedBlock>, Error> {
+        let copy_more = || {
+            let run = self.runs.lock().pop();
+            run.inspect(|run| self.node.preserve(run)).is_some()
+        };
+        let (mut blocks, mut bytes) = (Vec::new(), 0);
+        while bytes < stripe.bytes
+            && let Some(mut batch) = self.backlog.take(copy_more)
+        {
+            self.node.on_room();
+            let block = batch.write(self.packs.load(Relaxed), |it| writer.append(it))?;
+            let lag = writer.lag();
+            self.has_filled_link.fetch_or(lag.stream, Relaxed);
+            self.has_advanced.store(true, Relaxed);
+            self.backlog.give_back(batch);
+            bytes += block.resident_bytes();
+            blocks.push(block);
+        }
+        Ok(blocks)
     }
+}
+
+fn runs_of(changes: &Changes) -> Vec<Vec<Extent>> {
+    let mut changed = Vec::from_iter(changes.changed().map(|it| (it.extent, bytes_of(it.pages))));
+    changed.sort_unstable();
+    let (mut runs, mut bytes) = (Vec::<Vec<Extent>>::new(), RUN_BYTES);
+    for (extent, more) in changed {
+        if bytes >= RUN_BYTES {
+            runs.push(Vec::new());
+            bytes = 0;
+        }
+        runs.last_mut().expect("one was begun").push(extent);
+        bytes += more;
+    }
+    runs.reverse();
+    runs
 }

@@ -155,9 +155,10 @@ fn open_store(
         Shelf::Own(path) => {
             let machine = host.machine.clone().map(Machine).map_or_else(Machine::this, Ok)?;
             let (place, credentials) = (PathBuf::from(path), credentials.clone());
+            let domain = host.domain.clone().or_else(slurm::own_switch);
             let open = move || {
                 place.parent().map_or(Ok(()), ours::check_place)?;
-                Store::open(&place, machine, credentials)
+                Ok(Store::open(&place, machine, credentials)?.in_domain(domain))
             };
             (path, unless_stuck(OPEN_PATIENCE, open).flatten())
         }

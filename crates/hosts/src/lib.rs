@@ -146,4 +146,6 @@ pub struct Host {
     pub cores: Option<usize>,
     /// What it counts as, for the two copies of a checkpoint. By default, its kernel.
     pub machine: Option<String>,
+    /// Such as its rack. The two copies go to different ones. By default, its switch in Slurm's topology.
+    pub domain: Option<String>,
 }

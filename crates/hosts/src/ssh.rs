@@ -56,7 +56,8 @@ pub fn parse_line(line: &str) -> Result<Vec<Host>> {
             }
             Some(("address", address)) => host.address = Some(address.into()),
             Some(("machine", machine)) => host.machine = Some(machine.into()),
-            _ => bail!("write slots=, address= or machine= after a host, not {word}"),
+            Some(("domain", domain)) => host.domain = Some(domain.into()),
+            _ => bail!("write slots=, address=, machine= or domain= after a host, not {word}"),
         }
     }
     // ssh would take the dash for an option.

@@ -6,7 +6,7 @@
 use std::net::TcpListener;
 use std::thread;
 
-use tessellate_net::bulk::{Priority, Stream};
+use tessellate_net::bulk::Stream;
 use tessellate_net::{Credentials, Gate, Key, Purpose, Session};
 use tessellate_types::{Epoch, JobId};
 
@@ -103,7 +103,7 @@ fn make(mut session: Session, request: &Request, data: &[u8]) -> Result<(), tess
     match (request, is_granted(&mut session)?) {
         (Request::Draft(_), true) => session.send(&())?,
         (Request::Put { .. }, true) => {
-            let mut stream = Stream::<Cause>::new(session, Priority::Demand);
+            let mut stream = Stream::<Cause>::new(session);
             let sent = stream.write(data).and_then(|()| stream.end());
             let outcome = sent.and_then(|()| stream.confirm());
             let is_unanswered =

@@ -7,13 +7,14 @@
 //!
 //! | Who | Uses | To |
 //! |---|---|---|
-//! | a worker | [`Home::writer`] | write to its own node's disk, or to a store in its place, then copy that to another |
+//! | a worker | [`Home::writer`] | write to two stores at once, and to its own without the network |
 //! | the launcher | [`Client::writer`] | write to two stores at once |
 //! | either | [`Reader`] | get a [`Block`]'s bytes from whichever copy is sound |
 //! | the launcher | [`Client`] | list, fence, mark, copy, collect and forget, and find unfit disks |
 //!
 //! A store is named by its daemon's `HOST:PORT`.
 
+mod buffer;
 mod client;
 mod copying;
 mod disk;
@@ -26,7 +27,8 @@ pub mod seal;
 mod server;
 mod trial;
 
-pub use client::{Catalog, Client, Home, Reader, RemoteWriter, Routine, Writer, at_each};
+pub use buffer::Buffer;
+pub use client::{Catalog, Client, Home, Lag, Reader, Routine, Stripe, Writer, at_each};
 pub use error::{Cause, Error};
 pub use request::Inventory;
 pub use server::{Machine, Store};

@@ -16,6 +16,9 @@ use crate::{Cause, Machine};
 /// How long a transfer may make no progress. It covers a sync on a slow disk.
 pub const TRANSFER_PATIENCE: Duration = Duration::from_secs(60);
 
+/// A block of pages takes one round trip.
+pub const MOST_READ_BYTES: u64 = crate::Buffer::BYTES as u64;
+
 pub type Answer<T> = Result<T, Cause>;
 
 #[derive(Serialize, Deserialize)]
@@ -30,7 +33,7 @@ pub enum Request {
     Witness(JobId, Epoch, u64),
     Collect(JobId, Sweep),
     Forget(JobId, Epoch),
-    /// Answered with the bytes, at most a [piece](tessellate_net::bulk::PIECE_BYTES) of them.
+    /// Answered with the bytes, at most [`MOST_READ_BYTES`] of them.
     Read {
         segment: Segment,
         offset: u64,
@@ -45,7 +48,7 @@ pub enum Request {
         by: Epoch,
         is_copy: bool,
     },
-    /// Answered with a series of [`Progress`]. The client paces it: each `()` lets one piece go.
+    /// Answered with a series of [`Progress`].
     Copy {
         segment: Segment,
         by: Epoch,
@@ -58,10 +61,7 @@ pub enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub enum Progress {
-    /// The other store is ready for this many bytes.
-    Begun(u64),
-    /// It has this many of them.
-    Arrived(u64),
+    Sending,
     Done,
     FailedThere(Cause),
 }
@@ -72,6 +72,8 @@ pub struct Inventory {
     /// Goes with the directory, whatever address it is served at. An emptied one gets another.
     pub identity: String,
     pub machine: Machine,
+    /// Such as a rack: machines that have the same one may fail together.
+    pub domain: Option<String>,
     /// As if it were new, if it is damaged.
     pub ledger: Ledger,
     pub is_ledger_damaged: bool,
@@ -86,4 +88,12 @@ pub struct Inventory {
     pub segments: BTreeMap<Segment, u64>,
     /// Those of them that must not be counted on. Some of their blocks may still be sound.
     pub damaged: BTreeSet<Segment>,
+}
+
+impl Inventory {
+    /// How many more bytes of large segments the store would take.
+    pub fn room_bytes(&self) -> u64 {
+        let margin = self.disk.as_ref().map_or(0, |disk| crate::disk::margin_bytes(disk.bytes));
+        self.free_bytes.saturating_sub(margin)
+    }
 }

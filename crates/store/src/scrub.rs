@@ -6,18 +6,16 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::BufReader;
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::Mutex;
-use rustix::fs::{Advice, fadvise};
 use tessellate_types::Segment;
 
 use crate::Cause;
-use crate::disk::{Directory, format, uncache_behind};
+use crate::disk::{Directory, Uncached, format};
 
 /// Scrubbing rests this many times as long as it has worked, and so takes 2% of a disk and a core.
 const REST_PER_WORK: u32 = 49;
@@ -88,12 +86,9 @@ impl Scrubber {
     fn scrub(&self, segment: Segment) -> io::Result<()> {
         let file = self.directory.open(segment)?;
         let stamp = Stamp::of(&file)?;
-        // It is the disk that is to be tested. This is only advice.
-        let _ = fadvise(&file, 0, None, Advice::DontNeed);
         let mut since = Instant::now();
-        let checked = format::check_while_copying(BufReader::new(&file), |_| {
+        let checked = format::check_while_copying(Uncached::new(&file), |_| {
             if since.elapsed() * REST_PER_WORK > REST_BETWEEN_PASSES {
-                uncache_behind(&file);
                 thread::sleep(since.elapsed() * REST_PER_WORK);
                 since = Instant::now();
                 // A segment that has been collected must not keep its space for our sake.
@@ -101,7 +96,6 @@ impl Scrubber {
             }
             Ok::<(), Cause>(())
         });
-        uncache_behind(&file);
         if let Some(finding) = self.findings.lock().get_mut(&segment).filter(|it| it.stamp == stamp)
         {
             finding.is_sound = checked.is_ok();

@@ -8,8 +8,8 @@ use std::{fmt, fs, thread};
 
 use rustix::fs::{StatVfsMountFlags, statvfs};
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
-use tessellate_net::bulk::{self, PIECE_BYTES};
+use serde_bytes::{ByteBuf, Bytes};
+use tessellate_net::bulk;
 use tessellate_net::{Credentials, Session, encode};
 use tessellate_protocol::commit::Sweep;
 use tessellate_sys::Disk;
@@ -18,7 +18,7 @@ use tessellate_types::{Epoch, JobId, Segment};
 use crate::client::{Relay, Routine, Successes};
 use crate::copying::{self, Stop};
 use crate::disk::{Directory, Spool};
-use crate::request::{Answer, Progress, Request, TRANSFER_PATIENCE};
+use crate::request::{Answer, MOST_READ_BYTES, Progress, Request, TRANSFER_PATIENCE};
 use crate::scrub::Scrubber;
 use crate::trial::write_sample;
 use crate::{Cause, Client, Inventory};
@@ -49,6 +49,7 @@ pub struct Store {
     scrubber: Arc<Scrubber>,
     identity: String,
     machine: Machine,
+    domain: Option<String>,
     /// For copying to other stores.
     credentials: Credentials,
 }
@@ -58,7 +59,7 @@ impl Store {
     pub fn open(path: &Path, machine: Machine, credentials: Credentials) -> io::Result<Store> {
         let directory = Directory::prepare(path)?;
         let (identity, scrubber) = (directory.identity()?, Scrubber::start(directory.clone())?);
-        Ok(Store { identity, directory, scrubber, machine, credentials })
+        Ok(Store { identity, directory, scrubber, machine, domain: None, credentials })
     }
 
     /// For a node that stands in for a machine. Its identity is its directory's name.
@@ -68,7 +69,12 @@ impl Store {
         directory.show_identity(&identity);
         let machine = Machine(format!("the stand-in at {}", path.display()));
         let scrubber = Scrubber::start(directory.clone())?;
-        Ok(Store { identity, directory, scrubber, machine, credentials })
+        Ok(Store { identity, directory, scrubber, machine, domain: None, credentials })
+    }
+
+    /// See [`Inventory::domain`].
+    pub fn in_domain(self, domain: Option<String>) -> Store {
+        Store { domain, ..self }
     }
 
     /// Removes a stand-in's store, once its daemon has ended. What cannot be removed is left.
@@ -124,8 +130,11 @@ impl Store {
                 session.send(&shelf(job).list().and_then(sample))
             }
             Request::Read { segment, offset, len } => {
-                let bytes = self.directory.read(segment, offset, len.min(PIECE_BYTES as u64));
-                session.send(&bytes.map(ByteBuf::from).map_err(Cause::from))
+                let bytes = self
+                    .directory
+                    .read(segment, offset, len.min(MOST_READ_BYTES))
+                    .map_err(Cause::from);
+                session.send(&bytes.as_deref().map(Bytes::new))
             }
             Request::Draft(segment) => {
                 let outcome = self.lend_draft(session, segment);
@@ -142,11 +151,7 @@ impl Store {
                 if let Err(Cause::Damaged | Cause::Disk(_)) = outcome {
                     self.scrubber.note_damaged(segment);
                 }
-                session.send(&outcome)?;
-                // Hanging up on unread credit would reset the connection, and lose the outcome.
-                loop {
-                    session.receive::<()>()?;
-                }
+                session.send(&outcome)
             }
         }
     }
@@ -177,6 +182,7 @@ impl Store {
         Ok(Inventory {
             identity: shelf.identity().unwrap_or_else(|| self.identity.clone()),
             machine: self.machine.clone(),
+            domain: self.domain.clone(),
             ledger: ledger.unwrap_or_default(),
             is_ledger_damaged: ledger.is_none(),
             is_copy: shelf.is_copy(),
@@ -219,7 +225,7 @@ impl Store {
         bulk::take_in(
             session,
             begun,
-            |(spool, _), piece| spool.append(piece).map(|()| spool.pace()),
+            |(spool, _), piece| spool.append(piece),
             |(spool, draft)| {
                 spool.finish()?;
                 shelf.publish(draft, segment, by, is_copy)?;

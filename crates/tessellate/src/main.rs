@@ -88,8 +88,8 @@ fn execute(command: Command) -> Result<u8> {
         Command::Resume(arguments) => return run::resume(*arguments),
         Command::Jobs(arguments) => return jobs::run(&arguments),
         Command::Remove { job } => run::remove(&find(Some(job), Wanted::Sole)?)?,
-        Command::Node { listen, key, store, machine } => {
-            serve(&listen, &key, store.as_deref(), machine)?
+        Command::Node { listen, key, store, machine, domain } => {
+            serve(&listen, &key, store.as_deref(), machine, domain)?
         }
         Command::Status { job, json } => show_status(job, json)?,
         Command::Top { job, once } => top::run(&find(job, Wanted::Running)?, once)?,
@@ -146,11 +146,18 @@ fn execute(command: Command) -> Result<u8> {
     Ok(0)
 }
 
-fn serve(address: &str, key: &Path, store: Option<&Path>, machine: Option<String>) -> Result<()> {
+fn serve(
+    address: &str,
+    key: &Path,
+    store: Option<&Path>,
+    machine: Option<String>,
+    domain: Option<String>,
+) -> Result<()> {
     let credentials = credentials(key_file::read(key)?);
     let open = |path: &Path| {
         let machine = machine.map(Machine).map_or_else(Machine::this, Ok)?;
         Store::open(path, machine, credentials.clone())
+            .map(|store| store.in_domain(domain))
             .with_context(|| format!("cannot use {} (choose another --store)", path.display()))
     };
     let store = store.map(open).transpose()?;

@@ -18,12 +18,21 @@ pub struct Segment {
 /// Who writes a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Author {
+    /// The first stripe of a node's part. It ends with the part's index.
     Node(NodeId),
     /// The origin, saving the files that the job wrote.
     Files,
     Manifest,
     /// The copy of the job's record that commit marks point to.
     Record,
+    /// A further stripe of a node's part, numbered from 1.
+    Stripe(NodeId, u16),
+}
+
+impl Author {
+    pub fn of_stripe(node: NodeId, stripe: u16) -> Author {
+        if stripe == 0 { Author::Node(node) } else { Author::Stripe(node, stripe) }
+    }
 }
 
 /// Some bytes in a segment. Whoever holds this can tell them from any others.
@@ -39,6 +48,7 @@ impl fmt::Display for Segment {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self.author {
             Author::Node(node) => write!(f, "{node}'s part")?,
+            Author::Stripe(node, stripe) => write!(f, "stripe {stripe} of {node}'s part")?,
             Author::Files => f.write_str("the files")?,
             Author::Manifest => f.write_str("the manifest")?,
             Author::Record => f.write_str("the record")?,

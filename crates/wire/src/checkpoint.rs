@@ -4,23 +4,23 @@
 //!
 //! | Step | Answer | Once all have answered |
 //! |---|---|---|
-//! | `Begin` | `Begun` | nothing from here to `Resume` has to wait for a disk |
+//! | `Begin` | `Begun` | the links are nearly empty |
 //! | `Stop` | `Stopped` | no thread runs, though some may be on their way to another node |
 //! | `Settle` | `Settled` | every thread has arrived, and every page has exactly one owner |
 //! | `Cut` | `Cut` | the moment is fixed |
-//! | `Resume` | `Saved`, much later | memory is on two machines |
+//! | `Save` | `Saved`, much later | memory is on two machines |
 //!
-//! `Resume` before `Cut` gives the round up, and is not answered. Saving starts with
-//! `Cut`, so leaving `Resume` out keeps the threads stopped. One round ends before the next begins.
+//! `Resume` lets the threads go on, and is not answered. It comes straight after `Save`, unless they are
+//! to stay stopped. Before `Cut` it gives the round up. One round ends before the next begins.
 //!
 //! A job is restored by `Shares` and `Load`, answered by `Loaded`, and then `Start`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Thread;
-use tessellate_store::{Catalog, Error as StoreError};
+use tessellate_store::{Catalog, Error as StoreError, Stripe};
 use tessellate_types::{Block, Checkpoint, NodeId, Region, Segment, Span, VectorState};
 
 /// With no more than this in flight on each link, a checkpoint's pause need not wait long for it.
@@ -33,25 +33,24 @@ pub const DISK_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
-    /// Opens a segment, and lets prefetches and large reads finish. No more are made until `Resume`.
-    Begin {
-        checkpoint: Checkpoint,
-        /// Each node whose store is left out, and the node whose store takes its first copy.
-        hosts: BTreeMap<NodeId, NodeId>,
-    },
+    /// Lets prefetches and large reads finish. No more are made until `Resume`.
+    Begin,
     /// With a patience, the answer may be `Busy`.
     Stop(Option<Duration>),
     /// How many threads all nodes together said that they have sent to this one.
     Settle {
         arrivals: u64,
     },
-    /// `replica` is the store that gets the second copy. `base` is the last checkpoint that was
-    /// committed in this epoch: if it is also the last that was cut, only changes are saved.
+    /// `base` is the last checkpoint that was committed in this epoch: if it is also the last that
+    /// was cut, only changes are saved.
     Cut {
-        replica: String,
-        /// The node beside that store. With a mirror, it may be this very one.
-        partner: NodeId,
+        checkpoint: Checkpoint,
         base: Option<Checkpoint>,
+    },
+    Save {
+        stripes: Vec<Stripe>,
+        /// The node beside the usual store for the second copy. With a mirror, it may be this very one.
+        partner: NodeId,
         /// Say so whenever saving has stood still for this long.
         patience: Duration,
     },
@@ -74,7 +73,8 @@ pub enum Progress {
     },
     Busy(Busy),
     Settled,
-    Cut(NodeImage),
+    /// With the bytes of the pages that are to be saved.
+    Cut(NodeImage, u64),
     Saved(Result<SavedPages, StoreError>),
     /// Also names the copies that turned out to be damaged, each with its store.
     Loaded(Result<BTreeSet<(Segment, String)>, String>),

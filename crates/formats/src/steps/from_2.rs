@@ -12,6 +12,8 @@ pub const STEPS: &[Step] = &[
     Add("Recipe", "script", || Zero),
     Add("Shortcuts", "visits", || variant("Auto", [])),
     Add("Venue", "spares", || Zero),
+    Edit("Index", index),
+    Add("Host", "domain", || Zero),
     // The origin.
     Remove("SavedFeed", &["acted_at"]),
     Add("SavedFile", "is_own", || Bool(false)),
@@ -23,6 +25,23 @@ pub const STEPS: &[Step] = &[
     Edit("Listing", |it| *it = it.take("names")),
     Edit("SavedDescription", listing),
 ];
+
+/// Each chunk had a block of its own.
+fn index(index: &mut Value) {
+    let block_of = |entry: &mut Value| {
+        let (extent, chunk) = (entry.at("0").clone(), entry.at("1"));
+        let (packing, mut block) = (chunk.take("packing"), chunk.take("block"));
+        chunk.add("extent", extent);
+        let slices = Value::List(vec![Value::List(vec![packing, block.at("len").clone()])]);
+        structure([
+            ("block", block),
+            ("slices", slices),
+            ("chunks", Value::List(vec![chunk.clone()])),
+        ])
+    };
+    let blocks = index.take("chunks").list().iter_mut().map(block_of).collect();
+    index.add("blocks", Value::List(blocks));
+}
 
 fn version(version: &mut Value) {
     let digest = match (version.take("hash").option(), version.take("is_provisional")) {

@@ -229,6 +229,12 @@ fn describe(variable: impl Fn(&str) -> Option<String>) -> Result<Venue> {
     Ok(Venue::new(Access::Srun, hosts, memory_bytes))
 }
 
+/// For a task of `srun`: the switch or block that its node is in, if the site has told Slurm.
+pub(crate) fn own_switch() -> Option<String> {
+    let address = env::var("SLURM_TOPOLOGY_ADDR").ok()?;
+    Some(address.strip_suffix(&env::var("SLURMD_NODENAME").ok()?)?.strip_suffix('.')?.into())
+}
+
 /// A node's name need not be in the DNS. If Slurm will not say more, we hope that it is.
 fn addresses(list: &str) -> BTreeMap<String, String> {
     let mut sinfo = Command::new("sinfo");

@@ -6,7 +6,7 @@ use std::{io, thread};
 
 use anyhow::Result;
 use tessellate_origin::{Sink, Source};
-use tessellate_store::{Reader, RemoteWriter};
+use tessellate_store::{Reader, Writer};
 use tessellate_types::{Author, Block, Checkpoint};
 
 use super::Scribe;
@@ -23,7 +23,7 @@ impl Source for Stored {
 struct Storing<'a> {
     scribe: &'a Scribe,
     checkpoint: Checkpoint,
-    writer: Option<RemoteWriter>,
+    writer: Option<Writer>,
     /// Is told how long a block has been waiting for the stores.
     gives_up: &'a dyn Fn(Duration) -> bool,
 }
@@ -68,7 +68,7 @@ impl Scribe {
     ) -> Result<T> {
         let mut sink = Storing { scribe: self, checkpoint, writer: None, gives_up };
         let saved = save(&mut sink)?;
-        sink.writer.map(RemoteWriter::finish).transpose()?;
+        sink.writer.map(Writer::finish).transpose()?;
         Ok(saved)
     }
 }

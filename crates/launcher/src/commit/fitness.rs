@@ -18,6 +18,7 @@ use super::Scribe;
 use super::mirrors::Mirrors;
 use super::roll_call::mend_ledger;
 use super::scribe::{addresses, of_store};
+use super::striping::Berth;
 use crate::pool::{Member, Name, is_mirror};
 use crate::{tell_user, warn_user};
 
@@ -101,6 +102,7 @@ impl Scribe {
         if !inventory.damaged.is_empty() && self.has_warned_of.insert(member.store.clone()) {
             warn_user(&format!("the store at {} has damaged segments", member.address));
         }
+        self.berths.insert(member.store.clone(), Berth::of(&inventory));
         self.disks.extend(inventory.disk);
         self.machines.insert(member.store.clone(), inventory.machine);
     }

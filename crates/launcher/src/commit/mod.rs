@@ -5,12 +5,15 @@ mod bulk;
 mod ending;
 mod fitness;
 mod landmark;
+mod layout;
 mod manifest;
 mod mirrors;
 mod opening;
+mod ring;
 mod roll_call;
 mod salvage;
 mod scribe;
+mod striping;
 mod witness;
 
 pub use bulk::Stored;

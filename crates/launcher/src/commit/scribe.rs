@@ -9,21 +9,25 @@ use std::{io, mem};
 use anyhow::{Error, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tessellate_checkpoint::try_in_parallel;
 use tessellate_protocol::commit::{Errand, Leader, Outcome, Saved, Setback, Shelf, Step};
 use tessellate_store::{
-    self as store, Catalog, Cause, Client, Inventory, Machine, RemoteWriter, Routine, Store,
-    at_each,
+    self as store, Catalog, Cause, Client, Inventory, Machine, Routine, Store, Writer, at_each,
 };
 use tessellate_sys::Disk;
 use tessellate_types::{Author, Block, Checkpoint, Epoch, Segment};
 
 use super::mirrors::Mirrors;
+use super::striping::Berth;
 use super::{Manifest, Stage, witness};
 use crate::pool::{LeftOut, Member, Name};
 use crate::record::{self, Deposed, JobRecord, Keeper, Standing};
 
 /// How long to wait for an answer that the job can do without.
 const GLANCE: Duration = Duration::from_secs(2);
+
+/// Enough to keep a disk busy. Each takes some of the link from the program.
+const COPIES_PER_STORE: usize = 4;
 
 /// See [`Member::store`].
 type Identity = String;
@@ -44,6 +48,7 @@ pub struct Scribe {
     pub(super) keeper: Arc<Keeper>,
     pub(super) leader: Leader<Identity, Block>,
     pub(super) machines: BTreeMap<Identity, Machine>,
+    pub(super) berths: BTreeMap<Identity, Berth>,
     pub(super) left_out: LeftOut,
     /// The members and mirrors that are left out now. It follows `left_out` only between tasks.
     pub(super) out: BTreeSet<Name>,
@@ -98,6 +103,7 @@ impl Scribe {
             keeper,
             leader,
             machines,
+            berths: BTreeMap::new(),
             left_out,
             out,
             unfit,
@@ -187,6 +193,7 @@ impl Scribe {
         let answer = |it: &Member| ask(it).filter(|_| !self.out.contains(&it.name));
         let answers = Vec::from_iter(mirrors.offered().map(answer));
         mirrors.choose(&answers);
+        self.berths.extend(answers.iter().flatten().map(|it| (it.identity.clone(), Berth::of(it))));
         self.disks.extend(answers.iter().flatten().filter_map(|it| it.disk.clone()));
         self.leader.use_mirrors(mirrors.chosen().map(|it| it.store.clone()).collect());
     }
@@ -205,45 +212,8 @@ impl Scribe {
         self.leader.has_doubts()
     }
 
-    /// The place of the member whose store takes this member's first copy.
-    pub fn first_for(&self, index: usize) -> usize {
-        if !self.is_left_out(&self.members[index]) {
-            return index;
-        }
-        // The next already takes the second copy that this one would have.
-        let others = Vec::from_iter(self.places_from(index));
-        others[(self.turn + 1) % others.len()]
-    }
-
-    /// Of the members whose stores are in use, of which there is at least one.
-    fn places_from(&self, index: usize) -> impl Iterator<Item = usize> {
-        let places = (index..self.members.len()).chain(0..index);
-        places.filter(|&place| !self.is_left_out(&self.members[place]))
-    }
-
-    /// The store for this member's second copy, after the place of the member that serves it.
-    pub fn replica_for(&self, index: usize) -> Option<(usize, &Member)> {
-        let machine = |place: usize| self.machines.get(&self.members[place].store);
-        let first = self.first_for(index);
-        let others =
-            Vec::from_iter(self.places_from(first).filter(|&it| machine(it) != machine(first)));
-        let other = match self.turn.checked_rem(others.len()) {
-            Some(turn) => (others[turn], &self.members[others[turn]]),
-            None => (
-                index,
-                self.borrowed
-                    .as_ref()
-                    .filter(|it| self.machines.get(&it.store) != machine(first))?,
-            ),
-        };
-        match &self.mirrors {
-            None => Some(other),
-            Some(mirrors) => mirrors.for_member(index, self.turn).map(|it| (it.0, &it.1)),
-        }
-    }
-
     /// Writes to two machines, or to one if that is all there is.
-    pub fn writer(&self, checkpoint: Checkpoint, author: Author) -> Result<RemoteWriter> {
+    pub fn writer(&self, checkpoint: Checkpoint, author: Author) -> Result<Writer> {
         self.writer_at(self.turn % self.members.len(), checkpoint, author)
     }
 
@@ -253,7 +223,7 @@ impl Scribe {
         first: usize,
         checkpoint: Checkpoint,
         author: Author,
-    ) -> Result<RemoteWriter> {
+    ) -> Result<Writer> {
         Ok(self.client.writer(checkpoint, author, addresses(self.pair(first)))?)
     }
 
@@ -426,28 +396,36 @@ impl Scribe {
             self.ask(self.reachable().cloned().collect(), Routine::List);
         self.sizes =
             inventories.iter().map(|(name, it)| (name.clone(), it.segments.clone())).collect();
+        self.berths.extend(inventories.iter().map(|(name, it)| (name.clone(), Berth::of(it))));
         self.formers.retain(|former| inventories.contains_key(&former.store));
-        let mut numbers = BTreeMap::new();
+        let (mut machines, mut domains, ring) = (BTreeMap::new(), BTreeMap::new(), self.ring());
         let shelf = |(name, inventory): (Identity, Inventory)| {
-            let next = numbers.len();
-            let machine = *numbers.entry(inventory.machine).or_insert(next);
-            let sound = inventory.segments.into_keys().filter(|it| !inventory.damaged.contains(it));
-            (name, Shelf { machine, segments: sound.collect() })
+            let (next, room_bytes) = (machines.len(), inventory.room_bytes());
+            let machine = *machines.entry(inventory.machine).or_insert(next);
+            let domain =
+                inventory.domain.map_or(machine, |it| *domains.entry(it).or_insert(machine));
+            let place = self.in_use().position(|member| member.store == name);
+            let position = place.map_or(0, |place| ring.position(place));
+            let mut segments = inventory.segments;
+            segments.retain(|segment, _| !inventory.damaged.contains(segment));
+            (name, Shelf { machine, segments, domain, position, room_bytes })
         };
         Outcome::Surveyed(inventories.into_iter().map(shelf).collect())
     }
 
-    /// Each store takes in one segment at a time.
+    /// All stores send at once, and each a few segments at a time.
     fn copy(&self, errands: &[Errand<Identity>]) -> Result<()> {
         let address = |name: &str| {
             &self.reachable().find(|it| it.store == name).expect("it was surveyed").address
         };
-        let targets = Vec::from_iter(errands.iter().map(|it| &it.to).collect::<BTreeSet<_>>());
-        let fill = |to: &str| {
-            let mut errands = errands.iter().filter(|errand| errand.to == to);
-            errands.try_for_each(|it| self.client.copy(it.segment, address(&it.from), address(to)))
+        let sources = Vec::from_iter(errands.iter().map(|it| &it.from).collect::<BTreeSet<_>>());
+        let send = |from: &str| {
+            let errands = Vec::from_iter(errands.iter().filter(|errand| errand.from == from));
+            try_in_parallel(COPIES_PER_STORE, &errands, |errand| {
+                self.client.copy(errand.segment, address(from), address(&errand.to))
+            })
         };
-        Ok(at_each(&targets, fill).into_iter().collect::<Result<(), _>>()?)
+        Ok(at_each(&sources, send).into_iter().collect::<Result<(), _>>()?)
     }
 
     /// The members' stores and the mirrors, but for those that are left out.

@@ -4,25 +4,25 @@
 //! [`Receipt`] once it has dealt with it, so a slow disk there holds the sender back as a slow link does.
 
 use std::marker::PhantomData;
+use std::time::Instant;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_bytes::{ByteBuf, Bytes};
+use serde_bytes::Bytes;
 
-use super::{Flow, Priority};
+use super::flow::Flow;
 use crate::{Error, Session};
 
-/// The length of each piece but the last.
-pub const PIECE_BYTES: usize = 1 << 20;
+/// So much stays in a core's cache while it is copied, sealed and sent.
+const PIECE_BYTES: usize = 256 << 10;
 
 /// The next bytes, or `None` after the last.
-pub type Piece = Option<ByteBuf>;
+type Piece<'a> = Option<&'a Bytes>;
 
 #[derive(Serialize, Deserialize)]
-pub enum Receipt<E> {
-    /// This many bytes in all.
-    Arrived(u64),
+enum Receipt<E> {
+    Arrived,
     /// The last word. Only a failure comes before the end.
     Over(Result<(), E>),
 }
@@ -31,44 +31,37 @@ pub enum Receipt<E> {
 pub struct Stream<E> {
     session: Session,
     flow: Flow,
-    piece: Vec<u8>,
+    frame: Vec<u8>,
     failure: PhantomData<E>,
 }
 
 impl<E: DeserializeOwned + From<Error>> Stream<E> {
     /// The other end of `session` must be in [`take_in`].
-    pub fn new(session: Session, priority: Priority) -> Stream<E> {
-        Stream { session, flow: Flow::new(priority), piece: Vec::new(), failure: PhantomData }
+    pub fn new(session: Session) -> Stream<E> {
+        Stream { session, flow: Flow::new(), frame: Vec::new(), failure: PhantomData }
     }
 
-    pub fn flow(&self) -> &Flow {
-        &self.flow
-    }
-
-    /// Waits for credit whenever a piece is full.
-    pub fn write(&mut self, mut bytes: &[u8]) -> Result<(), E> {
-        while !bytes.is_empty() {
-            let (fits, rest) = bytes.split_at(bytes.len().min(PIECE_BYTES - self.piece.len()));
-            self.piece.extend_from_slice(fits);
-            bytes = rest;
-            if self.piece.len() == PIECE_BYTES {
-                self.send_piece()?;
+    /// Sends them at once, waiting for credit as it goes.
+    pub fn write(&mut self, bytes: &[u8]) -> Result<(), E> {
+        for piece in bytes.chunks(PIECE_BYTES) {
+            // So a failure is heard of at once.
+            while has_news(&self.session) || !self.flow.has_credit() {
+                self.await_receipt()?;
             }
+            self.flow.on_sent(piece.len() as u64, Instant::now());
+            self.session.send_through(&mut self.frame, &Some(Bytes::new(piece)))?;
         }
         Ok(())
     }
 
-    /// Sends what is left, and says that no more will come.
-    pub fn end(&mut self) -> Result<(), E> {
-        if !self.piece.is_empty() {
-            self.send_piece()?;
-        }
-        Ok(self.session.send(&Piece::None)?)
+    /// Straight after a write: whether the link or the receiver is slower than the sender.
+    pub fn is_behind(&self) -> bool {
+        self.flow.is_behind(Instant::now())
     }
 
-    /// Waits until another piece has arrived.
-    pub fn await_receipt(&mut self) -> Result<(), E> {
-        next_receipt(&mut self.session).map(|total| self.flow.note_arrived(total))
+    /// Says that no more will come.
+    pub fn end(&mut self) -> Result<(), E> {
+        Ok(self.session.send(&Piece::None)?)
     }
 
     /// After [`Stream::end`]: waits for the receiver's last word.
@@ -80,28 +73,18 @@ impl<E: DeserializeOwned + From<Error>> Stream<E> {
         }
     }
 
-    fn send_piece(&mut self) -> Result<(), E> {
-        // So a failure is heard of at once.
-        while has_news(&self.session) {
-            self.await_receipt()?;
+    fn await_receipt(&mut self) -> Result<(), E> {
+        match self.session.receive()? {
+            Receipt::Arrived => self.flow.on_receipt(Instant::now()),
+            Receipt::Over(Err(failure)) => return Err(failure),
+            Receipt::Over(Ok(())) => return Err(Error::Malformed.into()),
         }
-        self.flow.admit(self.piece.len() as u64, || next_receipt::<E>(&mut self.session))?;
-        self.session.send(&Some(Bytes::new(&self.piece)))?;
-        self.piece.clear();
         Ok(())
     }
 }
 
-fn next_receipt<E: DeserializeOwned + From<Error>>(session: &mut Session) -> Result<u64, E> {
-    match session.receive()? {
-        Receipt::Arrived(total) => Ok(total),
-        Receipt::Over(Err(failure)) => Err(failure),
-        Receipt::Over(Ok(())) => Err(Error::Malformed.into()),
-    }
-}
-
 /// Whether the other end has begun to say something, or has hung up.
-pub fn has_news(session: &Session) -> bool {
+fn has_news(session: &Session) -> bool {
     poll(&mut [PollFd::new(session, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
 }
 
@@ -109,22 +92,21 @@ pub fn has_news(session: &Session) -> bool {
 /// The sender hears how those went. After a failure the session is of no more use.
 pub fn take_in<S, E: Serialize>(
     session: &mut Session,
-    sink: S,
-    take: impl Fn(&S, &[u8]) -> Result<(), E>,
+    mut sink: S,
+    take: impl Fn(&mut S, &[u8]) -> Result<(), E>,
     finish: impl FnOnce(S) -> Result<(), E>,
 ) -> Result<(), Error> {
-    let mut total = 0;
-    while let Some(piece) = session.receive::<Piece>()? {
-        if let Err(failure) = take(&sink, &piece) {
+    let mut frame = Vec::new();
+    while let Some(piece) = session.receive_into::<Piece>(&mut frame)? {
+        if let Err(failure) = take(&mut sink, piece) {
             drop(sink);
             session.send(&Receipt::Over(Err(failure)))?;
             // Hanging up on unread pieces would reset the connection, and lose the reason.
             loop {
-                session.receive::<Piece>()?;
+                session.receive_into::<Piece>(&mut frame)?;
             }
         }
-        total += piece.len() as u64;
-        session.send(&Receipt::<E>::Arrived(total))?;
+        session.send(&Receipt::<E>::Arrived)?;
     }
     session.send(&Receipt::Over(finish(sink)))
 }

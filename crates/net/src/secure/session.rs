@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use rustix::io::retry_on_intr;
 use rustix::net::{SendFlags, sockopt};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::frame::{self, Cipher};
 use super::handshake::{Ciphers, GREETING_BYTES, Greeting, Offer, begins_greeting};
@@ -64,18 +64,37 @@ impl Session {
     }
 
     pub fn send(&mut self, message: &impl Serialize) -> Result<(), Error> {
-        let mut buffer = Vec::new();
-        self.sealer.seal(frame::append(&mut buffer, message));
-        send_all(&self.socket, &buffer)
+        self.send_through(&mut Vec::new(), message)
+    }
+
+    /// The same, with a `buffer` that is used again and again.
+    pub(crate) fn send_through(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        message: &impl Serialize,
+    ) -> Result<(), Error> {
+        buffer.clear();
+        self.sealer.seal(frame::append(buffer, message));
+        send_all(&self.socket, buffer)
     }
 
     /// Reads one frame and not a byte more, so the socket can change hands afterwards.
     pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
-        let mut buffer = vec![0; frame::LENGTH_BYTES];
-        self.socket.read_exact(&mut buffer)?;
-        buffer.resize(frame::size(&buffer)?.expect("the length was read"), 0);
-        self.socket.read_exact(&mut buffer[frame::LENGTH_BYTES..])?;
-        decode(self.opener.open(&mut buffer)?.1)
+        self.receive_into(&mut Vec::new())
+    }
+
+    /// The same, for a message that may borrow from `buffer`.
+    pub fn receive_into<'a, T: Deserialize<'a>>(
+        &mut self,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<T, Error> {
+        let mut length = [0; frame::LENGTH_BYTES];
+        self.socket.read_exact(&mut length)?;
+        let size = frame::size(&length)?.expect("the length was read");
+        buffer.resize(size.max(buffer.len()), 0);
+        buffer[..length.len()].copy_from_slice(&length);
+        self.socket.read_exact(&mut buffer[length.len()..size])?;
+        decode(self.opener.open(&mut buffer[..size])?.1)
     }
 
     /// Bounds each later wait for bytes, or for room to send them.

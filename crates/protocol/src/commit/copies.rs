@@ -7,11 +7,17 @@ use tessellate_types::Segment;
 use super::{Roll, Setback};
 
 /// What a store said that it has. Nothing else about its disk is believed.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Shelf {
     /// The same for stores that fail as one.
     pub machine: usize,
-    pub segments: BTreeSet<Segment>,
+    /// With the size of each.
+    pub segments: BTreeMap<Segment, u64>,
+    /// The rest only guide the choice among machines. This is the same for stores that may fail together.
+    pub domain: usize,
+    /// On a ring of the members, where neighbours may fail together too.
+    pub position: usize,
+    pub room_bytes: u64,
 }
 
 pub type Shelves<Store> = BTreeMap<Store, Shelf>;
@@ -36,22 +42,30 @@ pub(super) fn errands<Store: Ord + Clone>(
     shelves: &Shelves<Store>,
 ) -> Result<Vec<Errand<Store>>, Setback> {
     let wanted = machines(members, shelves).min(2);
+    // The bytes that each is to be sent, and the segments that it will then have.
     let mut load: BTreeMap<_, _> = (members.iter())
-        .filter_map(|member| Some((member, shelves.get(member)?.segments.len())))
+        .filter_map(|member| Some((member, (0, shelves.get(member)?.segments.len()))))
         .collect();
     let mut errands = Vec::new();
     for &segment in needs {
-        let holders = shelves.iter().filter(|(_, shelf)| shelf.segments.contains(&segment));
+        let holders = shelves.iter().filter(|(_, shelf)| shelf.segments.contains_key(&segment));
         let (inside, outside): (Vec<_>, Vec<_>) =
             holders.map(|(store, _)| store).partition(|store| members.contains(store));
         let &from = inside.first().or(outside.first()).ok_or(Setback::NoCopy(segment))?;
         let mut covered: BTreeSet<_> = inside.iter().map(|store| shelves[store].machine).collect();
+        let (bytes, mut other) = (shelves[from].segments[&segment], &shelves[from]);
         while covered.len() < wanted {
             let elsewhere =
                 load.iter_mut().filter(|(to, _)| !covered.contains(&shelves[to].machine));
-            let (&to, load) = elsewhere.min_by_key(|(_, load)| **load).expect("a machine is left");
-            *load += 1;
-            covered.insert(shelves[to].machine);
+            let drawbacks = |(to, load): &(&&Store, &mut (u64, usize))| {
+                let (shelf, ring) = (&shelves[to], members.len());
+                let apart = shelf.position.abs_diff(other.position);
+                let is_near = 3 * apart.min(ring.saturating_sub(apart)) < ring;
+                (shelf.room_bytes < load.0 + bytes, shelf.domain == other.domain, is_near, **load)
+            };
+            let (&to, load) = elsewhere.min_by_key(drawbacks).expect("a machine is left");
+            (*load, other) = ((load.0 + bytes, load.1 + 1), &shelves[to]);
+            covered.insert(other.machine);
             errands.push(Errand { segment, from: from.clone(), to: to.clone() });
         }
     }
@@ -74,7 +88,14 @@ mod tests {
     /// Each store's name, its machine and whether it has the segment.
     fn targets(members: &str, stores: &[(char, usize, bool)]) -> Result<String, Setback> {
         let shelf = |&(name, machine, has): &(char, usize, bool)| {
-            (name, Shelf { machine, segments: has.then_some(PART).into_iter().collect() })
+            (
+                name,
+                Shelf {
+                    machine,
+                    segments: has.then_some((PART, 0)).into_iter().collect(),
+                    ..Shelf::default()
+                },
+            )
         };
         let shelves = stores.iter().map(shelf).collect();
         let errands = errands(&[PART].into(), &members.chars().collect(), &shelves)?;
@@ -88,6 +109,24 @@ mod tests {
             "c"
         );
         assert_eq!(targets("abc", &[('a', 0, true), ('b', 0, false), ('c', 1, true)]).unwrap(), "");
+    }
+
+    #[test]
+    fn copies_are_spread_over_distant_stores_that_have_room() {
+        let segment = |number| Segment { checkpoint: Checkpoint(number), ..PART };
+        let (needs, members) = (BTreeSet::from([1, 2, 3].map(segment)), (0..12).collect());
+        let shelf = |it| Shelf {
+            machine: it,
+            domain: it,
+            position: it,
+            room_bytes: 99,
+            ..Shelf::default()
+        };
+        let mut shelves = Vec::from_iter((0..12).map(shelf));
+        shelves[0].segments = needs.iter().map(|&it| (it, 10)).collect();
+        (shelves[4].room_bytes, shelves[6].domain) = (9, 0);
+        let errands = errands(&needs, &members, &shelves.into_iter().enumerate().collect());
+        assert_eq!(Vec::from_iter(errands.unwrap().iter().map(|it| it.to)), [5, 7, 8]);
     }
 
     #[test]

@@ -3,7 +3,6 @@
 mod copy;
 mod reader;
 mod relay;
-mod upload;
 mod writer;
 
 use std::collections::BTreeSet;
@@ -17,8 +16,7 @@ use tessellate_types::{Author, Block, Checkpoint, Epoch, JobId, Segment};
 
 pub use reader::{Catalog, Reader};
 pub use relay::{Relay, Routine, Successes};
-pub use upload::{RemoteWriter, Upload, upload};
-pub use writer::{Home, Writer};
+pub use writer::{Home, Lag, Stripe, Writer, upload};
 
 use crate::request::{Answer, Request, TRANSFER_PATIENCE};
 use crate::{Cause, Error, Inventory};
@@ -130,8 +128,8 @@ impl Client {
         checkpoint: Checkpoint,
         author: Author,
         stores: impl IntoIterator<Item = &'a str>,
-    ) -> Result<RemoteWriter, Error> {
-        RemoteWriter::begin(self, self.segment(checkpoint, author), stores)
+    ) -> Result<Writer, Error> {
+        Writer::begin(self, self.segment(checkpoint, author), stores, None)
     }
 
     /// Whether its daemon takes a connection, whatever the state of its disk.

@@ -62,7 +62,7 @@ impl DiskThread {
     fn start(path: PathBuf) -> Answer<DiskThread> {
         let ((asked, blocks), (answer, answers)) = (mpsc::channel::<Block>(), mpsc::channel());
         let directory = Directory(path);
-        let read = move |it: Block| Ok(directory.read(it.segment, it.offset, it.len)?);
+        let read = move |it: Block| Ok(directory.read(it.segment, it.offset, it.len)?.into());
         let serve = move || blocks.into_iter().try_for_each(|it| answer.send(read(it)).ok());
         let started = thread::Builder::new().name("store-read".into()).spawn(serve);
         started.map_err(|error| Cause::Unreachable(format!("cannot start a thread: {error}")))?;

@@ -1,18 +1,15 @@
-//! Writes a worker's segment: on its own machine's disk, or at another store if that is left out.
+//! Writes all copies of a segment at once: straight to this machine's own disk, and over a stream to any other.
 
 use std::ffi::OsString;
 use std::path::PathBuf;
-use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tessellate_net::Session;
-use tessellate_net::bulk::{Burst, Priority};
+use tessellate_net::bulk::Stream;
 use tessellate_sys::ours;
 use tessellate_types::{Author, Block, Checkpoint, NodeId, Segment};
 
-use super::{Catalog, Client, Reader, RemoteWriter, answer, ask, wait_up_to};
+use super::{Catalog, Client, Reader, answer, ask, wait_up_to};
 use crate::disk::{Directory, Spool, format};
 use crate::request::{Answer, Request, TRANSFER_PATIENCE};
 use crate::{Cause, Error, unless_stuck};
@@ -29,144 +26,163 @@ pub struct Home {
 }
 
 impl Home {
-    /// Begins this node's segment. It waits for the daemon, so call it before threads are stopped.
-    pub fn writer(&self, checkpoint: Checkpoint) -> Result<Writer, Error> {
-        self.writer_at(self.node, checkpoint)
-    }
-
-    /// The same, with the first copy in the store of `host`.
-    pub fn writer_at(&self, host: NodeId, checkpoint: Checkpoint) -> Result<Writer, Error> {
-        let segment = self.client.segment(checkpoint, Author::Node(self.node));
-        let (client, store) = (self.client.clone(), self.stores[host.index()].clone());
-        let draft = match host == self.node {
-            true => Draft::borrow(&client, &store, segment).map_err(|cause| cause.at(&store))?,
-            false => {
-                let upload = RemoteWriter::begin(&client, segment, [&*store])?;
-                Draft::Elsewhere(Mutex::new(Some(upload)))
-            }
-        };
-        let (published, is_abandoned) = Default::default();
-        Ok(Writer { client, store, segment, draft, published, is_abandoned })
+    /// Begins one stripe of this node's part, at each of `stores`.
+    pub fn writer<'a>(
+        &self,
+        checkpoint: Checkpoint,
+        stripe: u16,
+        stores: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Writer, Error> {
+        let segment = self.client.segment(checkpoint, Author::of_stripe(self.node, stripe));
+        Writer::begin(&self.client, segment, stores, Some(self.store()))
     }
 
     pub fn reader(&self, catalog: Catalog) -> Reader {
-        let store = self.stores[self.node.index()].clone();
-        let own = self.directory.clone().map(|path| (store, Directory(path)));
+        let own = self.directory.clone().map(|path| (self.store().into(), Directory(path)));
         Reader::with_own_store(self.client.clone(), catalog, own)
     }
+
+    pub fn store(&self) -> &str {
+        &self.stores[self.node.index()]
+    }
+}
+
+/// One of the segments that a node writes at the same time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stripe {
+    pub stores: [String; 2],
+    /// It takes no more blocks once it has pages of this many bytes. Together, a node's stripes take them all.
+    pub bytes: u64,
 }
 
 /// If it is dropped before it is finished, or its process dies, nothing is left behind.
 pub struct Writer {
-    client: Client,
-    /// It takes the first copy.
-    store: String,
     segment: Segment,
-    draft: Draft,
-    published: OnceLock<Result<(), Error>>,
-    is_abandoned: AtomicBool,
+    drafts: Vec<(String, Draft)>,
+    position: u64,
+    /// Once a write has failed, the segment can never be whole.
+    health: Result<(), Error>,
 }
 
-enum Draft {
-    /// The daemon keeps it while the `loan` is open.
-    Here {
-        spool: Spool,
-        loan: Mutex<Option<Session>>,
-    },
-    Elsewhere(Mutex<Option<RemoteWriter>>),
-}
-
-impl Draft {
-    fn borrow(client: &Client, store: &str, segment: Segment) -> Answer<Draft> {
-        let mut session = client.dial(store)?;
-        let path: OsString = ask(&mut session, &Request::Draft(segment))?;
-        wait_up_to(&session, TRANSFER_PATIENCE)?;
-        let begin = move || -> Answer<Draft> {
-            let spool = Spool::new(ours::open_to_write(path.as_ref())?)?;
-            spool.append(format::SEGMENT_MAGIC)?;
-            Ok(Draft::Here { spool, loan: Mutex::new(Some(session)) })
-        };
-        unless_stuck(client.patience, begin).map_err(|_| Cause::Silent)?
-    }
+/// Which of a writer's destinations are slower than its caller.
+#[derive(Clone, Copy, Default)]
+pub struct Lag {
+    pub own_disk: bool,
+    /// The link, or the disk at its far end.
+    pub stream: bool,
 }
 
 impl Writer {
+    pub(super) fn begin<'a>(
+        client: &Client,
+        segment: Segment,
+        stores: impl IntoIterator<Item = &'a str>,
+        own: Option<&str>,
+    ) -> Result<Writer, Error> {
+        let begin = |store: &str| {
+            let draft = match own == Some(store) {
+                true => Draft::borrow(client, store, segment),
+                false => upload(client, store, segment, false).map(Draft::Elsewhere),
+            };
+            draft.map(|draft| (store.into(), draft)).map_err(|cause| cause.at(store))
+        };
+        let drafts = stores.into_iter().map(begin).collect::<Result<_, _>>()?;
+        let mut writer = Writer { segment, drafts, position: 0, health: Ok(()) };
+        writer.write(format::SEGMENT_MAGIC)?;
+        Ok(writer)
+    }
+
     pub fn segment(&self) -> Segment {
         self.segment
     }
 
-    /// Hashes `data` and copies it to the page cache without waiting for the disk, or else sends it.
-    /// After one failure, every later call fails.
-    pub fn append(&self, data: &[u8]) -> Result<Block, Error> {
-        match &self.draft {
-            Draft::Here { spool, .. } => {
-                let position = spool.reserve(format::LABEL_BYTES + data.len());
-                let (label, block) = format::label(self.segment, position, data);
-                let written = spool.write_at(position, &label);
-                let written = written.and(spool.write_at(block.offset, data));
-                written.map(|()| block).map_err(|cause| cause.at(&self.store))
-            }
-            Draft::Elsewhere(upload) => {
-                upload.lock().as_mut().expect("a finished segment was written to").append(data)
-            }
-        }
+    /// A block may be of any size. This waits while a disk or a link is far behind. After one
+    /// failure, every later call fails.
+    pub fn append(&mut self, data: &[u8]) -> Result<Block, Error> {
+        let (label, block) = format::label(self.segment, self.position, data);
+        self.write(&label)?;
+        // Neither store is idle for long while the other takes its turn.
+        data.chunks(crate::Buffer::BYTES).try_for_each(|bytes| self.write(bytes))?;
+        Ok(block)
     }
 
-    /// Waits while the disk is far behind. Whoever writes in bulk calls this between blocks, holding
-    /// no lock, and so keeps the page cache small.
-    pub fn pace(&self) {
-        if let Draft::Here { spool, .. } = &self.draft {
-            spool.pace();
-        }
+    /// Ask straight after an append.
+    pub fn lag(&self) -> Lag {
+        let mut lag = Lag::default();
+        self.drafts.iter().for_each(|(_, draft)| match draft {
+            Draft::Here { spool, .. } => lag.own_disk |= spool.is_behind(),
+            Draft::Elsewhere(upload) => lag.stream |= upload.is_behind(),
+        });
+        lag
     }
 
-    /// Ends all pacing, and the second copy after its present burst. Returns the error to report.
-    pub fn abandon(&self) -> Error {
-        self.is_abandoned.store(true, Relaxed);
-        if let Draft::Here { spool, .. } = &self.draft {
-            spool.abandon();
-        }
-        Cause::Abandoned.at(&self.store)
+    /// Returns once every store has synced it. After a failure some may have it, to be collected.
+    pub fn finish(mut self) -> Result<(), Error> {
+        self.write(&format::END)?;
+        self.each(|draft| match draft {
+            Draft::Here { .. } => Ok(()),
+            Draft::Elsewhere(upload) => upload.end(),
+        })?;
+        let mut drafts = self.drafts.into_iter();
+        drafts.try_for_each(|(store, draft)| draft.publish().map_err(|cause| cause.at(&store)))
     }
 
-    /// Returns once the first store and `replica` have both synced the segment. If the error names
-    /// the replica, it can be called again with another. Nothing may be appended meanwhile or later.
-    pub fn finish(&self, replica: &str) -> Result<(), Error> {
-        self.finish_with(&Priority::Demand, replica, drop)
-    }
-
-    /// The same, with a priority for the second copy. Nothing is sent until `on_burst` returns.
-    pub fn finish_with(
-        &self,
-        priority: &Priority,
-        replica: &str,
-        on_burst: impl Fn(Burst),
-    ) -> Result<(), Error> {
-        let goes_on = || match self.is_abandoned.load(Relaxed) {
-            true => Err(Cause::Abandoned.at(&self.store)),
-            false => Ok(()),
-        };
-        self.published.get_or_init(|| self.publish()).clone()?;
-        goes_on()?;
-        self.client.copy_with(priority, self.segment, [&self.store, replica], |burst| {
-            on_burst(burst);
-            goes_on()
+    fn write(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        self.position += bytes.len() as u64;
+        self.each(|draft| match draft {
+            Draft::Here { spool, .. } => spool.append(bytes),
+            Draft::Elsewhere(upload) => upload.write(bytes),
         })
     }
 
-    fn publish(&self) -> Result<(), Error> {
-        let publish = |spool: &Spool, mut session: Session| {
-            spool.append(&format::END)?;
-            spool.finish()?;
-            session.send(&())?;
-            answer(&mut session)
+    fn each(&mut self, step: impl Fn(&mut Draft) -> Answer<()>) -> Result<(), Error> {
+        self.health.clone()?;
+        let mut drafts = self.drafts.iter_mut();
+        self.health = drafts.try_for_each(|(store, it)| step(it).map_err(|cause| cause.at(store)));
+        self.health.clone()
+    }
+}
+
+/// One copy on its way.
+enum Draft {
+    /// The daemon keeps it while the `loan` is open.
+    Here {
+        spool: Spool,
+        loan: Session,
+    },
+    Elsewhere(Upload),
+}
+
+impl Draft {
+    fn borrow(client: &Client, store: &str, segment: Segment) -> Answer<Draft> {
+        let mut loan = client.dial(store)?;
+        let path: OsString = ask(&mut loan, &Request::Draft(segment))?;
+        wait_up_to(&loan, TRANSFER_PATIENCE)?;
+        let begin = move || -> Answer<Draft> {
+            Ok(Draft::Here { spool: Spool::new(ours::open_to_write(path.as_ref())?)?, loan })
         };
-        match &self.draft {
-            Draft::Here { spool, loan } => {
-                let session = loan.lock().take().expect("it is taken once");
-                publish(spool, session).map_err(|cause| cause.at(&self.store))
+        unless_stuck(client.patience, begin).map_err(|_| Cause::Silent)?
+    }
+
+    fn publish(self) -> Answer<()> {
+        match self {
+            Draft::Here { spool, mut loan } => {
+                spool.finish()?;
+                loan.send(&())?;
+                answer(&mut loan)
             }
-            Draft::Elsewhere(upload) => upload.lock().take().expect("it is taken once").finish(),
+            Draft::Elsewhere(mut upload) => upload.confirm(),
         }
     }
+}
+
+/// A segment on its way to one store, which confirms once it has synced it. If this is dropped
+/// early, the store keeps nothing.
+type Upload = Stream<Cause>;
+
+pub fn upload(client: &Client, store: &str, segment: Segment, is_copy: bool) -> Answer<Upload> {
+    let mut session = client.dial(store)?;
+    ask::<()>(&mut session, &Request::Put { segment, by: client.epoch, is_copy })?;
+    wait_up_to(&session, client.transfer_patience)?;
+    Ok(Stream::new(session))
 }

@@ -19,20 +19,19 @@ pub mod format;
 mod job;
 mod names;
 mod spool;
+mod uncached;
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, Write};
-use std::num::NonZeroU64;
-use std::os::unix::fs::FileExt;
+use std::io::{self, Read, Write};
 use std::path::{self, Path, PathBuf};
 
-use rustix::fs::{Advice, fadvise};
 use tempfile::NamedTempFile;
 use tessellate_sys::ours;
 use tessellate_types::{JobId, Segment};
 
 pub use job::JobShelf;
-pub use spool::Spool;
+pub use spool::{Spool, margin_bytes};
+pub use uncached::{Fetched, Uncached};
 
 const DRAFTS: &str = "drafts";
 const IDENTITY: &str = "identity";
@@ -71,7 +70,7 @@ impl Directory {
     pub fn backlog_bytes(&self) -> u64 {
         let drafts = fs::read_dir(self.0.join(DRAFTS)).into_iter().flatten().flatten();
         let sizes = drafts.filter_map(|draft| Some(draft.metadata().ok()?.len()));
-        sizes.map(|size| size.min(spool::UNSYNCED_LIMIT_BYTES)).sum()
+        sizes.map(|size| size.min(spool::SYNC_EVERY_BYTES)).sum()
     }
 
     /// All that it holds. It may just have been copied back from a backup, and we will vouch for it.
@@ -165,11 +164,10 @@ impl Directory {
         ours::open(&self.job(segment.job).path_of(segment))
     }
 
-    pub fn read(&self, segment: Segment, offset: u64, len: u64) -> io::Result<Vec<u8>> {
-        let file = self.open(segment)?;
-        let mut bytes = vec![0; len as usize];
-        file.read_exact_at(&mut bytes, offset)?;
-        Ok(bytes)
+    pub fn read(&self, segment: Segment, offset: u64, len: u64) -> io::Result<Fetched> {
+        let mut bytes = Fetched::default();
+        bytes.read(&self.open(segment)?, offset, len as usize)?;
+        (bytes.len() as u64 == len).then_some(bytes).ok_or(io::ErrorKind::UnexpectedEof.into())
     }
 }
 
@@ -182,14 +180,6 @@ fn read(path: &Path) -> io::Result<Vec<u8>> {
 /// One that is damaged is as good as another: the store then counts as a new one.
 fn read_identity(directory: &Path) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&read(&directory.join(IDENTITY))?).trim().into())
-}
-
-/// Drops what has been read from the page cache.
-pub fn uncache_behind(mut file: &File) {
-    if let Some(read) = file.stream_position().ok().and_then(NonZeroU64::new) {
-        // It is only advice.
-        let _ = fadvise(file, 0, Some(read), Advice::DontNeed);
-    }
 }
 
 #[cfg(test)]

@@ -1,10 +1,11 @@
-//! Segments' file names, such as `0-12-node3`.
+//! Segments' file names, such as `0-12-node3` and `0-12-node3.1`.
 
 use tessellate_types::{Author, Checkpoint, Epoch, JobId, NodeId, Segment};
 
 pub fn of(Segment { epoch, checkpoint, author, .. }: Segment) -> String {
     let author = match author {
         Author::Node(node) => &format!("node{}", node.0),
+        Author::Stripe(node, stripe) => &format!("node{}.{stripe}", node.0),
         Author::Files => "files",
         Author::Manifest => "manifest",
         Author::Record => "record",
@@ -20,7 +21,13 @@ pub fn parse(job: JobId, name: &str) -> Option<Segment> {
         "files" => Author::Files,
         "manifest" => Author::Manifest,
         "record" => Author::Record,
-        node => Author::Node(NodeId(node.strip_prefix("node")?.parse().ok()?)),
+        name => {
+            let (node, stripe) = name.split_once('.').unwrap_or((name, "0"));
+            Author::of_stripe(
+                NodeId(node.strip_prefix("node")?.parse().ok()?),
+                stripe.parse().ok()?,
+            )
+        }
     };
-    Some(Segment { job, epoch, checkpoint, author })
+    Some(Segment { job, epoch, checkpoint, author }).filter(|&it| of(it) == name)
 }

@@ -1,163 +1,128 @@
-//! A large file that is written through the page cache without filling it.
+//! A file that is written from start to end, and past the page cache if it is large.
 //!
-//! Left alone, the kernel lets gigabytes of dirty pages build up, and then stalls whoever writes or
-//! syncs. Here a thread follows the writers: it syncs what they wrote and drops it from the cache.
+//! The cache costs far more CPU time than the rest of a checkpoint, and takes the program's memory. So
+//! bytes are gathered in a few [`Buffer`]s, and a thread writes each straight to the disk. That thread is
+//! left behind if the disk sticks.
 
 use std::fs::File;
-use std::io;
-use std::num::NonZeroU64;
-use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::io::{self, Write};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
-use parking_lot::{Condvar, Mutex};
-use rustix::fs::{Advice, fadvise, fstatvfs};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl, fstatvfs};
 
-use crate::Cause;
+use crate::{Buffer, Cause};
 
-const SYNC_EVERY_BYTES: u64 = 16 << 20;
-/// Where [`Spool::pace`] starts to wait.
-pub const UNSYNCED_LIMIT_BYTES: u64 = 128 << 20;
-/// The end of the file stays cached, or the next write would have to read half a page back.
-const CACHED_TAIL_BYTES: u64 = 2 << 20;
+const BUFFERS: usize = 4;
+/// A disk's own cache may be large, and the last sync must not take long.
+pub const SYNC_EVERY_BYTES: u64 = 64 << 20;
 
-/// How often the disk's room is looked at. So a small segment, which a recovery needs, may use the last.
-const LOOK_EVERY_BYTES: u64 = 1 << 20;
-/// Of a small disk, one part in 32 is left free.
-const MOST_LEFT_FREE_BYTES: u64 = 256 << 20;
+/// A shorter write does not look at the disk's room. So a small segment, which a recovery needs, may use the last.
+const SMALL_BYTES: u64 = 1 << 20;
 
-pub struct Spool(Arc<Shared>);
-
-struct Shared {
-    file: File,
-    state: Mutex<State>,
-    changed: Condvar,
+/// What a store leaves free on a disk of this size, which may also hold the program's own files and the job's record.
+pub fn margin_bytes(disk_bytes: u64) -> u64 {
+    (disk_bytes / 32).min(256 << 20)
 }
 
-#[derive(Default)]
-struct State {
-    reserved: u64,
-    written: u64,
-    synced: u64,
-    /// The first one. The kernel reports a failed write-back only once, and a failed write leaves
-    /// a hole.
-    failure: Option<Cause>,
-    closing: bool,
-    is_abandoned: bool,
+/// After a failure it must be dropped.
+pub struct Spool {
+    filling: Buffer,
+    spare: Vec<Buffer>,
+    /// The last is the one that is not full.
+    to_disk: Sender<Buffer>,
+    written: Receiver<io::Result<Buffer>>,
+    /// How many buffers are with the thread.
+    pending: usize,
 }
 
 impl Spool {
     pub fn new(file: File) -> io::Result<Spool> {
-        let shared = Arc::new(Shared { file, state: Mutex::default(), changed: Condvar::new() });
-        let follower = shared.clone();
-        thread::Builder::new().name("store-sync".into()).spawn(move || follower.follow())?;
-        Ok(Spool(shared))
-    }
-
-    /// Returns the position of `len` bytes, which the caller must then write.
-    pub fn reserve(&self, len: usize) -> u64 {
-        let mut state = self.0.state.lock();
-        assert!(!state.closing, "a finished segment was written to");
-        state.reserved += len as u64;
-        state.reserved - len as u64
-    }
-
-    pub fn write_at(&self, position: u64, bytes: &[u8]) -> Result<(), Cause> {
-        let end = position + bytes.len() as u64;
-        let outcome = match position / LOOK_EVERY_BYTES < end / LOOK_EVERY_BYTES && self.is_tight()
-        {
-            true => Err(io::ErrorKind::StorageFull.into()),
-            false => self.0.file.write_all_at(bytes, position),
-        };
-        let mut state = self.0.state.lock();
-        state.note(outcome);
-        state.written += bytes.len() as u64;
-        if state.is_sync_due() {
-            self.0.changed.notify_all();
-        }
-        state.health()
-    }
-
-    /// The disk may also hold the program's own files, and the job's record.
-    fn is_tight(&self) -> bool {
-        fstatvfs(&self.0.file).is_ok_and(|disk| {
-            let margin = (disk.f_blocks * disk.f_frsize / 32).min(MOST_LEFT_FREE_BYTES);
-            disk.f_bavail * disk.f_frsize < margin
-        })
-    }
-
-    pub fn append(&self, bytes: &[u8]) -> Result<(), Cause> {
-        self.write_at(self.reserve(bytes.len()), bytes)
+        let ((to_disk, buffers), (give_back, written)) = (mpsc::channel(), mpsc::channel());
+        let mut disk = Disk { file, written: 0 };
+        thread::Builder::new().name("store-write".into()).spawn(move || {
+            buffers.into_iter().try_for_each(|buffer: Buffer| {
+                let outcome = disk.write(&buffer).map(|()| buffer);
+                let goes_on = outcome.is_ok();
+                give_back.send(outcome).ok().filter(|()| goes_on)
+            })
+        })?;
+        Ok(Spool { filling: Buffer::default(), spare: Vec::new(), to_disk, written, pending: 0 })
     }
 
     /// Waits while the disk is far behind.
-    pub fn pace(&self) {
-        self.0.changed.wait_while(&mut self.0.state.lock(), |state| {
-            state.written - state.synced > UNSYNCED_LIMIT_BYTES && !state.is_abandoned
-        });
-    }
-
-    /// Nobody is paced any longer, since the disk may never catch up.
-    pub fn abandon(&self) {
-        self.0.state.lock().is_abandoned = true;
-        self.0.changed.notify_all();
-    }
-
-    /// Returns once everything is synced. Nothing more may be written.
-    pub fn finish(&self) -> Result<(), Cause> {
-        let mut state = self.0.state.lock();
-        assert_eq!(state.reserved, state.written, "a segment was finished during a write");
-        state.closing = true;
-        self.0.changed.notify_all();
-        self.0.changed.wait_while(&mut state, |state| state.synced < state.written);
-        state.health()
-    }
-}
-
-impl Drop for Spool {
-    fn drop(&mut self) {
-        let mut state = self.0.state.lock();
-        // If it was not finished, nobody wants the rest synced.
-        (state.closing, state.written) = (true, 0);
-        self.0.changed.notify_all();
-    }
-}
-
-impl Shared {
-    fn follow(&self) {
-        loop {
-            let mut state = self.state.lock();
-            self.changed.wait_while(&mut state, |state| !state.is_sync_due() && !state.closing);
-            let target = state.written;
-            if target <= state.synced {
-                return;
+    pub fn append(&mut self, mut bytes: &[u8]) -> Result<(), Cause> {
+        while !bytes.is_empty() {
+            let count = self.filling.room().write(bytes)?;
+            self.filling.advance(count);
+            bytes = &bytes[count..];
+            if self.filling.len() == Buffer::BYTES {
+                self.hand_over()?;
             }
-            drop(state);
-            let outcome = self.file.sync_data();
-            if let Some(len) = NonZeroU64::new(target.saturating_sub(CACHED_TAIL_BYTES)) {
-                // It is only advice.
-                let _ = fadvise(&self.file, 0, Some(len), Advice::DontNeed);
-            }
-            let mut state = self.state.lock();
-            state.note(outcome);
-            state.synced = target;
-            self.changed.notify_all();
         }
+        Ok(())
+    }
+
+    /// Straight after an append: whether the disk is slower than the caller.
+    pub fn is_behind(&self) -> bool {
+        self.pending + 1 == BUFFERS
+    }
+
+    /// Returns once everything is synced.
+    pub fn finish(mut self) -> Result<(), Cause> {
+        self.hand_over()?;
+        for _ in 0..self.pending {
+            self.written.recv().expect("the thread answers until it fails")?;
+        }
+        Ok(())
+    }
+
+    fn hand_over(&mut self) -> Result<(), Cause> {
+        let must_wait = self.is_behind();
+        let waited_for = self.written.iter().take(must_wait.into());
+        for written in waited_for.chain(self.written.try_iter()) {
+            self.spare.push(written?);
+            self.pending -= 1;
+        }
+        let full = std::mem::replace(&mut self.filling, self.spare.pop().unwrap_or_default());
+        self.filling.clear();
+        // If the thread has ended, its failure is the next thing that we hear.
+        let _ = self.to_disk.send(full);
+        self.pending += 1;
+        Ok(())
     }
 }
 
-impl State {
-    fn is_sync_due(&self) -> bool {
-        self.written >= self.synced + SYNC_EVERY_BYTES
-    }
+struct Disk {
+    file: File,
+    written: u64,
+}
 
-    fn note(&mut self, outcome: io::Result<()>) {
-        if let Err(error) = outcome {
-            self.failure.get_or_insert(error.into());
+impl Disk {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let (len, is_last) = (bytes.len() as u64, bytes.len() < Buffer::BYTES);
+        if len >= SMALL_BYTES && self.lacks_room_for(len) {
+            return Err(io::ErrorKind::StorageFull.into());
         }
+        bypass_cache(&self.file, !is_last);
+        self.file.write_all(bytes)?;
+        self.written += len;
+        if is_last || self.written.is_multiple_of(SYNC_EVERY_BYTES) {
+            self.file.sync_data()?;
+            // It is only advice.
+            let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+        }
+        Ok(())
     }
 
-    fn health(&self) -> Result<(), Cause> {
-        self.failure.clone().map_or(Ok(()), Err)
+    fn lacks_room_for(&self, len: u64) -> bool {
+        fstatvfs(&self.file).is_ok_and(|disk| {
+            disk.f_bavail * disk.f_frsize < len + margin_bytes(disk.f_blocks * disk.f_frsize)
+        })
     }
+}
+
+/// While it does, the file takes and gives only whole, aligned pages. Some file systems decline.
+pub fn bypass_cache(file: &File, bypasses: bool) {
+    let _ = fcntl_setfl(file, if bypasses { OFlags::DIRECT } else { OFlags::empty() });
 }

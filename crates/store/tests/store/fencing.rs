@@ -31,10 +31,10 @@ fn a_fence_outlasts_the_daemon_and_refuses_all_that_an_older_epoch_can_do() {
 fn a_writer_that_began_before_the_fence_cannot_finish() {
     let site = Site::of(2);
     let stores = [&*site.stores[0], &site.stores[1]];
-    let local = site.home(0, 0).writer(Checkpoint(1)).unwrap();
+    let local = site.writer(1);
     let remote = client(0).writer(Checkpoint(1), Author::Files, stores).unwrap();
     client(1).fence(stores[0]).unwrap();
-    for outcome in [local.finish(stores[1]), local.finish(stores[1]), remote.finish()] {
+    for outcome in [local.finish(), remote.finish()] {
         assert_eq!(outcome, failure(stores[0], Cause::Fenced(Epoch(1))));
     }
     site.assert_tidy();

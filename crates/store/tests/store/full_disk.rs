@@ -38,20 +38,20 @@ fn fill(small: &std::path::Path) {
     let (full, roomy, mebibyte) = (&*site.stores[0], &*site.stores[1], data(1, 1 << 20));
     site.put(0, 1, &mebibyte).unwrap();
 
-    let writer = site.home(0, 0).writer(Checkpoint(2)).unwrap();
+    let mut writer = site.writer(2);
     let refused = iter::repeat_with(|| writer.append(&mebibyte)).find(Result::is_err);
     assert_eq!(refused, Some(failure(full, Cause::Full)));
-    assert_eq!(writer.finish(roomy), failure(full, Cause::Full));
-    drop(writer);
+    assert_eq!(writer.finish(), failure(full, Cause::Full));
 
     let mut writer = client(0).writer(Checkpoint(2), Author::Files, [roomy, full]).unwrap();
     let refused = iter::repeat_with(|| writer.append(&mebibyte)).find(Result::is_err);
     assert_eq!(refused, Some(failure(full, Cause::Full)));
     drop(writer);
 
-    let writer = site.home(1, 0).writer(Checkpoint(2)).unwrap();
-    writer.append(&mebibyte.repeat(40)).unwrap();
-    assert_eq!(writer.finish(full), failure(full, Cause::Full));
+    let mut writer = site.home(1, 0).writer(Checkpoint(2), 0, [roomy]).unwrap();
+    let block = writer.append(&mebibyte.repeat(40)).unwrap();
+    writer.finish().unwrap();
+    assert_eq!(client(0).copy(block.segment, roomy, full), failure(full, Cause::Full));
 
     // None of those kept its room. Then something else takes the rest.
     site.put(0, 3, &mebibyte.repeat(5)).unwrap();

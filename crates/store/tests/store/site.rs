@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tessellate_net::{Credentials, Gate, Key};
 use tessellate_store::{
-    Author, Block, Catalog, Cause, Checkpoint, Client, Error, Home, Machine, Segment, Store,
+    Author, Block, Catalog, Cause, Checkpoint, Client, Error, Home, Machine, Segment, Store, Writer,
 };
 use tessellate_types::{Epoch, JobId, NodeId};
 
@@ -55,6 +55,12 @@ impl Site {
     pub fn home(&self, node: usize, epoch: u32) -> Home {
         let (stores, directory) = (self.stores.clone(), Some(self.path(node)));
         Home { client: client(epoch), node: NodeId(node as u16), stores, directory }
+    }
+
+    /// Begins node 0's part at stores 0 and 1.
+    pub fn writer(&self, checkpoint: u64) -> Writer {
+        let stores = [&*self.stores[0], &self.stores[1]];
+        self.home(0, 0).writer(Checkpoint(checkpoint), 0, stores).unwrap()
     }
 
     /// Writes a manifest to stores 0 and 1.

@@ -1,35 +1,33 @@
-use std::cell::Cell;
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
-use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
 
-use tessellate_net::bulk::{Bulk, Priority};
 use tessellate_store::{Author, Cause, Checkpoint, Error, Mark, Reader, Routine};
-use tessellate_types::NodeId;
 
 use crate::site::{Site, client, data, everything_under, failure, serve};
 
 #[test]
-fn blocks_from_many_threads_reach_both_stores() {
+fn stripes_from_many_threads_reach_both_stores() {
     let site = Site::of(3);
-    let writer = site.home(0, 0).writer(Checkpoint(1)).unwrap();
     let content = |seed: u64| data(seed, (seed as usize * 4099) % (256 << 10));
-    let append = |seed| {
-        writer.pace();
-        (seed, writer.append(&content(seed)).unwrap())
+    let write = |stripe: u16| {
+        let stores = [&*site.stores[0], &site.stores[1]];
+        let mut writer = site.home(0, 0).writer(Checkpoint(1), stripe, stores).unwrap();
+        let seeds = (u64::from(stripe) * 100..).take(100);
+        (Vec::from_iter(seeds.map(|seed| (seed, writer.append(&content(seed)).unwrap()))), writer)
     };
-    let blocks: Vec<_> = thread::scope(|scope| {
-        let some = |part: u64| (part * 100..part * 100 + 100).map(append).collect::<Vec<_>>();
-        let threads: Vec<_> = (0..4).map(|part| scope.spawn(move || some(part))).collect();
-        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    let (blocks, writers): (Vec<_>, Vec<_>) = thread::scope(|scope| {
+        let threads: Vec<_> = (0..4).map(|stripe| scope.spawn(move || write(stripe))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).unzip()
     });
-    assert_eq!(site.segments(0), []);
-    writer.finish(&site.stores[1]).unwrap();
-
-    assert_eq!(site.catalog().holders(writer.segment()), &site.stores[..2]);
+    let blocks = blocks.concat();
+    assert_eq!([site.segments(0), site.segments(1)], [[], []]);
+    for writer in writers {
+        let segment = writer.segment();
+        writer.finish().unwrap();
+        assert_eq!(site.catalog().holders(segment), &site.stores[..2]);
+    }
     for node in 0..3 {
         let reader = site.home(node, 1).reader(site.catalog());
         assert!(blocks.iter().all(|(seed, block)| reader.read(block).unwrap() == content(*seed)));
@@ -46,45 +44,15 @@ fn a_block_may_be_empty_or_larger_than_any_message() {
     }
 }
 
-/// On a link that is always busy.
-fn background() -> Priority {
-    Priority::Background(Arc::new(Bulk::new(0)))
-}
-
-#[test]
-fn the_second_copy_goes_no_faster_than_its_writer_lets_it() {
-    let site = Site::of(2);
-    let writer = site.home(0, 0).writer(Checkpoint(1)).unwrap();
-    writer.append(&data(1, 9 << 20)).unwrap();
-    let batches = Cell::new(0);
-    let rest = |_| {
-        thread::sleep(Duration::from_millis(300));
-        assert_eq!(site.segments(1), []);
-        batches.set(batches.get() + 1);
-    };
-    writer.finish_with(&background(), &site.stores[1], rest).unwrap();
-    assert_eq!((batches.get(), site.segments(1)), (2, vec![writer.segment()]));
-}
-
 #[test]
 fn a_node_can_save_to_two_other_stores() {
     let site = Site::of(3);
-    let writer = site.home(0, 0).writer_at(NodeId(1), Checkpoint(1)).unwrap();
+    let stores = [&*site.stores[1], &site.stores[2]];
+    let mut writer = site.home(0, 0).writer(Checkpoint(1), 0, stores).unwrap();
     let block = writer.append(&data(1, 3 << 20)).unwrap();
-    writer.finish(&site.stores[2]).unwrap();
+    writer.finish().unwrap();
     assert_eq!([0, 1, 2].map(|node| site.segments(node).len()), [0, 1, 1]);
     assert_eq!(Reader::new(client(0), site.catalog()).read(&block), Ok(data(1, 3 << 20)));
-}
-
-#[test]
-fn an_abandoned_copy_ends_with_its_batch() {
-    let site = Site::of(2);
-    let writer = site.home(0, 0).writer(Checkpoint(1)).unwrap();
-    writer.append(&data(1, 9 << 20)).unwrap();
-    let outcome = writer.finish_with(&background(), &site.stores[1], |_| drop(writer.abandon()));
-    assert_eq!(outcome, failure(&site.stores[0], Cause::Abandoned));
-    site.assert_tidy();
-    assert_eq!(site.segments(1), []);
 }
 
 #[test]
@@ -109,7 +77,7 @@ fn a_name_is_written_once() {
 fn an_abandoned_writer_leaves_nothing() {
     let site = Site::of(2);
     let stores = [&*site.stores[0], &site.stores[1]];
-    let local = site.home(0, 0).writer(Checkpoint(1)).unwrap();
+    let mut local = site.writer(1);
     let mut remote = client(0).writer(Checkpoint(1), Author::Files, stores).unwrap();
     local.append(&data(1, 3 << 20)).unwrap();
     remote.append(&data(2, 3 << 20)).unwrap();
@@ -121,10 +89,10 @@ fn an_abandoned_writer_leaves_nothing() {
 #[test]
 fn a_new_daemon_removes_dead_drafts_and_spares_live_ones() {
     let site = Site::of(2);
-    let writer = site.home(0, 0).writer(Checkpoint(1)).unwrap();
+    let writer = site.writer(1);
     fs::write(site.path(0).join("drafts/left-by-a-crash"), "half").unwrap();
     serve(&site.path(0));
-    writer.finish(&site.stores[1]).unwrap();
+    writer.finish().unwrap();
     site.assert_tidy();
 }
 
@@ -132,11 +100,10 @@ fn a_new_daemon_removes_dead_drafts_and_spares_live_ones() {
 fn another_replica_can_take_the_place_of_a_dead_one() {
     let site = Site::of(2);
     let dead = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-    let writer = site.home(0, 0).writer(Checkpoint(1)).unwrap();
-    writer.append(b"GATTACA").unwrap();
-    assert!(matches!(writer.finish(&dead), Err(Error::At { store, .. }) if store == dead));
-    writer.finish(&site.stores[1]).unwrap();
-    assert_eq!(site.segments(1), [writer.segment()]);
+    let refused = site.home(0, 0).writer(Checkpoint(1), 0, [&*site.stores[0], &dead]);
+    assert!(matches!(refused, Err(Error::At { store, .. }) if store == dead));
+    site.writer(1).finish().unwrap();
+    assert_eq!([0, 1].map(|node| site.segments(node).len()), [1, 1]);
 }
 
 /// With many stores, some are marked by way of others.
@@ -160,8 +127,8 @@ fn only_the_owner_can_read_anything() {
     let site = Site::of(2);
     let block = site.put(0, 1, b"GATTACA").unwrap();
     client(0).mark(&site.stores[0], Checkpoint(1), block).unwrap();
-    site.home(0, 0).writer(Checkpoint(1)).unwrap().finish(&site.stores[1]).unwrap();
-    let _unfinished = site.home(0, 0).writer(Checkpoint(2)).unwrap();
+    site.writer(1).finish().unwrap();
+    let _unfinished = site.writer(2);
     let paths = everything_under(&site.path(0));
     assert_eq!(paths.len(), 13, "{paths:?}");
     for path in paths {
@@ -171,16 +138,20 @@ fn only_the_owner_can_read_anything() {
 
 /// A segment has 88 bytes besides its one block.
 #[test]
-fn a_copy_may_end_on_either_side_of_a_piece_or_a_window() {
-    let site = Site::of(2);
+fn a_segment_may_end_on_either_side_of_a_piece_or_a_buffer() {
+    let site = Site::of(3);
     let lengths =
-        [1, 4, 5, 17].into_iter().flat_map(|it| [89, 88, 87].map(|less| (it << 20) - less));
+        [1, 2, 4, 5, 18].into_iter().flat_map(|it| [89, 88, 87].map(|less| (it << 20) - less));
     for (number, len) in (1..).zip(lengths) {
-        let priority = if len < 16 << 20 { background() } else { Priority::Demand };
-        let writer = site.home(0, 0).writer(Checkpoint(number)).unwrap();
-        writer.append(&data(1, len)).unwrap();
-        writer.finish_with(&priority, &site.stores[1], drop).unwrap();
-        let stored = client(0).list(&site.stores[1]).unwrap().segments[&writer.segment()];
-        assert_eq!(stored, len as u64 + 88);
+        let (mut writer, content) = (site.writer(number), data(1, len));
+        let block = writer.append(&content).unwrap();
+        writer.finish().unwrap();
+        client(0).copy(block.segment, &site.stores[1], &site.stores[2]).unwrap();
+        for node in 0..3 {
+            let stored = client(0).list(&site.stores[node]).unwrap().segments[&block.segment];
+            assert_eq!(stored, len as u64 + 88);
+            let reader = site.home(node, 1).reader(site.catalog());
+            assert!(reader.read(&block).unwrap() == content && reader.damaged().is_empty());
+        }
     }
 }

@@ -57,6 +57,9 @@ Its output goes where it did, and whoever is waiting for it gets the job's exit 
         /// Count as this machine. A checkpoint is kept on two [default: the kernel's boot id]
         #[arg(long, value_name = "NAME", requires = "store")]
         machine: Option<String>,
+        /// The rack or other group of machines that may fail with this one. Copies go to different ones
+        #[arg(long, value_name = "NAME", requires = "store")]
+        domain: Option<String>,
     },
     /// Show a job's state, its nodes and how many threads each has
     Status {

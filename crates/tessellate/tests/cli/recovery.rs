@@ -189,7 +189,7 @@ fn a_panic_costs_a_rollback_and_halts_the_job_only_if_it_recurs() {
 fn a_job_halts_when_both_copies_are_gone_or_memory_is_short() {
     let mut bank = Bank::open(&format!("--nodes 4 --max-wait 0s {BY_HAND}"));
     bank.order("checkpoint");
-    let daemons = [1, 2].map(|node| bank.pid(node, DAEMON));
+    let daemons = [1, 3].map(|node| bank.pid(node, DAEMON));
     daemons.into_iter().for_each(|pid| signal(pid, Signal::STOP));
     daemons.into_iter().for_each(|pid| signal(pid, Signal::KILL));
     bank.assert_halts("cannot recover: both copies");

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::thread;
 
-use tessellate_checkpoint::Pages;
+use tessellate_checkpoint::Chunk;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
 use tessellate_store::Home;
 use tessellate_types::{Extent, NodeId, PageSet, Segment};
@@ -33,9 +33,19 @@ pub fn load(
         parts.directory.keep_here(false);
     }
     let reader = store.reader(load.catalog);
-    tessellate_checkpoint::load(&reader, shares, link.cores.allowed().len(), |read| {
-        let Pages { extent, pages, stored, bytes } = read;
-        install(memory, mailboxes.open(), extent, pages, &Content::from_parts(stored, bytes));
+    // The homes answer while the block is being read.
+    let foresee = |chunks: &[Chunk]| {
+        memory.with_actions(|actions| {
+            for chunk in chunks.iter().filter(|chunk| !chunk.pages.is_empty()) {
+                memory.prefetch_with(actions, chunk.extent, Goal::Write, chunk.pages);
+            }
+        });
+    };
+    tessellate_checkpoint::load(&reader, shares, link.cores.allowed().len(), foresee, |chunks| {
+        for &(Chunk { extent, pages, stored }, bytes) in chunks {
+            let content = Content::from_parts(stored, bytes.into());
+            install(memory, mailboxes.open(), extent, pages, &content);
+        }
     })?;
     Ok(reader.damaged())
 }

@@ -3,14 +3,14 @@
 mod cut;
 mod load;
 
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tessellate_checkpoint::{Changes, Index, Saving};
-use tessellate_store::{Error, Home, Writer};
+use tessellate_checkpoint::{Base, Changes, Saving};
+use tessellate_store::{Home, Stripe};
 use tessellate_types::{Checkpoint, Extent, PAGE_SIZE};
 use tessellate_wire::{
     Answer, DRAIN_PATIENCE, DRAINED_BYTES, NodeImage, Progress, Share, Step, ToLauncher,
@@ -23,7 +23,6 @@ use crate::link::{Link, Relay};
 use crate::mailbox::Mailboxes;
 use crate::mappings::Mappings;
 use crate::memory::Memory;
-use crate::messages::Content;
 use crate::splitter::Splitter;
 use crate::threads::ThreadTable;
 use crate::usage::Accounting;
@@ -49,12 +48,22 @@ pub struct Parts {
 }
 
 impl tessellate_checkpoint::Node for Parts {
-    fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'static) {
+    fn spawn(&self, name: &str, work: Box<dyn FnOnce() + Send>) {
         self.link.spawn(name, work);
     }
 
-    fn preserve(&self, extent: Extent) {
-        self.memory.step(extent, |shard, host| shard.preserve(host, extent));
+    fn preserve(&self, extents: &[Extent]) {
+        self.memory.preserve(extents);
+    }
+
+    fn spare_bytes(&self) -> u64 {
+        let frames = &self.memory.frames;
+        frames.marks.low().saturating_sub(frames.reserved()) * PAGE_SIZE
+    }
+
+    fn wants_link(&self) -> bool {
+        self.link.mesh.is_congested()
+            || self.link.cores.has_free() && self.memory.frames.awaited() > 0
     }
 
     fn on_room(&self) {
@@ -71,33 +80,29 @@ impl tessellate_checkpoint::Node for Parts {
 
 /// The thread that takes the launcher's steps, one after another.
 pub fn serve(parts: &'static Parts, store: Home, steps: Receiver<Step>) {
-    let Parts { link, memory, .. } = *parts;
-    link.mesh.bulk().watch_demand(|| link.cores.has_free() && memory.frames.awaited() > 0);
-    let (round, saving, shares, last_saved) = Default::default();
-    let mut checkpointer = Checkpointer { parts, store, round, saving, shares, last_saved };
+    let (cut, saving, shares, last_saved) = Default::default();
+    let mut checkpointer = Checkpointer { parts, store, cut, saving, shares, last_saved };
     steps.into_iter().for_each(|step| checkpointer.take(step));
 }
 
 struct Checkpointer {
     parts: &'static Parts,
     store: Home,
-    /// From `Begin` until `Cut`.
-    round: Option<(Checkpoint, Result<Writer, Error>)>,
+    /// From `Cut` until `Save`.
+    cut: Option<(Arc<Saving>, Changes)>,
     /// The last cut, for as long as it is on its way to disk.
-    saving: Weak<Saving<Content>>,
+    saving: Weak<Saving>,
     /// From `Shares` until `Load`.
     shares: Vec<Share>,
     /// Emptied by each cut, and set again if saving it succeeds.
-    last_saved: Arc<Mutex<Option<(Checkpoint, Index)>>>,
+    last_saved: Arc<Mutex<Option<(Checkpoint, Base)>>>,
 }
 
 impl Checkpointer {
     fn take(&mut self, step: Step) {
         let Parts { link, relay, memory, splitter, mappings, threads, hosts, .. } = self.parts;
         match step {
-            Step::Begin { checkpoint, hosts } => {
-                let host = hosts.get(&link.id).copied().unwrap_or(link.id);
-                self.round = Some((checkpoint, self.store.writer_at(host, checkpoint)));
+            Step::Begin => {
                 drain(memory);
                 report(relay, Progress::Begun);
             }
@@ -120,15 +125,15 @@ impl Checkpointer {
                 }
                 report(relay, Progress::Settled);
             }
-            Step::Cut { replica, partner, base, patience } => {
+            Step::Cut { checkpoint, base } => self.cut(checkpoint, base),
+            Step::Save { stripes, partner, patience } => {
                 // Otherwise a split between two idle nodes would fail every checkpoint for ever.
                 if partner != link.id {
                     link.mesh.probe(partner);
                 }
-                self.cut(replica, base, patience);
+                self.save(stripes, patience);
             }
             Step::Resume => {
-                self.round = None;
                 memory.refuse_offers(false);
                 memory.set_draining(false);
                 threads.resume_all();
@@ -146,39 +151,35 @@ impl Checkpointer {
         }
     }
 
-    fn cut(&mut self, replica: String, base: Option<Checkpoint>, patience: Duration) {
+    fn cut(&mut self, checkpoint: Checkpoint, base: Option<Checkpoint>) {
         let Parts { link, relay, memory, mappings, threads, accounting, .. } = self.parts;
-        let (checkpoint, writer) = self.round.take().expect("a cut follows a stop");
         probe_in_turn(link, checkpoint);
         // An uncommitted checkpoint's segments may be collected at any time.
-        let previous = self.last_saved.lock().take().filter(|(saved, _)| Some(*saved) == base);
-        let previous = previous.map(|(_, index)| cut::reusable(memory, index)).unwrap_or_default();
-
-        let (parts, cores) = (self.parts, link.cores.allowed().len());
-        let started = writer.map(|writer| {
-            let saving = Arc::new(Saving::new(writer, cores));
-            memory.copies.begin(saving.clone());
-            self.saving = Arc::downgrade(&saving);
-            (saving, cut::cut(memory, cores, &previous))
-        });
+        let last = self.last_saved.lock().take().filter(|(saved, _)| Some(*saved) == base);
+        let cores = link.cores.allowed().len();
+        let saving = Arc::new(Saving::new(self.parts, self.store.clone(), checkpoint, cores));
+        memory.copies.begin(saving.clone());
+        self.saving = Arc::downgrade(&saving);
+        let changes = cut::cut(memory, cores, last.map(|(_, base)| base).unwrap_or_default());
         let (regions, heap) = mappings.authority.lock().save();
         let huge = self.parts.huge.advice.spans();
         let threads = threads.parked_threads();
         let cpu_time = accounting.lifetime_usage().cpu;
-        report(relay, Progress::Cut(NodeImage { threads, regions, huge, heap, cpu_time }));
+        let image = NodeImage { threads, regions, huge, heap, cpu_time };
+        report(relay, Progress::Cut(image, changes.bytes()));
+        self.cut = Some((saving, changes));
+    }
 
+    fn save(&mut self, stripes: Vec<Stripe>, patience: Duration) {
+        let Parts { link, relay, memory, .. } = self.parts;
+        let (saving, changes) = self.cut.take().expect("saving follows a cut");
         let last_saved = self.last_saved.clone();
         link.spawn("saver", move || {
-            let saved = started.and_then(|(saving, snapshots)| {
-                let ((_until_saved, over), watched) = (mpsc::channel(), saving.clone());
-                link.spawn("save-watch", move || watched.watch(parts, patience, over));
-                let changes = Changes { snapshots: snapshots.concat(), previous };
-                saving.write_all(parts, &changes);
-                memory.copies.end();
-                let (index, part) = saving.finish(parts, changes, link.mesh.bulk(), replica)?;
-                *last_saved.lock() = Some((checkpoint, index));
-                Ok(part)
+            let saved = saving.run(changes, stripes, patience).map(|(base, part)| {
+                *last_saved.lock() = Some((saving.checkpoint(), base));
+                part
             });
+            memory.copies.end();
             report(relay, Progress::Saved(saved));
         });
     }

@@ -1,16 +1,19 @@
-//! Copies that are forced out while a checkpoint is being saved, and who waits for the disk to take them.
+//! Copies that are made while a checkpoint is being saved, and who waits if there is no room for them.
 //!
 //! A thread waits once it has unlocked its shards. A handler of messages never does, since a node that
-//! reads nothing is taken for dead. Coherence messages are put off instead.
+//! reads nothing is taken for dead. Coherence messages are put off instead. Copies may borrow memory that
+//! the program is not using, and whoever takes that back waits in the same way.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use antidote::Mutex;
-use tessellate_checkpoint::{Pages, Saving};
+use tessellate_checkpoint::Saving;
+use tessellate_sys::Window;
+use tessellate_types::{Extent, Page, PageSet};
 
-use crate::messages::Content;
+use super::Memory;
 
 /// Who is taking some steps, as far as their copies are concerned.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -19,18 +22,20 @@ pub(super) enum Stepper {
     Thread,
     ThreadThatCopied,
     Handler,
+    Saver,
 }
 
 #[derive(Default)]
 pub struct Copies {
-    saving: Mutex<Option<Arc<Saving<Content>>>>,
-    /// The position of the last that a handler has forced, or 0.
+    saving: Mutex<Option<Arc<Saving>>>,
+    has_borrowed: AtomicBool,
+    /// The last overflow that a handler has added to, or 0.
     last_of_handler: AtomicU64,
 }
 
 impl Copies {
     /// A cut is about to be made.
-    pub fn begin(&self, saving: Arc<Saving<Content>>) {
+    pub fn begin(&self, saving: Arc<Saving>) {
         self.last_of_handler.store(0, Relaxed);
         *self.saving.lock() = Some(saving);
     }
@@ -38,6 +43,7 @@ impl Copies {
     /// Every snapshot of the cut has been preserved.
     pub fn end(&self) {
         *self.saving.lock() = None;
+        self.has_borrowed.store(false, Relaxed);
         self.last_of_handler.store(0, Relaxed);
     }
 
@@ -53,12 +59,43 @@ impl Copies {
         saving.inspect(|saving| saving.await_room());
     }
 
-    pub(super) fn add(&self, copy: Pages<Content>, by: &mut Stepper) {
+    pub(super) fn add(&self, window: &Window, extent: Extent, pages: PageSet, by: &mut Stepper) {
         let saving = self.saving.lock().clone().expect("a cut is being saved");
-        let position = saving.add(copy);
-        match by {
-            Stepper::Handler => _ = self.last_of_handler.fetch_max(position, Relaxed),
+        let read = |page: Page, into: &mut [u8]| window.copy_out(page.addr(), into);
+        if *by == Stepper::Saver {
+            return saving.add(extent, pages, read);
+        }
+        saving.force(extent, pages, read);
+        if !self.has_borrowed.load(Relaxed) && saving.is_borrowing() {
+            self.has_borrowed.store(true, Relaxed);
+        }
+        self.charge(&saving, by);
+    }
+
+    /// The program is taking more frames.
+    pub(super) fn on_growth(&self, by: &mut Stepper) {
+        if self.has_borrowed.load(Relaxed) {
+            let saving = self.saving.lock().clone();
+            saving.inspect(|saving| self.charge(saving, by));
+        }
+    }
+
+    fn charge(&self, saving: &Saving, by: &mut Stepper) {
+        match (*by, saving.overflow()) {
+            (Stepper::Saver, _) | (_, None) => {}
+            (Stepper::Handler, Some(end)) => _ = self.last_of_handler.fetch_max(end, Relaxed),
             _ => *by = Stepper::ThreadThatCopied,
         }
+    }
+}
+
+impl Memory {
+    /// For the threads that save a checkpoint, which make room and so never wait for it.
+    pub fn preserve(&'static self, extents: &[Extent]) {
+        self.act(Stepper::Saver, |actions| {
+            for &extent in extents {
+                self.shard(extent).step(actions, |shard, host| shard.preserve(host, extent));
+            }
+        });
     }
 }

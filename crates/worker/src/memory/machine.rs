@@ -2,7 +2,6 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use tessellate_checkpoint::Pages;
 use tessellate_pager::Glimpse;
 use tessellate_policy::contention::FREE;
 use tessellate_protocol::coherence::{Action, Message, NoRoom, Shootdown};
@@ -52,6 +51,7 @@ impl tessellate_pager::Machine for Machine<'_> {
     }
 
     fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
+        self.memory.copies.on_growth(self.stepper);
         match self.memory.is_refusing_offers() {
             // No node takes pages off another before a cut, so a join cannot wait for room.
             true => Ok(self.memory.frames.overdraw(least)),
@@ -147,9 +147,7 @@ impl tessellate_pager::Machine for Machine<'_> {
     }
 
     fn preserve(&mut self, extent: Extent, pages: PageSet) {
-        let bytes = self.copy(extent, pages);
-        let copy = Pages { extent, pages, stored: bytes.stored(), bytes };
-        self.memory.copies.add(copy, self.stepper);
+        self.memory.copies.add(self.memory.window, extent, pages, self.stepper);
     }
 
     fn doubts_copies(&self) -> bool {

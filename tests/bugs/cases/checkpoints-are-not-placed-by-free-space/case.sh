@@ -1,11 +1,6 @@
 # Class: lost job
 # Promise: docs/promises.md, `Finishes`.
-# Shows: A heap of 256 MiB on 4 nodes, whose disks together have room for three copies. No checkpoint can be committed, so a stop loses all the work. `doctor --heap` refuses such disks, but `run` does not know the heap.
-# Cause: The heap is all on node 0, each node saves to its own disk, and crates/launcher/src/commit/scribe.rs chooses the second copy's store without regard to room. A node's part is never divided.
-# Tried: holding each node to the memory that its disk can save. Here that is 30 MiB each, and the heap would halt as out of memory.
-#   With any larger share a second checkpoint has no room: it needs four copies at once, and the disks hold three. So no placement keeps this job committing, and only a refusal would be right.
-#   Not tried: dividing a part among stores, which would commit the first checkpoint alone.
-# Seen: 3 of 3. Control: it holds with DISK=1100M.
+# Shows: A heap of 256 MiB on 4 nodes, whose disks together have room for three copies. It is all on node 0, and fits no one disk. Its checkpoint must commit.
 # Limit: 120
 needs unshare
 [ -n "${IS_PRIVATE:-}" ] || IS_PRIVATE=1 exec unshare -rm bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
@@ -16,5 +11,7 @@ done
 start_daemons 4
 "$ts" run --hosts "$hosts" --key "$dir/key" --job-dir "$dir/job" -- "$dir/load" 256 2>&1 | tee "$dir/err" &
 within 40 grep -q loaded "$dir/err" || unsure "the heap was not loaded"
-for attempt in {1..4}; do checkpoint && holds "attempt $attempt was committed"; done
-bug "the disks have room for three copies, and none of 4 checkpoints could be committed"
+checkpoint || bug "the disks have room for three copies, and no checkpoint could be committed"
+kill -9 "${daemons[0]}"
+within 40 grep -q "going on from checkpoint" "$dir/err" || bug "the job did not come back from it"
+holds "it was committed, and outlasted its node"

@@ -1,9 +1,6 @@
 # Class: lost job
 # Promise: docs/launching.md, "Where checkpoints go".
-# Shows: Four hosts have much memory, and disks of 64 MiB. A heap of 72 MiB should commit, since together they hold it three times. It only gets a warning at the start.
-# Cause: The heap is all on node 0, and a node's part is never divided among mirrors.
-# Tried: holding each node to the memory that its mirror can save. That halted jobs which can commit (`job-that-fits-halts-for-small-mirrors`). Not tried: dividing a part.
-# Seen: 3 of 3. Control: it holds with MEMORY=24M.
+# Shows: Four hosts have much memory, and disks of 64 MiB. A heap of 72 MiB should commit, since together they hold it three times.
 # Limit: 120
 . "$here/disks.sh"
 hosts a b c d

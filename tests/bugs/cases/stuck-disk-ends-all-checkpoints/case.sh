@@ -5,14 +5,16 @@
 # Seen: 3 of 3 at 659e4096.
 # Limit: 180
 . "$here/../dead-disk-ends-all-checkpoints/disks.sh"
+needs strace
 machines standing 4 2
 start
-# The node's part is begun, and then waits for a paused worker before any of it is written.
-paused=$(worker 0); kill -STOP "$paused"
+# The node's part is begun, and then waits for a tracer before any of it is written.
+strace -f -o "$dir/trace" -e trace=fcntl -e inject=fcntl:delay_enter=100s -p "$(worker 2)" 2>"$dir/strace" & tracer=$!
+within 5 grep -q attached "$dir/strace" || unsure "cannot trace the worker"
 checkpoint & order=$!
-has_draft() { [ -n "$(find "$disk/drafts" -type f -size +0)" ]; }
+has_draft() { grep -q F_SETFL "$dir/trace" && [ -n "$(find "$disk/drafts" -type f)" ]; }
 within 5 has_draft; has_begun=$?
-fsfreeze -f "$disk"; kill -CONT "$paused"
+fsfreeze -f "$disk"; kill -9 $tracer
 [ $has_begun = 0 ] || unsure "the checkpoint did not begin"
 ends 60 $order && [ $status = 0 ] || fails "no checkpoint commits with one stuck disk of four"
 has_recovered 0 4 || fails "the job went back"

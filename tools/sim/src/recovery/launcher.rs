@@ -238,7 +238,8 @@ impl Epoch {
     ) -> Outcome<Store, Segment> {
         let answered = answers.into_iter().filter_map(|(store, disk)| Some((store, disk?)));
         let shelf = |(store, disk): (Store, Disk)| {
-            (store, Shelf { machine: store.into(), segments: disk.segments })
+            let segments = disk.segments.into_iter().map(|segment| (segment, 0)).collect();
+            (store, Shelf { machine: store.into(), segments, ..Shelf::default() })
         };
         let published = self.segment(Author::Record);
         match &self.step {

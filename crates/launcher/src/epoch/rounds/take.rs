@@ -49,9 +49,7 @@ impl Rounds {
         }
         self.attempt.0 += 1;
         let began = Instant::now();
-        let host = |node: NodeId| (node, NodeId(self.scribe.first_for(node.index()) as u16));
-        let hosts = self.job.nodes().map(host).filter(|(node, host)| node != host).collect();
-        self.tell_all(Step::Begin { checkpoint: self.attempt, hosts });
+        self.tell_all(Step::Begin);
         self.gather(|progress| matches!(progress, Progress::Begun).then_some(()))?;
         self.drain(began);
         let started = Instant::now();
@@ -140,16 +138,17 @@ impl Rounds {
         let origin = self.job.origin().cut().map_err(Delayed)?;
         signals.note_cut(self.attempt);
         drop(signals);
-        let cut = |node: NodeId| {
-            let (place, store) = self.scribe.replica_for(node.index()).expect("it was checked");
-            let partner = NodeId(place as u16);
-            Step::Cut { replica: store.address.clone(), partner, base: self.base, patience }
-        };
-        self.job.tell_each(self.job.nodes().map(cut));
-        let images = self.gather(|progress| match progress {
-            Progress::Cut(image) => Some(image),
+        self.tell_all(Step::Cut { checkpoint: self.attempt, base: self.base });
+        let cuts = self.gather(|progress| match progress {
+            Progress::Cut(image, bytes) => Some((image, bytes)),
             _ => None,
         })?;
+        let (images, bytes): (_, Vec<u64>) = cuts.into_iter().unzip();
+        let stripes =
+            self.scribe.stripes(&bytes, u64::from(self.cluster.cpus) / bytes.len() as u64);
+        let save =
+            |(place, stripes)| Step::Save { stripes, partner: NodeId(place as u16), patience };
+        self.job.tell_each(stripes.into_iter().map(save));
         Ok(Snapshot { origin, time: self.job.mesh.now(), images })
     }
 

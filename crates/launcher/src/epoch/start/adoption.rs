@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use tessellate_adopt::{Content, Image, Pages};
-use tessellate_checkpoint::{self as checkpoint, Index};
+use tessellate_checkpoint::{Batch, Index};
 use tessellate_linux::Cluster;
 use tessellate_origin::AdoptedFiles;
 use tessellate_sys::cpu;
-use tessellate_types::{Author, Checkpoint, CpuModel, Extent, NodeId, Size};
+use tessellate_types::{Author, Checkpoint, CpuModel, Extent, NodeId, PAGE_SIZE, Size};
 use tessellate_wire::{NodeImage, Placement, Plan, SavedPages};
 
 use super::deal::Hand;
@@ -42,7 +42,7 @@ pub fn adopt(
     plan::announce(&plan, job, supervisor)?;
 
     let nodes = save(image, &plan, scribe)?;
-    let hands = begin_loading(job, nodes.clone(), &scribe.members, &scribe.catalog()?);
+    let hands = begin_loading(job, nodes.clone(), &scribe.members, &plan, &scribe.catalog()?);
     await_loaded(supervisor)?;
 
     let origin = make_origin(driver, job, scribe.client.epoch, None, &plan.cluster)?;
@@ -114,12 +114,18 @@ fn save(image: Image, plan: &Plan, scribe: &Scribe) -> Result<Vec<SavedNode>> {
 
 fn write(scribe: &Scribe, node: NodeId, pages: &Pages, extents: &[Extent]) -> Result<SavedPages> {
     let mut writer = scribe.writer_at(node.index(), FIRST, Author::Node(node))?;
-    let mut index = Index::default();
-    for &extent in extents {
+    let (mut index, mut batch) = (Index::default(), Batch::default());
+    for (count, &extent) in (1..).zip(extents) {
         let Content { pages, stored, bytes } = pages.read(extent)?;
+        let mut stored_pages = bytes.chunks(PAGE_SIZE as usize);
         if !pages.is_empty() {
-            let pages = checkpoint::Pages { extent, pages, stored, bytes };
-            index.chunks.insert(extent, pages.write(true, |bytes| writer.append(bytes))?);
+            batch.add(extent, pages, |page, into| match stored.covers(page.as_set()) {
+                true => into.copy_from_slice(stored_pages.next().expect("it is stored")),
+                false => into.fill(0),
+            });
+        }
+        if batch.is_full() || count == extents.len() && !batch.is_empty() {
+            index.blocks.push(batch.write(true, |bytes| writer.append(bytes))?);
         }
     }
     let block = writer.append(&tessellate_formats::encode(&index))?;

@@ -1,7 +1,7 @@
 //! Says at the start how large a heap can have checkpoints, if the nodes' memory holds a larger one.
 //!
-//! It takes no memory from the job. What a checkpoint needs depends on where the heap lies and on how
-//! much of it changes, so a limit would halt jobs that can commit.
+//! It takes no memory from the job. What a checkpoint needs depends on how much of the heap changes,
+//! so a limit would halt jobs that can commit.
 
 use anyhow::{Result, ensure};
 use tessellate_store::Inventory;
@@ -14,7 +14,6 @@ use crate::warn_user;
 
 /// Nodes that share one computer are a trial, which seldom fills its memory.
 const ENOUGH_FOR_A_TRIAL: u64 = 1 << 30;
-const SPREAD: &str = "give a --memory-per-node below that, to spread its heap over more disks";
 
 /// Only a job that `is_new` is ever refused, since any other has work to lose.
 pub fn check(plan: &Plan, driver: &Driver, scribe: &mut Scribe, is_new: bool) -> Result<()> {
@@ -29,11 +28,14 @@ pub fn check(plan: &Plan, driver: &Driver, scribe: &mut Scribe, is_new: bool) ->
         // Unless the user has asked for that much, nothing shows that the program will use it.
         let is_hopeless = scribe.lacks_mirrors() || driver.recipe.memory_per_node.is_some();
         ensure!(!(is_new && is_hopeless), "{text}: {OTHER_PLACES}");
-        warn_user(&format!("{text}; if it needs more, {SPREAD}, or {OTHER_PLACES}"));
+        warn_user(&format!("{text}; if it needs more, {OTHER_PLACES}"));
     }
 
     let stores = scribe.inventories();
-    let Some(least) = stores.iter().map(room_of).min() else { return Ok(()) };
+    let Some(largest) = stores.iter().map(room_of).max() else { return Ok(()) };
+    // No disk holds both copies of anything.
+    let others = stores.iter().map(room_of).sum::<u64>() - largest;
+    let each = (others + largest.min(others)) / stores.len() as u64;
     let computer = |store: &Inventory| store.disk.as_ref().map(|disk| disk.machine.clone());
     let is_trial = stores.iter().all(|store| computer(store) == computer(&stores[0]));
     let is_short = |room, memory| room < memory && !(is_trial && room >= ENOUGH_FOR_A_TRIAL);
@@ -49,11 +51,9 @@ pub fn check(plan: &Plan, driver: &Driver, scribe: &mut Scribe, is_new: bool) ->
                 all >> 20
             ));
         }
-    } else if is_short(least / copies, most) {
-        let text = shortage_on_each(least / copies, most);
-        warn_user(&format!(
-            "{text}; if it needs more, {SPREAD}, or give each --store a larger disk"
-        ));
+    } else if stores.len() > 1 && is_short(each / copies, most) {
+        let text = shortage_on_each(each / copies, most);
+        warn_user(&format!("{text}; if it needs more, give each --store a larger disk"));
     }
     Ok(())
 }

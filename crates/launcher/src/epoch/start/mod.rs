@@ -98,7 +98,7 @@ fn restore(
     plan::announce(&plan, job, supervisor)?;
 
     let saved = manifest.as_mut().map(|manifest| mem::take(&mut manifest.nodes));
-    let hands = saved.map(|saved| begin_loading(job, saved, &scribe.members, catalog));
+    let hands = saved.map(|saved| begin_loading(job, saved, &scribe.members, &plan, catalog));
     let mut source = Stored(Reader::new(scribe.client.clone(), mem::take(catalog)));
     let from = manifest.as_ref().map(|it| (&it.origin, &mut source as &mut dyn Source));
     make_origin(driver, job, scribe.client.epoch, from, &plan.cluster)?;
@@ -135,13 +135,14 @@ fn begin_loading(
     job: &Job,
     saved: Vec<SavedNode>,
     members: &[Member],
+    plan: &Plan,
     catalog: &Catalog,
 ) -> Vec<Hand> {
     let regions: Vec<_> = saved.iter().flat_map(|node| &node.image.regions).copied().collect();
     let huge = saved.iter().flat_map(|node| &node.image.huge).copied().collect();
     let heap = saved[0].image.heap;
     let cpu_time = saved.iter().map(|node| node.image.cpu_time).sum();
-    let hands = deal(saved, &Vec::from_iter(members.iter().map(|member| member.name.clone())));
+    let hands = deal(saved, members, &plan.capacities, catalog);
     job.tell_each(hands.iter().map(|hand| Step::Shares(hand.shares.clone())));
     let load = Load { regions, huge, heap, cpu_time, catalog: catalog.clone() };
     job.tell_all(Order::Checkpoint(Step::Load(Box::new(load))));

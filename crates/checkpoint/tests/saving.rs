@@ -1,0 +1,169 @@
+//! Saves a made-up node's pages to real stores, and loads them again.
+
+#[expect(dead_code, reason = "the rest is for the store's own tests")]
+#[path = "../../store/tests/store/site.rs"]
+mod site;
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use site::{Site, data};
+use tessellate_checkpoint::{Base, Changes, Node, Saving, load};
+use tessellate_protocol::coherence::ExtentSnapshot;
+use tessellate_store::{Cause, Error, Stripe};
+use tessellate_types::{Checkpoint, Extent, Page, PageSet};
+use tessellate_wire::{SavedPages, Share};
+
+/// Each extent's pages, and the checkpoint before which they last changed.
+type Heap = BTreeMap<Extent, (PageSet, u64)>;
+
+/// Whole extents and single pages. Some are all zeroes.
+fn heap(extents: u64) -> Heap {
+    let pages = |it: u64| if it % 4 == 1 { PageSet::single(it as u32 % 64) } else { PageSet::ALL };
+    (0..extents).map(|it| (Extent(it), (pages(it), 1))).collect()
+}
+
+fn content(page: Page, version: u64) -> Vec<u8> {
+    let mut bytes =
+        data(page.addr().0 + version, [4096, 0, 99, 4096, 4096][page.extent().0 as usize % 5]);
+    bytes.resize(4096, 0);
+    bytes
+}
+
+#[derive(Default)]
+struct Cut {
+    owed: Mutex<Heap>,
+    saving: OnceLock<Arc<Saving>>,
+    spare_bytes: AtomicU64,
+}
+
+impl Node for Cut {
+    fn spawn(&self, _: &str, work: Box<dyn FnOnce() + Send>) {
+        thread::spawn(work);
+    }
+
+    fn preserve(&self, extents: &[Extent]) {
+        for (extent, (pages, version)) in
+            extents.iter().filter_map(|it| self.owed.lock().remove_entry(it))
+        {
+            self.saving
+                .wait()
+                .add(extent, pages, |page, into| into.copy_from_slice(&content(page, version)));
+        }
+    }
+
+    fn spare_bytes(&self) -> u64 {
+        self.spare_bytes.load(Relaxed)
+    }
+
+    fn wants_link(&self) -> bool {
+        false
+    }
+
+    fn on_room(&self) {}
+
+    fn on_stall(&self, _: Duration) {}
+}
+
+fn cut(site: &Site, heap: &Heap, number: u64, mut base: Base) -> (&'static Cut, Changes) {
+    let unchanged = heap.iter().filter(|(_, it)| it.1 < number).map(|(&extent, _)| extent);
+    base.drop_sparse_segments(&[base.weigh(unchanged)]);
+    let (node, mut snapshots): (&'static Cut, _) = (Box::leak(Box::default()), Vec::new());
+    for (&extent, &(pages, version)) in heap {
+        let unchanged = version < number && base.has(extent);
+        node.owed.lock().extend((!unchanged).then_some((extent, (pages, version))));
+        snapshots.push(vec![ExtentSnapshot { extent, pages, unchanged }]);
+    }
+    node.saving.get_or_init(|| Saving::new(node, site.home(0, 0), Checkpoint(number), 2).into());
+    (node, Changes { snapshots, base })
+}
+
+fn run(node: &Cut, changes: Changes, pairs: &[[&str; 2]]) -> Result<(Base, SavedPages), Error> {
+    let bytes = changes.bytes().div_ceil(pairs.len() as u64);
+    let stripe = |pair: &[&str; 2]| Stripe { stores: pair.map(Into::into), bytes };
+    node.saving.wait().run(changes, pairs.iter().map(stripe).collect(), Duration::MAX)
+}
+
+fn assert_holds(site: &Site, part: &SavedPages, heap: &Heap) {
+    let (reader, left) = (site.home(0, 1).reader(site.catalog()), Mutex::new(heap.clone()));
+    let shares = (0..3).map(|number| Share { index: part.index, number, of: 3 }).collect();
+    let loaded = load(
+        &reader,
+        shares,
+        2,
+        |_| {},
+        |chunks| {
+            for (chunk, bytes) in chunks {
+                let (pages, version) = left.lock().remove(&chunk.extent).expect("it comes once");
+                let all = pages.slots().map(|slot| content(chunk.extent.page(slot), version));
+                let stored = Vec::from_iter(all.filter(|it| *it != [0; 4096])).concat();
+                assert!(chunk.pages == pages && *bytes == stored);
+            }
+        },
+    );
+    assert_eq!((loaded, left.into_inner().len()), (Ok(()), 0));
+}
+
+#[test]
+fn each_checkpoint_holds_the_heap_and_writes_only_what_it_must() {
+    let (site, mut heap, mut base) = (Site::of(3), heap(120), Base::default());
+    let [a, b, c] = [0, 1, 2].map(|it| &*site.stores[it]);
+    // Of every 20 extents: how many change, and whether the first checkpoint is still needed then.
+    for (number, changed, keeps_first) in
+        [(1, 20, true), (2, 0, true), (3, 1, true), (4, 18, false)]
+    {
+        heap.iter_mut().filter(|(it, _)| it.0 % 20 < changed).for_each(|(_, it)| it.1 = number);
+        heap.remove(&Extent(2 + number));
+        let (node, changes) = cut(&site, &heap, number, base);
+        let part;
+        (base, part) = thread::scope(|scope| {
+            scope.spawn(|| node.preserve(&Vec::from_iter(heap.keys().rev().step_by(3).copied())));
+            run(node, changes, &[[a, b], [b, c], [a, c]]).unwrap()
+        });
+        for store in &site.stores {
+            site::client(0).collect(store, Checkpoint(number), &part.segments).unwrap();
+        }
+        assert_holds(&site, &part, &heap);
+        assert!(part.written_bytes <= 6 * changed * Extent::SIZE);
+        assert_eq!(part.segments.iter().any(|it| it.checkpoint.0 == 1), keeps_first);
+    }
+}
+
+#[test]
+fn copies_overflow_only_when_the_spare_memory_is_gone() {
+    let (site, heap) = (Site::of(2), heap(240));
+    let (node, changes) = cut(&site, &heap, 1, Base::default());
+    node.spare_bytes.store(64 << 20, Relaxed);
+    node.preserve(&Vec::from_iter(heap.keys().copied()));
+    let saving = node.saving.wait();
+    assert!(saving.is_borrowing() && saving.overflow().is_none());
+    node.spare_bytes.store(0, Relaxed);
+    assert!(saving.is_far_behind(saving.overflow().unwrap()));
+    thread::scope(|scope| {
+        scope.spawn(|| saving.await_room());
+        let (_, part) = run(node, changes, &[[&site.stores[0], &site.stores[1]]]).unwrap();
+        assert_holds(&site, &part, &heap);
+    });
+}
+
+#[test]
+fn a_checkpoint_that_is_given_up_owes_nothing_and_holds_nobody() {
+    let (site, silent) = (Site::of(1), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (node, changes) = cut(&site, &heap(240), 1, Base::default());
+    node.preserve(&Vec::from_iter((0..200).map(Extent)));
+    let (saving, silent) = (node.saving.wait(), silent.local_addr().unwrap().to_string());
+    assert!(saving.overflow().is_some());
+    thread::scope(|scope| {
+        scope.spawn(|| saving.await_room());
+        saving.give_up();
+        let outcome = run(node, changes, &[[&silent, &site.stores[0]]]);
+        assert!(matches!(outcome, Err(Error::At { cause: Cause::Abandoned, .. })));
+    });
+    assert!(node.owed.lock().is_empty() && site.segments(0).is_empty());
+}

@@ -1,0 +1,72 @@
+//! Which stores are unlikely to fail together.
+//!
+//! The stores stand in a ring, in the order of their list but with each failure domain's side by side. A
+//! store's partner is the one opposite. That is in another domain, unless one has more than half of them,
+//! and no job outlasts the loss of such a one. Partners choose each other, so few pairs hold both copies of anything.
+
+use std::collections::BTreeMap;
+
+pub struct Ring {
+    /// For each store in the list.
+    positions: Vec<usize>,
+}
+
+impl Ring {
+    pub fn new<'a>(domains: impl Iterator<Item = Option<&'a str>>) -> Ring {
+        let mut firsts = BTreeMap::new();
+        let key = |(store, domain): (usize, Option<&'a str>)| {
+            (domain.map_or(store, |it| *firsts.entry(it).or_insert(store)), store)
+        };
+        let mut order = Vec::from_iter(domains.enumerate().map(key));
+        order.sort_unstable();
+        let mut positions = vec![0; order.len()];
+        (0..).zip(order).for_each(|(position, (_, store))| positions[store] = position);
+        Ring { positions }
+    }
+
+    pub fn position(&self, store: usize) -> usize {
+        self.positions[store]
+    }
+
+    /// Of `others`, the one furthest from `store`. Each `turn` gives another, and first those nearly as far.
+    pub fn partner(&self, store: usize, mut others: Vec<usize>, turn: usize) -> Option<usize> {
+        let count = self.positions.len();
+        others.sort_by_key(|&other| {
+            let ahead = (self.position(other) + count - self.position(store)) % count;
+            ((2 * ahead).abs_diff(count), ahead)
+        });
+        Some(others[turn.checked_rem(others.len())?])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn partners(domains: &[Option<&str>]) -> Vec<usize> {
+        let (ring, all) = (Ring::new(domains.iter().copied()), 0..domains.len());
+        let others = |store| all.clone().filter(|&it| it != store).collect();
+        all.clone().map(|store| ring.partner(store, others(store), 0).unwrap()).collect()
+    }
+
+    #[test]
+    fn partners_are_half_a_list_apart_and_each_takes_one_copy() {
+        for count in 2..40 {
+            let partners = partners(&vec![None; count]);
+            assert!(partners.iter().enumerate().all(|(a, &b)| a.abs_diff(b) >= count / 2));
+            assert_eq!(BTreeSet::from_iter(&partners).len(), count);
+            assert!(count % 2 == 1 || (0..count).all(|it| partners[partners[it]] == it));
+        }
+    }
+
+    #[test]
+    fn partners_are_in_different_domains_however_the_list_is_ordered() {
+        for list in ["abab", "abababab", "abcabcabc", "aabcaabc", "abaacbc"] {
+            let domains = Vec::from_iter((0..list.len()).map(|it| Some(&list[it..=it])));
+            let partners = partners(&domains);
+            assert!((0..list.len()).all(|it| domains[it] != domains[partners[it]]), "{list}");
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Chooses the stores for each copy, by the [`Ring`] and by their room.
+
+use tessellate_store::{Inventory, Stripe};
+use tessellate_sys::Disk;
+
+use super::Scribe;
+use super::layout::{Pair, Site};
+use super::ring::Ring;
+use crate::pool::Member;
+
+/// Fewer bytes would not earn a lane its connection and its syncs.
+const LEAST_LANE_BYTES: u64 = 128 << 20;
+/// So many lanes can pack as much as a fast link carries.
+const MOST_LANES: u64 = 8;
+
+/// What a store last said of its place and its disk.
+#[derive(Clone, Default)]
+pub struct Berth {
+    domain: Option<String>,
+    disk: Option<Disk>,
+    room_bytes: u64,
+}
+
+impl Berth {
+    pub fn of(store: &Inventory) -> Berth {
+        let (domain, disk) = (store.domain.clone(), store.disk.clone());
+        Berth { domain, disk, room_bytes: store.room_bytes() }
+    }
+}
+
+impl Scribe {
+    /// The place of the member whose store takes this member's first copy.
+    pub(super) fn first_for(&self, index: usize) -> usize {
+        if !self.is_left_out(&self.members[index]) {
+            return index;
+        }
+        let places = self.places_in_use();
+        places[(places.partition_point(|&it| it < index) + self.turn) % places.len()]
+    }
+
+    /// Of the members whose stores are in use, of which there is at least one.
+    fn places_in_use(&self) -> Vec<usize> {
+        (0..self.members.len()).filter(|&place| !self.is_left_out(&self.members[place])).collect()
+    }
+
+    /// Of the same members.
+    pub(super) fn ring(&self) -> Ring {
+        Ring::new(self.in_use().map(|it| self.berths.get(&it.store)?.domain.as_deref()))
+    }
+
+    /// The store for this member's second copy, after the place of the member that serves it.
+    pub fn replica_for(&self, index: usize) -> Option<(usize, &Member)> {
+        self.replicas()(index)
+    }
+
+    fn replicas<'a>(&'a self) -> impl Fn(usize) -> Option<(usize, &'a Member)> {
+        let (places, ring) = (self.places_in_use(), self.ring());
+        let machines = Vec::from_iter(self.in_use().map(|it| self.machines.get(&it.store)));
+        move |index| {
+            let first = places.binary_search(&self.first_for(index)).expect("it is in use");
+            let others = (0..places.len()).filter(|&it| machines[it] != machines[first]).collect();
+            let other = match ring.partner(first, others, self.turn) {
+                Some(other) => (places[other], &self.members[places[other]]),
+                None => {
+                    let is_elsewhere =
+                        |it: &&Member| self.machines.get(&it.store) != machines[first];
+                    (index, self.borrowed.as_ref().filter(is_elsewhere)?)
+                }
+            };
+            match &self.mirrors {
+                None => Some(other),
+                Some(mirrors) => mirrors.for_member(index, self.turn).map(|it| (it.0, &it.1)),
+            }
+        }
+    }
+
+    /// For members with this many `cores` each, and these `bytes` to save. Each one's stripes come
+    /// after the place of the member that usually takes its second copy.
+    pub fn stripes(&self, bytes: &[u64], cores: u64) -> Vec<(usize, Vec<Stripe>)> {
+        let (stores, members) = (Vec::from_iter(self.holders()), self.in_use().count());
+        let number = |store: &Member| {
+            stores.iter().position(|it| std::ptr::eq(*it, store)).expect("it is a holder")
+        };
+        let replicas = (0..bytes.len()).map(self.replicas());
+        let (partners, replicas): (Vec<_>, Vec<_>) =
+            replicas.map(|it| it.expect("there are two machines")).unzip();
+        let usual = |(index, replica)| [&self.members[self.first_for(index)], replica].map(number);
+        let may_pair = |[a, b]: Pair| match self.mirrors {
+            None => self.machines.get(&stores[a].store) != self.machines.get(&stores[b].store),
+            Some(_) => (a < members) != (b < members),
+        };
+        let (disks, rooms) = self.disks_of(&stores);
+        let usual = replicas.into_iter().enumerate().map(usual).collect();
+        let site = Site { disks, rooms, usual, may_pair: &may_pair };
+
+        let layout = site.lay_out(bytes);
+        let stripes_of = |shares: &Vec<(Pair, u64)>| {
+            let all: u64 = shares.iter().map(|it| it.1).sum();
+            let lane_bytes = all.div_ceil(lanes_for(cores)).max(LEAST_LANE_BYTES);
+            let lanes_of = |&(pair, bytes): &(Pair, u64)| {
+                let lanes = bytes.div_ceil(lane_bytes).max(1);
+                let stripe = Stripe {
+                    stores: pair.map(|it| stores[it].address.clone()),
+                    // With one pair, the quicker lanes may as well take more.
+                    bytes: if shares.len() == 1 { bytes } else { bytes.div_ceil(lanes) },
+                };
+                std::iter::repeat_n(stripe, lanes as usize)
+            };
+            shares.iter().flat_map(lanes_of).collect()
+        };
+        partners.into_iter().zip(layout.iter().map(stripes_of)).collect()
+    }
+
+    /// See [`Site`].
+    fn disks_of(&self, stores: &[&Member]) -> (Vec<usize>, Vec<u64>) {
+        let mut disks = Vec::<Berth>::new();
+        let place = |store: &&Member| {
+            let berth = self.berths.get(&store.store).cloned().unwrap_or_default();
+            let is_same = |other: &Berth| {
+                let both = berth.disk.as_ref().zip(other.disk.as_ref());
+                both.is_some_and(|(a, b)| a.bytes == b.bytes && a.may_share_room(b))
+            };
+            disks.iter().position(is_same).unwrap_or_else(|| {
+                disks.push(berth);
+                disks.len() - 1
+            })
+        };
+        let places = stores.iter().map(place).collect();
+        (places, disks.iter().map(|it| it.room_bytes).collect())
+    }
+}
+
+/// A lane waits for its link much of the time, so even a small node has a few.
+fn lanes_for(cores: u64) -> u64 {
+    (cores * 3 / 4).clamp(2, MOST_LANES)
+}
