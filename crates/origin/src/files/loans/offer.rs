@@ -94,6 +94,9 @@ impl Request<'_> {
             ) => (node, len > LARGEST_NEAR_CALL),
             (Asker::Near(node) | Asker::Far(node), _) => (node, false),
         };
+        // A loan brings one chunk for each round trip too, and through the network.
+        let is_cheaper_unlent = is_cheaper_unlent
+            || matches!(reply, FileReply::Located(it) if it.range.end - it.range.start > CHUNK / 4);
         if self.files.loans.post.get().is_some()
             && self.caller.process == self.job.pid
             && let Some((fd, change)) = use_of(call, reply)
