@@ -87,11 +87,16 @@ impl<C> Shard<C> {
         self.with_extent(host, extent, ExtentState::preserve);
     }
 
+    /// Whether nothing here has a pin in the extent, or anything else to do with it.
+    pub fn is_at_rest(&self, extent: Extent) -> bool {
+        !self.active.contains_key(&extent)
+    }
+
     /// Tracks the extent's writable pages as a cut does, so that reads of them need no shootdown.
     /// Returns the pages that this adds, or `None` if the extent is in use. The host must
     /// write-protect them before the shard's next step.
     pub fn track_writes(&mut self, extent: Extent) -> Option<PageSet> {
-        if self.active.contains_key(&extent) {
+        if !self.is_at_rest(extent) {
             return None;
         }
         let Some(stable) = self.stable_states.get_mut(&extent) else { return Some(PageSet::EMPTY) };

@@ -13,7 +13,7 @@ use super::reservation::Reservation;
 use super::userfault::Userfault;
 
 pub const HUGE_PAGE_SIZE: u64 = 2 << 20;
-const MADV_COLLAPSE: i32 = 25;
+pub const MADV_COLLAPSE: i32 = 25;
 /// Before this, a collapse could race with a write-protection and undo it.
 const FIRST_SAFE_KERNEL: [u32; 2] = [6, 3];
 /// Before this, a split may undo write-protection. Only for when the kernel cannot be tried.
@@ -54,18 +54,22 @@ impl Huge {
     }
 
     pub fn collapse(&self, window: &Reservation, span: Span) -> bool {
+        self.warm_a_frame();
+        window.advise(span, MADV_COLLAPSE).is_ok()
+    }
+
+    pub fn warm_a_frame(&self) {
         // The process's other faults wait while the kernel copies, and in a virtual machine the
         // first touch of a frame can take ten times as long as that. So touch one first, and free
         // it just in time to be chosen. A store takes no lock that `mprotect` would wait for.
         // SAFETY: no Rust object lives in the reservation.
         let _ = unsafe { access::write(self.aligned, self.aligned.start, &[0]) };
         let _ = self.scratch.advise(self.aligned, libc::MADV_DONTNEED);
-        window.advise(span, MADV_COLLAPSE).is_ok()
     }
 }
 
 /// A reservation, and the part of it that can have a huge frame.
-fn writable_block() -> Option<(Reservation, Span)> {
+pub fn writable_block() -> Option<(Reservation, Span)> {
     let scratch = Reservation::new(None, 2 * HUGE_PAGE_SIZE).ok()?;
     let start = Addr(scratch.span().start.0.next_multiple_of(HUGE_PAGE_SIZE));
     let block = Span::at(start, HUGE_PAGE_SIZE);

@@ -9,6 +9,7 @@ mod as_guest;
 mod frame_pool;
 mod huge;
 mod inherited;
+mod read_only;
 mod reservation;
 mod userfault;
 
@@ -25,6 +26,7 @@ use frame_pool::HugeFramePool;
 pub use huge::HUGE_PAGE_SIZE;
 use huge::Huge;
 pub use inherited::{guest_span_at, is_guests, pass_on_inherited, reserve_inherited};
+use read_only::Siding;
 use reservation::Reservation;
 pub use reservation::leave_room_for_window;
 use userfault::Userfault;
@@ -43,6 +45,7 @@ pub struct Window {
     zeroes: Box<[u8]>,
     huge: Option<Huge>,
     frame_pool: Option<HugeFramePool>,
+    siding: Siding,
     split: SplitPages,
 }
 
@@ -103,6 +106,7 @@ impl Window {
             zeroes,
             huge,
             frame_pool,
+            siding: Siding::new(),
             split,
         };
 

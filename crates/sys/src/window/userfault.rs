@@ -33,16 +33,20 @@ impl Userfault {
 
         let features = (abi::UFFD_FEATURE_SIGBUS | abi::UFFD_FEATURE_PAGEFAULT_FLAG_WP).into();
         let mut api = abi::uffdio_api { api: API_VERSION, features, ioctls: 0 };
-        let mode = REGISTER_MISSING_AND_PROTECTED;
-        let register = |span| {
-            let mut register = abi::uffdio_register { range: range(span), mode, ioctls: 0 };
-            userfault.request(UFFDIO_REGISTER, &mut register)
-        };
+        // SAFETY: our caller has promised the same.
+        let register = |span| unsafe { userfault.watch(span) };
         userfault
             .request(UFFDIO_API, &mut api)
             .and_then(|()| spans.try_for_each(register))
             .map_err(|error| format!("this kernel's userfaultfd cannot write-protect: {error}"))?;
         Ok(userfault)
+    }
+
+    /// # Safety
+    /// As for [`Userfault::register`].
+    pub unsafe fn watch(&self, span: Span) -> io::Result<()> {
+        let (range, mode) = (range(span), REGISTER_MISSING_AND_PROTECTED);
+        self.request(UFFDIO_REGISTER, &mut abi::uffdio_register { range, mode, ioctls: 0 })
     }
 
     pub fn copy(&self, to: Addr, bytes: &[u8], writable: bool) -> io::Result<()> {

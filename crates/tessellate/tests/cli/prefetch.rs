@@ -30,6 +30,13 @@ fn a_table_that_is_read_at_random_comes_by_extents() {
 }
 
 #[test]
+fn copies_of_a_whole_table_give_way_to_stores_and_to_checkpoints() {
+    let options = "--nodes 4 --placement spread --checkpoint-every 500ms".split(' ');
+    let outcome = Run::tessellate(options, guest("rewritten-table")).finish().unwrap();
+    assert!(outcome.succeeded(), "{outcome}");
+}
+
+#[test]
 fn a_lone_thread_is_followed_by_its_working_set() {
     let options = "--nodes 3 --placement spread --migrate-every 100ms".split(' ');
     let outcome = Run::tessellate(options, guest("scattered-stores")).finish().unwrap();

@@ -7,10 +7,10 @@ use antidote::Mutex;
 use tessellate_policy::HugeSpeculation;
 use tessellate_protocol::coherence::{Goal, Holdings};
 use tessellate_sys::{HUGE_PAGE_SIZE, HugeFrame};
-use tessellate_types::{Addr, Extent, PAGE_SIZE, PageSet, Region};
+use tessellate_types::{Addr, Extent, PAGE_SIZE, PageSet, Region, Span};
 
 use super::advice::Advice;
-use super::{lock_block, tracked};
+use super::{is_whole, lock_block, tracked};
 use crate::directory::Directory;
 use crate::link::Link;
 use crate::memory::{Actions, Locked, Memory, block_of};
@@ -25,6 +25,8 @@ const SPARSE_BYTES: u64 = 1 << 40;
 /// From this size, the host's own setting counts as the program's advice. A smaller mapping may be
 /// one thread's heap, for which a checkpoint should save no more than has changed.
 const LEAST_TABLE_BYTES: u64 = 1 << 30;
+/// A thread takes a few round trips to fill this much.
+const CLAIMED_BYTES: u64 = 8 * HUGE_PAGE_SIZE;
 const REVIEWED_AT_ONCE: usize = 128;
 
 pub struct HugeFrames {
@@ -77,13 +79,25 @@ impl HugeFrames {
             tracked::stop_tracking(memory, block);
         }
         // Unless the job is gathered, the block may well be meant for threads on several nodes.
-        // That is asked first, so that a miss in a spread job locks no shard here.
-        let is_wise = self.directory.is_here()
+        // But a thread that has filled one block, and goes on to the next, will fill that too.
+        let is_gathered = self.directory.is_here();
+        let goes_on = || {
+            touched.page() == block.start.page()
+                && region.span.start + HUGE_PAGE_SIZE <= block.start
+                && is_fillable(memory.holdings(touched.page().extent()))
+                && is_whole(memory, block.start - HUGE_PAGE_SIZE)
+        };
+        let is_wise = (is_gathered || goes_on())
             && (is_asked_for || region.span.len() < SPARSE_BYTES || follows_touched())
             && [touched.page().extent()].into_iter().chain(extents()).all(is_untouched)
             && memory.frames.reserved() < memory.frames.marks.roomy()
             && (is_asked_for || self.policy.lock().may_speculate(self.link.now()));
-        if !is_wise || !extents().all(|extent| self.claim(extent)) {
+        if is_wise && !is_gathered {
+            self.claim_untouched(Span::at(block.end, CLAIMED_BYTES).intersect(region.span));
+        }
+        let is_ours =
+            |it| if is_gathered { self.claim(it) } else { is_fillable(memory.holdings(it)) };
+        if !is_wise || !extents().all(is_ours) {
             return;
         }
         let began = self.link.now();
@@ -110,6 +124,16 @@ impl HugeFrames {
     fn claim(&self, extent: Extent) -> bool {
         self.memory.prefetch(extent, Goal::Write, PageSet::ALL);
         is_fillable(self.memory.holdings(extent))
+    }
+
+    /// Reading one untouched page wins all the others. If it is in use, only a copy is made.
+    fn claim_untouched(&self, span: Span) {
+        let memory = self.memory;
+        memory.with_actions(|actions| {
+            for extent in Extent::covering(span).filter(|&it| memory.holdings(it).held.is_empty()) {
+                memory.prefetch_with(actions, extent, Goal::Read, PageSet::single(0));
+            }
+        });
     }
 
     fn fill(&self, actions: &mut Actions, block: Region, frame: HugeFrame) -> bool {

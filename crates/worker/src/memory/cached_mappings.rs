@@ -67,6 +67,15 @@ impl CachedMappings {
         (current.clip(region.span) == region).then(work)
     }
 
+    /// If all of `span` is data with one protection in the window, does `work` with that, and lets
+    /// no protection change meanwhile. The work must not look at the rights.
+    pub fn while_protected_alike<T>(&self, span: Span, work: impl FnOnce(Prot) -> T) -> Option<T> {
+        let state = self.state.read();
+        let prot = state.regions.at(span.start).filter(|it| it.span.covers(span))?.mapping.prot;
+        (!state.watching_stores && [Prot::READ, Prot::READ_WRITE].contains(&prot))
+            .then(|| work(prot))
+    }
+
     pub fn grant(&self, region: Region) {
         let mut prot = region.mapping.prot;
         if prot == Prot::NONE {

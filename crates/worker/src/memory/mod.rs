@@ -4,6 +4,7 @@
 //! - The [`cached_mappings`] say which addresses may be touched, and [`frames`] how many pages may be here.
 //! - What else follows from a step are its [`actions`], among them [`timers`].
 //! - A message about many pages waits its turn in the [`bulk`] queue, and any other among the [`arrivals`].
+//! - A block that other nodes begin to read gets its [`protection`] all at once.
 //! - While a checkpoint is being saved, a step may force [`copies`].
 
 mod actions;
@@ -13,6 +14,7 @@ mod cached_mappings;
 mod copies;
 mod frames;
 mod machine;
+mod protection;
 mod shard;
 mod timers;
 mod unsettled;
@@ -29,6 +31,8 @@ use cached_mappings::CachedMappings;
 use copies::{Copies, Stepper};
 use frames::Frames;
 use machine::Machine;
+use protection::Protection;
+pub use protection::lock_block;
 use shard::Pager;
 pub use shard::{Driver, Locked};
 use tessellate_pager::{Context, Notes};
@@ -65,6 +69,7 @@ pub struct Memory {
     link: &'static Link,
     mailboxes: &'static Mailboxes,
     stats: &'static Stats,
+    protection: Protection,
     shards: Vec<Mutex<Pager>>,
     timers: Timers,
     arrivals: Arrivals,
@@ -103,6 +108,7 @@ impl Memory {
             link,
             mailboxes,
             stats,
+            protection: Protection::new(),
             shards: (0..SHARDS).map(shard).collect(),
             timers: Timers::new(link.cores),
             arrivals: Arrivals::new(plan.capacities[link.id.index()].cores.max(1) as usize),
@@ -230,6 +236,7 @@ impl Memory {
 
     pub fn handle(&'static self, actions: &mut Actions, from: NodeId, message: Message<Content>) {
         let _span = tracing::handling(from, &message);
+        self.protection.before_handling(self, &message);
         self.shard(message.extent).enter(actions, |pager, cx| pager.on_message(cx, from, message));
     }
 

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use antidote::Mutex;
 use tessellate_policy::prefetch::Survey;
-use tessellate_types::{EXTENT_PAGES, Extent, JobTime, PageSet};
+use tessellate_types::{Addr, EXTENT_PAGES, Extent, JobTime, PageSet};
 
+use crate::huge::collapse_copy;
 use crate::link::Link;
-use crate::memory::{Actions, Memory};
+use crate::memory::{Actions, Memory, block_of};
 
 /// 16 MiB. Misses soon fetch less than this by themselves.
 const LEAST_PAGES: u64 = 4096;
@@ -64,11 +65,16 @@ impl Copier {
     /// The thread that does it.
     pub fn run(&self, link: &'static Link, memory: &'static Memory) {
         self.thread.get_or_init(thread::current);
+        let mut blocks = BTreeSet::new();
         loop {
-            thread::park();
+            match blocks.pop_first() {
+                None => thread::park(),
+                Some(block) if link.plan.shortcuts.huge_pages => collapse_copy(memory, block),
+                Some(_) => blocks.clear(),
+            }
             if self.survey.lock().has_found_table() {
                 let (wanted, asked) = Default::default();
-                Copy { copier: self, link, memory, wanted, asked }.run();
+                Copy { copier: self, link, memory, wanted, asked, blocks: &mut blocks }.run();
                 self.gap.store(0, Relaxed);
                 memory.bulk.intake.left_to_copy.store(0, Relaxed);
                 self.survey.lock().doubt();
@@ -96,6 +102,8 @@ struct Copy<'a> {
     memory: &'static Memory,
     wanted: BTreeSet<Extent>,
     asked: VecDeque<(Extent, PageSet)>,
+    /// Those that it has copied into, which then get huge frames.
+    blocks: &'a mut BTreeSet<Addr>,
 }
 
 impl Copy<'_> {
@@ -172,6 +180,7 @@ impl Copy<'_> {
             {
                 self.asked.extend((!asked.is_empty()).then_some((extent, asked)));
                 self.wanted.pop_first();
+                self.blocks.insert(block_of(extent.span().start).start);
             }
         });
     }
