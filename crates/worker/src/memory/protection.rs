@@ -1,6 +1,6 @@
-//! Write-protecting a whole block at another node's first read of it.
+//! Write-protecting a whole block once other nodes keep reading it.
 //!
-//! A full block that one node reads is, as a rule, finished and about to be read by many. Then one
+//! A full block that is being read is, as a rule, finished. Then one
 //! shootdown serves all their requests, and a huge frame stays whole. Otherwise it costs one local
 //! fault for each extent that is written again.
 
@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tessellate_protocol::coherence::{Body, Goal, Message};
 use tessellate_sys::HUGE_PAGE_SIZE;
-use tessellate_types::{Extent, PageSet, Span};
+use tessellate_types::{EXTENT_PAGES, Extent, PageSet, Span};
 
 use super::{Locked, Memory, block_of};
 use crate::messages::{Content, shard_index};
@@ -18,8 +18,11 @@ use crate::messages::{Content, shard_index};
 const REMEMBERED_BLOCKS: usize = 8192;
 /// A block is tried once in 2 to this power of nanoseconds, which is 8.6 s.
 const PERIOD_BITS: u32 = 33;
+/// A block of small frames takes as long to protect as this many slices.
+const READS_THAT_PAY: u32 = 12;
+const COUNT_BITS: u32 = 8;
 
-/// A hash of each block that was lately tried, and of when.
+/// For each block that was lately read, a hash of it and of the period, above a count of its reads.
 pub struct Protection(Vec<AtomicU32>);
 
 impl Protection {
@@ -40,7 +43,17 @@ impl Protection {
         let block = block_of(message.extent.span().start);
         let hash = Extent(block.start.0 / HUGE_PAGE_SIZE).hash();
         let (slot, mark) = ((hash >> 48) as usize, hash ^ memory.now().0 >> PERIOD_BITS);
-        if self.0[slot % REMEMBERED_BLOCKS].swap(mark as u32, Relaxed) != mark as u32
+        let (entry, mark) = (&self.0[slot % REMEMBERED_BLOCKS], (mark as u32) << COUNT_BITS);
+        let reads =
+            Some(entry.load(Relaxed) ^ mark).filter(|it| it >> COUNT_BITS == 0).unwrap_or(0);
+        if reads == READS_THAT_PAY {
+            return;
+        }
+        // Whoever copies a whole extent will copy the rest.
+        let reads =
+            if message.pages_to_copy() == EXTENT_PAGES { READS_THAT_PAY } else { reads + 1 };
+        entry.store(mark | reads, Relaxed);
+        if reads == READS_THAT_PAY
             && Extent::covering(block).all(|it| memory.holdings(it).dirty() == PageSet::ALL)
         {
             protect(memory, block);
