@@ -8,9 +8,10 @@ use crossbeam_queue::ArrayQueue;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tessellate_types::{Extent, PAGE_SIZE};
 
-/// For the single pages of one poll, and for the extents that are ahead of a scan.
-static POOLS: LazyLock<[Pool; 2]> =
-    LazyLock::new(|| [Pool::new(PAGE_SIZE, 256), Pool::new(Extent::SIZE, 16)]);
+/// For the single pages and slices of one poll, and for the extents that are ahead of a scan.
+static POOLS: LazyLock<[Pool; 3]> = LazyLock::new(|| {
+    [Pool::new(PAGE_SIZE, 256), Pool::new(4 * PAGE_SIZE, 128), Pool::new(Extent::SIZE, 16)]
+});
 
 struct Pool {
     size: usize,

@@ -13,7 +13,7 @@ use super::{Copier, pressure_on};
 use crate::link::Link;
 use crate::mailbox::Mailbox;
 use crate::mappings::MappingClient;
-use crate::memory::Memory;
+use crate::memory::{Actions, Memory};
 
 /// Instructions between looks at the mailbox: about as long as a thread takes to wake.
 const BATCH: u32 = 500;
@@ -21,6 +21,7 @@ const BATCH: u32 = 500;
 const FRUITLESS_BATCHES: u32 = 12;
 /// However well it goes, the thread gets on with its work after about 5 ms.
 const MOST_BATCHES: u32 = 200;
+const BATCHES_PER_SEND: u32 = 16;
 
 /// One for each of the node's cores, made when it is first needed. Nobody waits for their locks.
 #[derive(Default)]
@@ -61,11 +62,11 @@ impl Runahead<'_> {
         let Some(interpreter) = &mut *slot else { return };
         let mut run = interpreter.start(registers, Pages::new(self.memory));
         let mut fruitless = 0;
-        for _ in 0..MOST_BATCHES {
+        let mut run_batch = |actions: &mut Actions| {
             let goes_on = run.advance(BATCH);
             fruitless += 1;
             for miss in run.peek().misses() {
-                if self.fetch(miss) {
+                if self.fetch(actions, miss) {
                     fruitless = 0;
                     self.predictor.lock().ran_ahead_usefully(instruction);
                 }
@@ -80,14 +81,25 @@ impl Runahead<'_> {
                 false => FRUITLESS_BATCHES,
             };
             let is_wanted = self.mailbox.status.is_wanted() || admission.must_give_way();
-            if !goes_on || fruitless >= patience || is_wanted {
+            goes_on && fruitless < patience && !is_wanted
+        };
+        // The first misses are the nearest, so their requests go at once. Later ones share packets.
+        let mut done = 0;
+        while done < MOST_BATCHES {
+            let together = done.clamp(1, BATCHES_PER_SEND);
+            if !self.memory.with_actions(|actions| (0..together).all(|_| run_batch(actions))) {
                 break;
             }
+            done += together;
         }
     }
 
     /// Returns whether it asked for anything.
-    fn fetch(&self, Miss { instruction, access, extent, pages, is_stream }: Miss) -> bool {
+    fn fetch(
+        &self,
+        actions: &mut Actions,
+        Miss { instruction, access, extent, pages, is_stream }: Miss,
+    ) -> bool {
         let (mut shard, now) = (self.memory.shard(extent), self.link.now());
         // Nodes queue for a hot page, so one that came too soon would have held them all up.
         let hot = shard.policy.contention.bouncing_pages(extent);
@@ -136,7 +148,7 @@ impl Runahead<'_> {
                 }
             }
         }
-        !self.memory.prefetch(extent, access.into(), pages).is_empty()
+        !self.memory.prefetch_with(actions, extent, access.into(), pages).is_empty()
     }
 }
 
