@@ -21,8 +21,8 @@ pub const LONG_SPIN: Duration = Duration::from_millis(1);
 pub const BACK_OFF: Duration = Duration::from_millis(50);
 /// Every core's thread may be in a long system call, and leases must still be renewed.
 const LONGEST_SLEEP: Duration = Duration::from_millis(50);
-/// With the listener, enough to fill a link with pages.
-const MOST_HELPERS: usize = 3;
+/// With the listener, enough to fill a link with pages in both directions, as a chain does.
+const MOST_HELPERS: usize = 7;
 
 #[derive(Default)]
 pub struct Idle {

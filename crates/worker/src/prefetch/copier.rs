@@ -141,11 +141,12 @@ impl Copy<'_> {
     /// whether there is room for it.
     fn take_in_outline(&mut self, least_pages: u64) -> bool {
         let frames = &self.memory.frames;
-        let most = (frames.marks.tight() / u64::from(EXTENT_PAGES)) as usize;
+        let most = (frames.marks.budget * 2 / u64::from(EXTENT_PAGES)) as usize;
         let found = Vec::from_iter(self.copier.survey.lock().uncopied().take(most));
         let lacking: u64 = found.iter().map(|&it| u64::from(self.lacking(it).count())).sum();
-        let fits = found.len() < most
-            && frames.reserved() + self.pages_left() + lacking <= frames.marks.tight();
+        // Up to a third of an outline is margins, which as a rule are untouched and take no frames.
+        let least_frames = (self.pages_left() + lacking) * 2 / 3;
+        let fits = found.len() < most && frames.reserved() + least_frames <= frames.marks.tight();
         if fits && lacking >= least_pages {
             let mut survey = self.copier.survey.lock();
             self.wanted.extend(found.into_iter().inspect(|&it| survey.note_copied(it)));
