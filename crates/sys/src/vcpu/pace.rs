@@ -1,7 +1,8 @@
 //! Whether a thread touches split pages often enough to stay in translated code.
 //!
 //! Translated code is slower by up to a tenth, and a fault takes about 3 us. So a thread that takes a
-//! task from a shared counter now and then does better to fault each time.
+//! task from a shared counter now and then does better to fault each time. Only the time in which
+//! it runs counts, since translation costs nothing while it waits for a miss.
 
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,8 @@ pub struct Pace {
     faults: u32,
     /// How many [reviews](crate::SplitPages::review) there had been at the last fast burst.
     fast_after: Option<u64>,
+    /// During a miss: when it began, and how many reviews there had been.
+    missed: Option<(Instant, u64)>,
 }
 
 impl Pace {
@@ -27,6 +30,17 @@ impl Pace {
         self.faults += 1;
         if self.faults >= BURST {
             self.fast_after = Some(reviews);
+        }
+    }
+
+    pub fn note_miss(&mut self, now: impl FnOnce() -> Instant, reviews: u64) {
+        self.missed = self.began.map(|_| (now(), reviews));
+    }
+
+    pub fn note_start(&mut self, now: impl FnOnce() -> Instant, reviews: u64) {
+        if let Some((began, (missed, earlier))) = self.began.as_mut().zip(self.missed.take()) {
+            *began += now() - missed;
+            self.fast_after = self.is_fast(earlier).then_some(reviews);
         }
     }
 
@@ -50,5 +64,18 @@ mod tests {
         assert!(!after_faults(100).is_fast(7));
         assert!(after_faults(20).is_fast(7));
         assert!(!after_faults(20).is_fast(8));
+    }
+
+    #[test]
+    fn neither_time_nor_reviews_count_during_a_miss() {
+        let (mut pace, start) = (Pace::default(), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        for nth in 0..u64::from(BURST) {
+            assert!(!pace.is_fast(nth));
+            pace.note_fault(at(nth), nth);
+            pace.note_miss(|| at(nth), nth);
+            pace.note_start(|| at(nth + 1), nth + 1);
+        }
+        assert!(pace.is_fast(BURST.into()) && !pace.is_fast(u64::from(BURST) + 1));
     }
 }

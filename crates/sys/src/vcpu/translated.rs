@@ -36,7 +36,12 @@ pub(super) type Watcher<'a> = dyn FnMut(&Vcpu, &Registers) -> bool + 'a;
 impl Vcpu {
     /// As [`run`](Vcpu::run), but the guest can use the parts of split pages that the node has.
     pub fn run_with(&mut self, window: &Window, registers: &mut Registers) -> Trap {
-        self.go_on(window, registers, Next::Enter(Entrance::Plain(registers.rip)), None)
+        self.pace.note_start(Instant::now, window.split().reviews());
+        let trap = self.go_on(window, registers, Next::Enter(Entrance::Plain(registers.rip)), None);
+        if let Trap::Fault(_) = trap {
+            self.pace.note_miss(Instant::now, window.split().reviews());
+        }
+        trap
     }
 
     /// Completes a single step that has ended in `trap`, if that was for a split page.
