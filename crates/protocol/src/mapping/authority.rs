@@ -104,11 +104,12 @@ impl Authority {
         }
         let reply = match request {
             Request::Rights(addr) => Reply::Rights(self.lend(asker.node, addr)),
+            Request::GiveUp(span) => self.give_up(asker, span, effects),
             Request::Regions(span) => Reply::Regions(self.regions.within(span).collect()),
-            Request::MapAnywhere { len, mapping, area } => match self.find_room(len, area) {
-                Some(span) => self.map_vacant(Region { span, mapping }),
-                None => Reply::Refused,
-            },
+            Request::MapAnywhere { len, mapping, area } => {
+                let room = self.rooms(len, area).next();
+                room.map_or(Reply::Refused, |span| self.map_vacant(Region { span, mapping }))
+            }
             Request::MapVacant(region) => self.map_vacant(region),
             Request::Replace(span, mapping) => self.replace(asker, span, mapping, effects),
             Request::Protect(span, prot) => self.protect(asker, span, prot, effects),
@@ -146,8 +147,13 @@ impl Authority {
         }
     }
 
+    /// Where this node's next mappings of this length will go, unless something else changes.
+    pub fn next_rooms(&self, len: u64, count: usize) -> Vec<Span> {
+        self.rooms(len, Area::Own).take(count).collect()
+    }
+
     /// First fit. A mapping of an extent or more starts on one, so that fewer homes share it.
-    fn find_room(&self, len: u64, area: Area) -> Option<Span> {
+    fn rooms(&self, len: u64, area: Area) -> impl Iterator<Item = Span> {
         let bounds = match area {
             Area::Commons => Span { start: COMMONS_FLOOR, ..COMMONS_SPAN },
             Area::Own => Span { start: COMMONS_SPAN.end, ..WINDOW },
@@ -155,12 +161,13 @@ impl Authority {
         let gaps_in = |bounds| {
             self.vacant.overlapping(range(bounds)).map(move |gap| span(gap).intersect(bounds))
         };
-        let mut gaps =
+        let gaps =
             gaps_in(Span { start: bounds.start + ROUND_PART, ..bounds }).chain(gaps_in(bounds));
         let align = if len >= Extent::SIZE { Extent::SIZE } else { PAGE_SIZE };
-        gaps.find_map(|gap| {
-            let room = Span::at(Addr(gap.start.0.next_multiple_of(align)), len);
-            gap.covers(room).then_some(room)
+        let room_from = move |start: Addr| Span::at(Addr(start.0.next_multiple_of(align)), len);
+        gaps.flat_map(move |gap| {
+            let fits = move |start| Some(room_from(start)).filter(|&room| gap.covers(room));
+            std::iter::successors(fits(gap.start), move |room| fits(room.end))
         })
     }
 
@@ -232,6 +239,14 @@ impl Authority {
         Reply::Begun { revocations: self.revoke(asker, span, effects), discard: Vec::new() }
     }
 
+    /// The node cannot just forget its rights, since more may be on their way to it.
+    fn give_up(&mut self, asker: Asker, span: Span, effects: &mut Vec<Effect>) -> Reply {
+        self.watchers.entry(asker.node).or_default().remove(range(span));
+        effects.push(Effect::Revoke { node: asker.node, span, asker });
+        self.changes.push(Change { asker, span, then: Then::Nothing });
+        Reply::Begun { revocations: 1, discard: Vec::new() }
+    }
+
     /// Returns how many nodes were told.
     fn revoke(&mut self, asker: Asker, span: Span, effects: &mut Vec<Effect>) -> u32 {
         let mut told = 0;
@@ -251,6 +266,7 @@ fn subject(request: Request) -> Span {
     match request {
         Request::Rights(addr) => Span::at(addr, 1),
         Request::MapVacant(Region { span, .. })
+        | Request::GiveUp(span)
         | Request::Regions(span)
         | Request::Replace(span, _)
         | Request::Protect(span, _)

@@ -199,6 +199,9 @@ impl Machine for Guest {
             Some(_) => child::NODE,
             None => self.services.placer.place_in(&mut self.team, ordinal),
         };
+        if image.thread.separate_child.is_none() {
+            self.next_stacks.on_spawn(self.services, &image.thread.registers, to);
+        }
         self.origin.on_spawn(image.thread.tid, to);
         self.services.threads.note_sent(to);
         self.link.tell(to, Peer::Thread(Box::new(image), Vec::new()));

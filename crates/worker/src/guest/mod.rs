@@ -11,6 +11,7 @@ mod direct;
 mod hosts;
 mod machine;
 mod spin;
+mod stacks;
 mod traps;
 
 use std::rc::Rc;
@@ -23,6 +24,7 @@ pub use child::{Children, serve_child};
 pub use hosts::HostThreads;
 use hosts::{Arrival, HostThread};
 use spin::SpinDetector;
+use stacks::NextStacks;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Machine, Program, Thread};
 use tessellate_policy::placement::Team;
@@ -73,6 +75,7 @@ struct Guest {
     /// The separate child that it belongs to, once it has run on this node.
     child: Option<Arc<Child>>,
     spin: SpinDetector,
+    next_stacks: NextStacks,
     team: Team,
     profile: Profile,
     cpu_time_elsewhere: Duration,
@@ -107,6 +110,7 @@ impl Guest {
             origin: OriginClient::new(faults.origin, mailbox.clone()),
             child: None,
             spin: SpinDetector::default(),
+            next_stacks: NextStacks::default(),
             team: Team::default(),
             profile: Profile::start(services.placer, faults.stats, handle.clone(), mailbox.clone()),
             mailbox,
@@ -168,6 +172,7 @@ impl Guest {
             }
             if self.mailbox.status.is_raised(Interrupt::Stop) {
                 self.save_child();
+                self.mappings.await_sweeper();
                 threads.park(&self.mailbox, self.capture(thread.clone()));
             }
             if let Some(to) = self.destination(&thread) {
@@ -190,6 +195,15 @@ impl Guest {
             };
             if flow == Flow::Exit {
                 self.save_child();
+                if thread.separate_child.is_none() {
+                    stacks::hand_back(
+                        self.services,
+                        &self.mappings,
+                        &self.mailbox,
+                        &thread.registers,
+                    );
+                }
+                self.mappings.await_sweeper();
                 self.profile.book_cpu_time();
                 threads.leave(self.tid);
                 return;
@@ -297,6 +311,7 @@ impl Guest {
 
     fn depart(&mut self, thread: Thread, to: NodeId) {
         trace::emit(|| Event::Departure { thread: self.tid, to });
+        self.mappings.await_sweeper();
         self.moves += 1;
         let image = Box::new(self.capture(thread));
         // Other threads may be using the same pages.

@@ -1,5 +1,6 @@
 //! A thread's part in changing mappings, and in learning of them.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -9,10 +10,14 @@ use tessellate_sys::guest_span_at;
 use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span, USER_SPACE};
 
 use super::Mappings;
+use super::sweeper::Sweep;
 use crate::link::Link;
 use crate::mailbox::Mailbox;
 use crate::memory::Memory;
 use crate::messages::{Peer, PeerReply, Question, unpack};
+
+/// The program may need the memory of a larger span back at once.
+const LARGEST_SWEPT: u64 = 65 << 20;
 
 #[derive(Clone)]
 pub struct MappingClient {
@@ -20,11 +25,13 @@ pub struct MappingClient {
     memory: &'static Memory,
     mappings: &'static Mappings,
     mailbox: Rc<Mailbox>,
+    has_left_work: Cell<bool>,
 }
 
 impl MappingClient {
     pub fn new(mappings: &'static Mappings, mailbox: Rc<Mailbox>) -> MappingClient {
-        MappingClient { link: mappings.link, memory: mappings.memory, mappings, mailbox }
+        let Mappings { link, memory, .. } = mappings;
+        MappingClient { link, memory, mappings, mailbox, has_left_work: Cell::new(false) }
     }
 
     /// The region at `addr`. By the time this returns, the node has cached its rights.
@@ -35,10 +42,24 @@ impl MappingClient {
 
     /// Nobody waits for the answer, but the node caches it all the same.
     pub fn send_for_rights(&self, addr: Addr) {
-        let asker = self.mappings.mailboxes.open().asker();
-        for authority in authorities(Span::at(addr, 1), self.link.plan.nodes) {
-            self.link.tell(authority, Peer::Mapping(asker, Request::Rights(addr)));
+        self.mappings.send_rights(addr, self.link.id);
+    }
+
+    pub fn give_up_rights(&self, span: Span) {
+        self.ask_all(span, Request::GiveUp(span));
+    }
+
+    /// Waits for what this client has left to the sweeper. A thread does so before it stops or
+    /// leaves, so that no change crosses a cut.
+    pub fn await_sweeper(&self) {
+        if self.has_left_work.take() {
+            self.sweep(Sweep::Marker(self.mailbox.asker()));
+            unpack!(self.mailbox.peer_reply(), PeerReply::Ack => ());
         }
+    }
+
+    fn sweep(&self, sweep: Sweep) {
+        self.mappings.sweeper.send(sweep).expect("the sweeper never ends");
     }
 
     pub fn map_region(&self, place: Place, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
@@ -148,6 +169,14 @@ impl MappingClient {
         self.authorities(span).into_iter().map(|authority| self.ask(authority, request)).collect()
     }
 
+    /// Whether a discard would take round trips, and this node can spare the frames meanwhile.
+    fn is_worth_sweeping(&self) -> bool {
+        let frames = &self.memory.frames;
+        self.link.plan.nodes > 1
+            && !self.mappings.discarder.directory.is_here()
+            && frames.reserved() < frames.marks.tight()
+    }
+
     /// If the request begins a change, this also sees it through.
     fn ask(&self, authority: NodeId, request: Request) -> Reply {
         let _stalled = self.mailbox.status.stall();
@@ -165,6 +194,14 @@ impl MappingClient {
         let Reply::Begun { revocations, discard } = reply else { return reply };
         for _ in revoked..revocations {
             unpack!(self.mailbox.peer_reply(), PeerReply::Ack => ());
+        }
+        if matches!(request, Request::Replace(span, None) if span.len() <= LARGEST_SWEPT)
+            && !discard.is_empty()
+            && self.is_worth_sweeping()
+        {
+            self.has_left_work.set(true);
+            self.sweep(Sweep::Change { authority, asker, discard });
+            return Reply::Done;
         }
         self.mappings.discarder.discard(&self.mailbox, &discard);
         self.link.tell(authority, Peer::FinishMapping(asker));

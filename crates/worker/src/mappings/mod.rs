@@ -1,9 +1,12 @@
 //! This node's part in the guest's mappings: see [`tessellate_protocol::mapping`].
 //!
 //! It is the authority for some zones. Each thread makes its own
-//! requests through a [`client`].
+//! requests through a [`client`], and may leave the end of an unmapping to the [`sweeper`].
 
 mod client;
+mod sweeper;
+
+use std::sync::mpsc::Sender;
 mod reliance;
 
 pub use client::MappingClient;
@@ -11,8 +14,8 @@ use parking_lot::Mutex;
 pub use reliance::Reliance;
 use reliance::Reliances;
 use tessellate_protocol::Ticket;
-use tessellate_protocol::mapping::{Asker, Authority, Effect, Reply};
-use tessellate_types::Span;
+use tessellate_protocol::mapping::{Asker, Authority, Effect, Reply, Request, authorities};
+use tessellate_types::{Addr, NodeId, Span};
 
 use crate::discard::Discarder;
 use crate::link::{Link, Queries};
@@ -20,12 +23,16 @@ use crate::mailbox::{Mail, Mailboxes};
 use crate::memory::Memory;
 use crate::messages::{Peer, PeerReply};
 
+/// No mailbox issues this ticket.
+const NOBODY: Ticket = Ticket(0);
+
 pub struct Mappings {
     link: &'static Link,
     mailboxes: &'static Mailboxes,
     queries: &'static Queries,
     memory: &'static Memory,
     discarder: &'static Discarder,
+    sweeper: Sender<sweeper::Sweep>,
     pub authority: Mutex<Authority>,
     pub reliances: Reliances,
 }
@@ -35,7 +42,16 @@ impl Mappings {
         let &Discarder { link, queries, memory, .. } = discarder;
         let authority = Mutex::new(Authority::new(link.id, link.plan.nodes));
         let reliances = Reliances::default();
-        Mappings { link, mailboxes, queries, memory, discarder, authority, reliances }
+        let sweeper = sweeper::start(mailboxes, discarder);
+        Mappings { link, sweeper, mailboxes, queries, memory, discarder, authority, reliances }
+    }
+
+    /// Has `node` cache its rights to the region at `addr`. Nobody waits for that.
+    pub fn send_rights(&self, addr: Addr, node: NodeId) {
+        let asker = Asker { node, ticket: NOBODY };
+        for authority in authorities(Span::at(addr, 1), self.link.plan.nodes) {
+            self.link.tell(authority, Peer::Mapping(asker, Request::Rights(addr)));
+        }
     }
 
     pub fn on_revoke(&self, asker: Asker, span: Span) {
@@ -48,7 +64,9 @@ impl Mappings {
         if let Reply::Rights(Some(region)) = reply {
             self.memory.cached_mappings.grant(region);
         }
-        self.mailboxes.deliver(ticket, Mail::Peer(PeerReply::Mapping(reply)));
+        if ticket != NOBODY {
+            self.mailboxes.deliver(ticket, Mail::Peer(PeerReply::Mapping(reply)));
+        }
     }
 
     /// The effects are sent under the lock, which keeps them in order.

@@ -265,12 +265,13 @@ impl<'a> Writer<'a> {
         let prot = prot[random.random_range(0..4)];
         let backing = Backing::File { file: FileId(random.random_range(0..1000)), offset: 0 };
         let mapping = Mapping { backing, ..Mapping::anonymous(prot) };
-        match random.random_range(0..9) {
+        match random.random_range(0..11) {
             0 => Request::Replace(span, None),
             1 | 2 => Request::Replace(span, Some(mapping)),
             3 | 4 => Request::Protect(span, prot),
             5 => Request::MapVacant(Region { span, mapping }),
             6 => Request::MapAnywhere { len: PAGE_SIZE, mapping, area: Area::Own },
+            7 | 8 => Request::GiveUp(span),
             _ => Request::Exposed(span),
         }
     }
