@@ -8,6 +8,7 @@ pub mod contention;
 mod eviction;
 mod heat;
 mod huge;
+pub mod leaps;
 pub mod placement;
 pub mod prefetch;
 pub mod scheduler;

@@ -7,6 +7,7 @@
 mod bare;
 mod copy;
 pub mod direct;
+mod leaps;
 mod miss;
 mod pins;
 mod remote;
@@ -30,6 +31,7 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::Caller;
 use tessellate_pager::Form;
 use tessellate_policy::contention::Pace;
+use tessellate_policy::leaps::Leaps;
 use tessellate_policy::spin::has_pause;
 use tessellate_policy::splitting::{
     LOCK_APPROACH, Purpose, Strides, jumps_through_slot, leads_to_lock,
@@ -86,6 +88,7 @@ pub struct Faults {
     stall: Stall,
     strides: Strides,
     pace: Pace,
+    leaps: Leaps,
     /// Of the thread's own code, the last that faulted.
     last_instruction: Addr,
     undo: UndoLog,
@@ -112,6 +115,7 @@ impl Faults {
             stall: Stall::default(),
             strides: Strides::default(),
             pace: Pace::default(),
+            leaps: Leaps::default(),
             last_instruction: Addr::NULL,
             undo: UndoLog::default(),
             due_for_review: None,
@@ -156,6 +160,10 @@ impl Faults {
         let pins = self.fault_in(fault, region, &plan, wait)?;
         let (has_waited, is_fought) = (!pins.waited.is_zero(), pins.are_fought);
         pins.resume(&[(fault.addr.page(), access)]);
+        if has_waited && self.parts.link.plan.shortcuts.read_ahead {
+            let targets = self.leaps.on_miss(Addr(registers.rip), fault.addr);
+            leaps::fetch(self.parts.memory, targets, plan.need.goal);
+        }
         if has_waited {
             split::after_page_wait(
                 self,
