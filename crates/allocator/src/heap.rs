@@ -8,9 +8,11 @@ use core::sync::atomic::AtomicU32;
 use crate::arena::{Arena, invalid};
 use crate::classes::{CLASSES, Class, MOST_CACHED};
 use crate::layout::{self, HeapId, Label, Segment};
+use crate::limits;
 use crate::lock::Lock;
 use crate::remote::{Inbox, Outbox};
 use crate::sites::Credits;
+use crate::system::Situation;
 
 /// A thread that exits leaves a batch that is no larger than this to the heap's next thread.
 const LEFT_IN_OUTBOX: usize = 1 << 20;
@@ -30,6 +32,8 @@ pub struct Heap {
     id: Cell<HeapId>,
     /// Where its thread was when it took the heap.
     node: Cell<usize>,
+    /// Only [`crate::ONE_OF_FEW`] threads take it, so that each finds what the last has kept.
+    is_for_stages: Cell<bool>,
     next_in_pool: AtomicU32,
     arena: Lock<Arena>,
     pub credits: Credits,
@@ -119,8 +123,9 @@ pub fn send(Label { owner, tier }: Label, blocks: &[usize]) {
 /// What only the heap's own thread may do.
 impl Heap {
     /// An idle heap whose pages are on this node, or else a new one.
-    pub fn adopt(node: usize) -> Option<&'static Heap> {
-        let pool = layout::pool(node)?;
+    pub fn adopt(situation: &Situation) -> Option<&'static Heap> {
+        let &Situation { node, is_one_of_few, node_pages } = situation;
+        let pool = layout::pool(node, is_one_of_few)?;
         let pop = || pool.pop(|id| &HeapId(id as u16).heap().next_in_pool);
         let idle = core::iter::from_fn(pop).map(|id| HeapId(id as u16)).find(|id| id.is_usable());
         let id = idle.or_else(HeapId::claim)?;
@@ -128,8 +133,10 @@ impl Heap {
         heap.node.set(node);
         if idle.is_none() {
             heap.id.set(id);
+            heap.is_for_stages.set(is_one_of_few);
+            let kept = if is_one_of_few { limits::kept_by_stage(node_pages) } else { 0 };
             // The first measures the machine as it begins.
-            heap.with_arena(drop);
+            heap.with_arena(|arena| arena.runs.most_kept_pages.update(|most| most.max(kept)));
         }
         Some(heap)
     }
@@ -144,7 +151,8 @@ impl Heap {
             // The next thread would fetch these pages only to overwrite them.
             self.trim();
         }
-        let pool = layout::pool(self.node.get()).expect("it came from there");
+        let pool =
+            layout::pool(self.node.get(), self.is_for_stages.get()).expect("it came from there");
         pool.push(self.id.get().0.into(), &self.next_in_pool);
     }
 

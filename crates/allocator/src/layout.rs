@@ -128,10 +128,11 @@ fn claim(counter: &AtomicUsize, most: usize) -> Option<usize> {
     counter.fetch_update(Relaxed, Relaxed, |count| (count < most).then_some(count + 1)).ok()
 }
 
-/// A node's idle heaps.
-pub fn pool(node: usize) -> Option<&'static Pool> {
+/// A node's idle heaps: those of a pipeline's stages, or those of workers.
+pub fn pool(node: usize, is_stage: bool) -> Option<&'static Pool> {
     // SAFETY: the place of heap 0 is mapped, and holds only these and the relays.
-    Some(unsafe { &*((base()? + node * EXTENT % HEAP_SPAN) as *const Pool) })
+    let pools = unsafe { &*((base()? + node * EXTENT % HEAP_SPAN) as *const [Pool; 2]) };
+    Some(&pools[usize::from(is_stage)])
 }
 
 /// Where a relay for remote frees is, with as much room as an inbox. A heap must have been claimed.

@@ -49,6 +49,8 @@ pub const PR_WATCH_THREAD: i32 = 0x5445_5353;
 /// The process had few threads when the caller was made. So it is more likely a stage of a pipeline,
 /// which will make workers, than a worker.
 pub const ONE_OF_FEW: u64 = 1 << 16;
+/// The bits from this one up say how many pages the caller's node may hold.
+pub const NODE_PAGES_SHIFT: u32 = 17;
 /// With the first thread and the caller.
 pub const FEW_THREADS: usize = 4;
 

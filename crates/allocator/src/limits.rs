@@ -37,6 +37,12 @@ pub fn kept_pages(heap: HeapId) -> usize {
     ((64 << 20) / PAGE).min(pages() / 16 / cpus().max(heap.0.into()))
 }
 
+/// The same for a stage of a pipeline, which frees a whole chunk of input and then reads the next.
+/// A node's stages keep no more than a sixteenth of its memory between them.
+pub fn kept_by_stage(node_pages: usize) -> usize {
+    node_pages / 16 / crate::FEW_THREADS
+}
+
 pub const MOST_WAITING_BYTES: usize = 8 << 20;
 
 /// How much of other heaps' memory a thread may have freed and not yet sent back, in each tier.

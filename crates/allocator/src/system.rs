@@ -96,12 +96,17 @@ pub unsafe fn watch_thread(word: usize) -> Situation {
     // SAFETY: the caller's promise.
     let answer = unsafe { call(number::PRCTL, [PR_WATCH_THREAD as usize, word, 0, 0]) };
     let answer = answer.unwrap_or(0);
-    Situation { node: answer as u16 as usize, is_one_of_few: answer as u64 & ONE_OF_FEW != 0 }
+    Situation {
+        node: answer as u16 as usize,
+        is_one_of_few: answer as u64 & ONE_OF_FEW != 0,
+        node_pages: answer >> crate::NODE_PAGES_SHIFT,
+    }
 }
 
 pub struct Situation {
     pub node: usize,
     pub is_one_of_few: bool,
+    pub node_pages: usize,
 }
 
 pub fn count_cpus() -> usize {

@@ -102,7 +102,7 @@ fn begin(local: &'static Local) -> Option<Access> {
     let situation = unsafe { system::watch_thread(local.ready.as_ptr() as usize) };
     // A forked child may have none to borrow.
     let borrows = local.only_borrows.get() && HeapId::all_usable().next().is_some();
-    let adopted = (!borrows).then(|| Heap::adopt(situation.node));
+    let adopted = (!borrows).then(|| Heap::adopt(&situation));
     let Some(heap) = adopted.flatten() else {
         local.heap.set(Some(HeapId::all_usable().last()?.heap()));
         local.only_borrows.set(true);

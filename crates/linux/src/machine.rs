@@ -73,6 +73,11 @@ pub trait Machine {
         NodeId(0)
     }
 
+    /// How much of the guest's memory that node may hold. This too is for our allocator.
+    fn node_memory_bytes(&self) -> u64 {
+        self.cluster().memory_bytes
+    }
+
     /// Tells the user something, on the launcher's standard error, once for each distinct text.
     fn warn(&mut self, text: &str);
 

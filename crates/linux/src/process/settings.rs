@@ -57,7 +57,9 @@ pub fn prctl(cx: &mut Context, option: i32, value: Addr) -> SysResult {
         tessellate_allocator::PR_WATCH_THREAD => {
             cx.thread.clear_on_clone = (value != Addr::NULL).then_some(value);
             let few = if cx.thread.is_one_of_few { tessellate_allocator::ONE_OF_FEW } else { 0 };
-            return Ok(u64::from(cx.machine.current_node().0) | few);
+            let pages = cx.machine.node_memory_bytes() / tessellate_types::PAGE_SIZE;
+            let size = pages << tessellate_allocator::NODE_PAGES_SHIFT;
+            return Ok(u64::from(cx.machine.current_node().0) | few | size);
         }
         libc::PR_GET_DUMPABLE => return Ok(swap(cx, Setting::Dumpable, None)? as u64),
         libc::PR_SET_DUMPABLE if value.0 > 1 => return Err(Errno::EINVAL.into()),

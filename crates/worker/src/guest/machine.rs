@@ -34,6 +34,10 @@ impl Machine for Guest {
         self.link.id
     }
 
+    fn node_memory_bytes(&self) -> u64 {
+        self.link.plan.memory_budget_bytes
+    }
+
     fn warn(&mut self, text: &str) {
         self.link.warn(text);
     }
