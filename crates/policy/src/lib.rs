@@ -11,6 +11,7 @@ mod huge;
 pub mod leaps;
 pub mod placement;
 pub mod prefetch;
+pub mod producer;
 pub mod scheduler;
 pub mod sections;
 pub mod spin;

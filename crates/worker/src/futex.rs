@@ -4,6 +4,7 @@ use tessellate_figures::Doing;
 use tessellate_linux::calls::DirectAccess;
 use tessellate_linux::{Errno, Interrupted, WaitEnd};
 use tessellate_policy::contention::CONTENDED;
+use tessellate_policy::producer::Producer;
 use tessellate_policy::scheduler::Section;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step, Whom};
@@ -46,6 +47,11 @@ impl Futexes<'_> {
             Err(Declined::Interrupted) => return Ok(WaitEnd::Interrupted),
             Err(Declined::NotDirect) => {}
         }
+        self.faults.note(if expected == CONTENDED {
+            Producer::on_lock_wait
+        } else {
+            Producer::on_sleep
+        });
         let mut pins = None;
         loop {
             let ticket = self.mailbox.ticket();
@@ -127,6 +133,9 @@ impl Futexes<'_> {
         let is_convoy = memory
             .enter(word.page().extent(), |pager, cx| pager.wake(cx, ticket, word, count, bitset));
         let woken = self.await_wake();
+        if woken == 1 && !is_convoy {
+            self.faults.note(Producer::on_wake);
+        }
         // A mutex wakes one waiter at a time, and on other nodes each would take a trip of its page.
         // One that is awake queues for the page instead, and wakes its neighbours when that comes.
         if is_convoy && woken > 0 {

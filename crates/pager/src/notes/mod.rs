@@ -12,6 +12,7 @@ use std::time::Duration;
 use records::Records;
 use rustc_hash::FxHashMap;
 use tessellate_policy::contention::Contention;
+use tessellate_policy::producer::Kept;
 use tessellate_policy::splitting::{PartUse, Splitting};
 use tessellate_types::{Access, Addr, Extent, JobTime, PART_EXTENTS, Page, PageSet};
 
@@ -32,6 +33,7 @@ pub struct Notes {
     pub extents: Records,
     pub contention: Contention,
     pub splitting: Splitting,
+    pub kept: Kept,
     /// For each page that has a shadow.
     parts: FxHashMap<Page, [PartUse; PART_EXTENTS]>,
 }
@@ -56,6 +58,7 @@ impl<M: Glimpse> Policy<M> for Notes {
         hooks::contention(self, machine, now, event);
         hooks::splitting(self, machine, now, event);
         hooks::part_use(self, event);
+        hooks::kept(self, event);
     }
 
     fn withhold(&mut self, _: &mut M, now: JobTime, at: Extent, wanted: PageSet) -> PageSet {
@@ -63,13 +66,16 @@ impl<M: Glimpse> Policy<M> for Notes {
             return self.part_use(at).map_or(PageSet::EMPTY, |it| it.withhold(wanted, now));
         }
         self.extents.heat_mut(at).withhold(wanted, now)
-            | wanted & self.contention.bouncing_pages(at)
+            | wanted & (self.contention.bouncing_pages(at) | self.kept.within(at, now))
     }
 
     fn hold(&mut self, machine: &mut M, now: JobTime, at: Extent, needed: PageSet) -> Duration {
         match machine.is_stopped() {
             true => Duration::ZERO,
-            false => self.contention.hold(at, needed, now, |word| machine.peek(word)),
+            false => self
+                .contention
+                .hold(at, needed, now, |word| machine.peek(word))
+                .max(self.kept.hold(at, needed, now)),
         }
     }
 

@@ -20,6 +20,7 @@
 
 mod parts;
 mod stride;
+mod sweep;
 #[cfg(test)]
 mod tests;
 
@@ -29,6 +30,7 @@ use std::time::Duration;
 pub(crate) use parts::REACH;
 pub use parts::{PartUse, neighbours};
 pub use stride::{Stride, Strides, Walkers};
+pub use sweep::Sweep;
 use tessellate_types::{
     Addr, EXTENT_PAGES, Extent, JobTime, PAGE_SIZE, PART_EXTENTS, PART_SIZE, Page, PageSet,
 };
@@ -87,6 +89,7 @@ struct Record {
     split_at: Option<JobTime>,
     /// While it is split: how many threads may be waiting, on average.
     allowance: f64,
+    whole_until: JobTime,
     failures: u32,
     renewals: u32,
     has_jump_slots: bool,
@@ -223,7 +226,8 @@ impl Splitting {
         record.evidence = evidence.min(level);
         // Its last split lasted, and the fight began again when that ended.
         let is_renewal = record.renewals > 0 && is_bystander != Some(false) && waited > usual;
-        record.evidence >= limit || is_renewal || record.has_jump_slots && level >= TRIAL_COST
+        now >= record.whole_until && (record.evidence >= limit || is_renewal)
+            || record.has_jump_slots && level >= TRIAL_COST
     }
 
     fn sweep(&mut self, now: JobTime) {
@@ -286,6 +290,13 @@ impl Splitting {
             Some(split_at) => now.since(split_at) < FIRST_TERM / 4,
             None => record.failures > 0,
         })
+    }
+
+    /// A thread is making a [`Sweep`] of the page. Returns whether to join it.
+    pub fn on_swept(&mut self, page: Page, now: JobTime) -> bool {
+        let record = self.records.entry(page).or_default();
+        record.whole_until = now + MEMORY;
+        !record.has_jump_slots
     }
 
     /// A thread has waited for parts that this node has missed before. Returns whether to join their page.

@@ -32,13 +32,14 @@ use tessellate_linux::calls::Caller;
 use tessellate_pager::Form;
 use tessellate_policy::contention::Pace;
 use tessellate_policy::leaps::Leaps;
+use tessellate_policy::producer::Producer;
 use tessellate_policy::spin::has_pause;
 use tessellate_policy::splitting::{
-    LOCK_APPROACH, Purpose, Strides, jumps_through_slot, leads_to_lock,
+    LOCK_APPROACH, Purpose, Strides, Sweep, jumps_through_slot, leads_to_lock,
 };
 use tessellate_protocol::coherence::{Goal, PinSet};
 use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
-use tessellate_types::{Access, Addr, FileId, Prot, Region, Registers, Sharing, Span};
+use tessellate_types::{Access, Addr, Backing, FileId, Prot, Region, Registers, Sharing, Span};
 use undo::UndoLog;
 
 use crate::directory::Directory;
@@ -87,6 +88,7 @@ pub struct Faults {
     pub prefetcher: Prefetcher,
     stall: Stall,
     strides: Strides,
+    sweep: Sweep,
     pace: Pace,
     leaps: Leaps,
     /// Of the thread's own code, the last that faulted.
@@ -114,6 +116,7 @@ impl Faults {
             mailbox,
             stall: Stall::default(),
             strides: Strides::default(),
+            sweep: Sweep::default(),
             pace: Pace::default(),
             leaps: Leaps::default(),
             last_instruction: Addr::NULL,
@@ -155,7 +158,14 @@ impl Faults {
             return Ok(());
         }
         self.speculate_on_block(fault, region);
-        let plan = self.prefetcher.plan_fault(registers, fault, region);
+        let mut plan = self.prefetcher.plan_fault(registers, fault, region);
+        if plan.need.goal == Goal::Write
+            && region.mapping.backing == Backing::Zeroes
+            && self.is_in_burst()
+        {
+            plan.need.want |=
+                plan.need.extent.pages_in(Span { start: fault.addr.page().addr(), ..region.span });
+        }
         let access = access_of(&plan);
         let pins = self.fault_in(fault, region, &plan, wait)?;
         let (has_waited, is_fought) = (!pins.waited.is_zero(), pins.are_fought);
@@ -329,6 +339,15 @@ impl Faults {
         if self.parts.memory.window.split().contains(word.page()) {
             self.parts.splitter.on_part_wait(word.page(), waited);
         }
+    }
+
+    /// Tells policy what the thread is doing, if it may be handing out tasks.
+    pub fn note(&mut self, event: fn(&mut Producer)) {
+        self.pinner.producer.iter_mut().for_each(event);
+    }
+
+    fn is_in_burst(&self) -> bool {
+        self.pinner.producer.as_ref().is_some_and(|it| it.is_in_burst(self.parts.link.now()))
     }
 
     pub fn check_readable(&self, addr: Addr) -> Result<(), Errno> {

@@ -10,7 +10,8 @@ use tessellate_linux::calls::{Call, Caller, FileReply, Reply};
 use tessellate_linux::files::{mapped_bytes, read_mapped};
 use tessellate_pager::{Clues, Fault, Form, Next};
 use tessellate_policy::contention::Streak;
-use tessellate_protocol::coherence::{Need, NoRoom};
+use tessellate_policy::producer::Producer;
+use tessellate_protocol::coherence::{Goal, Need, NoRoom};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, Backing, Extent, FileId, Page, PageSet, Prot, Region};
 
@@ -101,6 +102,7 @@ pub struct Pinner {
     /// Names the thread to the origin.
     pub(super) caller: Caller,
     streak: Streak,
+    pub(super) producer: Option<Producer>,
     /// Where the thread's own code last faulted.
     pub(super) last_fault: Addr,
     /// Those that were direct when the thread last used them.
@@ -121,6 +123,7 @@ impl Pinner {
             mailbox,
             caller,
             streak: Streak::default(),
+            producer: (caller.thread == caller.process).then(Producer::default),
             last_fault: Addr::NULL,
             direct_files: BTreeSet::new(),
         }
@@ -225,8 +228,13 @@ impl Pinner {
                 let page = need.extent.page(need.pages.slots().next().unwrap_or(0));
                 let doing = if is_fought { Doing::FoughtPage } else { Doing::Page };
                 let _shown = self.mailbox.status.show(doing, self.exactly(page).in_guest());
+                self.producer.iter_mut().for_each(|it| it.on_miss(page, began));
                 meanwhile();
-                let mail = self.mailbox.wait_with(wait.patience)?;
+                let mail = self.mailbox.wait_with(wait.patience);
+                if let Some(producer) = &mut self.producer {
+                    keep_for_burst(memory, producer, need, link.now().since(began));
+                }
+                let mail = mail?;
                 let (thread, addr, access) =
                     (self.caller.thread, self.exactly(page), miss.access());
                 trace::since(began, || Event::Miss { thread, addr, access, ticket: ticket.0 });
@@ -309,6 +317,14 @@ impl Pinner {
             })
         });
         filled.ok_or(Setback::Remapped)?.map_err(|NoRoom| Setback::NoRoom)
+    }
+}
+
+fn keep_for_burst(memory: &'static Memory, producer: &mut Producer, need: Need, waited: Duration) {
+    if let (Some(burst), Goal::Write) = (producer.on_arrival(waited, memory.now()), need.goal) {
+        let mut shard = memory.shard(need.extent);
+        let pages = (need.pages | need.want) & shard.holdings(need.extent).writable;
+        shard.policy.kept.add(need.extent, pages, burst);
     }
 }
 

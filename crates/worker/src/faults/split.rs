@@ -143,6 +143,12 @@ pub fn pin_parts(
         splitter.on_part_wait(page, pins.waited);
     }
     if !pins.waited.is_zero() {
+        if accesses[1] == Access::Write
+            && !ahead.is_some_and(|it| it.stride.is_interleaved)
+            && (faults.is_in_burst() || faults.sweep.on_wait(span.start, pins.waited, memory.now()))
+        {
+            splitter.on_swept(page);
+        }
         faults.parts.sections.on_arrival(page, |file| faults.parts.origin.loans.expect_write(file));
     }
     Ok((!pins.were_unpopulated()).then_some(pins))

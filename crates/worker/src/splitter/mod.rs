@@ -125,6 +125,12 @@ impl Splitter {
         self.memory.shard(page.extent()).policy.splitting.on_visit(page, self.link.now());
     }
 
+    pub fn on_swept(&self, page: Page) {
+        if self.memory.shard(page.extent()).policy.splitting.on_swept(page, self.link.now()) {
+            self.suggest(Join(page));
+        }
+    }
+
     pub fn on_jump_slot_miss(&self, slot: Addr) {
         self.memory.shard(slot.page().extent()).policy.splitting.on_jump_slot_miss(slot);
     }
