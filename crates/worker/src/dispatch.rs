@@ -199,6 +199,7 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::Visit(visit) => node.visits.on_visit(*visit),
         Peer::CallBack(asker) => node.visits.on_call_back(asker),
         Peer::Placement(message) => node.placer.on_message(message),
+        Peer::Lull(end) => node.lulls.on_called(end),
         Peer::BeginFork(asker, tid) => node.forks.on_begin(asker, tid),
         Peer::EndFork => node.forks.on_end(),
         Peer::Freeze(asker, tid) => threads.freeze(asker, tid),

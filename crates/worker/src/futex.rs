@@ -47,11 +47,9 @@ impl Futexes<'_> {
             Err(Declined::Interrupted) => return Ok(WaitEnd::Interrupted),
             Err(Declined::NotDirect) => {}
         }
-        self.faults.note(if expected == CONTENDED {
-            Producer::on_lock_wait
-        } else {
-            Producer::on_sleep
-        });
+        if expected != CONTENDED {
+            self.faults.note(Producer::on_sleep);
+        }
         let mut pins = None;
         loop {
             let ticket = self.mailbox.ticket();
@@ -71,7 +69,13 @@ impl Futexes<'_> {
             }
             drop((shown, span));
             match outcome {
-                (End::Woken, _) => return Ok(WaitEnd::Woken),
+                (End::Woken, _) => {
+                    if expected != CONTENDED {
+                        // It has been woken, even if it is wanted meanwhile.
+                        let _ = self.faults.sit_out_lull();
+                    }
+                    return Ok(WaitEnd::Woken);
+                }
                 (End::Cancelled, why) => return Ok(why.expect("only a waiter cancels its wait")),
                 (End::Mismatch, _) => return Err(Errno::EAGAIN),
                 (End::Unpopulated, _) => pins = Some(self.faults.own(&[word])?),

@@ -5,7 +5,7 @@
 //! - [`messages`] are what workers say to each other. [`stats`] count what they did, and [`tracing`] records it.
 //! - [`cores`] decides which threads run, and has them handle messages.
 //! - The [`link`] sends those, and a thread waits for the answer, or for anything else, at its [`mailbox`].
-//! - The [`lease`] says whether guest code may run.
+//! - The [`lease`] says whether guest code may run, and [`lulls`] whether it should.
 //! - [`memory`] holds the pages. Above it are the migration of the [`directory`], [`discard`],
 //!   [`eviction`], [`huge`] frames, the [`splitter`] of pages, and the guest's [`mappings`].
 //! - [`threads`] lists and stops the guest threads, whose [`usage`] is summed.
@@ -35,6 +35,7 @@ mod guest;
 mod huge;
 mod lease;
 mod link;
+mod lulls;
 mod mailbox;
 mod mappings;
 mod memory;

@@ -17,6 +17,7 @@ use crate::guest::{HostThreads, Services};
 use crate::huge::{HugeFrames, free_page_tables, make_huge_pages};
 use crate::lease::Lease;
 use crate::link::{Link, Queries, Relay};
+use crate::lulls::Lulls;
 use crate::mailbox::Mailboxes;
 use crate::mappings::Mappings;
 use crate::memory::Memory;
@@ -54,6 +55,7 @@ pub struct Node {
     pub directory: &'static Directory,
     pub mappings: &'static Mappings,
     pub threads: &'static ThreadTable,
+    pub lulls: &'static Lulls,
     pub forks: &'static Forks,
     pub accounting: &'static Accounting,
     pub origin: &'static Origin,
@@ -89,6 +91,7 @@ impl Node {
         let sections = forever(Sections::new(link, memory));
         let mappings = forever(Mappings::new(mailboxes, discarder));
         let threads = forever(ThreadTable::new(link));
+        let lulls = forever(Lulls::new(link));
         let forks = forever(Forks::new(link));
         let accounting = forever(Accounting::new(memory, threads));
         let (loans, lines) = (Loans::new(link, mailboxes), Lines::new(mesh));
@@ -104,6 +107,7 @@ impl Node {
             discarder,
             huge,
             splitter,
+            lulls,
             sections,
             mappings,
             origin,
@@ -149,6 +153,7 @@ impl Node {
             directory,
             mappings,
             threads,
+            lulls,
             forks,
             accounting,
             origin,

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each may use only those before it.
-const LAYERS: &str = "messages stats tracing cores link mailbox lease memory directory discard eviction \
+const LAYERS: &str = "messages stats tracing cores link mailbox lease lulls memory directory discard eviction \
     huge splitter mappings threads usage sections origin sampler placement prefetch faults visits futex guest checkpoint \
     node dispatch fuzz lib";
 

@@ -53,13 +53,6 @@ pub fn splitting(notes: &mut Notes, machine: &impl Glimpse, now: JobTime, event:
 }
 
 #[inline]
-pub fn kept(notes: &mut Notes, event: Event) {
-    if let Event::Taken(extent, pages) = event {
-        notes.kept.on_taken(extent, pages);
-    }
-}
-
-#[inline]
 pub fn part_use(notes: &mut Notes, event: Event) {
     match event {
         Event::Shadow(page, true) => _ = notes.parts.insert(page, Default::default()),

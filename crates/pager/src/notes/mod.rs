@@ -12,7 +12,6 @@ use std::time::Duration;
 use records::Records;
 use rustc_hash::FxHashMap;
 use tessellate_policy::contention::Contention;
-use tessellate_policy::producer::Kept;
 use tessellate_policy::splitting::{PartUse, Splitting};
 use tessellate_types::{Access, Addr, Extent, JobTime, PART_EXTENTS, Page, PageSet};
 
@@ -33,7 +32,6 @@ pub struct Notes {
     pub extents: Records,
     pub contention: Contention,
     pub splitting: Splitting,
-    pub kept: Kept,
     /// For each page that has a shadow.
     parts: FxHashMap<Page, [PartUse; PART_EXTENTS]>,
 }
@@ -58,7 +56,6 @@ impl<M: Glimpse> Policy<M> for Notes {
         hooks::contention(self, machine, now, event);
         hooks::splitting(self, machine, now, event);
         hooks::part_use(self, event);
-        hooks::kept(self, event);
     }
 
     fn withhold(&mut self, _: &mut M, now: JobTime, at: Extent, wanted: PageSet) -> PageSet {
@@ -66,16 +63,13 @@ impl<M: Glimpse> Policy<M> for Notes {
             return self.part_use(at).map_or(PageSet::EMPTY, |it| it.withhold(wanted, now));
         }
         self.extents.heat_mut(at).withhold(wanted, now)
-            | wanted & (self.contention.bouncing_pages(at) | self.kept.within(at, now))
+            | wanted & self.contention.bouncing_pages(at)
     }
 
     fn hold(&mut self, machine: &mut M, now: JobTime, at: Extent, needed: PageSet) -> Duration {
         match machine.is_stopped() {
             true => Duration::ZERO,
-            false => self
-                .contention
-                .hold(at, needed, now, |word| machine.peek(word))
-                .max(self.kept.hold(at, needed, now)),
+            false => self.contention.hold(at, needed, now, |word| machine.peek(word)),
         }
     }
 

@@ -27,8 +27,8 @@ pub use pins::Pins;
 use pins::{Pinner, Wait};
 use split::pin_parts;
 use stall::Stall;
-use tessellate_linux::Errno;
 use tessellate_linux::calls::Caller;
+use tessellate_linux::{Errno, Interrupted};
 use tessellate_pager::Form;
 use tessellate_policy::contention::Pace;
 use tessellate_policy::leaps::Leaps;
@@ -46,6 +46,7 @@ use crate::directory::Directory;
 use crate::discard::Discarder;
 use crate::huge::HugeFrames;
 use crate::link::Link;
+use crate::lulls::Lulls;
 use crate::mailbox::{Mailbox, Patience};
 use crate::mappings::{MappingClient, Mappings};
 use crate::memory::Memory;
@@ -69,6 +70,7 @@ pub struct Parts {
     pub discarder: &'static Discarder,
     pub huge: &'static HugeFrames,
     pub splitter: &'static Splitter,
+    pub lulls: &'static Lulls,
     pub sections: &'static Sections,
     pub mappings: &'static Mappings,
     pub origin: &'static Origin,
@@ -161,7 +163,7 @@ impl Faults {
         let mut plan = self.prefetcher.plan_fault(registers, fault, region);
         if plan.need.goal == Goal::Write
             && region.mapping.backing == Backing::Zeroes
-            && self.is_in_burst()
+            && self.has_lull()
         {
             plan.need.want |=
                 plan.need.extent.pages_in(Span { start: fault.addr.page().addr(), ..region.span });
@@ -346,8 +348,18 @@ impl Faults {
         self.pinner.producer.iter_mut().for_each(event);
     }
 
-    fn is_in_burst(&self) -> bool {
-        self.pinner.producer.as_ref().is_some_and(|it| it.is_in_burst(self.parts.link.now()))
+    /// Whether the others are being held back for this thread.
+    pub fn has_lull(&self) -> bool {
+        self.pinner.producer.as_ref().is_some_and(|it| it.has_lull(self.parts.link.now()))
+    }
+
+    /// The producer might need a mutex that this thread holds.
+    pub fn sit_out_lull(&self) -> Result<(), Interrupted> {
+        let is_exempt = || {
+            self.pinner.producer.is_some()
+                || self.parts.sections.held_by(self.pinner.caller.thread).is_some()
+        };
+        self.parts.lulls.sit_out(&self.mailbox, is_exempt)
     }
 
     pub fn check_readable(&self, addr: Addr) -> Result<(), Errno> {

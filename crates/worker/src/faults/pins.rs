@@ -11,13 +11,14 @@ use tessellate_linux::files::{mapped_bytes, read_mapped};
 use tessellate_pager::{Clues, Fault, Form, Next};
 use tessellate_policy::contention::Streak;
 use tessellate_policy::producer::Producer;
-use tessellate_protocol::coherence::{Goal, Need, NoRoom};
+use tessellate_protocol::coherence::{Need, NoRoom};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, Backing, Extent, FileId, Page, PageSet, Prot, Region};
 
 use super::Parts;
 use super::miss::{Miss, Refusal};
 use crate::link::Link;
+use crate::lulls::Lulls;
 use crate::mailbox::{Mail, Mailbox, Patience};
 use crate::mappings::MappingClient;
 use crate::memory::{Memory, ROOM_RETRY};
@@ -94,6 +95,7 @@ pub struct Pinner {
     link: &'static Link,
     memory: &'static Memory,
     stats: &'static Stats,
+    lulls: &'static Lulls,
     splitter: &'static Splitter,
     meter: Option<&'static Meter>,
     mailbox: Rc<Mailbox>,
@@ -122,6 +124,7 @@ impl Pinner {
             origin: OriginClient::new(parts.origin, mailbox.clone()),
             mailbox,
             caller,
+            lulls: parts.lulls,
             streak: Streak::default(),
             producer: (caller.thread == caller.process).then(Producer::default),
             last_fault: Addr::NULL,
@@ -228,18 +231,19 @@ impl Pinner {
                 let page = need.extent.page(need.pages.slots().next().unwrap_or(0));
                 let doing = if is_fought { Doing::FoughtPage } else { Doing::Page };
                 let _shown = self.mailbox.status.show(doing, self.exactly(page).in_guest());
-                self.producer.iter_mut().for_each(|it| it.on_miss(page, began));
                 meanwhile();
-                let mail = self.mailbox.wait_with(wait.patience);
-                if let Some(producer) = &mut self.producer {
-                    keep_for_burst(memory, producer, need, link.now().since(began));
-                }
-                let mail = mail?;
+                let mail = self.mailbox.wait_with(wait.patience)?;
                 let (thread, addr, access) =
                     (self.caller.thread, self.exactly(page), miss.access());
                 trace::since(began, || Event::Miss { thread, addr, access, ticket: ticket.0 });
                 let ended = link.now();
                 self.streak.on_arrival(page, ended);
+                if let Some(producer) = &mut self.producer
+                    && let Some(end) =
+                        producer.on_miss(addr.in_guest().page(), ended.since(began), ended)
+                {
+                    self.lulls.call_until(end);
+                }
                 stats.remote_fault(ended.since(began));
                 stats.part_misses.add(need.extent.is_parts().into());
                 pins.waited += ended.since(began);
@@ -317,14 +321,6 @@ impl Pinner {
             })
         });
         filled.ok_or(Setback::Remapped)?.map_err(|NoRoom| Setback::NoRoom)
-    }
-}
-
-fn keep_for_burst(memory: &'static Memory, producer: &mut Producer, need: Need, waited: Duration) {
-    if let (Some(burst), Goal::Write) = (producer.on_arrival(waited, memory.now()), need.goal) {
-        let mut shard = memory.shard(need.extent);
-        let pages = (need.pages | need.want) & shard.holdings(need.extent).writable;
-        shard.policy.kept.add(need.extent, pages, burst);
     }
 }
 

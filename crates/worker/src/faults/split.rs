@@ -143,9 +143,10 @@ pub fn pin_parts(
         splitter.on_part_wait(page, pins.waited);
     }
     if !pins.waited.is_zero() {
-        if accesses[1] == Access::Write
-            && !ahead.is_some_and(|it| it.stride.is_interleaved)
-            && (faults.is_in_burst() || faults.sweep.on_wait(span.start, pins.waited, memory.now()))
+        let may_sweep =
+            accesses[1] == Access::Write && !ahead.is_some_and(|it| it.stride.is_interleaved);
+        if faults.has_lull()
+            || may_sweep && faults.sweep.on_wait(span.start, pins.waited, memory.now())
         {
             splitter.on_swept(page);
         }

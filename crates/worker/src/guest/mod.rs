@@ -266,8 +266,13 @@ impl Guest {
             Trap::Stepped | Trap::Interrupted => Flow::Resume,
             Trap::Fault(fault) => {
                 self.spin.on_wait();
-                match self.traveller.on_fault(&mut self.faults, &mut self.host.vcpu, thread, fault)
-                {
+                let Guest { faults, traveller, host, .. } = self;
+                let served = match faults.sit_out_lull() {
+                    Err(interrupted) => Err(interrupted.into()),
+                    Ok(()) if faults.has_lull() => faults.on_fault(&mut thread.registers, fault),
+                    Ok(()) => traveller.on_fault(faults, &mut host.vcpu, thread, fault),
+                };
+                match served {
                     // If it was interrupted, the instruction faults again wherever it next runs.
                     Ok(()) | Err(Miss::Interrupted) => Flow::Resume,
                     Err(Miss::Direct) => {

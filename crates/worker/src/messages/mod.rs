@@ -12,7 +12,7 @@ use tessellate_policy::Urgency;
 use tessellate_policy::placement::{Move, Sample};
 use tessellate_protocol::mapping::{self, Asker, Request};
 use tessellate_protocol::{Ticket, coherence};
-use tessellate_types::{Extent, NodeId, Page, PageSet, Span, Tid, Usage};
+use tessellate_types::{Extent, JobTime, NodeId, Page, PageSet, Span, Tid, Usage};
 use tessellate_wire::{Down, ThreadImage, Up};
 pub use visit::{Homecoming, Visit, VisitEnd};
 
@@ -50,6 +50,8 @@ pub enum Peer {
     /// Ends that visit, if it is waiting.
     CallBack(Asker),
     Placement(PlacementMessage),
+    /// Until then.
+    Lull(JobTime),
     /// To the node that takes turns for forks: stop every thread but this one.
     BeginFork(Asker, Tid),
     EndFork,
