@@ -106,6 +106,12 @@ impl Backlog {
         Some(batch)
     }
 
+    /// Says whether the last batch was taken within `patience`.
+    pub fn await_end(&self, patience: Duration) -> bool {
+        let goes_on = |state: &mut State| !(state.is_complete() && state.full.is_empty());
+        !self.has_room.wait_while_for(&mut self.state.lock(), goes_on, patience).timed_out()
+    }
+
     pub fn give_back(&self, empty: Batch) {
         let mut state = self.state.lock();
         if state.empty.len() < MOST_EMPTY && !state.is_complete() {

@@ -14,7 +14,7 @@ use tessellate_wire::{DISK_PATIENCE, SavedPages};
 use crate::backlog::{Backlog, Position};
 use crate::cost::Cost;
 use crate::index::{SavedBlock, bytes_of};
-use crate::{Base, Changes};
+use crate::{Base, Batch, Changes};
 
 /// For copies that wait for a disk, on a node with no memory to spare. Handlers may add as much again.
 const LEAST_ROOM_BYTES: u64 = 16 << 20;
@@ -22,6 +22,8 @@ const LEAST_ROOM_BYTES: u64 = 16 << 20;
 const RUN_BYTES: u64 = tessellate_store::Buffer::BYTES as u64;
 /// A smaller part takes neither the link nor the disk for long enough to be worth packing.
 const LEAST_PACKED_BYTES: u64 = 128 << 20;
+/// How long relief goes on after a disk was last found to be behind.
+const RELIEF: Duration = Duration::from_millis(250);
 const LOOK: Duration = Duration::from_millis(100);
 
 /// What saving needs of the node whose pages it saves.
@@ -58,6 +60,7 @@ pub struct Saving {
     /// Since the last look.
     has_advanced: AtomicBool,
     has_filled_link: AtomicBool,
+    last_disk_lag: Mutex<Option<Instant>>,
     tell: Sender<Result<News, Error>>,
     news: Mutex<Receiver<Result<News, Error>>>,
 }
@@ -88,6 +91,7 @@ impl Saving {
             packs: AtomicBool::new(false),
             has_advanced: AtomicBool::new(false),
             has_filled_link: AtomicBool::new(false),
+            last_disk_lag: Mutex::default(),
             tell,
             news: Mutex::new(news),
         }
@@ -250,19 +254,31 @@ impl Saving {
         writer.finish().map(|()| News::Synced(index))
     }
 
-    fn write_blocks(&self, writer: &mut Writer, stripe: &Stripe) -> Result<Vec<SavedBlock>, Error> {
-        let copy_more = || {
+    fn next_batch(&self, stripe: &Stripe) -> Option<Batch> {
+        let is_wanted = || self.last_disk_lag.lock().is_some_and(|time| time.elapsed() < RELIEF);
+        while stripe.is_relief && !is_wanted() {
+            if self.backlog.await_end(LOOK) {
+                return None;
+            }
+        }
+        self.backlog.take(|| {
             let run = self.runs.lock().pop();
             run.inspect(|run| self.node.preserve(run)).is_some()
-        };
+        })
+    }
+
+    fn write_blocks(&self, writer: &mut Writer, stripe: &Stripe) -> Result<Vec<SavedBlock>, Error> {
         let (mut blocks, mut bytes) = (Vec::new(), 0);
         while bytes < stripe.bytes
-            && let Some(mut batch) = self.backlog.take(copy_more)
+            && let Some(mut batch) = self.next_batch(stripe)
         {
             self.node.on_room();
             let block = batch.write(self.packs.load(Relaxed), |it| writer.append(it))?;
             let lag = writer.lag();
-            self.has_filled_link.fetch_or(lag.stream, Relaxed);
+            self.has_filled_link.fetch_or(lag.link, Relaxed);
+            if lag.disk && !stripe.is_relief {
+                *self.last_disk_lag.lock() = Some(Instant::now());
+            }
             self.has_advanced.store(true, Relaxed);
             self.backlog.give_back(batch);
             bytes += block.resident_bytes();

@@ -86,8 +86,11 @@ fn cut(site: &Site, heap: &Heap, number: u64, mut base: Base) -> (&'static Cut, 
 
 fn run(node: &Cut, changes: Changes, pairs: &[[&str; 2]]) -> Result<(Base, SavedPages), Error> {
     let bytes = changes.bytes().div_ceil(pairs.len() as u64);
-    let stripe = |pair: &[&str; 2]| Stripe { stores: pair.map(Into::into), bytes };
-    node.saving.wait().run(changes, pairs.iter().map(stripe).collect(), Duration::MAX)
+    let stripe =
+        |pair: &[&str; 2]| Stripe { stores: pair.map(Into::into), bytes, is_relief: false };
+    let relief = Stripe { is_relief: true, ..stripe(&pairs[0]) };
+    let stripes = pairs.iter().map(stripe).chain([relief]).collect();
+    node.saving.wait().run(changes, stripes, Duration::MAX)
 }
 
 fn assert_holds(site: &Site, part: &SavedPages, heap: &Heap) {

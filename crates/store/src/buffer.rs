@@ -5,27 +5,39 @@ use std::ops::{Deref, DerefMut};
 
 use memmap2::{Advice, MmapMut};
 
-/// One huge frame, if the host gives them. That takes one fault to fill and is one piece to a disk.
+/// Huge frames, if the host gives them. Each takes one fault to fill and is one piece to a disk.
 /// Unlike `malloc`'s memory, it goes back to the host when it is dropped.
 pub struct Buffer {
-    /// Twice the size, since a mapping need not begin at a huge frame.
+    /// A frame longer, since a mapping need not begin at a huge frame.
     mapping: MmapMut,
     start: usize,
     len: usize,
+    capacity: usize,
 }
 
 impl Buffer {
+    /// The usual room: one frame.
     pub const BYTES: usize = 2 << 20;
+
+    pub fn with_room(bytes: usize) -> Buffer {
+        let capacity = bytes.next_multiple_of(Buffer::BYTES);
+        let layout = Layout::array::<u8>(capacity + Buffer::BYTES).expect("it is of a file's size");
+        let mapping =
+            MmapMut::map_anon(layout.size()).unwrap_or_else(|_| handle_alloc_error(layout));
+        // It is only advice.
+        let _ = mapping.advise(Advice::HugePage);
+        Buffer { start: mapping.as_ptr().align_offset(Buffer::BYTES), mapping, len: 0, capacity }
+    }
 
     /// What follows its bytes. It holds whatever was last there.
     pub fn room(&mut self) -> &mut [u8] {
-        &mut self.mapping[self.start + self.len..self.start + Buffer::BYTES]
+        &mut self.mapping[self.start + self.len..self.start + self.capacity]
     }
 
     /// This much of the [room](Buffer::room) has been filled.
     pub fn advance(&mut self, bytes: usize) {
         self.len += bytes;
-        assert!(self.len <= Buffer::BYTES);
+        assert!(self.len <= self.capacity);
     }
 
     pub fn clear(&mut self) {
@@ -35,12 +47,7 @@ impl Buffer {
 
 impl Default for Buffer {
     fn default() -> Buffer {
-        let layout = Layout::new::<[u8; 2 * Buffer::BYTES]>();
-        let mapping =
-            MmapMut::map_anon(layout.size()).unwrap_or_else(|_| handle_alloc_error(layout));
-        // It is only advice.
-        let _ = mapping.advise(Advice::HugePage);
-        Buffer { start: mapping.as_ptr().align_offset(Buffer::BYTES), mapping, len: 0 }
+        Buffer::with_room(Buffer::BYTES)
     }
 }
 

@@ -17,7 +17,7 @@ use tessellate_types::{Epoch, JobId, Segment};
 
 use crate::client::{Relay, Routine, Successes};
 use crate::copying::{self, Stop};
-use crate::disk::{Directory, Spool};
+use crate::disk::{Directory, Fetched, Spool};
 use crate::request::{Answer, MOST_READ_BYTES, Progress, Request, TRANSFER_PATIENCE};
 use crate::scrub::Scrubber;
 use crate::trial::write_sample;
@@ -108,12 +108,17 @@ impl Store {
         session.set_patience(CLIENT_PATIENCE)?;
         session.send(&store.map(drop).ok_or(Cause::NoStore))?;
         let Some(store) = store else { return Ok(()) };
+        let mut room = None;
         loop {
-            store.answer(&mut session)?;
+            store.answer(&mut session, &mut room)?;
         }
     }
 
-    fn answer(&self, session: &mut Session) -> Result<(), tessellate_net::Error> {
+    fn answer(
+        &self,
+        session: &mut Session,
+        room: &mut Option<Fetched>,
+    ) -> Result<(), tessellate_net::Error> {
         let shelf = |job| self.directory.job(job);
         match session.receive()? {
             Request::List(job) => session.send(&self.list(job)),
@@ -130,11 +135,13 @@ impl Store {
                 session.send(&shelf(job).list().and_then(sample))
             }
             Request::Read { segment, offset, len } => {
-                let bytes = self
-                    .directory
-                    .read(segment, offset, len.min(MOST_READ_BYTES))
-                    .map_err(Cause::from);
-                session.send(&bytes.as_deref().map(Bytes::new))
+                let bytes = self.directory.read(
+                    segment,
+                    offset,
+                    len.min(MOST_READ_BYTES),
+                    room.get_or_insert_default(),
+                );
+                session.send(&bytes.map(Bytes::new).map_err(Cause::from))
             }
             Request::Draft(segment) => {
                 let outcome = self.lend_draft(session, segment);
@@ -225,7 +232,7 @@ impl Store {
         bulk::take_in(
             session,
             begun,
-            |(spool, _), piece| spool.append(piece),
+            |(spool, _), piece| spool.append(piece).map(|()| spool.is_behind()),
             |(spool, draft)| {
                 spool.finish()?;
                 shelf.publish(draft, segment, by, is_copy)?;

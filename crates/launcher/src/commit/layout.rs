@@ -8,6 +8,7 @@ pub type Pair = [usize; 2];
 
 /// A stripe may run a block over its share.
 const SLACK_BYTES: u64 = tessellate_store::Buffer::BYTES as u64;
+const LEAST_RELIEF_BYTES: u64 = 64 << 20;
 
 pub struct Site<'a> {
     /// For each store, its disk's place in `rooms`.
@@ -28,6 +29,38 @@ impl Site<'_> {
         let mut percents = std::iter::successors(Some(88), |it| Some(it * 5 / 4)).take(24);
         let usual = || self.usual.iter().zip(bytes).map(|(&pair, &it)| vec![(pair, it)]).collect();
         percents.find_map(|percent| self.fit(bytes, percent)).unwrap_or_else(usual)
+    }
+
+    /// For each node that has far more than most: up to `most` pairs with time and room to spare, and
+    /// how much each may take off it.
+    pub fn relief(&self, layout: &[Vec<(Pair, u64)>], most: usize) -> Vec<Vec<(Pair, u64)>> {
+        let mut loads = vec![0; self.rooms.len()];
+        let book = |loads: &mut [u64], &(pair, bytes): &(Pair, u64)| {
+            pair.iter().for_each(|&store| loads[self.disks[store]] += bytes);
+        };
+        layout.iter().flatten().for_each(|share| book(&mut loads, share));
+        let mean = loads.iter().sum::<u64>() / loads.len() as u64;
+        let load = |loads: &[u64], [a, b]: Pair| loads[self.disks[a]].max(loads[self.disks[b]]);
+        let relieve = |shares: &Vec<(Pair, u64)>| {
+            let ((own, bytes), mut relief) = (shares[0], Vec::new());
+            let level = mean.max(bytes / (most as u64 + 1));
+            let mut excess = bytes.saturating_sub(level);
+            while relief.len() < most && excess >= LEAST_RELIEF_BYTES.max(level / 2) {
+                let spare = |pair: Pair| {
+                    let room = self.rooms[self.disks[pair[0]]].min(self.rooms[self.disks[pair[1]]]);
+                    (pair, level.min(room / 2).saturating_sub(load(&loads, pair)).min(excess))
+                };
+                let others =
+                    self.usual.iter().filter(|&&pair| pair != own).map(|&pair| spare(pair));
+                let best = others.max_by_key(|it| it.1).filter(|it| it.1 >= LEAST_RELIEF_BYTES);
+                let Some(share) = best else { break };
+                book(&mut loads, &share);
+                relief.push(share);
+                excess -= share.1;
+            }
+            relief
+        };
+        layout.iter().map(relieve).collect()
     }
 
     fn fit(&self, bytes: &[u64], percent: u64) -> Option<Vec<Vec<(Pair, u64)>>> {
@@ -107,6 +140,20 @@ mod tests {
     #[test]
     fn a_part_overflows_to_another_nodes_pair() {
         assert_eq!(lay_out([100; 4], [120, 0, 0, 0])[0], [([0, 2], 88), ([3, 1], 32)]);
+    }
+
+    #[test]
+    fn only_a_node_with_far_more_than_most_is_relieved() {
+        let relief = |disks: Vec<usize>, parts: [u64; 8]| {
+            let usual = (0..8).map(|it| [it, (it + 4) % 8]).collect();
+            let rooms = vec![100 << 30; disks[7] + 1];
+            let site = Site { disks, rooms, usual, may_pair: &|[a, b]| a != b };
+            site.relief(&site.lay_out(&parts.map(|it| it << 30)), 4).concat()
+        };
+        let each = [[7, 3], [6, 2], [5, 1]].map(|pair| (pair, 2 << 30));
+        assert_eq!(relief((0..8).collect(), [8, 0, 0, 0, 0, 0, 0, 0]), each);
+        assert_eq!(relief((0..8).collect(), [9, 7, 7, 6, 9, 8, 7, 7]), []);
+        assert_eq!(relief(vec![0; 8], [8, 0, 0, 0, 0, 0, 0, 0]), []);
     }
 
     #[test]

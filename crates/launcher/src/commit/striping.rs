@@ -12,6 +12,7 @@ use crate::pool::Member;
 const LEAST_LANE_BYTES: u64 = 128 << 20;
 /// So many lanes can pack as much as a fast link carries.
 const MOST_LANES: u64 = 8;
+const MOST_RELIEF_LANES: usize = 4;
 
 /// What a store last said of its place and its disk.
 #[derive(Clone, Default)]
@@ -94,21 +95,26 @@ impl Scribe {
         let site = Site { disks, rooms, usual, may_pair: &may_pair };
 
         let layout = site.lay_out(bytes);
-        let stripes_of = |shares: &Vec<(Pair, u64)>| {
+        let relief = site.relief(&layout, MOST_RELIEF_LANES);
+        let addresses = |pair: Pair| pair.map(|it| stores[it].address.clone());
+        let stripes_of = |(shares, relief): (&Vec<(Pair, u64)>, Vec<(Pair, u64)>)| {
             let all: u64 = shares.iter().map(|it| it.1).sum();
             let lane_bytes = all.div_ceil(lanes_for(cores)).max(LEAST_LANE_BYTES);
             let lanes_of = |&(pair, bytes): &(Pair, u64)| {
                 let lanes = bytes.div_ceil(lane_bytes).max(1);
                 let stripe = Stripe {
-                    stores: pair.map(|it| stores[it].address.clone()),
+                    stores: addresses(pair),
                     // With one pair, the quicker lanes may as well take more.
                     bytes: if shares.len() == 1 { bytes } else { bytes.div_ceil(lanes) },
+                    is_relief: false,
                 };
                 std::iter::repeat_n(stripe, lanes as usize)
             };
-            shares.iter().flat_map(lanes_of).collect()
+            let relieve =
+                |(pair, bytes)| Stripe { stores: addresses(pair), bytes, is_relief: true };
+            shares.iter().flat_map(lanes_of).chain(relief.into_iter().map(relieve)).collect()
         };
-        partners.into_iter().zip(layout.iter().map(stripes_of)).collect()
+        partners.into_iter().zip(layout.iter().zip(relief).map(stripes_of)).collect()
     }
 
     /// See [`Site`].

@@ -16,22 +16,6 @@ mod packers;
 mod packing;
 mod stream;
 
-use std::sync::Arc;
-
-use credits::Credits;
 pub(crate) use packers::Packers;
 pub use packing::{Packing, pack, unpack};
 pub use stream::{Stream, take_in};
-
-/// One process's link, as all who send in bulk share it.
-pub struct Bulk {
-    pub(crate) credits: Arc<Credits>,
-}
-
-impl Bulk {
-    /// With `queued_bytes` of messages on their way, the link is congested.
-    pub fn new(queued_bytes: u64) -> Bulk {
-        let credits = Arc::new(Credits::new(queued_bytes));
-        Bulk { credits }
-    }
-}

@@ -22,7 +22,9 @@ type Piece<'a> = Option<&'a Bytes>;
 
 #[derive(Serialize, Deserialize)]
 enum Receipt<E> {
-    Arrived,
+    Arrived {
+        is_behind: bool,
+    },
     /// The last word. Only a failure comes before the end.
     Over(Result<(), E>),
 }
@@ -32,13 +34,20 @@ pub struct Stream<E> {
     session: Session,
     flow: Flow,
     frame: Vec<u8>,
+    is_receiver_behind: bool,
     failure: PhantomData<E>,
 }
 
 impl<E: DeserializeOwned + From<Error>> Stream<E> {
     /// The other end of `session` must be in [`take_in`].
     pub fn new(session: Session) -> Stream<E> {
-        Stream { session, flow: Flow::new(), frame: Vec::new(), failure: PhantomData }
+        Stream {
+            session,
+            flow: Flow::new(),
+            frame: Vec::new(),
+            is_receiver_behind: false,
+            failure: PhantomData,
+        }
     }
 
     /// Sends them at once, waiting for credit as it goes.
@@ -54,9 +63,13 @@ impl<E: DeserializeOwned + From<Error>> Stream<E> {
         Ok(())
     }
 
-    /// Straight after a write: whether the link or the receiver is slower than the sender.
-    pub fn is_behind(&self) -> bool {
-        self.flow.is_behind(Instant::now())
+    /// Straight after a write: whether the link is slower than both ends.
+    pub fn is_link_behind(&self) -> bool {
+        !self.is_receiver_behind && self.flow.is_behind(Instant::now())
+    }
+
+    pub fn is_receiver_behind(&self) -> bool {
+        self.is_receiver_behind
     }
 
     /// Says that no more will come.
@@ -75,10 +88,11 @@ impl<E: DeserializeOwned + From<Error>> Stream<E> {
 
     fn await_receipt(&mut self) -> Result<(), E> {
         match self.session.receive()? {
-            Receipt::Arrived => self.flow.on_receipt(Instant::now()),
+            Receipt::Arrived { is_behind } => self.is_receiver_behind = is_behind,
             Receipt::Over(Err(failure)) => return Err(failure),
             Receipt::Over(Ok(())) => return Err(Error::Malformed.into()),
         }
+        self.flow.on_receipt(Instant::now());
         Ok(())
     }
 }
@@ -89,24 +103,27 @@ fn has_news(session: &Session) -> bool {
 }
 
 /// The receiving end. It gives each piece to `take`, and then calls `finish` with the same `sink`.
-/// The sender hears how those went. After a failure the session is of no more use.
+/// The sender hears how those went, and whether `take` said that it is behind.
+/// After a failure the session is of no more use.
 pub fn take_in<S, E: Serialize>(
     session: &mut Session,
     mut sink: S,
-    take: impl Fn(&mut S, &[u8]) -> Result<(), E>,
+    take: impl Fn(&mut S, &[u8]) -> Result<bool, E>,
     finish: impl FnOnce(S) -> Result<(), E>,
 ) -> Result<(), Error> {
     let mut frame = Vec::new();
     while let Some(piece) = session.receive_into::<Piece>(&mut frame)? {
-        if let Err(failure) = take(&mut sink, piece) {
-            drop(sink);
-            session.send(&Receipt::Over(Err(failure)))?;
-            // Hanging up on unread pieces would reset the connection, and lose the reason.
-            loop {
-                session.receive_into::<Piece>(&mut frame)?;
+        match take(&mut sink, piece) {
+            Ok(is_behind) => session.send(&Receipt::<E>::Arrived { is_behind })?,
+            Err(failure) => {
+                drop(sink);
+                session.send(&Receipt::Over(Err(failure)))?;
+                // Hanging up on unread pieces would reset the connection, and lose the reason.
+                loop {
+                    session.receive_into::<Piece>(&mut frame)?;
+                }
             }
         }
-        session.send(&Receipt::<E>::Arrived)?;
     }
     session.send(&Receipt::Over(finish(sink)))
 }

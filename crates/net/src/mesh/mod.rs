@@ -49,7 +49,8 @@ pub use membership::{Membership, Seat};
 pub use receiver::{Polled, Receiver};
 pub use slow_link::SlowLink;
 
-use crate::bulk::{Bulk, Packers};
+use crate::bulk::Packers;
+use crate::bulk::credits::Credits;
 use crate::{Credentials, Error, Hatch, encoded_size};
 use batch::Unsent;
 use clock::Clock;
@@ -103,7 +104,7 @@ struct Shared {
     unsent: Unsent,
     /// The channels that upkeep has yet to hear of.
     newly_used: Mutex<Vec<usize>>,
-    bulk: Arc<Bulk>,
+    credits: Arc<Credits>,
     packers: Packers,
     /// From when it starts until it is closed.
     pollers: Mutex<Option<Pollers>>,
@@ -210,13 +211,9 @@ impl Mesh {
         self.0.membership.limits
     }
 
-    pub fn bulk(&self) -> &Arc<Bulk> {
-        &self.0.bulk
-    }
-
     /// Whether work that would send on the bulk lane should be put off.
     pub fn is_congested(&self) -> bool {
-        self.0.bulk.credits.is_full()
+        self.0.credits.is_full()
     }
 
     /// No earlier than any reading that was taken before a delivered message was sent.
@@ -256,7 +253,7 @@ impl Mesh {
             outbox = lock.lock();
             outbox.fill(filling);
         }
-        if lane.is_bulk() && shared.bulk.credits.is_half_full() {
+        if lane.is_bulk() && shared.credits.is_half_full() {
             outbox.signal(tally, Kind::Ping);
         }
         shared.demand(route, &mut outbox);
@@ -265,7 +262,7 @@ impl Mesh {
 
     /// How many bytes of the bulk lane have yet to arrive, at all peers together.
     pub fn backlog(&self) -> u64 {
-        self.0.bulk.credits.bytes() + self.0.shaper.as_ref().map_or(0, Shaper::backlog)
+        self.0.credits.bytes() + self.0.shaper.as_ref().map_or(0, Shaper::backlog)
     }
 
     /// In this epoch, with framing but without what was sent again.

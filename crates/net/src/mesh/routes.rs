@@ -13,7 +13,8 @@ use super::inbox::Tally;
 use super::outbox::Outbox;
 use super::slow_link::Shaper;
 use super::{Channel, Lane, Membership, Route, Shared};
-use crate::bulk::{Bulk, Packers};
+use crate::bulk::Packers;
+use crate::bulk::credits::Credits;
 use crate::{Credentials, Hatch, Session};
 
 impl Shared {
@@ -25,9 +26,8 @@ impl Shared {
         hatch: Option<Hatch>,
     ) -> Shared {
         let nodes = membership.addresses.len().try_into().expect("node ids have 16 bits");
-        let bulk = Arc::new(Bulk::new(membership.limits.queued_bytes));
-        let outbox =
-            |lane: Lane| Mutex::new(Outbox::new(lane.is_bulk().then(|| bulk.credits.clone())));
+        let credits = Arc::new(Credits::new(membership.limits.queued_bytes));
+        let outbox = |lane: Lane| Mutex::new(Outbox::new(lane.is_bulk().then(|| credits.clone())));
         let channels: Vec<_> = NodeId::all(nodes)
             .chain([NodeId::LAUNCHER])
             .flat_map(|peer| Lane::every().map(move |lane| Route { peer, lane }))
@@ -51,7 +51,7 @@ impl Shared {
             unsent: Unsent::new(channels.len()),
             channels,
             newly_used: Mutex::default(),
-            bulk,
+            credits,
             packers: Packers::default(),
             pollers: Mutex::default(),
             closed: AtomicBool::new(false),

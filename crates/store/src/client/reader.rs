@@ -13,7 +13,7 @@ use tessellate_net::Session;
 use tessellate_types::{Block, Segment};
 
 use super::{ATTEMPTS, Client, ask};
-use crate::disk::Directory;
+use crate::disk::{Directory, Fetched};
 use crate::request::{Answer, Request};
 use crate::{Cause, Error, Inventory};
 
@@ -61,8 +61,9 @@ struct DiskThread {
 impl DiskThread {
     fn start(path: PathBuf) -> Answer<DiskThread> {
         let ((asked, blocks), (answer, answers)) = (mpsc::channel::<Block>(), mpsc::channel());
-        let directory = Directory(path);
-        let read = move |it: Block| Ok(directory.read(it.segment, it.offset, it.len)?.into());
+        let (directory, mut room) = (Directory(path), Fetched::default());
+        let mut read =
+            move |it: Block| Ok(directory.read(it.segment, it.offset, it.len, &mut room)?.into());
         let serve = move || blocks.into_iter().try_for_each(|it| answer.send(read(it)).ok());
         let started = thread::Builder::new().name("store-read".into()).spawn(serve);
         started.map_err(|error| Cause::Unreachable(format!("cannot start a thread: {error}")))?;

@@ -51,8 +51,10 @@ impl Home {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stripe {
     pub stores: [String; 2],
-    /// It takes no more blocks once it has pages of this many bytes. Together, a node's stripes take them all.
+    /// It takes no more blocks once it has pages of this many bytes. Those that are no relief can take them all.
     pub bytes: u64,
+    /// It takes blocks only while the other stripes wait for their disks, since both of its copies cross the link.
+    pub is_relief: bool,
 }
 
 /// If it is dropped before it is finished, or its process dies, nothing is left behind.
@@ -64,12 +66,11 @@ pub struct Writer {
     health: Result<(), Error>,
 }
 
-/// Which of a writer's destinations are slower than its caller.
+/// What holds a writer back.
 #[derive(Clone, Copy, Default)]
 pub struct Lag {
-    pub own_disk: bool,
-    /// The link, or the disk at its far end.
-    pub stream: bool,
+    pub disk: bool,
+    pub link: bool,
 }
 
 impl Writer {
@@ -110,8 +111,11 @@ impl Writer {
     pub fn lag(&self) -> Lag {
         let mut lag = Lag::default();
         self.drafts.iter().for_each(|(_, draft)| match draft {
-            Draft::Here { spool, .. } => lag.own_disk |= spool.is_behind(),
-            Draft::Elsewhere(upload) => lag.stream |= upload.is_behind(),
+            Draft::Here { spool, .. } => lag.disk |= spool.is_behind(),
+            Draft::Elsewhere(upload) => {
+                lag.disk |= upload.is_receiver_behind();
+                lag.link |= upload.is_link_behind();
+            }
         });
         lag
     }

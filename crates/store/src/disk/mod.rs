@@ -164,10 +164,15 @@ impl Directory {
         ours::open(&self.job(segment.job).path_of(segment))
     }
 
-    pub fn read(&self, segment: Segment, offset: u64, len: u64) -> io::Result<Fetched> {
-        let mut bytes = Fetched::default();
-        bytes.read(&self.open(segment)?, offset, len as usize)?;
-        (bytes.len() as u64 == len).then_some(bytes).ok_or(io::ErrorKind::UnexpectedEof.into())
+    pub fn read<'a>(
+        &self,
+        segment: Segment,
+        offset: u64,
+        len: u64,
+        into: &'a mut Fetched,
+    ) -> io::Result<&'a [u8]> {
+        into.read(&self.open(segment)?, offset, len as usize)?;
+        into.get(..len as usize).ok_or(io::ErrorKind::UnexpectedEof.into())
     }
 }
 

@@ -7,14 +7,14 @@ use std::os::unix::fs::FileExt;
 use tessellate_types::PAGE_SIZE;
 
 use super::spool::bypass_cache;
+use crate::Buffer;
 
 const PAGE: usize = PAGE_SIZE as usize;
-const STRETCH_BYTES: usize = 2 << 20;
 
-/// Some bytes, in a vector that has others before them. So they can begin at a page.
+/// Some bytes, after the rest of their first page. Its room is used again and again.
 #[derive(Default)]
 pub struct Fetched {
-    room: Vec<u8>,
+    buffer: Buffer,
     start: usize,
 }
 
@@ -22,20 +22,24 @@ impl Fetched {
     /// Takes up to `len` bytes of `file` in place of its own. There are fewer if the file ends first.
     pub fn read(&mut self, file: &File, offset: u64, len: usize) -> io::Result<()> {
         let before = offset as usize % PAGE;
-        let (from, pages) = (offset - before as u64, (before + len).next_multiple_of(PAGE));
+        let from = offset - before as u64;
         let wanted = (file.metadata()?.len().saturating_sub(from) as usize).min(before + len);
-        self.room.resize(pages + PAGE, 0);
-        let (aligned, mut done) = (self.room.as_ptr().align_offset(PAGE), 0);
+        let (pages, mut done) = (wanted.next_multiple_of(PAGE), 0);
+        self.buffer.clear();
+        self.start = 0;
+        if self.buffer.room().len() < pages {
+            self.buffer = Buffer::with_room(pages);
+        }
         while done < wanted {
             bypass_cache(file, done.is_multiple_of(PAGE));
-            match file.read_at(&mut self.room[aligned..][done..pages], from + done as u64) {
+            match file.read_at(&mut self.buffer.room()[done..pages], from + done as u64) {
                 Ok(0) => break,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 count => done += count?,
             }
         }
-        self.room.truncate(aligned + done.min(wanted).max(before));
-        self.start = aligned + before;
+        self.buffer.advance(done.min(wanted).max(before));
+        self.start = before;
         Ok(())
     }
 }
@@ -44,14 +48,7 @@ impl std::ops::Deref for Fetched {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.room[self.start..]
-    }
-}
-
-impl From<Fetched> for Vec<u8> {
-    fn from(Fetched { mut room, start }: Fetched) -> Vec<u8> {
-        room.drain(..start);
-        room
+        &self.buffer[self.start..]
     }
 }
 
@@ -71,7 +68,7 @@ impl Uncached<'_> {
 impl Read for Uncached<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.ahead.is_empty() {
-            self.ahead.read(self.file, self.position, STRETCH_BYTES)?;
+            self.ahead.read(self.file, self.position, Buffer::BYTES)?;
         }
         let count = Read::read(&mut &*self.ahead, into)?;
         self.ahead.start += count;

@@ -54,6 +54,7 @@ impl Locked {
     /// All of the extent has appeared, in frames that were reserved.
     pub fn note_filled(&mut self, actions: &mut Actions, extent: Extent) {
         self.memory.frames.occupy(EXTENT_PAGES);
+        self.memory.copies.on_growth(&mut actions.stepper);
         self.step(actions, |shard, host| shard.note_filled(host, extent));
     }
 
