@@ -5,6 +5,8 @@
 
 /// Two stores, by their places in [`Site::disks`].
 pub type Pair = [usize; 2];
+/// So many bytes of a part, for that pair.
+pub type Share = (Pair, u64);
 
 /// A stripe may run a block over its share.
 const SLACK_BYTES: u64 = tessellate_store::Buffer::BYTES as u64;
@@ -23,7 +25,7 @@ pub struct Site<'a> {
 
 impl Site<'_> {
     /// Divides each node's `bytes` into shares. The first is at its usual pair, unless that has no room.
-    pub fn lay_out(&self, bytes: &[u64]) -> Vec<Vec<(Pair, u64)>> {
+    pub fn lay_out(&self, bytes: &[u64]) -> Vec<Vec<Share>> {
         // Indexes and files need room too. But pages may pack to far less than their size, so if
         // they do not fit, all disks are overbooked alike.
         let mut percents = std::iter::successors(Some(88), |it| Some(it * 5 / 4)).take(24);
@@ -33,15 +35,15 @@ impl Site<'_> {
 
     /// For each node that has far more than most: up to `most` pairs with time and room to spare, and
     /// how much each may take off it.
-    pub fn relief(&self, layout: &[Vec<(Pair, u64)>], most: usize) -> Vec<Vec<(Pair, u64)>> {
+    pub fn relief(&self, layout: &[Vec<Share>], most: usize) -> Vec<Vec<Share>> {
         let mut loads = vec![0; self.rooms.len()];
-        let book = |loads: &mut [u64], &(pair, bytes): &(Pair, u64)| {
+        let book = |loads: &mut [u64], &(pair, bytes): &Share| {
             pair.iter().for_each(|&store| loads[self.disks[store]] += bytes);
         };
         layout.iter().flatten().for_each(|share| book(&mut loads, share));
         let mean = loads.iter().sum::<u64>() / loads.len() as u64;
         let load = |loads: &[u64], [a, b]: Pair| loads[self.disks[a]].max(loads[self.disks[b]]);
-        let relieve = |shares: &Vec<(Pair, u64)>| {
+        let relieve = |shares: &Vec<Share>| {
             let ((own, bytes), mut relief) = (shares[0], Vec::new());
             let level = mean.max(bytes / (most as u64 + 1));
             let mut excess = bytes.saturating_sub(level);
@@ -63,7 +65,7 @@ impl Site<'_> {
         layout.iter().map(relieve).collect()
     }
 
-    fn fit(&self, bytes: &[u64], percent: u64) -> Option<Vec<Vec<(Pair, u64)>>> {
+    fn fit(&self, bytes: &[u64], percent: u64) -> Option<Vec<Vec<Share>>> {
         let rooms = self.rooms.iter().map(|room| (room / 100).saturating_mul(percent)).collect();
         let mut booking = Booking { site: self, rooms };
         let usual = self.usual.iter().zip(bytes).map(|(&pair, &it)| booking.take(pair, it, it));
@@ -94,7 +96,7 @@ impl Booking<'_> {
     }
 
     /// As much of `bytes` as fits. They are of a part that has `part_bytes` in all.
-    fn take(&mut self, pair: Pair, bytes: u64, part_bytes: u64) -> Option<(Pair, u64)> {
+    fn take(&mut self, pair: Pair, bytes: u64, part_bytes: u64) -> Option<Share> {
         let slack = SLACK_BYTES.min(part_bytes);
         let fits = bytes.min(self.room(pair).checked_sub(slack).filter(|&it| it > 0)?);
         pair.iter().for_each(|&store| self.rooms[self.site.disks[store]] -= fits + slack);
@@ -117,7 +119,7 @@ mod tests {
     use super::*;
 
     /// In GiB, to the nearest.
-    fn lay_out(rooms: [u64; 4], parts: [u64; 4]) -> Vec<Vec<(Pair, u64)>> {
+    fn lay_out(rooms: [u64; 4], parts: [u64; 4]) -> Vec<Vec<Share>> {
         let (rooms, parts) = (rooms.map(|it| it << 30), parts.map(|it| it << 30));
         let (disks, usual) = (vec![0, 1, 2, 3], vec![[0, 2], [1, 3], [2, 0], [3, 1]]);
         let site = Site { disks, rooms: rooms.into(), usual, may_pair: &|[a, b]| a != b };

@@ -28,14 +28,13 @@ impl Ring {
         self.positions[store]
     }
 
-    /// Of `others`, the one furthest from `store`. Each `turn` gives another, and first those nearly as far.
-    pub fn partner(&self, store: usize, mut others: Vec<usize>, turn: usize) -> Option<usize> {
+    /// Of `others`, the one furthest from `store`.
+    pub fn partner(&self, store: usize, others: impl Iterator<Item = usize>) -> Option<usize> {
         let count = self.positions.len();
-        others.sort_by_key(|&other| {
+        others.min_by_key(|&other| {
             let ahead = (self.position(other) + count - self.position(store)) % count;
             ((2 * ahead).abs_diff(count), ahead)
-        });
-        Some(others[turn.checked_rem(others.len())?])
+        })
     }
 }
 
@@ -47,8 +46,8 @@ mod tests {
 
     fn partners(domains: &[Option<&str>]) -> Vec<usize> {
         let (ring, all) = (Ring::new(domains.iter().copied()), 0..domains.len());
-        let others = |store| all.clone().filter(|&it| it != store).collect();
-        all.clone().map(|store| ring.partner(store, others(store), 0).unwrap()).collect()
+        let others = |store| all.clone().filter(move |&it| it != store);
+        all.clone().map(|store| ring.partner(store, others(store)).unwrap()).collect()
     }
 
     #[test]

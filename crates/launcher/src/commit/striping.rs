@@ -4,7 +4,7 @@ use tessellate_store::{Inventory, Stripe};
 use tessellate_sys::Disk;
 
 use super::Scribe;
-use super::layout::{Pair, Site};
+use super::layout::{Pair, Share, Site};
 use super::ring::Ring;
 use crate::pool::Member;
 
@@ -59,8 +59,8 @@ impl Scribe {
         let machines = Vec::from_iter(self.in_use().map(|it| self.machines.get(&it.store)));
         move |index| {
             let first = places.binary_search(&self.first_for(index)).expect("it is in use");
-            let others = (0..places.len()).filter(|&it| machines[it] != machines[first]).collect();
-            let other = match ring.partner(first, others, self.turn) {
+            let others = (0..places.len()).filter(|&it| machines[it] != machines[first]);
+            let other = match ring.partner(first, others) {
                 Some(other) => (places[other], &self.members[places[other]]),
                 None => {
                     let is_elsewhere =
@@ -97,10 +97,10 @@ impl Scribe {
         let layout = site.lay_out(bytes);
         let relief = site.relief(&layout, MOST_RELIEF_LANES);
         let addresses = |pair: Pair| pair.map(|it| stores[it].address.clone());
-        let stripes_of = |(shares, relief): (&Vec<(Pair, u64)>, Vec<(Pair, u64)>)| {
+        let stripes_of = |(shares, relief): (&Vec<Share>, Vec<Share>)| {
             let all: u64 = shares.iter().map(|it| it.1).sum();
             let lane_bytes = all.div_ceil(lanes_for(cores)).max(LEAST_LANE_BYTES);
-            let lanes_of = |&(pair, bytes): &(Pair, u64)| {
+            let lanes_of = |&(pair, bytes): &Share| {
                 let lanes = bytes.div_ceil(lane_bytes).max(1);
                 let stripe = Stripe {
                     stores: addresses(pair),
