@@ -115,6 +115,13 @@ fn cluster_checkpointing_while_migrating_in_little_memory() {
 }
 
 #[test]
+fn cluster_visiting_at_random() {
+    let churn = "--migrate-every 20ms --memory-per-node 4M --checkpoint-every 500ms";
+    let stats = passes_on_cluster(&format!("--nodes 4 --placement spread --visits random {churn}"));
+    assert!(stats.visits > 0 && stats.checkpoints_committed > 0, "{stats:?}");
+}
+
+#[test]
 fn cluster_splitting_pages_at_random() {
     let churn = "--migrate-every 20ms --memory-per-node 4M --checkpoint-every 500ms";
     let stats =

@@ -14,10 +14,13 @@ use crate::contention::COOLED;
 
 /// In visits. A thread may make so many in a burst.
 const MOST_CREDIT: f64 = 16.0;
+const MOST_ACCOUNTS: usize = 16;
 /// Of pages, and of addresses.
 const MOST_RECORDS: usize = 4096;
 /// A lock that no other node wants is missed so often: by a load, and by a store.
 const LONE_MISSES: u8 = 2;
+/// Misses further apart than this have nothing to do with each other.
+const MEMORY: Duration = Duration::from_secs(10);
 /// A failure counts for this many successes.
 const FAILURE: u8 = 4;
 const MOST_DOUBT: u8 = 3 * FAILURE;
@@ -30,8 +33,9 @@ const CROWD_PERIOD: Duration = Duration::from_secs(1);
 const FIRST_VISITS: u8 = 64;
 
 /// A visit cannot catch a page that is going from node to node. So it goes to this one, which fetches the page.
+/// Neighbouring pages have the same one, since a structure may straddle them.
 pub fn meeting_place(page: Page, nodes: u16) -> NodeId {
-    NodeId(((u64::from(page.extent().home(nodes).0) + page.0) % u64::from(nodes)) as u16)
+    page.extent().home(nodes)
 }
 
 /// Whether the code is likely to come to a locked instruction soon.
@@ -45,21 +49,23 @@ pub fn approaches_lock(code: &[u8]) -> bool {
 }
 
 /// What one thread's visits have gained.
+#[derive(Default)]
 pub struct Budget {
-    credit: f64,
-    /// Since it last earned, and not counting its misses.
+    /// In all, and not counting its misses.
     worked: Duration,
     working_since: Option<JobTime>,
+    /// The latest last. A burst of additions to a counter should not cost a mutex its visits.
+    accounts: Vec<Account>,
+}
+
+struct Account {
+    instruction: Addr,
+    credit: f64,
+    /// How much the thread had worked when it last earned.
+    worked: Duration,
     /// Of its last visit.
     cost: Duration,
     other_nodes: u32,
-}
-
-impl Default for Budget {
-    fn default() -> Budget {
-        let (worked, working_since, cost, other_nodes) = Default::default();
-        Budget { credit: MOST_CREDIT, worked, working_since, cost, other_nodes }
-    }
 }
 
 impl Budget {
@@ -71,23 +77,37 @@ impl Budget {
         self.working_since = Some(now);
     }
 
-    /// Returns whether it could pay for a visit.
-    pub fn spend(&mut self) -> bool {
-        let gained = std::mem::take(&mut self.worked) * self.other_nodes;
-        if !gained.is_zero() {
-            self.credit = MOST_CREDIT.min(self.credit + gained.div_duration_f64(self.cost));
+    /// Whether it can pay for a visit from this instruction. If not, it says what one costs.
+    pub fn afford(&mut self, instruction: Addr) -> Result<(), Duration> {
+        let Budget { worked, ref mut accounts, .. } = *self;
+        let known = accounts.extract_if(.., |it| it.instruction == instruction).next();
+        let new = Account {
+            instruction,
+            credit: MOST_CREDIT,
+            worked,
+            cost: Duration::from_nanos(1),
+            other_nodes: 0,
+        };
+        let account = known.unwrap_or(new);
+        let gained =
+            ((worked - account.worked) * account.other_nodes).div_duration_f64(account.cost);
+        let credit = MOST_CREDIT.min(account.credit + gained);
+        if accounts.len() == MOST_ACCOUNTS {
+            accounts.remove(0);
         }
-        let can_pay = self.credit >= 1.0;
-        self.credit -= f64::from(can_pay);
-        can_pay
+        let can_pay = credit >= 1.0;
+        accounts.push(Account { credit, worked, ..account });
+        if can_pay { Ok(()) } else { Err(account.cost) }
     }
 
+    /// That visit has committed, at a page that so many nodes use.
     pub fn on_visit(&mut self, cost: Duration, nodes: u32) {
-        (self.cost, self.other_nodes) = (cost, nodes.saturating_sub(1).max(1));
-    }
-
-    pub fn cost(&self) -> Duration {
-        self.cost
+        if let Some(account) = self.accounts.last_mut() {
+            // A visit to its own node says nothing of the next one's cost.
+            let cost = cost.max(account.cost * 7 / 8);
+            (account.cost, account.other_nodes) = (cost, nodes.saturating_sub(1).max(1));
+            account.credit -= 1.0;
+        }
     }
 }
 
@@ -99,6 +119,7 @@ pub struct Habits {
     bystanders: FxHashMap<Addr, JobTime>,
 }
 
+/// The parts of a page share its host, its doubt and its ban.
 #[derive(Default)]
 struct Habit {
     used_at: JobTime,
@@ -107,9 +128,20 @@ struct Habit {
     misses: u8,
     /// Visitors from here store to it.
     is_guarded: bool,
+    stored_at: Option<JobTime>,
     doubt: u8,
     ban: Duration,
     banned_until: JobTime,
+}
+
+fn whole(unit: Page) -> Page {
+    unit.guest_span().start.page()
+}
+
+impl Habit {
+    fn has_stored(&self, now: JobTime) -> bool {
+        self.stored_at.is_some_and(|it| now.since(it) < COOLED)
+    }
 }
 
 impl Habits {
@@ -121,20 +153,24 @@ impl Habits {
         is_near_lock: bool,
         now: JobTime,
     ) -> bool {
+        let (doubt, banned_until) =
+            self.units.get(&whole(unit)).map(|it| (it.doubt, it.banned_until)).unwrap_or_default();
         let used_at = match self.units.get(&unit) {
             _ if self.bystanders.get(&word).is_some_and(|&it| now.since(it) < COOLED) => {
                 return false;
             }
-            Some(habit) if is_near_lock || habit.is_guarded => habit.used_at,
+            Some(habit) if is_near_lock => habit.used_at,
+            // To fetch the page would take it from the visitors.
+            Some(habit) => return habit.is_guarded && doubt == 0 && habit.has_stored(now),
             None if is_near_lock => now,
-            _ => return false,
+            None => return false,
         };
-        let (habit, is_warm) = (self.habit(unit, now), now.since(used_at) < COOLED);
-        habit.misses = if is_warm { habit.misses.saturating_add(1) } else { 1 };
-        habit.is_guarded &= is_warm || is_near_lock;
-        // A load on the way to a lock may be of anything.
-        habit.is_guarded |= access == Access::Write && habit.misses > LONE_MISSES;
-        habit.is_guarded && now >= habit.banned_until
+        let habit = self.habit(unit, now);
+        habit.misses = if now.since(used_at) < MEMORY { habit.misses.saturating_add(1) } else { 1 };
+        // A load on the way to a lock may be of anything. Only a page that nodes share is split.
+        habit.is_guarded |=
+            access == Access::Write && (habit.misses > LONE_MISSES || unit.is_part());
+        habit.is_guarded && now >= banned_until
     }
 
     /// Whether a load has lately missed there, on its way to a lock that may be elsewhere.
@@ -148,16 +184,17 @@ impl Habits {
     }
 
     pub fn host(&self, unit: Page) -> Option<NodeId> {
-        self.units.get(&unit)?.host
+        self.units.get(&whole(unit))?.host
     }
 
-    pub fn set_host(&mut self, unit: Page, host: Option<NodeId>, now: JobTime) {
-        self.habit(unit, now).host = host;
+    pub fn set_host(&mut self, unit: Page, host: NodeId, now: JobTime) {
+        self.habit(whole(unit), now).host = Some(host);
     }
 
     pub fn on_stored(&mut self, unit: Page, host: NodeId, now: JobTime) {
         let habit = self.habit(unit, now);
-        (habit.host, habit.is_guarded) = (Some(host), true);
+        (habit.is_guarded, habit.stored_at) = (true, Some(now));
+        self.habit(whole(unit), now).host.get_or_insert(host);
     }
 
     pub fn on_bystander(&mut self, word: Addr, now: JobTime) {
@@ -168,13 +205,13 @@ impl Habits {
     }
 
     pub fn on_success(&mut self, unit: Page, now: JobTime) {
-        let habit = self.habit(unit, now);
+        let habit = self.habit(whole(unit), now);
         habit.doubt = habit.doubt.saturating_sub(1);
     }
 
     /// A visit that costs so much was of no use, or could not be paid for.
     pub fn on_failure(&mut self, unit: Page, cost: Duration, now: JobTime) {
-        let habit = self.habit(unit, now);
+        let habit = self.habit(whole(unit), now);
         habit.doubt = MOST_DOUBT.min(habit.doubt + FAILURE);
         if habit.doubt == MOST_DOUBT && now >= habit.banned_until {
             let is_relapse = now.since(habit.banned_until) < habit.ban;
@@ -182,6 +219,12 @@ impl Habits {
             habit.ban = doubled.max(SHORTEST_BAN * cost).min(LONGEST_BAN);
             (habit.banned_until, habit.is_guarded) = (now + habit.ban, false);
         }
+    }
+
+    /// A visitor was in a tight loop, which needs the page to stay on one node at a time.
+    pub fn on_dense(&mut self, unit: Page, now: JobTime) {
+        let habit = self.habit(whole(unit), now);
+        (habit.doubt, habit.ban, habit.banned_until) = (MOST_DOUBT, LONGEST_BAN, now + LONGEST_BAN);
     }
 
     fn habit(&mut self, unit: Page, now: JobTime) -> &mut Habit {
@@ -244,6 +287,10 @@ impl Crowds {
     pub fn on_guarded(&mut self, span: Span) {
         let guarded = &mut self.crowd(span.start.page()).guarded;
         span.parts().for_each(|(at, words)| guarded[at.0 as usize % guarded.len()] |= words.0);
+    }
+
+    pub fn has_sections(&self, page: Page) -> bool {
+        self.0.get(&page).is_some_and(|it| it.guarded.iter().any(|&words| words != 0))
     }
 
     /// Whether many sections have left the word alone.

@@ -31,9 +31,7 @@ pub struct Shortcuts {
     #[arg(long = "no-allocator", alias = "no-padding", action = SetFalse)]
     pub allocator: bool,
     /// When a thread's critical section is run on the node that has its lock
-    // It spares a lock its tour of the nodes, and is off until the campaigns have passed with it:
-    // see journal/several-nodes/visits.md.
-    #[arg(long, value_enum, default_value_t = Visiting::Never, hide = true, overrides_with = "visits")]
+    #[arg(long, value_enum, default_value_t = Visiting::Auto, hide = true, overrides_with = "visits")]
     pub visits: Visiting,
 }
 

@@ -114,7 +114,7 @@ impl Node {
             predictors,
             meter,
         };
-        let visits = forever(Visits::new(faults, mailboxes, lease.clone()));
+        let visits = forever(Visits::new(faults, mailboxes, placer, lease.clone()));
         let services = Services {
             link,
             mailboxes,

@@ -111,7 +111,10 @@ impl<C> ExtentState<C> {
                 let added = old.flatten().map(|old| Answer::Added { old, owner: cx.me });
                 cx.answer(node, ticket, added.unwrap_or(Answer::Declined));
             }
-            Op::Locate => cx.answer(node, ticket, Answer::Owner(cx.me)),
+            Op::Locate => {
+                let is_dirty = self.has.dirty().contains(request.slot());
+                cx.answer(node, ticket, Answer::Owner(cx.me, is_dirty));
+            }
             // If it is not here, news of a wake or a requeue is already on its way.
             Op::Cancel => {
                 if let Some(hops) = self.queue.remove(node, ticket).map(|waiter| waiter.hops) {

@@ -63,7 +63,8 @@ pub enum Answer {
         old: u64,
         owner: NodeId,
     },
-    Owner(NodeId),
+    /// And whether the page has been stored to.
+    Owner(NodeId, bool),
     /// Nothing was added, since the owner cannot write the word itself.
     Declined,
 }

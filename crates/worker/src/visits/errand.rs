@@ -10,7 +10,7 @@ use antidote::Mutex;
 use tessellate_linux::calls::Caller;
 use tessellate_types::{Access, Addr, Span, Tid};
 
-use super::{Visits, Work, is_fixed_code, is_plain};
+use super::{Visits, Work, is_fixed_code, is_plain, locate};
 use crate::faults::{Faults, fetch_bare};
 
 const THREADS: usize = 8;
@@ -50,13 +50,21 @@ impl Errands {
 
 fn serve(visits: &'static Visits, process: Tid, orders: &Mutex<Receiver<Order>>) {
     let (mailbox, caller) = (Rc::new(visits.mailboxes.open()), Caller { process, thread: process });
-    let mut faults = Faults::new(&visits.parts, mailbox, caller);
+    let mut faults = Faults::new(&visits.parts, mailbox.clone(), caller);
     loop {
         let (errand, repeats) = orders.lock().recv().expect("the sender lasts for ever");
         thread::sleep(LONGEST_PAUSE.min(PAUSE * repeats));
         let is_possible = match errand {
-            Errand::Fetch(span, access) => {
-                fetch_bare(&mut faults, span, access, |it| access == Access::Read || is_plain(it))
+            Errand::Fetch(span, Access::Read) => {
+                fetch_bare(&mut faults, span, Access::Read, |_| true)
+            }
+            // The visit may never commit, and a page that is fetched for a store no longer follows its file.
+            Errand::Fetch(span, Access::Write) => {
+                fetch_bare(&mut faults, span, Access::Write, |it| {
+                    let is_dirty =
+                        || locate(visits.parts.memory, &mailbox, span.start).is_some_and(|it| it.1);
+                    is_plain(it) && (!it.mapping.copies_on_write() || is_dirty())
+                })
             }
             Errand::FetchCode(span) => fetch_bare(&mut faults, span, Access::Read, is_fixed_code),
             Errand::AwaitLock(_) | Errand::AwaitFile => true,

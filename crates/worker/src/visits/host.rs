@@ -161,7 +161,7 @@ fn conclude(
         crowds.on_section(visit.terms.word.page(), !is_long);
     }
     let is_bystander = !has_locked && crowds.is_bystander(visit.terms.word);
-    if is_bystander && crowd > 1 {
+    if is_bystander && crowd > 1 && crowds.has_sections(visit.terms.word.page()) {
         splitter.on_bystander(visit.terms.word.page());
     }
     Homecoming { visitor, stored, crowd, is_bystander, is_dense, lacked }

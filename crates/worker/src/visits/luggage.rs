@@ -11,6 +11,8 @@ const MOST_PAGES: usize = 72;
 const MOST_PLACES: usize = 8;
 /// A page is left behind once so many visits in a row have not used it.
 const MOST_UNUSED: u8 = 8;
+/// With more than this, it is left at once. Such a buffer may be a new one each time.
+const LIGHT: usize = 8;
 
 #[derive(Default)]
 pub struct Luggage {
@@ -52,8 +54,9 @@ impl Luggage {
     }
 
     pub fn on_visit(&mut self, was_used: impl Fn(Page) -> bool) {
+        let patience = if self.items().len() > LIGHT { 1 } else { MOST_UNUSED };
         self.items().retain_mut(|it| {
-            it.visits_left = if was_used(it.page) { MOST_UNUSED } else { it.visits_left - 1 };
+            it.visits_left = if was_used(it.page) { patience } else { it.visits_left - 1 };
             it.visits_left > 0
         });
     }

@@ -25,19 +25,23 @@ use crossbeam_queue::SegQueue;
 use errand::{Errand, Errands};
 use host::Host;
 use tessellate_policy::visits::Habits;
+use tessellate_protocol::futex::{Answer, Op};
 use tessellate_protocol::mapping::Asker;
-use tessellate_types::{Access, Addr, Region, Sharing};
+use tessellate_types::{Access, Addr, NodeId, Region, Sharing};
+use tessellate_wire::Placement;
 pub use traveller::Traveller;
 
 use crate::faults::Parts;
 use crate::lease::Lease;
-use crate::mailbox::Mailboxes;
+use crate::mailbox::{Mail, Mailbox, Mailboxes};
 use crate::memory::Memory;
-use crate::messages::{SHARDS, Visit};
+use crate::messages::{SHARDS, Visit, unpack};
+use crate::placement::Placer;
 
 pub struct Visits {
     parts: Parts,
     mailboxes: &'static Mailboxes,
+    placer: &'static Placer,
     lease: Arc<Lease>,
     /// No other lock is taken while this one is held.
     habits: Mutex<Habits>,
@@ -56,9 +60,14 @@ enum Work {
 }
 
 impl Visits {
-    pub fn new(parts: Parts, mailboxes: &'static Mailboxes, lease: Arc<Lease>) -> Visits {
+    pub fn new(
+        parts: Parts,
+        mailboxes: &'static Mailboxes,
+        placer: &'static Placer,
+        lease: Arc<Lease>,
+    ) -> Visits {
         let (habits, host, inbox, errands) = Default::default();
-        Visits { parts, mailboxes, lease, habits, host, inbox, errands }
+        Visits { parts, mailboxes, placer, lease, habits, host, inbox, errands }
     }
 
     pub fn on_visit(&'static self, visit: Visit) {
@@ -70,6 +79,11 @@ impl Visits {
     pub fn on_call_back(&'static self, asker: Asker) {
         self.inbox.push(Work::SendBack(asker));
         self.work();
+    }
+
+    /// Then every lock belongs on the one node that has threads.
+    fn is_gathered(&self) -> bool {
+        self.parts.link.plan.placement != Placement::Spread && !self.placer.is_spread()
     }
 
     fn work(&'static self) {
@@ -109,6 +123,16 @@ impl Visits {
             }
         }
         host.is_idle()
+    }
+}
+
+/// The word's owner, if it has one, and whether its page has been stored to.
+fn locate(memory: &'static Memory, mailbox: &Mailbox, word: Addr) -> Option<(NodeId, bool)> {
+    let ticket = mailbox.ticket();
+    memory.step(word.page().extent(), |shard, host| shard.futex(host, ticket, word, Op::Locate));
+    match unpack!(mailbox.wait(), Mail::Futex(answer) => answer) {
+        Answer::Owner(owner, is_dirty) => Some((owner, is_dirty)),
+        _ => None,
     }
 }
 

@@ -7,7 +7,6 @@ use tessellate_figures::Doing;
 use tessellate_linux::Thread;
 use tessellate_policy::splitting::LOCK_APPROACH;
 use tessellate_policy::visits::{Budget, approaches_lock, meeting_place};
-use tessellate_protocol::futex::{Answer, Op};
 use tessellate_sys::{Cause, PageFault, Vcpu};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, NodeId, PAGE_SIZE, Page, Registers, Span};
@@ -16,7 +15,7 @@ use tessellate_wire::Visiting;
 
 use super::loan::Loan;
 use super::luggage::{Luggage, is_own, pages_from};
-use super::{Visits, is_known_plain};
+use super::{Visits, is_known_plain, is_plain, locate};
 use crate::cores::Wake;
 use crate::faults::{Faults, Miss, Parts, fetch_bare};
 use crate::mailbox::{Mail, Mailbox, Patience};
@@ -24,6 +23,7 @@ use crate::messages::{Homecoming, Peer, PeerReply, Visit, VisitEnd, unpack};
 
 /// Enough to follow a page on its last tour of many nodes. To give up sooner would start another.
 const MOST_ATTEMPTS: u32 = 40;
+const BUFFER_PAGES: u64 = 17;
 /// A visit is called back after this long and so many round trips.
 const LONGEST_WAIT: (Duration, u32) = (Duration::from_millis(40), 16);
 
@@ -102,6 +102,7 @@ impl Traveller {
         let (mode, rip) = (link.plan.shortcuts.visits, Addr(registers.rip));
         let unit = match fault.cause {
             _ if mode == Visiting::Never || fault.fetch || link.plan.nodes == 1 => return None,
+            _ if mode == Visiting::Auto && self.visits.is_gathered() => return None,
             Cause::Absent => word.page(),
             Cause::Parts { .. } => word.part(),
             _ => return None,
@@ -122,12 +123,18 @@ impl Traveller {
         let is_chosen = match mode {
             _ if is_private && !is_withdrawn => false,
             Visiting::Random => rand::random(),
-            _ => self.is_worthwhile(&journey, fault.access, is_withdrawn),
+            _ => self.is_worthwhile(&journey, rip, fault.access, is_withdrawn),
         };
         (is_chosen && is_known_plain(memory, word)).then_some(journey)
     }
 
-    fn is_worthwhile(&mut self, journey: &Journey, access: Access, is_withdrawn: bool) -> bool {
+    fn is_worthwhile(
+        &mut self,
+        journey: &Journey,
+        rip: Addr,
+        access: Access,
+        is_withdrawn: bool,
+    ) -> bool {
         let (&Journey { terms: Terms { word, expects_lock, .. }, unit, .. }, now) =
             (journey, self.visits.parts.link.now());
         let mut habits = self.visits.habits.lock();
@@ -135,11 +142,11 @@ impl Traveller {
             self.undecided = (expects_lock && habits.is_undecided(unit)).then_some(unit);
             return false;
         }
-        let can_pay = self.budget.spend();
-        if !can_pay {
-            habits.on_failure(unit, self.budget.cost(), now);
+        let can_pay = self.budget.afford(rip);
+        if let Err(cost) = can_pay {
+            habits.on_failure(unit, cost, now);
         }
-        can_pay
+        can_pay.is_ok()
     }
 
     fn travel(
@@ -150,7 +157,7 @@ impl Traveller {
         journey: &mut Journey,
     ) -> bool {
         let (Visits { parts: Parts { link, .. }, habits, .. }, unit) = (self.visits, journey.unit);
-        let (mut lacks, mut has_moved, mut next) = (0, false, None);
+        let mut next = None;
         let is_at_random = link.plan.shortcuts.visits == Visiting::Random;
         while journey.terms.attempts < MOST_ATTEMPTS {
             let known = next.or_else(|| habits.lock().host(unit));
@@ -164,17 +171,12 @@ impl Traveller {
                     return true;
                 }
                 VisitEnd::Elsewhere => {
-                    let has_fled = std::mem::replace(&mut has_moved, true) || known.is_none();
-                    next =
-                        has_fled.then(|| meeting_place(journey.terms.word.page(), link.plan.nodes));
-                    let mut habits = habits.lock();
-                    if habits.host(unit) == Some(host) {
-                        habits.set_host(unit, next, now);
-                    }
+                    let meeting = meeting_place(journey.terms.word.page(), link.plan.nodes);
+                    habits.lock().set_host(unit, meeting, now);
+                    next = Some(meeting);
                 }
-                VisitEnd::Lacks(span, _) => {
-                    self.provide(faults, &thread.registers, journey, span, lacks);
-                    lacks += 1;
+                VisitEnd::Lacks(span, access) => {
+                    self.provide(faults, &thread.registers, journey, span, access);
                 }
                 VisitEnd::CalledBack if self.mailbox.status.is_wanted() => {}
                 VisitEnd::CalledBack => journey.terms.may_sleep = true,
@@ -200,15 +202,13 @@ impl Traveller {
         &Journey { terms: Terms { word, .. }, unit, .. }: &Journey,
     ) -> Option<NodeId> {
         let (Parts { link, memory, .. }, status) = (self.visits.parts, &self.mailbox.status);
-        let (ticket, began) = (self.mailbox.ticket(), link.now());
-        memory.step(unit.extent(), |shard, host| shard.futex(host, ticket, word, Op::Locate));
+        let began = link.now();
         let _waiting = (status.stall(), status.show(Doing::FoughtPage, word));
-        let answer = unpack!(self.mailbox.wait(), Mail::Futex(answer) => answer);
-        let Answer::Owner(host) = answer else { return None };
+        let (host, _) = locate(memory, &self.mailbox, word)?;
         if self.round_trip.is_zero() {
             self.round_trip = link.now().since(began);
         }
-        self.visits.habits.lock().set_host(unit, Some(host), link.now());
+        self.visits.habits.lock().set_host(unit, host, link.now());
         Some(host)
     }
 
@@ -279,11 +279,12 @@ impl Traveller {
         registers: &Registers,
         journey: &mut Journey,
         span: Span,
-        earlier_lacks: u32,
+        access: Access,
     ) {
         let memory = self.visits.parts.memory;
-        // A copy finds its buffer one page at a time.
-        for page in pages_from(span, (1 << earlier_lacks.min(4)) - 1) {
+        // Only a copy uses so many bytes at once, and it would find its buffer one page at a time.
+        let is_copy = access == Access::Read && span.len() > 8;
+        for page in pages_from(span, if is_copy { BUFFER_PAGES } else { 0 }) {
             let (has, is_needed) = (memory.holdings(page.extent()), page.span().overlaps(span));
             let is_mine = (has.writable - has.split).contains(page.slot());
             let is_ready = is_mine && has.resident.contains(page.slot());
@@ -294,7 +295,9 @@ impl Traveller {
             } else if !((is_mine || is_own(registers, page.addr())) && self.luggage.add(page)) {
                 journey.to_fetch.push(page);
             } else if !is_ready {
-                fetch_bare(faults, page.span(), Access::Write, super::is_plain);
+                fetch_bare(faults, page.span(), Access::Write, |it| {
+                    is_plain(it) && it.mapping.file().is_none()
+                });
             }
         }
     }
@@ -317,7 +320,8 @@ impl Traveller {
         news.stored.iter().for_each(|&unit| habits.on_stored(unit, host, now));
         match () {
             () if news.is_bystander => habits.on_bystander(journey.terms.word, now),
-            () if news.is_dense || news.crowd == 1 => habits.on_failure(journey.unit, cost, now),
+            () if news.is_dense => habits.on_dense(journey.unit, now),
+            () if news.crowd == 1 => habits.on_failure(journey.unit, cost, now),
             () => habits.on_success(journey.unit, now),
         }
     }

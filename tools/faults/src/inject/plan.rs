@@ -143,6 +143,11 @@ impl Plan {
         self.workload.is_ledger() && self.seed.is_multiple_of(3)
     }
 
+    /// Then threads are away, and pages withdrawn, when a cut or a fault comes.
+    pub fn visits_at_random(&self) -> bool {
+        self.workload.is_ledger() && self.seed % 5 == 3
+    }
+
     /// Otherwise a rollback past traffic halts the job, and is resumed with that option.
     pub fn resets_connections(&self) -> bool {
         self.workload == Workload::TalkingLedger && self.seed % 4 == 1
