@@ -3,10 +3,14 @@
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Capacity, JobTime, NodeId};
 
-use super::WINDOW;
+use super::{Site, WINDOW};
 
 /// A node with this many threads for each core hides their misses, so more would gain nothing.
 const SATURATED: f64 = 1.5;
+/// So few threads may be the stages of a pipeline, which make teams of their own.
+const STAGES: u64 = 3;
+/// Brief teams that follow each other closely pass for one large team, and must still be spread.
+const LONGEST_ROW: u64 = 8;
 
 /// Deals threads round the nodes. The main thread is number zero.
 pub fn spread(ordinal: u64, nodes: u16) -> NodeId {
@@ -21,26 +25,42 @@ pub fn deal(ordinal: u64, nodes: &[Capacity]) -> NodeId {
     all.nth((ordinal % seats) as usize).expect("there are that many seats")
 }
 
-/// One parent's threads, as they are dealt.
+/// The threads that one parent makes in one loop, as they are dealt.
 #[derive(Default)]
 pub struct Team {
-    /// Of its latest thread.
+    site: Site,
+    size: u64,
+    /// Of the parent's team before this one.
+    last_size: u64,
+    /// Of its first thread.
     ordinal: u64,
-    seat: u64,
     at: JobTime,
 }
 
 impl Team {
-    /// Threads that are made in one loop start at a node's first core. So if they take turns at an
-    /// array, each node's share of it is aligned as the array is.
-    pub fn deal(&mut self, ordinal: u64, nodes: &[Capacity], now: JobTime) -> NodeId {
-        let goes_on =
-            self.ordinal > 0 && ordinal == self.ordinal + 1 && now.since(self.at) < WINDOW;
-        let before = &nodes[..deal(ordinal, nodes).index()];
-        let seat =
-            if goes_on { self.seat + 1 } else { before.iter().map(|it| u64::from(it.cores)).sum() };
-        *self = Team { ordinal, seat, at: now };
-        deal(seat, nodes)
+    /// Returns whether the team has just become too large for the `first` node.
+    pub fn add(&mut self, site: Site, ordinal: u64, first: Capacity, now: JobTime) -> bool {
+        if self.size == 0 || site != self.site || now.since(self.at) >= WINDOW {
+            *self = Team { site, size: 0, last_size: self.size, ordinal, at: now };
+        }
+        (self.size, self.at) = (self.size + 1, now);
+        self.size == u64::from(first.cores).max(STAGES) + 1
+    }
+
+    /// The job has been spread for this team, whose threads so far are on the first node.
+    pub fn start_at_first_node(&mut self) {
+        self.ordinal = 0;
+    }
+
+    /// Where its latest thread goes. A team starts at a node's first core, so if its threads take
+    /// turns at an array, each node's share is aligned as the array is. If it is as large as the
+    /// last, each node's threads are in one row.
+    pub fn deal(&self, nodes: &[Capacity]) -> NodeId {
+        let seats = |nodes: &[Capacity]| nodes.iter().map(|it| u64::from(it.cores)).sum::<u64>();
+        let first = seats(&nodes[..deal(self.ordinal, nodes).index()]);
+        let per_core = if self.size <= self.last_size { self.last_size / seats(nodes) } else { 1 };
+        let longest = (LONGEST_ROW / u64::from(nodes[0].cores)).max(1);
+        deal(first + (self.size - 1) / per_core.clamp(1, longest), nodes)
     }
 }
 

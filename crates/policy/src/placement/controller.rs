@@ -1,10 +1,11 @@
 //! The rule.
 
-use tessellate_types::Capacity;
+use tessellate_types::{Capacity, NodeId};
 
 use super::outlay::Outlay;
 use super::phases::{Phase, Start, recognise};
 use super::room::{PAGING_SPEED, Room, bytes_to_fetch};
+use super::sites::{Record, Site, Sites};
 use super::speed::{Gauge, WORTHWHILE};
 use super::{Layout, Reading, Sample, Spot, WINDOW};
 
@@ -23,6 +24,8 @@ const DEBT_WEIGHT: f64 = 4.0;
 const MOVE: f64 = 0.003;
 /// The speed of a few nodes is averaged over this long, to outlast their threads' waits for each other.
 const RECENT: f64 = 1.0;
+/// A team that gained or lost less than this says nothing about the next.
+const TELLING: f64 = 0.1;
 
 #[derive(Default)]
 pub struct Controller {
@@ -32,6 +35,9 @@ pub struct Controller {
     gauge: Gauge,
     outlay: Outlay,
     has_needed_all: bool,
+    sites: Sites,
+    /// How long it would take to bring the heap to the first node, if it fits there.
+    way_home: Option<f64>,
     window: Window,
     phases: Vec<Phase>,
     /// The phase from which the job was last spread.
@@ -65,7 +71,54 @@ impl Controller {
         self.has_needed_all |= room.narrowest == self.nodes.len() && !room.may_page;
         self.outlay.on_tick(now);
         self.keep_score(now, room);
-        let (width, reason) = self.decide(now, room).filter(|it| it.0 != self.width)?;
+        self.way_home = room.fits_one().then(|| self.fetch_time(now, 1));
+        let (width, reason) = self.decide(now, room)?;
+        self.change_to(width, reason)
+    }
+
+    /// A team is being made. It starts where the last one from that site should have, since its
+    /// threads cost nothing to move yet.
+    pub fn on_team(&mut self, site: Site) -> Option<Layout> {
+        let Record { gain, width, phase } = self.sites.begin(site)?;
+        let way_home = self.way_home?;
+        if gain > TELLING && self.width < width {
+            self.begin_trial(phase);
+            self.change_to(width, format!("this team gained {gain:.2} s when it was last spread"))
+        } else if -gain > TELLING + way_home && self.width > 1 {
+            self.end_trial();
+            self.change_to(1, format!("this team lost {:.2} s when it was last spread", -gain))
+        } else {
+            None
+        }
+    }
+
+    /// Widens the layout, if need be, for a lone thread that is being sent to `node`.
+    pub fn make_way_to(&mut self, node: NodeId) -> Option<Layout> {
+        self.change_to(self.width.max(node.index() + 1), "one thread needs their memory".into())
+    }
+
+    fn fetch_time(&self, now: &Reading, width: usize) -> f64 {
+        self.outlay.transfer_time(bytes_to_fetch(&now.owned_bytes, &self.nodes[..width]))
+    }
+
+    fn begin_trial(&mut self, index: usize) {
+        let phase = &mut self.phases[index];
+        phase.savings = (phase.savings / 2.0 + phase.gain).max(0.0);
+        (phase.tried_at, phase.gain, self.tried) = (Some(phase.age), 0.0, Some(index));
+    }
+
+    /// Returns what it gained.
+    fn end_trial(&mut self) -> f64 {
+        (self.shortfall, self.speed_before, self.was_just_gathered) = (0.0, None, true);
+        let gain = self.tried.map_or(0.0, |it| self.phases[it].gain);
+        self.outlay.settle(gain);
+        gain
+    }
+
+    fn change_to(&mut self, width: usize, reason: String) -> Option<Layout> {
+        if width == self.width {
+            return None;
+        }
         (self.width, self.window) = (width, Window::default());
         Some(Layout { width: width as u16, reason })
     }
@@ -109,6 +162,9 @@ impl Controller {
             let is_over = self.phases[phase].start == Start::FewNodes && !is_measured;
             let gain = if is_over { 0.0 } else { gain };
             self.phases[phase].gain += gain;
+            if self.width > 1 {
+                self.sites.book(Record { gain, width: self.width, phase });
+            }
             self.debt = (self.debt - gain - seconds * STAKED_SHARE).max(0.0);
             // By now the heap has followed the threads, and that speed is another phase's.
             if self.phases[phase].gain > self.stake(all) {
@@ -140,17 +196,14 @@ impl Controller {
 
     fn gather_if_behind(&mut self, now: &Reading, room: Room) -> Option<(usize, String)> {
         let (all, (width, _)) = (&now.all, self.fallback(room)?);
-        let away = bytes_to_fetch(&now.owned_bytes, &self.nodes[..width]);
         let fetching = match width == room.narrowest {
-            true => LASTING_WEIGHT * self.outlay.transfer_time(away),
+            true => LASTING_WEIGHT * self.fetch_time(now, width),
             false => 0.0,
         };
         if self.width == 1 || self.shortfall <= self.stake(all).max(fetching) {
             return None;
         }
-        (self.shortfall, self.speed_before, self.was_just_gathered) = (0.0, None, true);
-        let gain = self.tried.map_or(0.0, |it| self.phases[it].gain);
-        self.outlay.settle(gain);
+        let gain = self.end_trial();
         let state = format!("{:.1} cores useful and {} threads stalled", all.useful, all.stalled);
         let verb = if gain > 0.0 { "gained" } else { "lost" };
         Some((width, format!("{state}; in all, spreading {verb} {:.2} s", gain.abs())))
@@ -215,8 +268,7 @@ impl Controller {
             Some(then) => phase.age - then >= then.max(BACK_OFF * -phase.gain),
         };
         if is_due {
-            phase.savings = (phase.savings / 2.0 + phase.gain).max(0.0);
-            (phase.tried_at, phase.gain, self.tried) = (Some(phase.age), 0.0, Some(index));
+            self.begin_trial(index);
             self.speed_before = (start == Start::FewNodes).then_some(self.recent_speed.max(1.0));
         }
         is_due

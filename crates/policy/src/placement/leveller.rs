@@ -17,7 +17,7 @@ pub struct Leveller {
     /// Each node's busy threads, times seconds, since they were last even.
     busy: Vec<f64>,
     uneven_for: f64,
-    /// What the last moves cost.
+    /// What the last moves cost. It is paid off sooner while cores go to waste.
     charge: f64,
 }
 
@@ -37,7 +37,7 @@ impl Leveller {
 
     /// An old one only if it stays uneven, and by the averages over that time.
     pub fn on_tick(&mut self, seconds: f64, samples: &[Sample], nodes: &[Capacity]) -> Vec<Move> {
-        self.charge = (self.charge - seconds).max(0.0);
+        self.charge = (self.charge - seconds * waste(samples, nodes).max(1.0).sqrt()).max(0.0);
         let wanted = balance(samples.iter().map(|it| it.busy).collect(), nodes, false);
         if wanted.is_empty() {
             *self = Leveller { charge: self.charge, ..Leveller::default() };
@@ -61,4 +61,11 @@ impl Leveller {
         };
         moves
     }
+}
+
+/// Cores that are idle while threads queue for others.
+fn waste(samples: &[Sample], nodes: &[Capacity]) -> f64 {
+    let loads = samples.iter().zip(nodes).map(|(sample, node)| (sample.awake, node.cores));
+    let idle: u32 = loads.clone().map(|(awake, cores)| cores.saturating_sub(awake)).sum();
+    idle.min(loads.map(|(awake, cores)| awake.saturating_sub(cores)).sum()).into()
 }

@@ -20,9 +20,11 @@ mod fetches;
 mod leveller;
 mod outlay;
 mod phases;
+mod roaming;
 mod room;
 mod sample;
 mod script;
+mod sites;
 mod speed;
 #[cfg(test)]
 mod tests;
@@ -33,9 +35,11 @@ pub use balance::{Move, Team, deal, spread};
 pub use controller::Controller;
 pub use fetches::Fetches;
 pub use leveller::Leveller;
+pub use roaming::{Roamer, lone_thread};
 pub use room::Overflow;
 pub use sample::{Reading, Sample, Spot};
 pub use script::Script;
+pub use sites::Site;
 
 /// How often nodes take a [`Sample`]: a few of the kernel's ticks, at which CPU time is booked.
 pub const TICK: Duration = Duration::from_millis(20);

@@ -38,6 +38,8 @@ pub struct Sample {
     pub movable: u32,
     /// Each page of the job is owned by exactly one node.
     pub owned_bytes: u64,
+    /// Whether that has just risen.
+    pub is_growing: bool,
     /// Whether a table is being copied to it in bulk.
     pub is_streaming: bool,
     /// Bytes of pages that it sent, for each second.

@@ -134,6 +134,7 @@ pub struct Scheduler<T> {
     par: Duration,
     /// When the fair queue last had a turn, or was empty.
     fair_turn: JobTime,
+    leader: Option<T>,
 }
 
 impl<T: Clone + PartialEq> Scheduler<T> {
@@ -150,6 +151,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             floor: SLICE,
             par: SLICE,
             fair_turn: JobTime(0),
+            leader: None,
         }
     }
 
@@ -188,6 +190,12 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             None => self.enqueue(thread, past, now),
         }
         None
+    }
+
+    /// The thread has made a team, and probably hands out its work. So when its slice ends it goes
+    /// to the head of the fair queue, until another thread takes its place.
+    pub fn lead(&mut self, thread: T) {
+        self.leader = Some(thread);
     }
 
     /// It holds until the thread, which is running, next stops.
@@ -253,6 +261,10 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         }
         if let Some((&(last, _), _)) = self.fair.last_key_value().filter(|_| idle) {
             past.runtime = past.runtime.max(last);
+        } else if let Some((&(first, _), _)) = self.fair.first_key_value()
+            && self.leader.as_ref() == Some(thread)
+        {
+            past.runtime = past.runtime.min(first.saturating_sub(Duration::from_nanos(1)));
         }
         self.enqueue(thread.clone(), past, now);
         next

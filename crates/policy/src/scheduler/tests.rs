@@ -243,3 +243,12 @@ fn a_service_core_goes_first_and_is_never_taken_away() {
     assert_eq!(scheduler.review(Some(0), much_later), Review::Preempt(1));
     assert_eq!(scheduler.review(Some(0), much_later), Review::Nothing);
 }
+
+#[test]
+fn the_maker_of_a_team_waits_for_one_turn_and_not_for_a_round() {
+    let mut scheduler = started(1, 100);
+    scheduler.lead(0);
+    assert_eq!(scheduler.preempt(&0, None, false, at(SLICE)).unwrap().thread, 1);
+    assert_eq!(scheduler.preempt(&1, None, false, at(2 * SLICE)).unwrap().thread, 0);
+    assert_eq!(scheduler.preempt(&0, None, false, at(3 * SLICE)).unwrap().thread, 2);
+}

@@ -227,6 +227,10 @@ impl Admission {
         self.cores.scheduler.lock().note_section(&self.task, section);
     }
 
+    pub fn lead(&self) {
+        self.cores.scheduler.lock().lead(self.task.clone());
+    }
+
     /// For a thread that is only waiting for another.
     pub fn yield_now(&self) {
         match self.cores.is_crowded() {

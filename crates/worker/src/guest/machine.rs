@@ -201,7 +201,7 @@ impl Machine for Guest {
         };
         let to = match image.thread.separate_child {
             Some(_) => child::NODE,
-            None => self.services.placer.place_in(&mut self.team, ordinal),
+            None => self.services.placer.place_in(&mut self.team, &self.mailbox, ordinal),
         };
         if image.thread.separate_child.is_none() {
             self.next_stacks.on_spawn(self.services, &image.thread.registers, to);

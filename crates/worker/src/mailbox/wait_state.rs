@@ -53,6 +53,11 @@ impl WaitState {
         self.wait.load(Relaxed) >> DOING_SHIFT == Doing::Call as u64
     }
 
+    /// At the latest trap.
+    pub fn stack_pointer(&self) -> u64 {
+        self.stack.load(Relaxed)
+    }
+
     pub fn is_at_lock(&self) -> bool {
         self.wait.load(Relaxed) >> DOING_SHIFT == Doing::Lock as u64
     }

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use tessellate_policy::placement::{
-    Controller, Layout, Leveller, Overflow, Reading, Sample, Script, WINDOW,
+    Controller, Layout, Leveller, Overflow, Reading, Roamer, Sample, Script, Site, WINDOW,
+    lone_thread,
 };
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::Capacity;
@@ -33,6 +34,7 @@ pub struct Director {
     began: Instant,
     width: u16,
     leveller: Leveller,
+    roamer: Roamer,
 }
 
 impl Director {
@@ -65,11 +67,12 @@ impl Director {
             began,
             width: 1,
             leveller: Leveller::default(),
+            roamer: Roamer::default(),
         }
     }
 
     pub fn on_tick(&mut self, elapsed: Duration) {
-        let Director { link, placer, sampler, .. } = *self;
+        let Director { link, placer, .. } = *self;
         for (from, sample) in std::mem::take(&mut *placer.reports.lock()) {
             self.latest[from.index()] = sample;
         }
@@ -88,13 +91,42 @@ impl Director {
         let is_new = layout.is_some();
         self.width = layout.as_ref().map_or(self.width, |layout| layout.width);
         self.place_directory(&reading.all);
-        if let Some(Layout { width: nodes, reason }) = layout {
-            placer.on_message(PlacementMessage::Width(nodes));
-            let at = self.began.elapsed();
-            placer.decisions.lock().push(Decision { at, nodes, reason: reason.clone() });
-            sampler.note_layout(tessellate_figures::Layout { at: link.now(), nodes, reason });
+        layout.into_iter().for_each(|it| self.announce(it));
+        let is_free = ordered.is_none() && matches!(self.policy, Policy::Measured(_));
+        match lone_thread(&self.latest) {
+            Some(_) if is_free && !is_new => self.roam(seconds),
+            _ => self.even_out(seconds, is_new),
         }
-        self.even_out(seconds, is_new);
+    }
+
+    /// A thread here is making a team. Returns whether the layout has changed for it.
+    pub fn on_team(&mut self, site: Site) -> bool {
+        let (Policy::Measured(controller), None) =
+            (&mut self.policy, *self.placer.ordered_width.lock())
+        else {
+            return false;
+        };
+        self.leveller = Leveller::default();
+        controller.on_team(site).map(|layout| self.announce(layout)).is_some()
+    }
+
+    fn announce(&mut self, Layout { width: nodes, reason }: Layout) {
+        self.width = nodes;
+        self.placer.on_message(PlacementMessage::Width(nodes));
+        let at = self.began.elapsed();
+        self.placer.decisions.lock().push(Decision { at, nodes, reason: reason.clone() });
+        self.sampler.note_layout(tessellate_figures::Layout { at: self.link.now(), nodes, reason });
+    }
+
+    fn roam(&mut self, seconds: f64) {
+        let Some(order) = self.roamer.on_tick(seconds, &self.latest, &self.nodes) else { return };
+        if let Policy::Measured(controller) = &mut self.policy
+            && let Some(layout) = controller.make_way_to(order.to)
+        {
+            self.directory.keep_here(false);
+            self.announce(layout);
+        }
+        self.placer.on_message(PlacementMessage::Move(order));
     }
 
     fn even_out(&mut self, seconds: f64, is_new: bool) {

@@ -19,12 +19,13 @@ use director::Director;
 pub use meter::Meter;
 use parking_lot::Mutex;
 pub use profile::Profile;
-use tessellate_policy::placement::{self as policy, Move, Sample, TICK, Team};
+use tessellate_policy::placement::{self as policy, Move, Sample, Site, TICK, Team};
 use tessellate_types::{NodeId, PAGE_SIZE};
 use tessellate_wire::{Decision, Placement};
 
 use crate::directory::Directory;
 use crate::link::Link;
+use crate::mailbox::Mailbox;
 use crate::memory::Memory;
 use crate::messages::{Peer, PlacementMessage};
 use crate::sampler::Sampler;
@@ -33,6 +34,8 @@ use crate::threads::ThreadTable;
 const DIRECTOR: NodeId = NodeId(0);
 /// Counting a node's pages may take one part in this many of a core.
 const COUNTING_SHARE: u32 = 500;
+/// But a node that is filling counts them this many times on the way.
+const RECOUNTS: u64 = 32;
 /// A node that threads have left offers its pages this many times, since some may be passed over.
 const OFFERS: u32 = 3;
 const BETWEEN_OFFERS: Duration = Duration::from_millis(200);
@@ -43,6 +46,7 @@ pub struct Placer {
     census: Census,
     /// Present if placement is automatic, and there is a choice.
     pub meter: Option<Meter>,
+    director: Mutex<Option<Director>>,
     width: AtomicU16,
     /// What a test has put in the place of the controller's choice.
     pub ordered_width: Mutex<Option<u16>>,
@@ -69,6 +73,7 @@ impl Placer {
             memory,
             census: Census(threads),
             meter: (plan.placement != Placement::Spread && plan.nodes > 1).then(Meter::default),
+            director: Mutex::default(),
             width: AtomicU16::new(1),
             ordered_width: Mutex::default(),
             era: AtomicU32::new(0),
@@ -94,10 +99,17 @@ impl Placer {
     }
 
     /// The same, for a thread that is being made.
-    pub fn place_in(&self, team: &mut Team, ordinal: u64) -> NodeId {
-        let nodes = &self.link.plan.capacities[..self.width.load(SeqCst).into()];
+    pub fn place_in(&self, team: &mut Team, parent: &Mailbox, ordinal: u64) -> NodeId {
+        let nodes = &self.link.plan.capacities;
+        let site = Site::at(parent.status.wait_state.stack_pointer());
+        if team.add(site, ordinal, nodes[0], self.link.now()) {
+            parent.admission().lead();
+            if self.director.lock().as_mut().is_some_and(|it| it.on_team(site)) {
+                team.start_at_first_node();
+            }
+        }
         match self.link.plan.placement {
-            Placement::Auto => team.deal(ordinal, nodes, self.link.now()),
+            Placement::Auto => team.deal(&nodes[..self.width.load(SeqCst).into()]),
             _ => self.place(ordinal),
         }
     }
@@ -191,7 +203,8 @@ pub fn watch(placer: &'static Placer, directory: &'static Directory, sampler: &'
     let link = placer.link;
     let Some(meter) = &placer.meter else { return };
     tessellate_sys::thread::mark_latency_critical();
-    let mut director = (link.id == DIRECTOR).then(|| Director::new(placer, directory, sampler));
+    *placer.director.lock() =
+        (link.id == DIRECTOR).then(|| Director::new(placer, directory, sampler));
     let (mut pages, mut last_sent) = (Pages::new(placer), Sample::default());
     let (mut last_tick, mut pages_sent) = (Instant::now(), 0);
     loop {
@@ -210,13 +223,15 @@ pub fn watch(placer: &'static Placer, directory: &'static Directory, sampler: &'
         }
         let sent_before = std::mem::replace(&mut pages_sent, sampler.pages_sent());
         let send_rate = ((pages_sent - sent_before) * PAGE_SIZE) as f64 / elapsed.as_secs_f64();
-        let mut sample = Sample { owned_bytes: pages.owned_bytes(), send_rate, ..sample };
+        let owned_bytes = pages.owned_bytes();
+        let is_growing = owned_bytes > last_sent.owned_bytes;
+        let mut sample = Sample { owned_bytes, is_growing, send_rate, ..sample };
         if placer.memory.bulk.intake.left_to_copy.load(SeqCst) > 0 {
             sample.note_streaming();
         }
         placer.send_samples((sample != last_sent).then(|| sample.clone()));
         last_sent = sample;
-        if let Some(director) = &mut director {
+        if let Some(director) = &mut *placer.director.lock() {
             director.on_tick(elapsed);
         }
     }
@@ -227,6 +242,8 @@ struct Pages {
     placer: &'static Placer,
     owned: u64,
     count_at: Instant,
+    /// Frames in use at the last count.
+    reserved: u64,
     /// The gathering for which offers have been made, and how many.
     offered: (u32, u32),
     offer_at: Instant,
@@ -235,12 +252,16 @@ struct Pages {
 impl Pages {
     fn new(placer: &'static Placer) -> Pages {
         let now = Instant::now();
-        Pages { placer, owned: 0, count_at: now, offered: (0, 0), offer_at: now }
+        Pages { placer, owned: 0, count_at: now, reserved: 0, offered: (0, 0), offer_at: now }
     }
 
     fn owned_bytes(&mut self) -> u64 {
         let began = Instant::now();
-        if began >= self.count_at {
+        let frames = &self.placer.memory.frames;
+        if began >= self.count_at
+            || frames.reserved() > self.reserved + frames.marks.budget / RECOUNTS
+        {
+            self.reserved = frames.reserved();
             self.owned = self.placer.memory.dirty_frames();
             self.count_at = began + (began.elapsed() * COUNTING_SHARE).min(Duration::from_secs(2));
         }

@@ -18,6 +18,7 @@ const PAGES_IN_FLIGHT: u32 = 2048;
 const GIVE_UP: Duration = Duration::from_millis(250);
 /// In one offer, which is one message of a few MiB. Any others come when they are missed.
 const MOST_EXTENTS: usize = 1 << 18;
+/// For each donor, since each has a thread here that polls, and together they must leave the core free.
 const POLL: Duration = Duration::from_micros(250);
 
 /// Spare copies and unpopulated pages too: either would cost their next writer a round trip. But
@@ -48,40 +49,40 @@ pub fn reclaim(
     link.spawn("reclaimer", move || {
         let (frames, mut in_flight) = (&memory.frames, VecDeque::new());
         let most = PAGES_IN_FLIGHT / u32::from(donors);
-        let mut flying = 0;
+        let (mut flying, poll) = (0, POLL * u32::from(donors));
         for (extent, pages) in pages {
             if !still_wanted() || frames.reserved() >= frames.marks.low() {
                 return;
             }
-            let asked = fetch(memory, extent, pages);
+            let asked = fetch(memory, extent, pages, poll);
             flying += asked.count();
             in_flight.push_back((extent, asked));
             while flying > most
                 && let Some((extent, asked)) = in_flight.pop_front()
             {
-                await_arrival(memory, extent, asked);
+                await_arrival(memory, extent, asked, poll);
                 flying -= asked.count();
             }
         }
     });
 }
 
-fn fetch(memory: &'static Memory, extent: Extent, pages: PageSet) -> PageSet {
+fn fetch(memory: &'static Memory, extent: Extent, pages: PageSet, poll: Duration) -> PageSet {
     loop {
         if let Some(asked) =
             memory.with_actions(|it| memory.take_offer(it, extent, Goal::Write, pages))
         {
             return asked;
         }
-        thread::sleep(POLL);
+        thread::sleep(poll);
     }
 }
 
 /// The first page is the one that the holder may not keep back.
-fn await_arrival(memory: &'static Memory, extent: Extent, asked: PageSet) {
+fn await_arrival(memory: &'static Memory, extent: Extent, asked: PageSet, poll: Duration) {
     let began = Instant::now();
     let is_here = || memory.holdings(extent).writable.covers(asked.take(1));
     while !is_here() && began.elapsed() < GIVE_UP {
-        thread::sleep(POLL);
+        thread::sleep(poll);
     }
 }

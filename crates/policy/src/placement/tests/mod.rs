@@ -3,3 +3,4 @@
 
 mod models;
 mod replay;
+mod roaming;

@@ -93,6 +93,7 @@ impl Job {
             copy_waits: if spread_for < phase.warm_up && !phase.repeats { stalled } else { 0.0 },
             send_rate: 0.0,
             is_streaming: false,
+            is_growing: false,
             repeat_waits: if phase.repeats { stalled } else { 0.0 },
             busy: threads as u32,
             movable: threads.ceil() as u32,
@@ -340,4 +341,16 @@ fn a_load_that_swings_between_nodes_is_not_chased() {
         moved += moves.iter().map(|it| it.threads).sum::<u32>();
     }
     assert!((1..=2020).contains(&moved), "{moved} in 100 s");
+}
+
+#[test]
+fn a_team_starts_where_the_last_from_its_site_should_have() {
+    let (mut job, mut births) = (Job::on(4), Vec::new());
+    for phase in [COMPUTE, THRASH].repeat(3) {
+        let layout = job.controller.on_team(Site::at(phase.code.into()));
+        job.width = layout.map_or(job.width, |it| it.width.into());
+        births.push(job.width);
+        job.run(Phase { seconds: 4.0, ..phase });
+    }
+    assert_eq!(births, [1, 4, 4, 1, 4, 1]);
 }
