@@ -3,6 +3,9 @@
 //! Such threads get nothing done until nearly all of it is here, so it is best copied whole. It may be
 //! thousands of blocks in as many heaps. So each *area* of addresses is taken to be table from its
 //! first look-up to its last. The outline is complete when few look-ups still fall outside it.
+//!
+//! A shuffle of short slices misses all over a heap too, but each node needs only its share. Its misses
+//! *crowd* into the few extents of each run that are being read at the time.
 
 use std::time::Duration;
 
@@ -17,6 +20,9 @@ const LEAST_MISSED: u32 = 3;
 const COMPLETE: f32 = 0.8;
 /// It is averaged over as many as there are areas, within these limits.
 const AVERAGED: (usize, usize) = (8, 64);
+/// The share of look-ups that may come back to an extent, beyond those that chance would bring.
+const MOST_CROWDING: f32 = 0.3;
+const CROWDING_AVERAGED: f32 = 256.0;
 /// Look-ups must have kept a thread waiting for one part in this many of the time.
 const WAITING_SHARE: u32 = 4;
 /// With no look-up for this long, the phase is over.
@@ -51,6 +57,7 @@ impl Area {
 pub struct Survey {
     areas: FxHashMap<u64, Area>,
     foreseen: f32,
+    crowding: f32,
     last_lookup: JobTime,
     /// The recent time, and how long all threads together have waited for look-ups in it.
     elapsed: Duration,
@@ -58,8 +65,9 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// A load that follows no order has missed, or is about to.
-    pub fn on_lookup(&mut self, extent: Extent, waited: Duration, now: JobTime) {
+    /// A load that follows no order has missed, or is about to. It has no `extent` if its page had been
+    /// asked for already.
+    pub fn on_lookup(&mut self, extent: Option<Extent>, waited: Duration, now: JobTime) {
         if now.since(self.last_lookup) > QUIET + waited || self.areas.len() > MOST_AREAS {
             *self = Survey { last_lookup: now, ..Survey::default() };
         }
@@ -68,11 +76,18 @@ impl Survey {
         if self.elapsed > QUIET {
             (self.elapsed, self.waited) = (self.elapsed / 2, self.waited / 2);
         }
-        let (number, bit) = place(extent);
+        let Some((number, bit)) = extent.map(place) else { return };
         let averaged = self.areas.len().clamp(AVERAGED.0, AVERAGED.1) as f32;
         let area = self.areas.entry(number).or_default();
+        let outline = area.outline();
+        if outline & bit != 0 {
+            let by_chance =
+                (area.looked_up & outline).count_ones() as f32 / outline.count_ones() as f32;
+            let excess = f32::from(area.looked_up & bit != 0) - by_chance;
+            self.crowding += (excess - self.crowding) / CROWDING_AVERAGED;
+        }
         if (area.looked_up | area.copied) & bit == 0 {
-            self.foreseen += (f32::from(area.outline() & bit != 0) - self.foreseen) / averaged;
+            self.foreseen += (f32::from(outline & bit != 0) - self.foreseen) / averaged;
         }
         area.looked_up |= bit;
     }
@@ -87,7 +102,9 @@ impl Survey {
     }
 
     pub fn has_found_table(&self) -> bool {
-        self.foreseen >= COMPLETE && self.waited * WAITING_SHARE >= self.elapsed
+        self.foreseen >= COMPLETE
+            && self.crowding < MOST_CROWDING
+            && self.waited * WAITING_SHARE >= self.elapsed
     }
 
     /// The extents of the outline that have not been copied.
@@ -140,7 +157,7 @@ mod tests {
     /// How many look-ups it takes to find the table.
     fn find(survey: &mut Survey, waited: Duration, also: impl Fn(&mut Survey, u64)) -> Option<u32> {
         (0..100_000).find(|&number| {
-            survey.on_lookup(in_table(number.into()), waited, JobTime(0) + STEP * number);
+            survey.on_lookup(Some(in_table(number.into())), waited, JobTime(0) + STEP * number);
             also(survey, number.into());
             survey.has_found_table()
         })
@@ -155,6 +172,23 @@ mod tests {
         assert!(inside > 24_000 && inside > outline.len() / 2, "{inside} of {}", outline.len());
         outline.into_iter().for_each(|extent| survey.note_copied(extent));
         assert_eq!(survey.uncopied().count(), 0);
+    }
+
+    #[test]
+    fn a_shuffle_is_not_taken_for_a_table() {
+        let (mut survey, mut now) = (Survey::default(), JobTime(0));
+        // Each of 32 threads reads a slice of each run of 20 extents, and then takes another partition.
+        for (wave, run) in (0..4).flat_map(|wave| (0..2048).map(move |run| (wave, run))) {
+            for thread in 0..32 {
+                now = now + STEP;
+                survey.on_lookup(
+                    Some(Extent(run * 20 + (wave * 32 + thread) * 20 / 256)),
+                    STEP,
+                    now,
+                );
+                assert!(!survey.has_found_table(), "in run {run} of wave {wave}");
+            }
+        }
     }
 
     #[test]

@@ -39,7 +39,7 @@ pub struct Copier {
 
 impl Copier {
     /// A sample is enough, so neither this nor the next waits for the lock.
-    pub(super) fn on_lookup(&self, extent: Extent, waited: Duration, now: JobTime) {
+    pub(super) fn on_lookup(&self, extent: Option<Extent>, waited: Duration, now: JobTime) {
         let Ok(mut survey) = self.survey.try_lock() else { return };
         survey.on_lookup(extent, waited, now);
         self.thread.get().filter(|_| survey.has_found_table()).inspect(|thread| thread.unpark());

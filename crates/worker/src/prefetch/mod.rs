@@ -48,8 +48,8 @@ pub struct FaultPlan {
     registers: Option<Registers>,
     /// Whether other nodes are likely to be waiting for the page too.
     is_hot: bool,
-    /// When it began, if it is a look-up.
-    lookup: Option<JobTime>,
+    /// If it is a look-up: when it began, and whether it is the first to ask for its page.
+    lookup: Option<(JobTime, bool)>,
 }
 
 /// What all of a node's threads learn together about the program's instructions.
@@ -129,7 +129,8 @@ impl Prefetcher {
         predictor.on_fault(page, is_here || is_on_its_way, now);
         let guess = predictor.widen(&mut self.history, touch, visit, pressure, now);
         drop(predictor);
-        let lookup = (guess.is_lookup && !is_here && !hot.contains(page.slot())).then_some(now);
+        let lookup = (guess.is_lookup && !is_here && !hot.contains(page.slot()))
+            .then_some((now, !is_on_its_way));
         if lookup.is_some() && !is_on_its_way && self.wait_for_turn(fault.addr, now) {
             return FaultPlan { lookup, ..self.plan_access(fault, region, page.span()) };
         }
@@ -262,9 +263,9 @@ impl Prefetcher {
     /// The fault's page is here. `was_unpopulated` says whether that was its first touch.
     pub fn on_arrival(&mut self, plan: &FaultPlan, has_waited: bool, was_unpopulated: bool) {
         let Need { extent, goal, pages, .. } = plan.need;
-        if let Some(began) = plan.lookup {
+        if let Some((began, is_first)) = plan.lookup {
             let now = self.link.now();
-            self.shared.copier.on_lookup(extent, now.since(began), now);
+            self.shared.copier.on_lookup(is_first.then_some(extent), now.since(began), now);
         } else if has_waited {
             self.shared.copier.on_other_miss(extent);
         }

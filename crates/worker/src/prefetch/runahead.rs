@@ -129,7 +129,7 @@ impl Runahead<'_> {
             Some(Amount::Extent) => pages |= PageSet::ALL - hot,
         }
         match is_lookup {
-            true => self.copier.on_lookup(extent, Duration::ZERO, now),
+            true => self.copier.on_lookup(Some(extent), Duration::ZERO, now),
             false => self.copier.on_other_miss(extent),
         }
         match self.memory.cached_mappings.region(page.addr()) {
