@@ -32,8 +32,27 @@ pub struct BulkQueue {
 
 #[derive(Default)]
 struct Queues {
-    to_install: VecDeque<Received>,
-    to_send: VecDeque<Received>,
+    to_install: Queue,
+    to_send: Queue,
+    arrivals: u64,
+}
+
+/// Each with its place among the arrivals.
+type Queue = VecDeque<(u64, Received)>;
+
+impl Queues {
+    fn push(&mut self, asks: bool, received: Received) {
+        self.arrivals += 1;
+        let queue = if asks { &mut self.to_send } else { &mut self.to_install };
+        queue.push_back((self.arrivals, received));
+    }
+
+    /// The oldest goes first. A node in a chain that preferred to install would pass nothing on.
+    fn ready(&mut self, is_congested: bool) -> &mut Queue {
+        let place = |queue: &Queue| queue.front().map_or(u64::MAX, |(place, _)| *place);
+        let sends = !is_congested && place(&self.to_send) < place(&self.to_install);
+        if sends { &mut self.to_send } else { &mut self.to_install }
+    }
 }
 
 impl BulkQueue {
@@ -57,14 +76,13 @@ impl BulkQueue {
             return Some(message);
         }
         self.stats.postponed.add(is_postponed.into());
-        let Queues { to_install, to_send } = &mut *self.queues.lock();
-        if asks { to_send } else { to_install }.push_back((from, message));
+        self.queues.lock().push(asks, (from, message));
         None
     }
 
     /// For any message that there is no time for now. It does not wait for the link.
     pub fn push(&self, from: NodeId, message: Message<Content>) {
-        self.queues.lock().to_install.push_back((from, message));
+        self.queues.lock().push(false, (from, message));
     }
 
     pub fn has_work(&self) -> bool {
@@ -72,12 +90,10 @@ impl BulkQueue {
     }
 
     pub fn take(&self) -> Option<Received> {
-        self.with_ready(VecDeque::pop_front)
+        self.with_ready(VecDeque::pop_front).map(|(_, received)| received)
     }
 
-    fn with_ready<T>(&self, work: impl FnOnce(&mut VecDeque<Received>) -> T) -> T {
-        let Queues { to_install, to_send } = &mut *self.queues.lock();
-        let may_send = to_install.is_empty() && !self.link.mesh.is_congested();
-        work(if may_send { to_send } else { to_install })
+    fn with_ready<T>(&self, work: impl FnOnce(&mut Queue) -> T) -> T {
+        work(self.queues.lock().ready(self.link.mesh.is_congested()))
     }
 }
