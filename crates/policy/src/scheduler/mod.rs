@@ -327,7 +327,11 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             between_turns.is_some_and(|it| now.since(self.fair_turn) >= it.min(SLICE));
         if !is_starving && !self.replied.is_empty() {
             // To move a thread costs more than to run it until its next miss.
-            let suits = |past: &History| past.section == Section::Due || past.last_core == core;
+            // But one whose core has become a service core would wait for that for ever.
+            let serves = |core: usize| self.cores[core].as_ref().is_some_and(|it| it.serves);
+            let suits = |past: &History| {
+                past.section == Section::Due || past.last_core == core || serves(past.last_core)
+            };
             let place = self.replied.iter().position(|(_, past)| suits(past));
             return self.replied.remove(place.unwrap_or(0));
         }

@@ -252,3 +252,13 @@ fn the_maker_of_a_team_waits_for_one_turn_and_not_for_a_round() {
     assert_eq!(scheduler.preempt(&1, None, false, at(2 * SLICE)).unwrap().thread, 0);
     assert_eq!(scheduler.preempt(&0, None, false, at(3 * SLICE)).unwrap().thread, 2);
 }
+
+#[test]
+fn a_reply_does_not_wait_for_a_service_core_that_it_last_ran_on() {
+    let mut scheduler = started(2, 1);
+    assert_eq!(scheduler.request(9, History::default(), Wake::Service, at(MS)).unwrap().core, 1);
+    for (thread, last_core) in [(7, 1), (8, 0)] {
+        scheduler.request(thread, History { last_core, ..History::default() }, Wake::Reply, at(MS));
+    }
+    assert_eq!(scheduler.release(&0, None, at(MS)).1.unwrap().thread, 7);
+}
