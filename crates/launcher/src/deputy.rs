@@ -262,7 +262,8 @@ pub fn take_office(site: &Site) -> Result<()> {
 pub fn dismiss(site: &Site, register: &Register) -> Result<()> {
     let (office, began) = (office(site), Instant::now());
     let Ok(token) = ours::read(&office) else { return Ok(()) };
-    fs::remove_file(office)?;
+    // Another launcher may just have done so. If it stays, so does the deputy, and we are refused.
+    let _ = fs::remove_file(office);
     let is_deputy = |holder: &Holder| holder.token.to_string().as_bytes() == token;
     while let Some(found) =
         record::read(register)?.filter(|(_, it)| it.holder.iter().any(is_deputy))

@@ -19,7 +19,7 @@ const PATIENCE_OF_A_COMMAND: Duration = Duration::from_secs(60);
 const WORTH_TELLING: Duration = Duration::from_secs(2);
 const LEAST_BETWEEN_LINES: Duration = Duration::from_secs(60);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const USUAL_PAUSE: Duration = Duration::from_secs(1);
 /// Daemons that are started together are waited for together, or the job would go on with the first few.
 const START_PATIENCE: Duration = Duration::from_secs(10);
 const BETWEEN_QUESTIONS_TO_SLURM: Duration = Duration::from_secs(10);
@@ -105,7 +105,8 @@ impl Vigil {
             self.next_line = waited + waited.max(LEAST_BETWEEN_LINES);
         }
         self.board.scene.lock().awaited = Some(text);
-        thread::sleep((waited / 8).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
+        // Each attempt uses up an epoch, and a job has only a million.
+        thread::sleep((waited / 8).clamp(SHORTEST_PAUSE, USUAL_PAUSE).max(waited / 2000));
         true
     }
 

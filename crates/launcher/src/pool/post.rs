@@ -11,6 +11,8 @@ use tessellate_net::{Credentials, Error};
 use tessellate_node::lifeline::{Bell, Lifeline, Terms, WARNING};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(500);
+/// For a node that nobody is waiting for, such as one that was drained long ago.
+const LONGEST_REDIAL_PAUSE: Duration = Duration::from_secs(60);
 /// Between attempts to start a daemon. It doubles, since each is a login or a call to the scheduler.
 const FIRST_START_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_START_PAUSE: Duration = Duration::from_secs(60);
@@ -146,12 +148,18 @@ struct Lookout {
 
 impl Lookout {
     fn run(mut self, tell: &dyn Fn(News)) {
-        let post = self.post.clone();
+        let (post, mut last_line) = (self.post.clone(), Instant::now());
         while !post.0.state.lock().is_closed {
             let failure = match self.dial() {
                 Ok(line) => {
+                    let began = Instant::now();
                     self.attend(line, tell);
-                    continue;
+                    last_line = Instant::now();
+                    // A daemon that keeps hanging up is not to be flooded with calls.
+                    if began.elapsed() > REDIAL_PAUSE || post.0.state.lock().is_closed {
+                        continue;
+                    }
+                    Some(Error::Closed.to_string())
                 }
                 // A machine that is down does not even refuse, and a paused one has a daemon.
                 Err(error @ (Error::Silent | Error::Io(_))) => Some(error.to_string()),
@@ -161,7 +169,13 @@ impl Lookout {
                 },
             };
             post.change(|state| state.failure = failure.or(state.failure.take()));
-            post.0.changed.wait_for(&mut post.0.state.lock(), REDIAL_PAUSE);
+            let mut state = post.0.state.lock();
+            let pause = match state.restart.is_some() || state.is_summoned {
+                _ if state.is_closed => break,
+                true => REDIAL_PAUSE,
+                false => (last_line.elapsed() / 50).clamp(REDIAL_PAUSE, LONGEST_REDIAL_PAUSE),
+            };
+            post.0.changed.wait_for(&mut state, pause);
         }
         drop(self);
         post.change(|state| state.has_started = false);
