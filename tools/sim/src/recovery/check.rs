@@ -46,7 +46,7 @@ const MIRRORED: Budget = Budget { lost_directories: 1, salvages: 1, ..TWO };
 
 const CHANGING: Budget = Budget { store_changes: 2, ..TWO };
 
-pub const SCENARIOS: [Scenario; 15] = [
+pub const SCENARIOS: [Scenario; 18] = [
     scenario("lost-disk", 3, 3, Budget { checkpoints: 3, timeouts: 1, lost_disks: 1, ..NOTHING }),
     scenario("two-launchers", 2, 2, Budget { takeovers: 1, timeouts: 1, ..TWO }),
     scenario("salvage-meets-commit", 3, 3, Budget { salvages: 1, timeouts: 1, ..TWO }),
@@ -62,6 +62,14 @@ pub const SCENARIOS: [Scenario; 15] = [
         Budget { checkpoints: 1, takeovers: 1, timeouts: 1, ..CHANGING },
     ),
     large("store-left-out-and-salvage", 3, 3, Budget { salvages: 1, partitions: 1, ..CHANGING }),
+    scenario("borrowed-store", 3, 1, Budget { timeouts: 1, lost_disks: 1, ..CHANGING }),
+    large(
+        "borrowed-store-and-recovery",
+        3,
+        2,
+        Budget { checkpoints: 1, takeovers: 1, timeouts: 1, ..CHANGING },
+    ),
+    large("borrowed-store-and-salvage", 3, 1, Budget { salvages: 1, partitions: 1, ..CHANGING }),
     large("mirrors-left-behind", 3, 2, Budget { takeovers: 1, partitions: 1, ..MIRRORED }),
     large("recover-onto-spare", 3, 2, Budget { takeovers: 1, timeouts: 1, lost_disks: 1, ..TWO }),
     large("rival-salvages", 3, 3, Budget { salvages: 2, partitions: 1, ..TWO }),
@@ -341,6 +349,13 @@ mod tests {
         let scenario =
             SCENARIOS.iter().find(|it| it.name == "store-left-out-and-recovery").unwrap();
         assert!(exhaust(scenario, Some(Bug::DismissesLeftOut)).unwrap_err().contains(LOST));
+    }
+
+    #[test]
+    fn a_borrowed_store_must_not_be_dismissed() {
+        let scenario =
+            SCENARIOS.iter().find(|it| it.name == "borrowed-store-and-recovery").unwrap();
+        assert!(exhaust(scenario, Some(Bug::DismissesBorrowed)).unwrap_err().contains(LOST));
     }
 
     #[test]

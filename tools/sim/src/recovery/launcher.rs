@@ -37,6 +37,9 @@ struct Epoch {
     leader: Leader<Store, Segment>,
     /// Those of its nodes, whether or not they are left out.
     stores: Roll,
+    /// It has one node, and has dismissed nobody, so it may borrow the store of one that is to join.
+    may_borrow: bool,
+    borrowed: Roll,
     directory: usize,
     task: Task,
     step: Step<Store, Segment>,
@@ -75,6 +78,8 @@ impl Launcher {
         let stores = leader.members().clone();
         let mut epoch = Epoch {
             leader,
+            borrowed: Roll::new(),
+            may_borrow: stores.len() == 1 && around.stores.first_mirror.is_none(),
             stores,
             directory,
             task: Task::Sweep,
@@ -136,14 +141,18 @@ impl Launcher {
     }
 
     /// Which stores are left out is policy, so every choice of two or more is tried.
-    pub fn other_rolls(&self) -> Vec<Roll> {
+    pub fn other_rolls(&self, all: &Roll) -> Vec<Roll> {
         let Role::Leading(epoch) = &self.role else { return Vec::new() };
         let is_other = |it: &Roll| self.can_cut() && it.len() > 1 && it != epoch.leader.members();
-        memberships(&epoch.stores, None).filter(is_other).collect()
+        memberships(if epoch.may_borrow { all } else { &epoch.stores }, None)
+            .filter(is_other)
+            .collect()
     }
 
     pub fn use_stores(&mut self, stores: Roll, around: &mut Around) {
         let Role::Leading(epoch) = &mut self.role else { unreachable!("only leaders choose") };
+        epoch.borrowed.extend(&stores - &epoch.stores);
+        epoch.stores.extend(&stores);
         epoch.leader.use_members(stores);
         let step = epoch.leader.mend();
         self.requests = epoch.begin(Task::Mend, step, around).into();
@@ -291,7 +300,13 @@ impl Epoch {
                 .keep
                 .retain(|segment| segment.author == Author::Record || needs.contains(segment));
         }
+        self.may_borrow &= self.leader.dismissal().is_none();
         let order = |store| match self.leader.holders().contains(&store) {
+            true if self.borrowed.contains(&store)
+                && around.bug == Some(Bug::DismissesBorrowed) =>
+            {
+                Some(Request::Sweep(store, self.leader.dismissal()?))
+            }
             true => Some(Request::Sweep(store, sweep.clone())),
             false if self.is_left_out(store) && around.bug != Some(Bug::DismissesLeftOut) => None,
             false => Some(Request::Sweep(store, self.leader.dismissal()?)),

@@ -45,6 +45,8 @@ pub enum Bug {
     TrustsMajority,
     /// A store that is left out is told to empty itself, as a former member's is.
     DismissesLeftOut,
+    /// So is one that has been borrowed from a node that is to join.
+    DismissesBorrowed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -125,7 +127,10 @@ impl World {
             );
             if budget.store_changes > 0 {
                 events.extend(
-                    launcher.other_rolls().into_iter().map(|it| Event::UseStores(index, it)),
+                    launcher
+                        .other_rolls(&(0..self.stores.disks.len() as Store).collect())
+                        .into_iter()
+                        .map(|it| Event::UseStores(index, it)),
                 );
             }
         }
