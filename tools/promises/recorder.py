@@ -29,6 +29,7 @@ class Recorder:
         self.neighbour, self.before_adoption = None, None
         make_router()
         shutil.copy(f'{guests}/false_clock.so', folder)
+        netfs = f'{guests}/netfs'
         if plan.get('user'):
             Machine.user = ['setpriv', f'--reuid={NOBODY}', f'--regid={NOBODY}', '--clear-groups']
         if plan.get('user') or plan.get('unattended') or self.mode == 'batch':  # These may not see where they are now.
@@ -51,7 +52,7 @@ class Recorder:
         if plan.get('netfs'):
             self.server, self.cwd = Disk(folder / 'server', folder / 'server.img'), folder / 'remote'
             self.cwd.mkdir()
-            self.services.append(mount_remote(f'{guests}/netfs', self.server, self.cwd))
+            self.services.append(mount_remote(netfs, self.server, self.cwd))
         os.environ['XDG_STATE_HOME'] = str(self.disk.path / 'state')
         self.input.write_bytes(array.array('Q', (i * 0x10001 for i in range(1 << 17))).tobytes())
         self.numbers = self.input.with_name('numbers')
