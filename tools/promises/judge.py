@@ -109,6 +109,8 @@ class Judge:
             self.broken('no-panic', line)
         if self.fault and line.startswith('tessellate: waiting for') and e['t'] - self.fault['t'] <= 35:
             self.fault['told'] = True
+        if self.fault and ' is slow: ' in line:
+            self.fault['named'] = line
         if line.startswith('FAIL '):
             self.broken(line.split()[1], line)
         elif line.startswith('R '):
@@ -361,6 +363,9 @@ class Judge:
 
     def on_took_over(self, e):
         self.hold('default-standby', e['seconds'] <= 90, f'threads ran again after {e["seconds"]} s', times=0)
+
+    def on_drained_slow(self, e):
+        self.hold('slow-node', e['name'] in self.fault.get('named', ''), f'{e["name"]} was left out, but not named')
 
     def on_failed_thrice(self, e):
         self.hold('left-out', not e['is_member'], 'a node that had failed three times was used again at once')

@@ -224,3 +224,9 @@ class Unattended:
             time.sleep(0.09)
             signal_each(self.pids[1:], SIGCONT)
             time.sleep(0.01)
+        state = self.fresh_state() and self.ensure(steps=2) or self.ensure(steps=2)
+        if self.node not in self.members(state):
+            # It rests for minutes, so the trial goes on without it.
+            self.log("drained-slow", name=f"n{self.node.number}" if self.mode == "batch" else self.node.ip)
+            self.size = min(self.size, len(self.nodes) - 1, len(self.before["nodes"]) - (self.mode != "hosts"))
+            self.failures[self.node] += 2

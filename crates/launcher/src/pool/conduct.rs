@@ -29,12 +29,9 @@ impl Conduct {
         Conduct { failures: before.failures.saturating_sub(forgotten) + 1, last: now }
     }
 
-    /// Nothing shows whether it has recovered but to try it, so it rests for long.
+    /// Nothing shows whether it has recovered but to try it, so it rests for minutes at least.
     pub fn after_slowness(before: Option<Conduct>, now: Instant) -> Conduct {
-        Conduct {
-            failures: Conduct::after_failure(before, now).failures.max(HABITUAL + 1),
-            last: now,
-        }
+        Conduct { failures: Conduct::after_failure(before, now).failures.max(HABITUAL), last: now }
     }
 
     pub fn rest(self) -> Duration {
