@@ -46,6 +46,11 @@ impl Producer {
         self.wakes = 0;
     }
 
+    /// If so, it should not visit: a page that it fetches serves it for dozens of tasks.
+    pub fn is_known(&self) -> bool {
+        self.lull_ends > JobTime(0)
+    }
+
     /// If so, it should ask for whole pages, and for those after them too.
     pub fn has_lull(&self, now: JobTime) -> bool {
         now < self.lull_ends

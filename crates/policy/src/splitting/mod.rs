@@ -299,6 +299,10 @@ impl Splitting {
         !record.has_jump_slots
     }
 
+    pub fn was_swept(&self, page: Page, now: JobTime) -> bool {
+        self.records.get(&page).is_some_and(|it| now < it.whole_until && !it.has_jump_slots)
+    }
+
     /// A thread has waited for parts that this node has missed before. Returns whether to join their page.
     pub fn on_part_wait(
         &mut self,

@@ -349,8 +349,12 @@ impl Faults {
     }
 
     /// Whether the others are being held back for this thread.
-    pub fn has_lull(&self) -> bool {
+    fn has_lull(&self) -> bool {
         self.pinner.producer.as_ref().is_some_and(|it| it.has_lull(self.parts.link.now()))
+    }
+
+    pub fn is_producer(&self) -> bool {
+        self.pinner.producer.as_ref().is_some_and(Producer::is_known)
     }
 
     /// The producer might need a mutex that this thread holds.

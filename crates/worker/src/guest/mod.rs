@@ -269,7 +269,7 @@ impl Guest {
                 let Guest { faults, traveller, host, .. } = self;
                 let served = match faults.sit_out_lull() {
                     Err(interrupted) => Err(interrupted.into()),
-                    Ok(()) if faults.has_lull() => faults.on_fault(&mut thread.registers, fault),
+                    Ok(()) if faults.is_producer() => faults.on_fault(&mut thread.registers, fault),
                     Ok(()) => traveller.on_fault(faults, &mut host.vcpu, thread, fault),
                 };
                 match served {

@@ -116,7 +116,9 @@ impl Splitter {
 
     /// Threads need a word that only shares `page` with a lock that is visited here.
     pub fn on_bystander(&self, page: Page) {
-        if self.link.plan.shortcuts.split_pages {
+        let was_swept =
+            self.memory.shard(page.extent()).policy.splitting.was_swept(page, self.link.now());
+        if self.link.plan.shortcuts.split_pages && !was_swept {
             self.suggest(Split(page));
         }
     }
