@@ -33,6 +33,8 @@ pub struct Authority {
     /// Requests that overlap a change, in order of arrival.
     held_up: Vec<(Asker, Request)>,
     heap: Span,
+    /// Nothing this long fits earlier in our own area. Or each new stack would try the gaps beside all others.
+    last_fit: Span,
 }
 
 /// Rights are being taken away, and the asker has not yet said `Finish`.
@@ -75,6 +77,7 @@ impl Authority {
             changes: Vec::new(),
             held_up: Vec::new(),
             heap: Span::at(Addr::NULL, 0),
+            last_fit: Span::at(Addr::NULL, 0),
         }
     }
 
@@ -108,6 +111,9 @@ impl Authority {
             Request::Regions(span) => Reply::Regions(self.regions.within(span).collect()),
             Request::MapAnywhere { len, mapping, area } => {
                 let room = self.rooms(len, area).next();
+                self.last_fit = room
+                    .filter(|_| area == Area::Own && len >= Extent::SIZE)
+                    .unwrap_or(self.last_fit);
                 room.map_or(Reply::Refused, |span| self.map_vacant(Region { span, mapping }))
             }
             Request::MapVacant(region) => self.map_vacant(region),
@@ -128,7 +134,10 @@ impl Authority {
         let Change { span, then, .. } = self.changes.remove(index.expect("no change was begun"));
         match then {
             Then::Nothing => {}
-            Then::Vacate => self.vacant.extend(parts(&self.mine, span).into_iter().map(range)),
+            Then::Vacate => {
+                self.vacant.extend(parts(&self.mine, span).into_iter().map(range));
+                self.last_fit = Span::at(Addr::NULL, 0);
+            }
             Then::Map(mapping) => self.insert(Region { span, mapping }),
         }
         for (asker, request) in std::mem::take(&mut self.held_up) {
@@ -158,11 +167,16 @@ impl Authority {
             Area::Commons => Span { start: COMMONS_FLOOR, ..COMMONS_SPAN },
             Area::Own => Span { start: COMMONS_SPAN.end, ..WINDOW },
         };
+        let may_skip = area == Area::Own && len >= self.last_fit.len();
+        let first = (bounds.start + ROUND_PART).max(if may_skip {
+            self.last_fit.start
+        } else {
+            Addr::NULL
+        });
         let gaps_in = |bounds| {
             self.vacant.overlapping(range(bounds)).map(move |gap| span(gap).intersect(bounds))
         };
-        let gaps =
-            gaps_in(Span { start: bounds.start + ROUND_PART, ..bounds }).chain(gaps_in(bounds));
+        let gaps = gaps_in(Span { start: first, ..bounds }).chain(gaps_in(bounds));
         let align = if len >= Extent::SIZE { Extent::SIZE } else { PAGE_SIZE };
         let room_from = move |start: Addr| Span::at(Addr(start.0.next_multiple_of(align)), len);
         gaps.flat_map(move |gap| {

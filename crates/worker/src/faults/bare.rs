@@ -26,6 +26,8 @@ fn fetch(faults: &mut Faults, span: Span, access: Access) -> Result<(), Miss> {
     let is_split = || memory.holdings(page.extent()).split.contains(page.slot());
     let mut use_once = |units: Vec<_>| {
         let needs = PinSet::needs(units.iter().map(|&(unit, _)| (unit, access.into())));
+        // Pins are taken one after another.
+        needs[1..].iter().for_each(|it| _ = memory.prefetch(it.extent, it.goal, it.pages));
         faults.pinner.pin(&needs, Form::Filled, Patience::UntilDone).map(|it| it.resume(&units))
     };
     if !is_split() {

@@ -13,7 +13,8 @@ use super::{Guest, Services, spin};
 use crate::link::Link;
 use crate::prefetch::fetch_on_arrival;
 
-const MOST_SPARES: usize = 256;
+/// Enough for a whole team of the main job, while it is gathered.
+const MOST_SPARES: usize = 1280;
 
 /// A thread and its working set.
 pub(super) type Arrival = (ThreadImage, Vec<Page>);
