@@ -14,6 +14,8 @@ use crate::contention::COOLED;
 
 /// In visits. A thread may make so many in a burst.
 const MOST_CREDIT: f64 = 16.0;
+/// A visit that takes no lock does little, and is soon followed by another.
+const PLAIN_PRICE: f64 = 4.0;
 const MOST_ACCOUNTS: usize = 16;
 /// Of pages, and of addresses.
 const MOST_RECORDS: usize = 4096;
@@ -33,10 +35,8 @@ const CROWD_PERIOD: Duration = Duration::from_secs(1);
 const FIRST_VISITS: u8 = 64;
 
 /// A visit cannot catch a page that is going from node to node. So it goes to this one, which fetches the page.
-/// Neighbouring pages have the same one, since a structure may straddle them.
-pub fn meeting_place(page: Page, nodes: u16) -> NodeId {
-    page.extent().home(nodes)
-}
+/// There is only one, since sections nest. It has the threads that hand out work, and is nearest to the files.
+pub const MEETING_PLACE: NodeId = NodeId(0);
 
 /// Whether the code is likely to come to a locked instruction soon.
 pub fn approaches_lock(code: &[u8]) -> bool {
@@ -59,7 +59,8 @@ pub struct Budget {
 }
 
 struct Account {
-    instruction: Addr,
+    /// All those that come to no lock have one account.
+    instruction: Option<Addr>,
     credit: f64,
     /// How much the thread had worked when it last earned.
     worked: Duration,
@@ -78,7 +79,7 @@ impl Budget {
     }
 
     /// Whether it can pay for a visit from this instruction. If not, it says what one costs.
-    pub fn afford(&mut self, instruction: Addr) -> Result<(), Duration> {
+    pub fn afford(&mut self, instruction: Option<Addr>) -> Result<(), Duration> {
         let Budget { worked, ref mut accounts, .. } = *self;
         let known = accounts.extract_if(.., |it| it.instruction == instruction).next();
         let new = Account {
@@ -106,7 +107,7 @@ impl Budget {
             // A visit to its own node says nothing of the next one's cost.
             let cost = cost.max(account.cost * 7 / 8);
             (account.cost, account.other_nodes) = (cost, nodes.saturating_sub(1).max(1));
-            account.credit -= 1.0;
+            account.credit -= if account.instruction.is_some() { 1.0 } else { PLAIN_PRICE };
         }
     }
 }
@@ -306,5 +307,45 @@ impl Crowds {
             self.0.clear();
         }
         self.0.entry(page).or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const WORD: Addr = Addr(0x5000);
+
+    /// Of a hundred misses, with `gap` between them and visits of a millisecond.
+    fn visits_afforded(gap: Duration, nodes: u32) -> usize {
+        let (mut budget, mut now) = (Budget::default(), JobTime(0));
+        let mut is_afforded = || {
+            budget.on_resume(now);
+            now = now + gap;
+            budget.on_miss(now);
+            budget.afford(Some(Addr(1))).map(|()| budget.on_visit(MS, nodes)).is_ok()
+        };
+        (0..100).filter(|_| is_afforded()).count()
+    }
+
+    #[test]
+    fn visits_pay_only_if_the_other_nodes_gain_more_than_they_cost() {
+        assert_eq!(visits_afforded(MS / 10, 32), 100);
+        assert_eq!(visits_afforded(MS / 10, 2), 25);
+        assert_eq!(visits_afforded(Duration::ZERO, 32), MOST_CREDIT as usize);
+    }
+
+    #[test]
+    fn a_lock_is_visited_once_it_is_missed_again_and_not_while_it_is_banned() {
+        let (mut habits, now) = (Habits::default(), JobTime(0));
+        let miss = |habits: &mut Habits, access, now| {
+            habits.suggest_visit((WORD.page(), WORD, access), true, now)
+        };
+        let misses = [Access::Read, Access::Write, Access::Read, Access::Write, Access::Read];
+        assert_eq!(misses.map(|it| miss(&mut habits, it, now)), [false, false, false, true, true]);
+        habits.on_dense(WORD.page(), now);
+        assert!(!miss(&mut habits, Access::Write, now + MS));
+        assert!(miss(&mut habits, Access::Write, now + LONGEST_BAN));
     }
 }

@@ -1,7 +1,8 @@
 //! The memory that a visitor sees, and how to undo its stores.
 
 use tessellate_interpreter::{Memory, Refused};
-use tessellate_types::{Access, Addr, LONGEST_INSTRUCTION, PAGE_SIZE, Page, Span};
+use tessellate_policy::sections::OWNER_OFFSET;
+use tessellate_types::{Access, Addr, LONGEST_INSTRUCTION, PAGE_SIZE, Page, Span, Tid};
 
 use crate::locks::Locks;
 use crate::patch::LINE;
@@ -80,6 +81,14 @@ impl<'a, H: Host> Bytes<'a, H> {
 
     pub fn is_lent(&self, addr: Addr) -> bool {
         self.lent.iter().any(|it| it.page == addr.page())
+    }
+
+    /// If it is one of glibc's, and locked.
+    pub fn holder_of(&mut self, mutex: Addr) -> Option<Tid> {
+        let mut owner = [0; 4];
+        let is_read = self.read(mutex + OWNER_OFFSET, &mut owner).is_ok();
+        self.missing = None;
+        Some(Tid(i32::from_le_bytes(owner))).filter(|owner| is_read && owner.0 != 0)
     }
 
     /// Of any length.

@@ -1,6 +1,7 @@
 //! The system calls that a visitor can make. They take effect only when it commits.
 
 use tessellate_interpreter::Refused;
+use tessellate_policy::contention::CONTENDED;
 use tessellate_types::{Access, Addr, Registers, Span};
 
 use crate::bytes::Bytes;
@@ -9,8 +10,6 @@ use crate::{Host, Obstacle};
 /// As much as a visitor can lend.
 const MOST_WRITTEN: u64 = 256 << 10;
 const MOST_BUFFERS: u64 = 8;
-/// A mutex's value while threads sleep on it.
-const CONTENDED: u32 = 2;
 
 pub struct Calls {
     may_sleep: bool,

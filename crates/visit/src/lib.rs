@@ -24,7 +24,7 @@ mod run;
 pub use patch::Patch;
 pub use run::Runner;
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Access, Addr, JobTime, Page, Registers, Span};
+use tessellate_types::{Access, Addr, JobTime, Page, Registers, Span, Tid};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Visitor {
@@ -38,7 +38,8 @@ pub struct Visitor {
 /// Why a visitor has come, and how it may leave.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Terms {
-    /// Where the thread missed.
+    pub thread: Tid,
+    /// Where it missed.
     pub word: Addr,
     /// Its code seems to come to a lock.
     pub expects_lock: bool,

@@ -31,6 +31,13 @@ impl Locks<'_> {
         Locks { takers, taken, is_inside, freed, last, locked_accesses, loser }
     }
 
+    /// The thread took it before this visit.
+    pub fn on_arrival_with(&mut self, mutex: Addr) {
+        self.takers.0.insert(0, true);
+        self.taken.push((mutex, 0));
+        self.review();
+    }
+
     /// `code` begins with the instruction, which is at `rip`.
     pub fn on_locked(&mut self, word: Addr, [old, new]: [&[u8]; 2], rip: u64, code: &[u8]) {
         self.last = Some(word);

@@ -28,6 +28,8 @@ const SYSCALL_LEN: u64 = 2;
 pub struct Runner {
     code: Code,
     takers: Takers,
+    /// The last mutex that was found locked, while it stays so.
+    blocking: Option<Addr>,
 }
 
 /// One pass through a visit.
@@ -46,7 +48,7 @@ struct Pass<'a, H> {
 
 impl Runner {
     pub fn new() -> io::Result<Runner> {
-        Ok(Runner { code: Code::new()?, takers: Takers::default() })
+        Ok(Runner { code: Code::new()?, takers: Takers::default(), blocking: None })
     }
 
     pub fn run(
@@ -73,6 +75,11 @@ impl Runner {
                 steps_to_write: None,
             };
             pass.bytes.is_approaching = expects_lock;
+            let holder = self.blocking.and_then(|mutex| pass.bytes.holder_of(mutex));
+            self.blocking = self.blocking.filter(|_| holder.is_some());
+            if let Some(mutex) = self.blocking.filter(|_| holder == Some(terms.thread)) {
+                pass.bytes.locks.on_arrival_with(mutex);
+            }
             let stop = pass.run(limit, word).err();
             let mut obstacle = pass.objection(stop, terms.may_keep_lock);
             if obstacle.is_none() {
@@ -82,7 +89,10 @@ impl Runner {
             pass.bytes.undo();
             let locks = &mut pass.bytes.locks;
             match obstacle {
-                Obstacle::Locked(_) => locks.on_blocked(),
+                Obstacle::Locked(mutex) => {
+                    locks.on_blocked();
+                    self.blocking = Some(mutex);
+                }
                 Obstacle::LacksCode(_) | Obstacle::FileBusy => return Err(obstacle),
                 // The thread must write the file from home.
                 Obstacle::Unsuitable if pass.steps_to_write.is_some() => {
@@ -205,7 +215,7 @@ impl<H: Host> Pass<'_, H> {
                 vectors: Patch::between(&vectors.0, &self.vectors.0),
                 lent,
             },
-            has_locked: self.bytes.locks.locked_accesses > 0,
+            has_locked: self.bytes.locks.locked_accesses > 0 || self.steps_to_exit > 0,
             is_dense: self.is_dense(),
             lacked: if let Some(Obstacle::Lacks(span, _)) = stop { Some(span.start) } else { None },
             stored: self.bytes.stored,

@@ -81,6 +81,16 @@ fn additions_at_a_counters_owner_are_made_once_through_cuts_and_migrations() {
 }
 
 #[test]
+fn visitors_write_a_file_in_order_through_cuts_and_migrations() {
+    let directory = TempDir::new().unwrap();
+    let command = format!("output rounds 16 40 1 {}", directory.path().join("out").display());
+    let stats = spread("--visits random --checkpoint-every 100ms --migrate-every 10ms", &command);
+    assert!(stats.visits > 0, "{stats:?}");
+    let stats = spread("--link-delay 1ms", &command);
+    policy::expect(stats.visits > 16 * 40 / 2, stats);
+}
+
+#[test]
 fn a_mutex_excludes_while_its_page_is_split_and_joined() {
     let stats = spread("--split-at-random --checkpoint-every 300ms", "hot-page mutex 8 2");
     assert!(stats.part_misses > 0, "{stats:?}");

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessellate_net::Lane;
-use tessellate_policy::visits::{Crowds, meeting_place};
+use tessellate_policy::visits::{Crowds, MEETING_PLACE};
 use tessellate_protocol::mapping::Asker;
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Page, Span};
@@ -157,9 +157,11 @@ fn conclude(
     stored.sort_unstable();
     stored.dedup();
     let crowd = crowds.on_visit(visit.terms.word.page(), visit.asker.node, link.now());
-    if is_long || has_left_section {
-        crowds.on_section(visit.terms.word.page(), !is_long);
+    if is_long || is_dense || has_left_section {
+        crowds.on_section(visit.terms.word.page(), !is_long && !is_dense);
     }
+    // One node that fetched the page would undo the visits of all the others.
+    let is_dense = is_dense && !crowds.mostly_finish(visit.terms.word.page());
     let is_bystander = !has_locked && crowds.is_bystander(visit.terms.word);
     if is_bystander && crowd > 1 && crowds.has_sections(visit.terms.word.page()) {
         splitter.on_bystander(visit.terms.word.page());
@@ -174,8 +176,7 @@ fn remedy(parts: &Parts, visit: &Visit, span: Span, access: Access) -> Result<Vi
     let has = shard.holdings(unit.extent());
     let is_here = if access == Access::Read { has.held } else { has.owned }.contains(unit.slot());
     let is_missed = unit.guest_span().contains(visit.terms.word);
-    let is_ours =
-        is_here || is_missed && meeting_place(page, parts.link.plan.nodes) == parts.link.id;
+    let is_ours = is_here || is_missed && MEETING_PLACE == parts.link.id;
     match () {
         () if !is_ours && is_missed => Ok(VisitEnd::Elsewhere),
         () if !is_ours && !visit.to_fetch.contains(&page) => Ok(VisitEnd::Lacks(span, access)),

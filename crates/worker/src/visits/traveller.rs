@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessellate_figures::Doing;
 use tessellate_linux::Thread;
 use tessellate_policy::splitting::LOCK_APPROACH;
-use tessellate_policy::visits::{Budget, approaches_lock, meeting_place};
+use tessellate_policy::visits::{Budget, MEETING_PLACE, approaches_lock};
 use tessellate_sys::{Cause, PageFault, Vcpu};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, NodeId, PAGE_SIZE, Page, Registers, Span};
@@ -23,6 +23,9 @@ use crate::messages::{Homecoming, Peer, PeerReply, Visit, VisitEnd, unpack};
 
 /// Enough to follow a page on its last tour of many nodes. To give up sooner would start another.
 const MOST_ATTEMPTS: u32 = 40;
+/// A thread that needs more pages than this fetches them sooner by itself, since it then guesses.
+const MOST_FETCHES: usize = 24;
+const MOST_FETCHES_BEFORE_LOCK: usize = 2;
 const BUFFER_PAGES: u64 = 17;
 /// A visit is called back after this long and so many round trips.
 const LONGEST_WAIT: (Duration, u32) = (Duration::from_millis(40), 16);
@@ -88,7 +91,7 @@ impl Traveller {
         let Parts { link, meter, .. } = self.visits.parts;
         let began = link.now();
         self.budget.on_miss(began);
-        let journey = self.plan(&thread.registers, fault).filter(|_| !faults.is_forked_child());
+        let journey = self.plan(thread, fault).filter(|_| !faults.is_forked_child());
         let Some(mut journey) = journey else { return false };
         let _span = trace::span(|| Event::Note { text: "visit".into(), value: fault.addr.0 });
         self.luggage.begin(&thread.registers);
@@ -97,9 +100,9 @@ impl Traveller {
         goes_on
     }
 
-    fn plan(&mut self, registers: &Registers, fault: PageFault) -> Option<Journey> {
+    fn plan(&mut self, thread: &Thread, fault: PageFault) -> Option<Journey> {
         let (Parts { link, memory, .. }, word) = (self.visits.parts, fault.addr);
-        let (mode, rip) = (link.plan.shortcuts.visits, Addr(registers.rip));
+        let (mode, rip) = (link.plan.shortcuts.visits, Addr(thread.registers.rip));
         let unit = match fault.cause {
             _ if mode == Visiting::Never || fault.fetch || link.plan.nodes == 1 => return None,
             _ if mode == Visiting::Auto && self.visits.is_gathered() => return None,
@@ -112,8 +115,14 @@ impl Traveller {
         let code = &mut code[..LOCK_APPROACH.min((PAGE_SIZE - rip.offset_in_page()) as usize)];
         memory.window.try_read(rip, code).ok()?;
         let expects_lock = approaches_lock(code);
-        let terms =
-            Terms { word, expects_lock, attempts: 0, may_sleep: false, may_keep_lock: false };
+        let terms = Terms {
+            thread: thread.tid,
+            word,
+            expects_lock,
+            attempts: 0,
+            may_sleep: false,
+            may_keep_lock: false,
+        };
         let journey = Journey { terms, unit, to_fetch: Vec::new() };
 
         let shard = memory.shard(unit.extent());
@@ -142,7 +151,7 @@ impl Traveller {
             self.undecided = (expects_lock && habits.is_undecided(unit)).then_some(unit);
             return false;
         }
-        let can_pay = self.budget.afford(rip);
+        let can_pay = self.budget.afford(expects_lock.then_some(rip));
         if let Err(cost) = can_pay {
             habits.on_failure(unit, cost, now);
         }
@@ -171,16 +180,16 @@ impl Traveller {
                     return true;
                 }
                 VisitEnd::Elsewhere => {
-                    let meeting = meeting_place(journey.terms.word.page(), link.plan.nodes);
-                    habits.lock().set_host(unit, meeting, now);
-                    next = Some(meeting);
+                    habits.lock().set_host(unit, MEETING_PLACE, now);
+                    next = Some(MEETING_PLACE);
                 }
-                VisitEnd::Lacks(span, access) => {
+                VisitEnd::Lacks(span, access) if journey.to_fetch.len() < MOST_FETCHES => {
+                    journey.terms.expects_lock &= journey.to_fetch.len() < MOST_FETCHES_BEFORE_LOCK;
                     self.provide(faults, &thread.registers, journey, span, access);
                 }
                 VisitEnd::CalledBack if self.mailbox.status.is_wanted() => {}
                 VisitEnd::CalledBack => journey.terms.may_sleep = true,
-                VisitEnd::Unsuitable => {
+                VisitEnd::Lacks(..) | VisitEnd::Unsuitable => {
                     habits.lock().on_failure(unit, cost.min(self.round_trip), now);
                     return false;
                 }

@@ -1,0 +1,120 @@
+//! A section commits whole, or leaves no trace.
+
+use tessellate_types::{Access, Addr, JobTime, Registers, Span, Tid, VectorState};
+use tessellate_visit::{Commit, Host, Obstacle, Patch, Runner, Terms, Visitor};
+
+const CODE: Addr = Addr(0x10000);
+const LOCK: Addr = Addr(0x20000);
+const OWN: Addr = Addr(0x90000);
+
+/// Takes the spin lock at `rbx`, counts beside it and at `rsi`, writes that byte to a file, and unlocks.
+const SECTION: &[&[u8]] = &[
+    &[0xb9, 1, 0, 0, 0], // mov ecx, 1
+    &[0x87, 0x0b],       // xchg [rbx], ecx
+    &[0x85, 0xc9],       // test ecx, ecx
+    &[0x74, 4],          // jz past the next two
+    &[0xf3, 0x90],       // pause
+    &[0xeb, 0xf1],       // jmp to the start
+    &[0xfe, 0x43, 4],    // inc byte [rbx + 4]
+    &[0xfe, 0x06],       // inc byte [rsi]
+    &[0x0f, 0x05],       // syscall
+    &[0x83, 0x23, 0],    // and dword [rbx], 0
+    &[0x0f, 0x0b],       // ud2
+];
+
+/// It has the lock's page, and the code.
+#[derive(Clone, Debug, PartialEq)]
+struct OnePage {
+    bytes: Vec<u8>,
+    file: Result<Vec<u8>, Obstacle>,
+}
+
+impl Host for OnePage {
+    fn withdrawn(&mut self, addr: Addr) -> Option<&mut [u8]> {
+        (addr.page() == LOCK.page()).then(|| &mut self.bytes[addr.offset_in_page() as usize..])
+    }
+
+    fn withdraw(&mut self, _: Addr) {}
+
+    fn load(&mut self, _: Addr, _: &mut [u8]) -> bool {
+        false
+    }
+
+    fn load_code(&mut self, addr: Addr, into: &mut [u8]) -> bool {
+        let code = [SECTION.concat(), vec![0; 256]].concat();
+        into.copy_from_slice(&code[(addr - CODE) as usize..][..into.len()]);
+        true
+    }
+
+    fn now(&mut self) -> JobTime {
+        unreachable!("the section reads no clock")
+    }
+
+    fn sleepers(&mut self, _: Addr) -> u32 {
+        unreachable!("the section wakes nobody")
+    }
+
+    fn wake(&mut self, _: Addr, _: u32) {
+        unreachable!("the section wakes nobody")
+    }
+
+    fn hold_files(&mut self) {}
+
+    fn write(&mut self, _: i32, bytes: &[u8]) -> Result<(), Obstacle> {
+        self.file.as_mut().map(|file| file.extend(bytes)).map_err(|obstacle| *obstacle)
+    }
+}
+
+fn host() -> OnePage {
+    OnePage { bytes: vec![0; 4096], file: Ok(Vec::new()) }
+}
+
+fn visit(host: &mut OnePage, lends: bool, may_keep_lock: bool) -> Result<Commit, Obstacle> {
+    let (rip, rbx, rsi, rax) = (CODE.0, LOCK.0, OWN.0, libc::SYS_write as u64);
+    let visitor = Visitor {
+        registers: Registers { rip, rbx, rsi, rax, rdx: 1, ..Registers::default() },
+        vectors: Patch::from_zeroes(&VectorState::initial().0),
+        lent: Vec::from_iter(lends.then(|| (OWN.page(), Patch::from_zeroes(&[7; 4096])))),
+    };
+    let (thread, attempts) = (Tid(1), 0);
+    let terms =
+        Terms { thread, word: LOCK, expects_lock: true, attempts, may_sleep: false, may_keep_lock };
+    let mut runner = Runner::new().unwrap();
+    // From this it learns that the exchange takes a lock.
+    assert_eq!(runner.run(&mut self::host(), &visitor, terms).is_ok(), lends);
+    runner.run(host, &visitor, terms)
+}
+
+#[test]
+fn a_section_changes_the_host_the_loan_and_the_file_once() {
+    let (mut host, mut own) = (host(), [7; 4096]);
+    let Commit { visitor, .. } = visit(&mut host, true, false).unwrap();
+    visitor.lent[0].1.apply(&mut own);
+    assert_eq!(own[..2], [8, 7]);
+    assert_eq!(host.bytes[..5], [0, 0, 0, 0, 1]);
+    assert_eq!(host.file, Ok(vec![8]));
+    assert_eq!(visitor.registers.rip, CODE.0 + SECTION.concat().len() as u64 - 2);
+}
+
+#[test]
+fn a_visit_that_meets_an_obstacle_leaves_no_trace() {
+    let cases = [
+        (host(), false, Obstacle::Lacks(Span::at(OWN, 1), Access::Write)),
+        (OnePage { bytes: [1, 0, 0, 0].repeat(1024), ..host() }, true, Obstacle::Locked(LOCK)),
+        (OnePage { file: Err(Obstacle::FileBusy), ..host() }, true, Obstacle::FileBusy),
+        (OnePage { file: Err(Obstacle::Unsuitable), ..host() }, true, Obstacle::Unsuitable),
+    ];
+    for (before, lends, obstacle) in cases {
+        let mut after = before.clone();
+        assert_eq!(visit(&mut after, lends, false).err(), Some(obstacle));
+        assert_eq!(after, before);
+    }
+}
+
+#[test]
+fn a_visitor_may_take_its_lock_home_to_make_a_write_there() {
+    let mut host = OnePage { file: Err(Obstacle::Unsuitable), ..host() };
+    let registers = visit(&mut host, true, true).unwrap().visitor.registers;
+    assert_eq!(host.bytes[..5], [1, 0, 0, 0, 1]);
+    assert_eq!(registers.rip, CODE.0 + SECTION[..8].concat().len() as u64);
+}
