@@ -102,10 +102,10 @@ struct Running<T> {
 }
 
 impl<T> Running<T> {
-    /// How long it runs before a thread with a reply may take its core.
-    fn grace(&self) -> Duration {
+    /// How long it runs before a thread with a reply may take its core, if so many wait for each.
+    fn grace(&self, queued: u32) -> Duration {
         match self.section {
-            Section::Unknown => SHORTEST_RUN,
+            Section::Unknown => (SHORTEST_RUN * (1 + queued / 2)).min(SECTION),
             Section::Due | Section::Inside => SECTION,
             Section::Over => Duration::ZERO,
         }
@@ -290,9 +290,13 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             return Review::Nothing;
         };
 
+        // When replies queue, the running threads are mostly about to miss anyway. One that was
+        // preempted would go behind them all. Without a service core, batches see to that.
+        let is_served = self.cores.iter().flatten().any(|it| it.serves);
+        let queued = if is_served { self.replied.len() / self.cores.len() } else { 0 };
         let due = |it: &Running<T>| {
             let lead = |rival: Duration| (rival + SLICE).saturating_sub(it.runtime).max(JUST_WOKEN);
-            it.since + rival.map_or(it.grace(), lead)
+            it.since + rival.map_or(it.grace(queued as u32), lead)
         };
         let running = self.cores.iter_mut().enumerate();
         let candidates = running.filter_map(|(core, it)| Some((core, it.as_mut()?)));

@@ -262,3 +262,14 @@ fn a_reply_does_not_wait_for_a_service_core_that_it_last_ran_on() {
     }
     assert_eq!(scheduler.release(&0, None, at(MS)).1.unwrap().thread, 7);
 }
+
+#[test]
+fn beside_a_service_core_a_long_queue_of_replies_preempts_later() {
+    let mut scheduler = started(2, 1);
+    scheduler.request(99, History::default(), Wake::Service, JobTime(0)).unwrap();
+    for (threads, grace) in [(1..3, SHORTEST_RUN), (3..40, SECTION)] {
+        threads
+            .for_each(|it| _ = scheduler.request(it, History::default(), Wake::Reply, JobTime(0)));
+        assert_eq!(scheduler.review(None, JobTime(0)), Review::Again(at(grace)));
+    }
+}
