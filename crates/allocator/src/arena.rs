@@ -40,8 +40,6 @@ pub struct Arena {
     slab_bytes: Cell<usize>,
     /// In slabs.
     given_bytes: Cell<usize>,
-    /// How much more room is tolerated, because earlier threads have left it.
-    inherited_room: Cell<usize>,
     apart_pages: Cell<usize>,
     pub runs: Runs,
     slabs: [Slabs; CLASSES],
@@ -65,8 +63,6 @@ impl Arena {
                 }
             }
         }
-        // Other nodes may go on reading the blocks beside it, as they do an index.
-        self.inherited_room.set(self.usage().1.min(limits::kept_pages(self.id.get()) / 4 * PAGE));
         self.generation.update(|generation| generation.wrapping_add(2));
         self.generation.get()
     }
@@ -223,8 +219,7 @@ impl Arena {
     }
 
     fn is_wasteful(&self) -> bool {
-        let excused = self.inherited_room.get() + self.apart_pages.get() * PAGE;
-        self.usage().1 > TOLERATED_ROOM + self.slab_bytes.get() / 8 + excused
+        self.usage().1 > TOLERATED_ROOM + self.slab_bytes.get() / 8 + self.apart_pages.get() * PAGE
     }
 
     fn open_slab(&'static self, class: Class) -> Option<&'static Run> {
