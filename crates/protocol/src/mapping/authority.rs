@@ -107,7 +107,11 @@ impl Authority {
         }
         let reply = match request {
             Request::Rights(addr) => Reply::Rights(self.lend(asker.node, addr)),
-            Request::GiveUp(span) => self.give_up(asker, span, effects),
+            Request::LeaveTo(span, keeper) => {
+                self.changes.push(Change { asker, span, then: Then::Nothing });
+                let revocations = self.revoke(asker, span, Some(keeper), effects);
+                Reply::Begun { revocations, discard: Vec::new() }
+            }
             Request::Regions(span) => Reply::Regions(self.regions.within(span).collect()),
             Request::MapAnywhere { len, mapping, area } => {
                 let room = self.rooms(len, area).next();
@@ -220,7 +224,7 @@ impl Authority {
         self.exposed.remove(range(span));
 
         self.changes.push(Change { asker, span, then: mapping.map_or(Then::Vacate, Then::Map) });
-        Reply::Begun { revocations: self.revoke(asker, span, effects), discard }
+        Reply::Begun { revocations: self.revoke(asker, span, None, effects), discard }
     }
 
     /// A first touch wins a whole extent, mapped or not, and a record of that lasts until all of it
@@ -250,22 +254,20 @@ impl Authority {
             return Reply::Done;
         }
         self.changes.push(Change { asker, span, then: Then::Nothing });
-        Reply::Begun { revocations: self.revoke(asker, span, effects), discard: Vec::new() }
-    }
-
-    /// The node cannot just forget its rights, since more may be on their way to it.
-    fn give_up(&mut self, asker: Asker, span: Span, effects: &mut Vec<Effect>) -> Reply {
-        self.watchers.entry(asker.node).or_default().remove(range(span));
-        effects.push(Effect::Revoke { node: asker.node, span, asker });
-        self.changes.push(Change { asker, span, then: Then::Nothing });
-        Reply::Begun { revocations: 1, discard: Vec::new() }
+        Reply::Begun { revocations: self.revoke(asker, span, None, effects), discard: Vec::new() }
     }
 
     /// Returns how many nodes were told.
-    fn revoke(&mut self, asker: Asker, span: Span, effects: &mut Vec<Effect>) -> u32 {
+    fn revoke(
+        &mut self,
+        asker: Asker,
+        span: Span,
+        spared: Option<NodeId>,
+        effects: &mut Vec<Effect>,
+    ) -> u32 {
         let mut told = 0;
         for (&node, watched) in &mut self.watchers {
-            if watched.overlaps(&range(span)) {
+            if Some(node) != spared && watched.overlaps(&range(span)) {
                 watched.remove(range(span));
                 effects.push(Effect::Revoke { node, span, asker });
                 told += 1;
@@ -280,7 +282,7 @@ fn subject(request: Request) -> Span {
     match request {
         Request::Rights(addr) => Span::at(addr, 1),
         Request::MapVacant(Region { span, .. })
-        | Request::GiveUp(span)
+        | Request::LeaveTo(span, _)
         | Request::Regions(span)
         | Request::Replace(span, _)
         | Request::Protect(span, _)

@@ -48,8 +48,8 @@ pub enum Area {
 pub enum Request {
     /// The region around an address, which the asker will cache.
     Rights(Addr),
-    /// Revokes the asker's own rights to the span, which spares a later change the wait for that.
-    GiveUp(Span),
+    /// Revokes every other node's rights to the span, which spares a later change the wait for that.
+    LeaveTo(Span, NodeId),
     Regions(Span),
     MapAnywhere {
         len: u64,

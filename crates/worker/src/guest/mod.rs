@@ -196,12 +196,7 @@ impl Guest {
             if flow == Flow::Exit {
                 self.save_child();
                 if thread.separate_child.is_none() {
-                    stacks::hand_back(
-                        self.services,
-                        &self.mappings,
-                        &self.mailbox,
-                        &thread.registers,
-                    );
+                    stacks::hand_back(self, &thread.registers);
                 }
                 self.mappings.await_sweeper();
                 self.profile.book_cpu_time();

@@ -7,15 +7,15 @@
 use tessellate_policy::Urgency;
 use tessellate_protocol::coherence::Goal;
 use tessellate_protocol::mapping::authorities;
-use tessellate_types::{Addr, NodeId, PAGE_SIZE, Page, Registers, Span};
+use tessellate_types::{Addr, Extent, NodeId, PAGE_SIZE, Page, Registers, Span};
 
-use super::Services;
-use crate::mailbox::Mailbox;
-use crate::mappings::MappingClient;
+use super::{Guest, Services};
 use crate::messages::Peer;
 
 /// How far below the top of a stack the thread pointer may be.
 const LARGEST_DESCRIPTOR: u64 = 2 * PAGE_SIZE;
+/// How far below its stack pointer an exiting thread may leave pages.
+const KEPT_AT_EXIT: u64 = 8 * PAGE_SIZE;
 /// As many threads as can be made in the longest likely round trip.
 const MOST_AHEAD: usize = 256;
 /// A thread that has made no more is probably starting a pipeline.
@@ -64,20 +64,23 @@ impl NextStacks {
     }
 }
 
-/// The thread has exited. The node that mapped its stack gets the descriptor, and will have no rights
-/// to revoke here.
-pub fn hand_back(
-    services: &Services,
-    mappings: &MappingClient,
-    mailbox: &Mailbox,
-    registers: &Registers,
-) {
-    let (link, Some(stack)) = (services.link, stack_of(services, registers)) else { return };
-    let maker = authorities(stack, link.plan.nodes)[0];
+/// The thread has exited. The node that mapped its stack gets the descriptor, and will have no other
+/// node's rights to revoke.
+pub(super) fn hand_back(guest: &Guest, registers: &Registers) {
+    let Guest { link, services, mailbox, mappings, moves, .. } = guest;
+    let Some(stack) = stack_of(services, registers) else { return };
+    let (maker, top) = (authorities(stack, link.plan.nodes)[0], Addr(registers.fs_base).page());
     if maker != link.id {
-        let page = Addr(registers.fs_base).page();
-        let pages = vec![(page.extent(), page.as_set())];
+        let pages = vec![(top.extent(), top.as_set())];
         link.tell(maker, Peer::Offer { asker: mailbox.asker(), pages, urgency: Urgency::Calm });
-        mappings.give_up_rights(stack);
+    } else if *moves > 0 {
+        // A gathered job waits for its discards. The C library has discarded the rest already.
+        let used = Span { start: Addr(registers.rsp) - KEPT_AT_EXIT, ..stack }.page_aligned();
+        for extent in Extent::covering(used.intersect(stack)) {
+            services.faults.memory.prefetch(extent, Goal::Write, extent.pages_in(stack));
+        }
+    } else {
+        return;
     }
+    mappings.leave_rights_to(maker, stack);
 }

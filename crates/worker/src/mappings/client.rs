@@ -45,8 +45,8 @@ impl MappingClient {
         self.mappings.send_rights(addr, self.link.id);
     }
 
-    pub fn give_up_rights(&self, span: Span) {
-        self.ask_all(span, Request::GiveUp(span));
+    pub fn leave_rights_to(&self, keeper: NodeId, span: Span) {
+        self.ask_all(span, Request::LeaveTo(span, keeper));
     }
 
     /// Waits for what this client has left to the sweeper. A thread does so before it stops or

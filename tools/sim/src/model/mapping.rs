@@ -72,7 +72,7 @@ impl Step<'_> {
             Request::MapVacant(Region { span, .. })
             | Request::Replace(span, _)
             | Request::Protect(span, _)
-            | Request::GiveUp(span)
+            | Request::LeaveTo(span, _)
             | Request::Exposed(span) => authorities(span, self.node_count()),
             _ => vec![self.threads[id].node],
         };

@@ -45,7 +45,7 @@ impl Oracle {
                     require!(self, truth.words.is_none(), "{page:?} outlived its mapping");
                 }
             }
-            Request::GiveUp(_) => {}
+            Request::LeaveTo(..) => {}
             _ => self.fail(format!("{request:?} began a change")),
         }
     }

@@ -271,7 +271,7 @@ impl<'a> Writer<'a> {
             3 | 4 => Request::Protect(span, prot),
             5 => Request::MapVacant(Region { span, mapping }),
             6 => Request::MapAnywhere { len: PAGE_SIZE, mapping, area: Area::Own },
-            7 | 8 => Request::GiveUp(span),
+            7 | 8 => Request::LeaveTo(span, NodeId(0)),
             _ => Request::Exposed(span),
         }
     }
