@@ -172,7 +172,7 @@ impl Faults {
         let pins = self.fault_in(fault, region, &plan, wait)?;
         let (has_waited, is_fought) = (!pins.waited.is_zero(), pins.are_fought);
         pins.resume(&[(fault.addr.page(), access)]);
-        if has_waited && self.parts.link.plan.shortcuts.read_ahead {
+        if has_waited && !plan.is_scan() && self.parts.link.plan.shortcuts.read_ahead {
             let targets = self.leaps.on_miss(Addr(registers.rip), fault.addr);
             leaps::fetch(self.parts.memory, targets, plan.need.goal);
         }

@@ -52,6 +52,13 @@ pub struct FaultPlan {
     lookup: Option<(JobTime, bool)>,
 }
 
+impl FaultPlan {
+    /// Its waits are evenly spaced too, but all that lies ahead is being seen to.
+    pub fn is_scan(&self) -> bool {
+        !self.further.is_empty()
+    }
+}
+
 /// What all of a node's threads learn together about the program's instructions.
 #[derive(Default)]
 pub struct Predictors {
