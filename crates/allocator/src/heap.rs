@@ -7,10 +7,11 @@ use core::sync::atomic::AtomicU32;
 
 use crate::arena::{Arena, invalid};
 use crate::classes::{CLASSES, Class, MOST_CACHED};
+use crate::inbox::{Inbox, Posted};
 use crate::layout::{self, HeapId, Label, Segment};
 use crate::limits;
 use crate::lock::Lock;
-use crate::remote::{Inbox, Outbox};
+use crate::remote::Outbox;
 use crate::sites::Credits;
 use crate::system::Situation;
 
@@ -110,13 +111,22 @@ pub fn collect(arena: &'static Arena) {
     arena.id.get().inbox().drain(|block| arena.free(block));
 }
 
-/// Returns blocks to their owner. If its inbox is full, this thread does the owner's work.
+/// Returns blocks to their owner. If its inbox is full, one thread at a time does the owner's work.
 pub fn send(Label { owner, tier }: Label, blocks: &[usize]) {
-    if owner.is_usable() && !owner.inbox().post(tier, blocks) {
-        owner.heap().with_arena(|arena| {
+    if !owner.is_usable() {
+        return;
+    }
+    match owner.inbox().post(tier, blocks) {
+        Posted::Done => {}
+        Posted::NeedsHelp => {
+            // Twice, for what was left meanwhile. Any more could keep this thread for ever.
+            (0..2).for_each(|_| owner.heap().with_arena(collect));
+            owner.inbox().end_help();
+        }
+        Posted::Refused => owner.heap().with_arena(|arena| {
             collect(arena);
             blocks.iter().for_each(|&block| _ = arena.free(block));
-        });
+        }),
     }
 }
 

@@ -5,7 +5,7 @@
 //!   of two heaps, and a block's address says whose it is ([`layout`]).
 //! - All records are out of line, so neither `malloc` nor `free` touches a block's page.
 //! - A thread that frees another's blocks notes them in its own pages, and hands them over in
-//!   batches ([`remote`]).
+//!   batches ([`remote`]) to the owner's [`inbox`].
 //! - Small blocks are cut from slabs ([`arena`]). A new thread is not given the spare room in an old one's slabs.
 //! - Once much room is unused, sparse slabs take blocks of other sizes ([`mixed`]).
 //! - What a parent makes for its workers gets a page for each block ([`sites`]).
@@ -23,6 +23,7 @@ mod blocks;
 mod classes;
 mod heap;
 mod huge;
+mod inbox;
 pub mod interface;
 mod layout;
 mod limits;

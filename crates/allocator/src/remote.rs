@@ -7,8 +7,6 @@
 //! first to a *relay*, which collects all threads' blocks for a group of owners.
 
 use core::cell::{Cell, RefCell};
-use core::sync::atomic::AtomicUsize;
-use core::sync::atomic::Ordering::Relaxed;
 
 use crate::classes::LARGEST_SMALL;
 use crate::layout::{self, HeapId, Label, Segment, TIERS, Tier};
@@ -24,8 +22,6 @@ const BATCH: [usize; TIERS - 1] =
 const RELAYS: usize = 32;
 /// The most blocks that a relay holds.
 const RELAYED: usize = 4096;
-/// If an inbox stands for more memory than so many batches, its owner may be asleep or gone.
-const INBOX_BATCHES: usize = 2;
 
 /// Is given blocks that all have one label.
 type Send = fn(Label, &[usize]);
@@ -162,41 +158,5 @@ impl Relay {
             moved
         });
         &mut room[..moved]
-    }
-}
-
-#[repr(C)]
-pub struct Inbox {
-    /// The most memory that its blocks could be. Changed only under the lock.
-    bytes: AtomicUsize,
-    /// By what factor that was too high when it was last emptied. Likewise.
-    overestimate: AtomicUsize,
-    posted: Lock<List<{ INBOX_BATCHES * BATCH[0] }>>,
-}
-
-impl Inbox {
-    /// Whether there was room.
-    pub fn post(&'static self, tier: Tier, blocks: &[usize]) -> bool {
-        let most_bytes = INBOX_BATCHES * limits::waiting_bytes();
-        self.posted.with(|posted| {
-            let bytes = self.bytes.load(Relaxed) + blocks.len() * tier.largest();
-            let has_room = bytes <= most_bytes * self.overestimate.load(Relaxed).max(1)
-                && posted.len.get() + blocks.len() <= posted.blocks.len();
-            if has_room {
-                posted.extend(blocks);
-                self.bytes.store(bytes, Relaxed);
-            }
-            has_room
-        })
-    }
-
-    /// `free` returns the block's size. An empty inbox is only read, so its page stays where it is.
-    pub fn drain(&'static self, free: impl FnMut(usize) -> usize) {
-        if self.bytes.load(Relaxed) > 0 {
-            self.posted.with(|posted| {
-                let freed: usize = posted.drain().map(free).sum();
-                self.overestimate.store(self.bytes.swap(0, Relaxed) / freed.max(1), Relaxed);
-            });
-        }
     }
 }
