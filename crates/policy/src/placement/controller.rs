@@ -5,6 +5,7 @@ use tessellate_types::{Capacity, NodeId};
 use super::outlay::Outlay;
 use super::phases::{Phase, Start, recognise};
 use super::room::{PAGING_SPEED, Room, bytes_to_fetch};
+use super::search::Search;
 use super::sites::{Record, Site, Sites};
 use super::speed::{Gauge, WORTHWHILE};
 use super::{Layout, Reading, Sample, Spot, WINDOW};
@@ -36,6 +37,7 @@ pub struct Controller {
     outlay: Outlay,
     has_needed_all: bool,
     sites: Sites,
+    search: Search,
     /// How long it would take to bring the heap to the first node, if it fits there.
     way_home: Option<f64>,
     window: Window,
@@ -72,8 +74,12 @@ impl Controller {
         self.outlay.on_tick(now);
         self.keep_score(now, room);
         self.way_home = room.fits_one().then(|| self.fetch_time(now, 1));
-        let (width, reason) = self.decide(now, room)?;
-        self.change_to(width, reason)
+        if let Some((width, reason)) = self.decide(now, room).filter(|it| it.0 != self.width) {
+            return self.change_to(width, reason);
+        }
+        let cores = |width| cores(&self.nodes[..width]);
+        let (width, reason) = self.search.on_tick(now, [self.width, room.narrowest], cores)?;
+        Some(self.lay_out(width, reason))
     }
 
     /// A team is being made. It starts where the last one from that site should have, since its
@@ -119,8 +125,13 @@ impl Controller {
         if width == self.width {
             return None;
         }
+        self.search.abandon();
+        Some(self.lay_out(width, reason))
+    }
+
+    fn lay_out(&mut self, width: usize, reason: String) -> Layout {
         (self.width, self.window) = (width, Window::default());
-        Some(Layout { width: width as u16, reason })
+        Layout { width: width as u16, reason }
     }
 
     /// Where the job would be gathered, and the speed that is expected there.
@@ -138,8 +149,8 @@ impl Controller {
         let speed = self.gauge.read(now, cores);
         self.recent_speed += (speed.now - self.recent_speed) * (seconds / RECENT).min(1.0);
         self.window.seconds += seconds;
-        self.window.demand +=
-            seconds * (speed.demand + if fits { 0.0 } else { all.stalled.into() });
+        self.window.demand += seconds
+            * (speed.demand + self.readers(all) + if fits { 0.0 } else { all.stalled.into() });
         self.window.spots.extend(&all.spots);
 
         let Some((fallback, expected)) = self.fallback(room) else { return self.shortfall = 0.0 };
@@ -219,7 +230,7 @@ impl Controller {
         let threads = if self.width > 1 { threads.max(all.busy.into()) } else { threads };
         let is_crowded =
             if self.width > 1 { threads > cores + 1.0 } else { threads >= WORTHWHILE * cores };
-        if !is_crowded {
+        if !is_crowded || self.search.has_narrowed() {
             return None;
         }
         let is_enough = |&width: &usize| self.cores(width) + 1.0 >= threads.max(all.busy.into());
@@ -283,6 +294,16 @@ impl Controller {
     }
 
     fn cores(&self, width: usize) -> f64 {
-        self.nodes[..width].iter().map(|node| f64::from(node.cores)).sum()
+        cores(&self.nodes[..width])
     }
+
+    /// Threads that are loading a heap which may outgrow the node. Others could read for themselves.
+    fn readers(&self, all: &Sample) -> f64 {
+        let is_loading = all.is_growing && all.owned_bytes > self.nodes[0].memory_bytes / 4;
+        if is_loading && all.calling > 4 * self.nodes[0].cores { all.calling.into() } else { 0.0 }
+    }
+}
+
+fn cores(nodes: &[Capacity]) -> f64 {
+    nodes.iter().map(|node| f64::from(node.cores)).sum()
 }

@@ -13,6 +13,15 @@
 //!
 //! A heap that does not fit one node is gathered on a few that hold it. There is no telling how
 //! fast those will be, so a trial that starts from them is compared with what they had been doing.
+//! One that has needed all the nodes keeps them.
+//!
+//! | Beside the rule | |
+//! |---|---|
+//! | `outlay` | Time that goes on first copies is not held against a trial |
+//! | `sites` | A team of threads starts where the last from its call site should have |
+//! | `search` | A spread job that leaves most cores idle is tried on fewer nodes |
+//! | `leveller` | Threads are evened out within a layout, and each move is charged for |
+//! | `roaming` | A lone thread goes to its data |
 
 mod balance;
 mod controller;
@@ -24,6 +33,7 @@ mod roaming;
 mod room;
 mod sample;
 mod script;
+mod search;
 mod sites;
 mod speed;
 #[cfg(test)]

@@ -13,6 +13,8 @@ const STREAM_RATE: f64 = 50e6;
 const DOMINANT: f64 = 0.8;
 /// More than one miss fetches ahead.
 const STREAM_BYTES: f64 = 8e6;
+/// What a thread may fill before an order to move reaches it.
+const BRAKING_BYTES: u64 = 64 << 20;
 /// Samples that come this soon after a move are partly from before it.
 const SETTLING: f64 = 0.03;
 /// A thread that turns back sooner than this, so many times in a row, needs two nodes at once.
@@ -117,7 +119,9 @@ fn source(here: usize, samples: &[Sample], nodes: &[Capacity]) -> Option<usize> 
 fn roomier(here: usize, samples: &[Sample], nodes: &[Capacity]) -> Option<usize> {
     let room = |node: usize| marks(nodes[node]).tight().saturating_sub(samples[node].owned_bytes);
     let emptiest = (0..nodes.len()).rev().max_by_key(|&node| room(node))?;
-    let is_filling = samples[here].is_growing && room(here) == 0;
+    // A heap that fits the first node is best left whole.
+    let may_yet_fit = here == 0 && samples[0].owned_bytes + BRAKING_BYTES < marks(nodes[0]).low();
+    let is_filling = samples[here].is_growing && room(here) == 0 && !may_yet_fit;
     (is_filling && room(emptiest) > nodes[emptiest].memory_bytes / 8).then_some(emptiest)
 }
 

@@ -32,6 +32,8 @@ pub struct Sample {
     pub awake: u32,
     /// Threads that are waiting for another node.
     pub stalled: u32,
+    /// Threads in calls to the origin.
+    pub calling: u32,
     /// Threads that have been awake, stalled or queueing for a mutex for most of the last few ticks.
     pub busy: u32,
     /// Threads that nobody put there by hand.
@@ -84,6 +86,8 @@ impl Reading {
             all.copy_waits += sample.copy_waits;
             all.repeat_waits += sample.repeat_waits;
             all.is_streaming |= sample.is_streaming;
+            all.is_growing |= sample.is_growing;
+            all.calling += sample.calling;
             all.awake += sample.awake;
             all.stalled += sample.stalled;
             all.busy += sample.busy;

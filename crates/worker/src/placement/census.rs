@@ -21,6 +21,7 @@ impl Census {
             thread.on_tick(awake || stalled || thread.status.wait_state.is_at_lock());
             sample.awake += u32::from(awake);
             sample.stalled += u32::from(stalled);
+            sample.calling += u32::from(thread.status.wait_state.is_in_call());
             sample.busy += u32::from(thread.is_busy() && !thread.is_leaving());
             sample.movable += u32::from(!thread.placed_by_hand.load(SeqCst));
         }

@@ -91,14 +91,12 @@ impl Job {
             stalled: stalled.ceil() as u32,
             cold_waits: if phase.repeats { 0.0 } else { stalled },
             copy_waits: if spread_for < phase.warm_up && !phase.repeats { stalled } else { 0.0 },
-            send_rate: 0.0,
-            is_streaming: false,
-            is_growing: false,
             repeat_waits: if phase.repeats { stalled } else { 0.0 },
             busy: threads as u32,
             movable: threads.ceil() as u32,
             owned_bytes: phase.heap_bytes / self.width as u64,
             spots: vec![Spot(phase.code)],
+            ..Sample::default()
         }
     }
 }
@@ -353,4 +351,34 @@ fn a_team_starts_where_the_last_from_its_site_should_have() {
         job.run(Phase { seconds: 4.0, ..phase });
     }
     assert_eq!(births, [1, 4, 4, 1, 4, 1]);
+}
+
+#[test]
+fn a_quarter_of_the_nodes_is_kept_only_if_it_is_faster() {
+    let held_up = Phase { threads: 1024.0, repeats: true, seconds: 2000.0, ..COMPUTE };
+    let run = |on_eight: f64| {
+        let (mut job, mut narrow_ticks) = (Job::on(32), 0);
+        for _ in 0..30_000 {
+            let efficiency = if job.width == 8 { on_eight } else { 0.02 };
+            job.run(Phase { efficiency, seconds: 1e-6, ..held_up });
+            narrow_ticks += u32::from(job.width == 8);
+        }
+        assert!(job.widths.starts_with(&[32, 8, 32]), "{:?}", job.widths);
+        f64::from(narrow_ticks) / 30_000.0
+    };
+    assert!(run(0.04) > 0.75 && run(0.02) < 0.05);
+}
+
+#[test]
+fn threads_in_calls_are_spread_only_while_they_load_a_large_heap() {
+    for (owned_bytes, is_growing, width) in
+        [(GIB, true, None), (5 * GIB, false, None), (5 * GIB, true, Some(4))]
+    {
+        let Job { mut controller, nodes, .. } = Job::on(4);
+        let (calling, movable, spots) = (256, 256, vec![Spot(1)]);
+        let sample =
+            Sample { calling, movable, spots, owned_bytes, is_growing, ..Sample::default() };
+        let reading = Reading::of(TICK.as_secs_f64(), &[sample], &nodes);
+        assert_eq!((0..100).find_map(|_| controller.on_tick(&reading)).map(|it| it.width), width);
+    }
 }
