@@ -9,12 +9,17 @@ use tessellate_linux::calls::DirectAccess;
 use tessellate_pager::Form;
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::{PageFault, PartialCopy};
-use tessellate_types::{Addr, PageSet, Span};
+use tessellate_types::{Addr, Extent, PageSet, Span};
 
 use super::direct::{Declined, access_directly, access_word};
 use super::{Faults, Miss};
 use crate::mailbox::Patience;
-use crate::memory::MOST_NEEDED_PAGES;
+use crate::memory::{MOST_NEEDED_PAGES, Memory};
+
+/// A mapping that moves is fetched and discarded so many extents at a time, to share round trips.
+const MOST_EXTENTS_AT_ONCE: u64 = 32;
+/// But only one for so many of the node's frames, since a batch is there twice for a while.
+const BUDGET_PER_EXTENT: u64 = 4096;
 
 pub fn copy_in(faults: &mut Faults, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
     let (span, mut done) = (Span::at(from, into.len() as u64), 0);
@@ -97,16 +102,38 @@ pub fn copy_touched_pages(
     originals: Originals,
 ) -> Result<(), Errno> {
     let discarder = faults.parts.discarder;
-    for extent in discarder.maybe_touched(&faults.mailbox, &[from]) {
-        let piece = extent.span().intersect(from);
-        for (start, bytes) in read_touched_pages(faults, piece)? {
-            copy_to(faults, to + (start - from.start), &bytes)?;
+    let memory = faults.parts.memory;
+    let extents = discarder.maybe_touched(&faults.mailbox, &[from]);
+    let batch_size =
+        (memory.frames.marks.budget / BUDGET_PER_EXTENT).clamp(1, MOST_EXTENTS_AT_ONCE);
+    for batch in extents.chunks(batch_size as usize) {
+        let pieces = Vec::from_iter(batch.iter().map(|extent| extent.span().intersect(from)));
+        if faults.parts.link.plan.shortcuts.read_ahead {
+            for piece in &pieces[1..] {
+                ask_ahead(memory, *piece, Goal::Read);
+                ask_ahead(
+                    memory,
+                    Span::at(to + (piece.start - from.start), piece.len()),
+                    Goal::Write,
+                );
+            }
+        }
+        for &piece in &pieces {
+            for (start, bytes) in read_touched_pages(faults, piece)? {
+                copy_to(faults, to + (start - from.start), &bytes)?;
+            }
         }
         if originals == Originals::Discarded {
-            discarder.discard(&faults.mailbox, &[piece]);
+            discarder.discard(&faults.mailbox, &pieces);
         }
     }
     Ok(())
+}
+
+fn ask_ahead(memory: &'static Memory, span: Span, goal: Goal) {
+    for extent in Extent::covering(span) {
+        memory.as_handler(|it| memory.prefetch_with(it, extent, goal, extent.pages_in(span)));
+    }
 }
 
 /// The runs of pages that have content, in a piece of one extent.
