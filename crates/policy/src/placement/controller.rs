@@ -6,6 +6,7 @@ use super::outlay::Outlay;
 use super::phases::{Phase, Start, recognise};
 use super::room::{PAGING_SPEED, Room, bytes_to_fetch};
 use super::search::Search;
+use super::shortfall::Shortfall;
 use super::sites::{Record, Site, Sites};
 use super::speed::{Gauge, WORTHWHILE};
 use super::{Layout, Reading, Sample, Spot, WINDOW};
@@ -44,8 +45,7 @@ pub struct Controller {
     phases: Vec<Phase>,
     /// The phase from which the job was last spread.
     tried: Option<usize>,
-    /// How far the spread job has fallen behind its best lead.
-    shortfall: f64,
+    shortfall: Shortfall,
     was_just_gathered: bool,
     recent_speed: f64,
     /// That, as it was when a trial began from several nodes, until the trial has paid or failed.
@@ -115,7 +115,8 @@ impl Controller {
 
     /// Returns what it gained.
     fn end_trial(&mut self) -> f64 {
-        (self.shortfall, self.speed_before, self.was_just_gathered) = (0.0, None, true);
+        (self.shortfall, self.speed_before, self.was_just_gathered) =
+            (Shortfall::default(), None, true);
         let gain = self.tried.map_or(0.0, |it| self.phases[it].gain);
         self.outlay.settle(gain);
         gain
@@ -153,7 +154,9 @@ impl Controller {
             * (speed.demand + self.readers(all) + if fits { 0.0 } else { all.stalled.into() });
         self.window.spots.extend(&all.spots);
 
-        let Some((fallback, expected)) = self.fallback(room) else { return self.shortfall = 0.0 };
+        let Some((fallback, expected)) = self.fallback(room) else {
+            return self.shortfall = Shortfall::default();
+        };
         let is_measured = fallback > 1 && self.speed_before.is_some();
         let gain = match (self.width, fits) {
             // Threads that stall here are waiting for what the last trial took away.
@@ -167,7 +170,9 @@ impl Controller {
             let warm_loss = seconds * (1.0 - speed.warm / expected);
             let invested = self.outlay.invest(-gain, now, self.urgency(self.width));
             let loss = LASTING_WEIGHT * warm_loss.max(0.0) - gain - invested;
-            self.shortfall = (self.shortfall + loss).max(0.0);
+            if self.shortfall.add(loss, *seconds, all.busy) {
+                self.outlay.settle(0.0);
+            }
         }
         if let Some(phase) = self.tried {
             let is_over = self.phases[phase].start == Start::FewNodes && !is_measured;
@@ -211,7 +216,7 @@ impl Controller {
             true => LASTING_WEIGHT * self.fetch_time(now, width),
             false => 0.0,
         };
-        if self.width == 1 || self.shortfall <= self.stake(all).max(fetching) {
+        if self.width == 1 || !self.shortfall.exceeds(self.stake(all).max(fetching)) {
             return None;
         }
         let gain = self.end_trial();
@@ -260,13 +265,17 @@ impl Controller {
         };
         let was_tried = |phase: &Phase| phase.start == Start::Paging && phase.tried_at.is_some();
         let is_first_overflow = start == Start::Paging && !self.phases.iter().any(was_tried);
+        // Where there is much to win, one bad phase must not hold up the next for long.
+        let haste = if self.tried.is_some() { (urgency / 2.0).max(1.0) } else { 1.0 };
+        let first_wait = MOVE * f64::from(all.movable) * urgency / haste.sqrt()
+            + DEBT_WEIGHT * self.debt / haste.powi(2);
         let phase = &mut self.phases[index];
         phase.age += crowded.seconds * urgency;
         let was_just_gathered = std::mem::take(&mut self.was_just_gathered);
         let is_due = match phase.tried_at {
             // The heap has just outgrown the node, and every thread may soon be waiting for room.
             None if is_first_overflow => true,
-            None => phase.age >= MOVE * f64::from(all.movable) * urgency + DEBT_WEIGHT * self.debt,
+            None => phase.age >= first_wait,
             Some(_) if phase.savings / 2.0 + phase.gain > 0.0 => {
                 phase.age = 0.0;
                 true

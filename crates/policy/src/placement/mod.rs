@@ -18,6 +18,7 @@
 //! | Beside the rule | |
 //! |---|---|
 //! | `outlay` | Time that goes on first copies is not held against a trial |
+//! | `shortfall` | Nor is the loss of a long phase that is ending |
 //! | `sites` | A team of threads starts where the last from its call site should have |
 //! | `search` | A spread job that leaves most cores idle is tried on fewer nodes |
 //! | `leveller` | Threads are evened out within a layout, and each move is charged for |
@@ -34,6 +35,7 @@ mod room;
 mod sample;
 mod script;
 mod search;
+mod shortfall;
 mod sites;
 mod speed;
 #[cfg(test)]

@@ -82,8 +82,8 @@ impl Search {
             (self.seconds, self.work) = (0.0, 0.0);
         } else if now.all.cold_waits > now.all.repeat_waits {
             // Bytes that have to move are better off with many links.
-            self.seconds -= now.seconds;
-            self.work -= now.seconds * now.all.useful;
+            let kept = (1.0 - 2.0 * now.seconds / self.seconds).max(0.0);
+            (self.seconds, self.work) = (kept * self.seconds, kept * self.work);
         }
         if self.seconds < self.patience() {
             return None;

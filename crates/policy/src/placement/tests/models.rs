@@ -382,3 +382,22 @@ fn threads_in_calls_are_spread_only_while_they_load_a_large_heap() {
         assert_eq!((0..100).find_map(|_| controller.on_tick(&reading)).map(|it| it.width), width);
     }
 }
+
+#[test]
+fn a_long_shuffle_that_is_ending_is_not_held_against_the_next_phase() {
+    let crowd = Phase { threads: 1024.0, ..COMPUTE };
+    let stall = |job: &mut Job, threads, seconds: u32| {
+        for _ in 0..50 * seconds {
+            job.run(Phase { code: 7, threads, efficiency: 1e-4, seconds: 1e-9, ..crowd });
+        }
+    };
+    let mut job = Job::on(32);
+    job.run(crowd);
+    for (threads, seconds) in [(1024.0, 12), (96.0, 2), (1024.0, 8)] {
+        stall(&mut job, threads, seconds);
+    }
+    assert_eq!(job.widths, [32]);
+    stall(&mut job, 96.0, 2);
+    stall(&mut job, 1024.0, 8);
+    assert_eq!(job.widths[..2], [32, 1], "only one loss in a row is written off");
+}
