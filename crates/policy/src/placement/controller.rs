@@ -26,6 +26,8 @@ const DEBT_WEIGHT: f64 = 4.0;
 const MOVE: f64 = 0.003;
 /// The speed of a few nodes is averaged over this long, to outlast their threads' waits for each other.
 const RECENT: f64 = 1.0;
+/// Any crowd is taken to have work for this many nodes.
+const FEW_NODES: usize = 4;
 /// A team that gained or lost less than this says nothing about the next.
 const TELLING: f64 = 0.1;
 
@@ -259,7 +261,10 @@ impl Controller {
         all: &Sample,
         start: Start,
     ) -> bool {
-        let urgency = self.urgency(width) / self.urgency(self.width);
+        // Threads that queue for a mutex are moved too, but promise nothing.
+        let wanted = (crowded.demand / crowded.seconds / self.cores(1)).ceil() as usize;
+        let hoped = if start == Start::OneNode { width.min(wanted.max(FEW_NODES)) } else { width };
+        let urgency = self.urgency(hoped) / self.urgency(self.width);
         let Some(index) = recognise(&mut self.phases, &crowded.spots, start) else {
             return false;
         };
