@@ -65,5 +65,4 @@ after a burst that had found it free, it waited for both to arrive, and rested f
 - The windows are constants in `bulk/flow.rs`, and the queue's room is one in `checkpoint/src/save.rs`. None is derived from the link or the cores yet.
 - A worker can open a `Stream` in the background to each store. But a store takes a segment over one stream, in order, so striping needs offsets or several segments.
 - A block is still one extent. `Pages::write` and `Pages::read` are the only code that knows, and a `Chunk` would need an offset within its block.
-- A mesh still has one connection for each peer and lane, and writes to it under the lock.
 - A node whose own store is left out uploads its first copy at full speed, as before.
