@@ -56,7 +56,8 @@ A split page that a thread sweeps through, record by record, is now joined and s
 
 **racon is still slow.** With 128 threads that input takes 18 s without visits and 23 s with them, and about 5 s natively.
 
-- Idle workers still search every queue.
+- Idle workers still search every queue. Having them fetch those pages, and not visit, gave 19.7 s against 20.9, and took `queue` from 18 to 7.
+  That is the reverted commit "Fetch a page of locks that a thread tries in turn".
 - The producer collects the first results at a miss each, because the allocator has given each a page.
 - With more than four threads for each core, the allocator runs out of such pages for the workers' own records, which are then falsely shared. That cost 9 s with 256 threads.
 

@@ -10,7 +10,7 @@ use super::REACH;
 
 const LEAST_RECORDS: u32 = 6;
 
-/// One thread's latest visits, and waits to write parts.
+/// One thread's latest waits to write parts.
 #[derive(Default)]
 pub struct Sweep {
     /// Where it first missed in the latest record.

@@ -353,13 +353,6 @@ impl Faults {
         self.pinner.producer.as_ref().is_some_and(|it| it.has_lull(self.parts.link.now()))
     }
 
-    /// A sweep costs a visit for each record too.
-    pub fn on_visit(&mut self, word: Addr, took: Duration) {
-        if self.sweep.on_wait(word, took, self.parts.link.now()) {
-            self.parts.splitter.on_swept(word.page());
-        }
-    }
-
     pub fn is_producer(&self) -> bool {
         self.pinner.producer.as_ref().is_some_and(Producer::is_known)
     }

@@ -96,7 +96,6 @@ impl Traveller {
         let _span = trace::span(|| Event::Note { text: "visit".into(), value: fault.addr.0 });
         self.luggage.begin(&thread.registers);
         let goes_on = self.travel(faults, vcpu, thread, &mut journey);
-        faults.on_visit(fault.addr, link.now().since(began));
         meter.iter().for_each(|meter| meter.on_repeat(link.now().since(began)));
         goes_on
     }
@@ -129,12 +128,10 @@ impl Traveller {
         let shard = memory.shard(unit.extent());
         let is_withdrawn = shard.protocol.withdrawn(unit.extent()).contains(unit.slot());
         let is_private = shard.holdings(unit.extent()).writable.contains(unit.slot());
-        let was_swept = shard.policy.splitting.was_swept(word.page(), link.now());
         drop(shard);
         let is_chosen = match mode {
             _ if is_private && !is_withdrawn => false,
             Visiting::Random => rand::random(),
-            _ if was_swept => false,
             _ => self.is_worthwhile(&journey, rip, fault.access, is_withdrawn),
         };
         (is_chosen && is_known_plain(memory, word)).then_some(journey)
