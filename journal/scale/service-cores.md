@@ -10,13 +10,16 @@ The program is `workloads/paths/zipf.c`, which checks every access. Runs last 2 
 
 ## Where it stands
 
-Thousands of demand misses a second, counted as the benchmark does, with 1,024 threads and a million pages. Other work landed between the two commits, and the last two changes of the next table came later.
+Thousands of demand misses a second, counted as the benchmark does, with 1,024 threads and a million pages. Other work landed between these commits too.
 
-| | `adc0b390`, one run | `aa46bf6a`, three runs |
-|---|--:|--:|
-| 32 nodes of 1 core | 178 | 204, 216, 222 |
-| 8 of 4 | 92 | 110, 142, 132 |
-| 2 of 16 | 23 | 78, 52, 92 |
+| | `adc0b390`, one run | `aa46bf6a`, three runs | `3d00f966`, one run |
+|---|--:|--:|--:|
+| 32 nodes of 1 core | 178 | 204, 216, 222 | 205 |
+| 8 of 4 | 92 | 110, 142, 132 | 119 |
+| 2 of 16 | 23 | 78, 52, 92 | 52 |
+
+The last column adds the last two changes of the next table, and has visits on. Its slowest miss on 2 of 16 took 0.18 s, down from 1.2, but its rates are no better.
+On one machine, small variants of polling gave either 44,000 to 60,000 waits a second on 2 of 16, or about 110,000, with no pattern that we could explain.
 
 ## Each change
 
@@ -57,6 +60,9 @@ Real programs on four nodes of 8, with 32 threads. Seconds, one run each, all wi
 | `minimap2 -c`, 10 Mb | 8.7 | 16.2 | 13.7 | 13.5 |
 
 In profiles with 64 threads, a quarter to a third of all core time was idle, which no service core can cure.
+
+On inputs twice that size, at `3d00f966`, racon took 26.8 and 24.7 s against 49.7 natively on 8 cores: **1.9 and 2.0 times, where the aim is 2.4**. minimap2 took 32.9 and 33.1 s against 57.2:
+**1.7 times, where the aim is 2.3**. The two native runs were made side by side, once, with 8 threads, which may flatter us. `659e4096` had 1.8 and 1.5 on another machine.
 
 ## The floor is the shootdown
 
