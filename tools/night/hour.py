@@ -67,6 +67,6 @@ def hour() -> None:
     native = natively(int(sample * setting("minutes", 60) * 60 / natively(sample)))
     say(f"seed {seed}; natively it takes {native:.0f} s")
     calm = spread("calm.fa", 0)
-    stormy, count = spread("stormy.fa", faults := int(calm / period)), len(job.members())
+    stormy, count = spread("stormy.fa", faults := max(1, int(calm / period))), len(job.members())
     text = f"the native answer after {faults} faults, in {stormy:.0f} s against {calm:.0f}: {calm / stormy:.0%} of its pace, ending on {count} nodes"
     leave(int(calm / stormy < 0.8 or count < len(job.nodes)), text)

@@ -14,7 +14,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
 from typing import Any
 
 # Longer than any limit of the judge's.
-PATIENCE_S = 200
+PATIENCE_S = 340
 # Failures of one node that are closer together count as one.
 INCIDENT_S = 12
 
@@ -224,9 +224,9 @@ class Unattended:
             time.sleep(0.09)
             signal_each(self.pids[1:], SIGCONT)
             time.sleep(0.01)
-        state = self.fresh_state() and self.ensure(steps=2) or self.ensure(steps=2)
-        if self.node not in self.members(state):
-            # It rests for minutes, so the trial goes on without it.
-            self.log("drained-slow", name=f"n{self.node.number}" if self.mode == "batch" else self.node.ip)
-            self.size = min(self.size, len(self.nodes) - 1, len(self.before["nodes"]) - (self.mode != "hosts"))
+        # The job may decide just after that.
+        time.sleep(15)
+        if self.node not in self.members(self.fresh_state() and self.ensure(steps=2) or self.ensure(steps=2)):
+            name = f"n{self.node.number}" if self.mode == "batch" else self.node.ip
+            self.time_until("drained-slow", lambda state: len(state["nodes"]) >= self.size, name=name)
             self.failures[self.node] += 2
