@@ -68,3 +68,8 @@ They shared one overloaded core, and were 9 to 18 ms late. Some of those jobs di
 
 The guest sleeps, so it loses nothing with a node. One that computes would keep three quarters of its pace on three nodes of four.
 A CPU that only has a slow clock answers on time, and is not found. A node whose memory the heap needs is named, and keeps its threads.
+
+## A share of the hour
+
+The whole hour has not been run. `hour minutes=1 period=100` ran once, with 32 nodes on three cores. After a reboot and a pause it gave the native answer on all 32 nodes, in 308 s against 212: 69% of its pace, where 80% is wanted.
+The reboot came before the first checkpoint, and cost 60 s by itself. From there it took 250 s, with the pause, two returns and a checkpoint every few seconds. Without faults it took three times as long as natively, which was not looked into.
