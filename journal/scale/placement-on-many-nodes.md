@@ -67,6 +67,9 @@ The scan takes 4.2 times as long as with no limit, from 39; the target was 3. Wh
 
 **A wrong guess:** that one tick of traffic shows a stream. Read-ahead from a third node sent the thread there, its return looked like a bounce, and it was left alone for the rest of the pass: 0.6 and 1.0 s for the scan.
 
+**Another:** that a thread which is alone for a moment is a lone thread. On 32 machines, minimap2's heap reached 23 of node 0's 27 GiB. The stage that appends to its index was sent to an empty node,
+missed its pages there, and was gathered, 20 times in 90 s. Now a thread must have filled a quarter of the node by itself, and node 0 must be about to evict. The table is from before that.
+
 ## Not done
 
 Eviction still has one thread. A node above three quarters still guesses less, whatever room the cluster has. Placement does not weigh nodes by their speed.

@@ -192,7 +192,8 @@ impl Controller {
     }
 
     fn decide(&mut self, now: &Reading, room: Room) -> Option<(usize, String)> {
-        if self.phases.is_empty() && now.has_threads_away && self.width == 1 {
+        let is_fresh = self.phases.is_empty() && !self.was_just_gathered;
+        if is_fresh && now.has_threads_away && self.width == 1 {
             self.phases.push(Phase::default());
             self.tried = Some(0);
             return Some((self.nodes.len(), "threads were restored there".into()));

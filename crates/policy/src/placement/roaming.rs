@@ -13,8 +13,11 @@ const STREAM_RATE: f64 = 50e6;
 const DOMINANT: f64 = 0.8;
 /// More than one miss fetches ahead.
 const STREAM_BYTES: f64 = 8e6;
+/// A thread leaves for room only once it has filled one part in this many of its node, alone and
+/// without a break. A stage of a pipeline does not, and would only have to fetch its pages after it.
+const FILLED_ALONE: u64 = 4;
 /// What a thread may fill before an order to move reaches it.
-const BRAKING_BYTES: u64 = 64 << 20;
+const BRAKING_BYTES: u64 = 128 << 20;
 /// Samples that come this soon after a move are partly from before it.
 const SETTLING: f64 = 0.03;
 /// A thread that turns back sooner than this, so many times in a row, needs two nodes at once.
@@ -36,6 +39,8 @@ pub struct Roamer {
     /// From which node, and how many bytes.
     streamed: (usize, f64),
     call_waits: f64,
+    /// Its node, and the least that the node has owned while it has been alone there.
+    base: Option<(usize, u64)>,
 }
 
 /// The node of the only thread that has work, if there is just one.
@@ -65,11 +70,15 @@ impl Roamer {
             self.regret();
             return Some(order(0));
         }
+        let owned = samples[here].owned_bytes;
+        let base = self.base.filter(|it| it.0 == here).map_or(owned, |it| it.1.min(owned));
+        self.base = Some((here, base));
+        let is_filler = owned - base > nodes[here].memory_bytes / FILLED_ALONE;
         let to = match source(here, samples, nodes) {
             Some(source) => self.follow(source, seconds * samples[source].send_rate)?,
             None => {
                 self.streamed.1 = 0.0;
-                roomier(here, samples, nodes)?
+                roomier(here, samples, nodes).filter(|_| is_filler)?
             }
         };
         let since = self.last.map_or(f64::INFINITY, |it| it.1);
@@ -84,6 +93,11 @@ impl Roamer {
         }
         (self.last, self.streamed.1) = (Some((order(to), 0.0)), 0.0);
         Some(order(to))
+    }
+
+    /// Several threads have work.
+    pub fn on_company(&mut self) {
+        (self.base, self.streamed.1) = (None, 0.0);
     }
 
     /// Returns the `source` once enough has come from it without a break.
@@ -111,7 +125,7 @@ fn source(here: usize, samples: &[Sample], nodes: &[Capacity]) -> Option<usize> 
     let rates = samples.iter().map(|it| it.send_rate).enumerate().filter(|it| it.0 != here);
     let (source, rate) = rates.clone().max_by(|a, b| a.1.total_cmp(&b.1))?;
     let is_stream = rate >= STREAM_RATE.max(DOMINANT * rates.map(|it| it.1).sum::<f64>());
-    (is_stream && samples[here].cold_waits > 0.0 && heap > marks(nodes[here]).low())
+    (is_stream && samples[here].cold_waits > 0.0 && heap > nodes[here].memory_bytes)
         .then_some(source)
 }
 
@@ -120,7 +134,7 @@ fn roomier(here: usize, samples: &[Sample], nodes: &[Capacity]) -> Option<usize>
     let room = |node: usize| marks(nodes[node]).tight().saturating_sub(samples[node].owned_bytes);
     let emptiest = (0..nodes.len()).rev().max_by_key(|&node| room(node))?;
     // A heap that fits the first node is best left whole.
-    let may_yet_fit = here == 0 && samples[0].owned_bytes + BRAKING_BYTES < marks(nodes[0]).low();
+    let may_yet_fit = here == 0 && samples[0].owned_bytes + BRAKING_BYTES < marks(nodes[0]).high();
     let is_filling = samples[here].is_growing && room(here) == 0 && !may_yet_fit;
     (is_filling && room(emptiest) > nodes[emptiest].memory_bytes / 8).then_some(emptiest)
 }

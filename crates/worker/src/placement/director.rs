@@ -92,6 +92,9 @@ impl Director {
         self.width = layout.as_ref().map_or(self.width, |layout| layout.width);
         self.place_directory(&reading.all);
         layout.into_iter().for_each(|it| self.announce(it));
+        if reading.all.busy > 1 {
+            self.roamer.on_company();
+        }
         let is_free = ordered.is_none() && matches!(self.policy, Policy::Measured(_));
         match lone_thread(&self.latest) {
             Some(_) if is_free && !is_new => self.roam(seconds),

@@ -31,12 +31,20 @@ fn destination(samples: &[Sample]) -> Option<usize> {
 
 #[test]
 fn it_leaves_a_node_that_it_is_filling_for_the_emptiest() {
-    let mut samples = thread_on(0, [80, 30, 10]);
-    assert_eq!(destination(&samples), None);
-    samples[0].is_growing = true;
-    assert_eq!(destination(&samples), Some(2));
-    samples[1].busy = 1;
-    assert_eq!(destination(&samples), None);
+    let fill = |company_at: u64| {
+        let mut roamer = Roamer::default();
+        (40..90).find_map(|megabytes| {
+            let mut samples = thread_on(0, [megabytes, 30, 10]);
+            samples[0].is_growing = true;
+            if megabytes == company_at {
+                roamer.on_company();
+            }
+            tick(&mut roamer, &samples).map(|to| (megabytes, to))
+        })
+    };
+    assert_eq!(fill(0), Some((75, 2)));
+    assert_eq!(fill(70), None, "it is a stage of a pipeline");
+    assert_eq!(destination(&thread_on(0, [80, 30, 10])), None);
 }
 
 #[test]
