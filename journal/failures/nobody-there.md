@@ -14,7 +14,7 @@ All figures are from `scripts/campaign-night` or its forerunner: four to eight m
 | The launcher's machine is lost | Stays halted | Runs again in 36 to 38 s, or 58 s under Slurm | The deputy |
 | A worker is killed every 25 s | 24 to 27% of the work kept | 80% | The interval |
 | Two machines flap, four times each | 8 rollbacks, 76 to 84% of the pace | 6, and 93 to 95% | Rests |
-| One worker of four runs a tenth of the time | 13% of the pace | 89 to 106%, from 28 s after it began | Echoes |
+| One worker of four runs a tenth of the time | 13% of the pace | 89 to 106% | Echoes |
 | One link loses 5% of its packets | 27 to 31% | 96 to 107% | Echoes |
 
 The floor for the first two is the outage itself.
@@ -53,6 +53,8 @@ A store that has been dismissed in the same epoch must not be borrowed, since th
 A deputy that nobody knows of is a danger: the user gives the command again, the shell empties the output, and the command is refused while the job writes on into the hole. So a deputy gives way, and the restore brings the output back.
 For the same reason there is none for piped output, which would be released with no reader. Nor is there one before the first checkpoint, when nothing holds the job to the inputs that it began with.
 
+It first knew the job's output by its inode. But a takeover may put a new file there, so the loss of a second launcher's machine ended the job. The unattended promise check found that. It now knows the file's directory.
+
 It could use the daemons that are already running, and so need no ssh between the nodes. That was not tried.
 
 ## The interval
@@ -65,6 +67,9 @@ A node's share of the CPU does not show a bad link, and at a barrier all nodes l
 
 The first rule drained any node that was five times as late as the others for 30 s, and kept it out unless the job became slower. With eleven scenarios on three cores, it drained six nodes that nobody had touched.
 They shared one overloaded core, and were 9 to 18 ms late. Some of those jobs did become quicker, but one did not. Now the job must also have lost 30% of its pace, or the node is watched for longer, and it is taken back unless the job gains 20%.
+
+On 32 virtual machines that rule still drained two sound nodes from a gathered job, each at a cost of over 20 s. They held no thread, and answered in 22 and 45 ms because they were idle. The program's own phases passed for the loss of pace, and for the gain.
+So a node must also run threads and move pages, and be late for a minute. Pace is only weak evidence.
 
 The guest sleeps, so it loses nothing with a node. One that computes would keep three quarters of its pace on three nodes of four.
 A CPU that only has a slow clock answers on time, and is not found. A node whose memory the heap needs is named, and keeps its threads.

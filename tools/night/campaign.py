@@ -35,6 +35,7 @@ CAMPAIGN = {
     "spot-warning": EVERYWHERE,
     "spot-warning nodes=8 which=4,5,6,7": "store",
     "launcher-lost": f"{EVERYWHERE},store",
+    "launcher-lost twice=1": "standing,ssh",
     "launcher-lost again=1": "standing,ssh",
     "spare-and-join": f"{EVERYWHERE},store",
     "slow-node": EVERYWHERE,

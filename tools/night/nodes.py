@@ -144,7 +144,7 @@ def spot_warning() -> None:
 
 def launcher_lost() -> None:
     """The launching machine is lost. It goes on by itself within 90 s, and leaves no allocation behind.
-    With again=1 that machine comes back, and the user gives the same command, which empties the output."""
+    With twice=1 so is its successor's. With again=1 the first machine comes back, and the user gives the same command, which empties the output."""
     job = Job().start()
     job.checkpoint()
     job.run_for(5)
@@ -152,6 +152,9 @@ def launcher_lost() -> None:
     job.front.power_off()
     goes_on = job.goes_on(90)
     text = f"it stood still for {job.longest_stall(began):.0f} s"
+    if setting("twice", 0):
+        next(it for it in job.nodes if job.note()["launcher_pid"] in it.pids()).power_off()
+        goes_on &= job.goes_on(120)
     if setting("again", 0):
         job.front.boot()
         job.launch(*job.run)

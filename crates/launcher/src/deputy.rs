@@ -9,7 +9,7 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -61,13 +61,13 @@ pub struct Succession {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Place {
     path: OsString,
-    /// `None` for a device.
+    /// That of its directory if it is a file, since a takeover may replace that. `None` for a device.
     identity: Option<(u64, Option<SystemTime>)>,
 }
 
 impl Place {
     fn at(path: PathBuf) -> io::Result<Place> {
-        let status = fs::metadata(&path)?;
+        let status = fs::metadata(path.parent().filter(|_| path.is_file()).unwrap_or(&path))?;
         let identity =
             (!status.file_type().is_char_device()).then(|| (status.ino(), status.created().ok()));
         Ok(Place { path: path.into(), identity })
@@ -157,9 +157,11 @@ impl Succession {
                 _ if version != first_version => break,
                 _ if since.elapsed() < record.recipe.limits.patience + STILLNESS + turn => {}
                 // Only a checkpoint holds a job to the inputs that it began with.
-                _ if record.standing.saved.is_none() => return Verdict::CannotGoOn,
+                _ if record.standing.saved.is_none() => {
+                    return Verdict::Unfit("the job has no checkpoint");
+                }
                 _ if !self.output.iter().chain([&self.working_directory]).all(Place::is_here) => {
-                    return Verdict::CannotGoOn;
+                    return Verdict::Unfit("it lacks the working directory or the output");
                 }
                 _ => return Verdict::Deserted { key: record.recipe.key },
             }
@@ -167,15 +169,19 @@ impl Succession {
         Verdict::Attended
     }
 
-    fn command(&self, key: Option<&Path>) -> io::Result<Command> {
+    fn log(&self) -> io::Result<File> {
         let log = Path::new(&self.job_dir).join(LOG);
         ours::check_owner(&log)?;
-        let log = File::options()
+        File::options()
             .append(true)
             .create(true)
             .mode(0o600)
             .custom_flags(libc::O_NOFOLLOW)
-            .open(log)?;
+            .open(log)
+    }
+
+    fn command(&self, key: Option<&Path>) -> io::Result<Command> {
+        let log = self.log()?;
         let output = self
             .output
             .as_ref()
@@ -199,6 +205,8 @@ enum Verdict {
     /// Some launcher has the job.
     Attended,
     CannotGoOn,
+    /// It is deserted, and this is why it stays so.
+    Unfit(&'static str),
     Deserted {
         key: Option<OsString>,
     },
@@ -219,6 +227,12 @@ pub fn serve_deputy(succession: &str, own_key: Option<&Path>) -> Result<()> {
     match succession.judge() {
         Verdict::Attended => {}
         Verdict::CannotGoOn => end_allocation(),
+        Verdict::Unfit(why) => {
+            let line = format!("tessellate: {} cannot take the job over: {why}\n", host_name());
+            let told = succession.log().and_then(|mut log| log.write_all(line.as_bytes()));
+            end_allocation();
+            told?;
+        }
         Verdict::Deserted { key } => {
             let key = own_key.filter(|_| key.is_some_and(|it| File::open(it).is_err()));
             let failure = succession.command(key).map_or_else(|it| it, |mut it| it.exec());

@@ -15,9 +15,9 @@ const LONGEST_ECHO: Duration = Duration::from_millis(250);
 const ASKED_AT_ONCE: usize = 32;
 const WINDOW: Duration = Duration::from_secs(10);
 /// A node must be late in so many windows, with hardly a break, if the job has slowed down since.
-const WINDOWS_AFTER_SLOWING: u32 = 3;
+const WINDOWS_AFTER_SLOWING: u32 = 6;
 /// The same, if it has been late all along.
-const WINDOWS_FROM_THE_START: u32 = 6;
+const WINDOWS_FROM_THE_START: u32 = 12;
 /// The same, if the job has kept its pace. It may have come to a phase in which it could be quicker.
 const WINDOWS_AT_FULL_PACE: u32 = 60;
 /// The job has slowed down if it has less of its pace than this.
@@ -32,6 +32,8 @@ const BUSY: f64 = 0.5;
 const UNHINDERED: f64 = 0.8;
 /// So many pages a second may fill a link, if that is twice as many as the others move.
 const HEAVY_TRAFFIC: f64 = 1000.0;
+/// A node that moves fewer pages a second than this is in nobody's way.
+const LEAST_TRAFFIC: f64 = 2.0;
 
 /// One node's, since its epoch began.
 #[derive(Clone, Copy, Default)]
@@ -133,7 +135,10 @@ impl Gauge {
                 Duration::from_secs_f64(median(others().map(|it| it.lateness.as_secs_f64())));
             let is_loaded = own.busy > BUSY
                 || own.traffic > HEAVY_TRAFFIC.max(2.0 * median(others().map(|it| it.traffic)));
+            // An idle virtual machine is often slow to wake, and nobody is waiting for it.
+            let takes_part = now[index].has_threads && own.traffic > LEAST_TRAFFIC;
             let is_late = own.lateness > LATE.max(usual * TIMES_THE_OTHERS)
+                && takes_part
                 && !is_loaded
                 && others().next().is_some()
                 && median(others().map(|it| it.busy)) < UNHINDERED;
@@ -201,14 +206,15 @@ mod tests {
     #[test]
     fn a_late_node_is_found_slow_soonest_if_the_job_has_slowed_down() {
         let after = |first| found(&[&[first][..], &[(LAGGING, WAITING); 70]].concat());
-        assert_eq!(after((WORKING, WORKING)), Some(3));
-        assert_eq!(after((LAGGING, WAITING)), Some(5));
+        assert_eq!(after((WORKING, WORKING)), Some(6));
+        assert_eq!(after((LAGGING, WAITING)), Some(11));
         assert_eq!(after((WAITING, WAITING)), Some(60));
         assert_eq!(found(&[(WORKING, WORKING), (LAGGING, WAITING)].repeat(50)), None);
     }
 
     #[test]
-    fn no_node_is_slow_for_being_busy_or_for_being_like_the_others() {
+    fn no_node_is_slow_for_being_busy_or_idle_or_like_the_others() {
+        assert_eq!(found(&[((40, 0, 0), WAITING); 99]), None);
         assert_eq!(found(&[((40, 95, 2000), WAITING); 99]), None);
         assert_eq!(found(&[((40, 10, 9000), WAITING); 99]), None);
         assert_eq!(found(&[(LAGGING, (20, 10, 2000)); 99]), None);
