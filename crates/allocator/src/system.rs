@@ -109,6 +109,8 @@ pub struct Situation {
     pub node_pages: usize,
 }
 
+/// Inlined, its mask would add 8 KiB to the frame of every slow path.
+#[inline(never)]
 pub fn count_cpus() -> usize {
     let mut mask = [0u64; 1024];
     let arguments = [0, size_of_val(&mask), mask.as_mut_ptr() as usize, 0];

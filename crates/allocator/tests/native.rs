@@ -38,6 +38,11 @@ fn thousands_of_threads_and_240_gb_fit() {
 }
 
 #[test]
+fn the_smallest_stack_is_enough() {
+    peak_mib("smallest_stack", true);
+}
+
+#[test]
 fn a_remote_free_touches_nothing_of_the_owners() {
     peak_mib("remote_frees", true);
 }

@@ -257,6 +257,20 @@ static void double_free(void) {
     free(block), free(block);
 }
 
+static void *allocate_when_deep(void *unused) {
+    volatile char used[4096];
+    used[0] = 1;
+    free(realloc(malloc(used[0]), MIB));
+    return unused;
+}
+
+static void smallest_stack(void) {
+    pthread_attr_t smallest;
+    pthread_t thread;
+    CHECK(!pthread_attr_init(&smallest) && !pthread_attr_setstacksize(&smallest, 16 << 10));
+    CHECK(!pthread_create(&thread, &smallest, allocate_when_deep, NULL) && !pthread_join(thread, NULL));
+}
+
 int main(int argc, char **argv) {
 #define PATTERN(name) if (argc > 1 && !strcmp(argv[1], #name)) name(), argc = 0
     PATTERN(trading);
@@ -273,6 +287,7 @@ int main(int argc, char **argv) {
     PATTERN(successive_threads);
     PATTERN(sifting);
     PATTERN(phases);
+    PATTERN(smallest_stack);
     PATTERN(double_free);
     struct rusage usage;
     CHECK(!argc && !getrusage(RUSAGE_SELF, &usage));
