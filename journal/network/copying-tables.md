@@ -31,8 +31,23 @@ A small table misses the aim of 1.5. Some nodes start fetching whole extents bef
 minimap2's overlaps of 120 Mbases, with 64 threads on four nodes of one core, 1.5 ms apart, took 36 and 43 s with the native answer (17 s natively on the four cores).
 With the copier turned off in the same build it was stopped after 60 s.
 
+## On a quiet host of 32 cores
+
+`b68afa00` and `7403bdcd` ran in turn, three times each. They differ by other work too, such as service cores.
+
+| Median (range) | Before | After |
+|---|--:|--:|
+| 32 nodes read 1.07 GB at random, at 200 MB/s and 1.4 ms; s. One copy takes 5.4 | 18.1 (17.7-21.8) | 7.7 (7.3-8.3) |
+| Two nodes of 8 cores: copying a region, GB/s | 1.31 (1.31-1.36) | 2.85 (2.85-3.94) |
+| Reading it at random until it is all here | 1.03 (1.01-1.05) | 3.15 (2.56-3.31) |
+| Slices of 12 KiB | 0.37 (0.32-0.43) | 0.44 (0.42-0.46) |
+| First touches | 6.8 (6.4-6.8) | 10.0 (8.6-10.4) |
+
 ## Wrong guesses
 
+- **That more connections can do no harm.** Behind a rate limiter with a queue of 256 KB, they overflowed it, and one that had lost all its packets waited 200 ms for a timer. Swapping 134 MB each way took
+  4.4 to 5.3 s, against 0.7 to 0.8 on one connection. A node that finds a connection in that state now uses one for each peer, for 30 s: 0.7 to 1.0 s in five runs, and 1.7 in a sixth.
+  Losses in a switch do not bring that about.
 - **Installing before sending.** The bulk queue always had. In a chain, a node that was short of CPU then passed nothing on until its own copy was done. A slow link hid that.
   With 16 nodes on four cores and no limit on the link, 537 MB took 16.4 s before, 12.7 s chained, and 9.7 s once the queue kept the order of arrival (two runs each).
 - **That a shuffle would count as a scan.** Slices under a page do not, and the stand-in's runs were copied whole. A shuffle's misses come back to the same few extents

@@ -69,6 +69,21 @@ pub fn new(family: c_int, kind: c_int, protocol: c_int) -> io::Result<OwnedFd> {
     Ok(unsafe { OwnedFd::from_raw_fd(checked(socket(family, kind | SOCK_CLOEXEC, protocol))?) })
 }
 
+/// Whether a TCP connection has for some time sent nothing, though it has bytes to send, none in
+/// flight, and room at its peer. Then this machine's own queue has dropped them, and it waits for a timer.
+pub fn is_shut_out(fd: BorrowedFd) -> bool {
+    // Places of `tcpi_unacked`, `_last_data_sent`, `_notsent_bytes` and `_snd_wnd`, some of which `libc` lacks.
+    const FIELDS: [usize; 4] = [6, 11, 36, 57];
+    let mut info = [0_u32; 58];
+    let mut len = size_of_val(&info) as socklen_t;
+    // SAFETY: the buffer is as long as we say. A failure leaves it zeroes.
+    unsafe {
+        getsockopt(fd.as_raw_fd(), IPPROTO_TCP, TCP_INFO, info.as_mut_ptr().cast(), &mut len)
+    };
+    let [in_flight, idle_ms, unsent, room] = FIELDS.map(|place| info[place]);
+    in_flight == 0 && idle_ms >= 8 && unsent > 0 && room >= unsent.min(1 << 16)
+}
+
 pub fn bind(fd: BorrowedFd, address: &[u8]) -> io::Result<()> {
     let len = address.len() as socklen_t;
     // SAFETY: the kernel only reads that many bytes.

@@ -1,5 +1,8 @@
 //! The lanes between two processes, and which of them a bulk message takes.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tessellate_types::NodeId;
 
@@ -8,6 +11,9 @@ use super::{Mesh, Route};
 const EXTRA_LANES: u8 = 7;
 /// With this much on its way on each of a peer's bulk lanes, another is opened.
 const BUSY_BYTES: u64 = 768 << 10;
+/// Connections that overflow this machine's queue shut each other out for 200 ms at a time. The link is
+/// full then, so one for each peer has to do for this long.
+const NARROWING: Duration = Duration::from_secs(30);
 
 /// Messages keep their order within a lane. Lanes share no connection, so bulk traffic never queues
 /// ahead of a fault.
@@ -47,6 +53,9 @@ impl Mesh {
     /// For a message that others may overtake. If all that are open are busy, this has another
     /// dialled, up to `most`. No message waits for that.
     pub fn freest_bulk_lane(&self, peer: NodeId, most: usize) -> Lane {
+        if self.now().0 < self.0.narrowed_until.load(Relaxed) {
+            return Lane::Bulk;
+        }
         let share = usize::from(self.limits().connections / self.nodes());
         let (mut freest, mut unopened) = ((u64::MAX, Lane::Bulk), None);
         for lane in Lane::every().take(share).skip(1).take(most) {
@@ -54,6 +63,9 @@ impl Mesh {
             // If it is locked, another core is writing to it.
             match self.0.channel(route).outbox.try_lock() {
                 Ok(outbox) if !outbox.is_connected() => unopened = unopened.or(Some(route)),
+                Ok(outbox) if outbox.is_shut_out() => {
+                    self.0.narrowed_until.store((self.now() + NARROWING).0, Relaxed);
+                }
                 Ok(outbox) if outbox.charged() < freest.0 => freest = (outbox.charged(), lane),
                 _ => {}
             }

@@ -29,7 +29,7 @@ mod slow_link;
 mod stream;
 mod upkeep;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -105,6 +105,8 @@ struct Shared {
     /// The channels that upkeep has yet to hear of.
     newly_used: Mutex<Vec<usize>>,
     credits: Arc<Credits>,
+    /// Until this job time, each peer gets only one bulk lane.
+    narrowed_until: AtomicU64,
     packers: Packers,
     /// From when it starts until it is closed.
     pollers: Mutex<Option<Pollers>>,

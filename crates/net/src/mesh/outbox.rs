@@ -1,6 +1,7 @@
 //! The sending half of a route, and the connection that it has for now.
 
 use std::net::{Shutdown, TcpStream};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -94,6 +95,11 @@ impl Outbox {
     /// How many bytes of a bulk lane have yet to be acknowledged.
     pub fn charged(&self) -> u64 {
         self.charged
+    }
+
+    pub fn is_shut_out(&self) -> bool {
+        let connection = self.connection.as_ref().filter(|_| self.charged > 0);
+        connection.is_some_and(|it| tessellate_sys::socket::is_shut_out(it.socket.as_fd()))
     }
 
     pub fn is_waiting(&self, tally: &Tally) -> bool {

@@ -52,6 +52,7 @@ impl Shared {
             channels,
             newly_used: Mutex::default(),
             credits,
+            narrowed_until: 0.into(),
             packers: Packers::default(),
             pollers: Mutex::default(),
             closed: AtomicBool::new(false),
