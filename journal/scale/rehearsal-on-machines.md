@@ -31,3 +31,7 @@ At `012e708a` and `5e47d87e`, with the first visits turned on, and before the ne
 | minimap2, default placement, stopped at 330 s | Gathered, its index took 146 s to collect (95 natively), and over 170 s to sort (9.5). 976 threads slept on our allocator's locks |
 
 **A wrong guess:** that those locks were the cause. On one host without checkpoints, a smaller sort took only 1.7 times as long as natively. A checkpoint of that one node's 15 GB had begun just then, and had not committed two minutes later.
+
+## The second try
+
+**The question.** With default options, and with visits, the new placement, chained copies and the new checkpoints: do those causes go, and what comes next?
