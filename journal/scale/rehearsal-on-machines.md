@@ -35,3 +35,26 @@ At `012e708a` and `5e47d87e`, with the first visits turned on, and before the ne
 ## The second try
 
 **The question.** With default options, and with visits, the new placement, chained copies and the new checkpoints: do those causes go, and what comes next?
+
+At `bd234b66`, on new machines 1.5 to 1.9 ms apart, with 130 to 150 MB/s for a connection. `larkspur` took 97 s, which is 20x, with 212 cores busy in `correct`.
+The stand-in that writes took 232 s, which is 7.0x. Both gave the native answer.
+
+| Phase | Time, s | Natively | Busy cores | Moved, GB | What held it |
+|---|--:|--:|--:|--:|---|
+| start, load, partition | 11 | 14 | | 5 | |
+| graph | 38 | 10 | 0.7 | 97 | A shuffle of 17 million slices of 900 bytes, each of which moves a page |
+| correct | 113 | 1,590 | 148 | 59 | No longer a lock. Placement gathered just as the shuffle ended, and spread again 17 s later |
+| partition and graph again | 34 | 10 | 1 | 93 | The shuffle |
+| contigs, and the end | 36 | 4.5 | 1.4 | 57 | The graph was copied to every node for 4 s of work, and then the job was gathered |
+
+**Visits made the shuffle move more: 97 GB, against 37.** Our explanation, by arithmetic and not by a trace: while the queue's lock toured, a node's threads took neighbouring partitions, whose slices share pages. Visits interleave the nodes.
+
+Two runs were stopped, and each showed faults that one host had not:
+
+- **racon** had done a tenth of `align` after 220 s. Some 600 threads slept on the lock of the main thread's heap in our allocator. Its inbox was full, so each thread that freed a block did the owner's work, a miss at a time.
+- **minimap2**, at `53c73d85`, was still building its index after 270 s. Two idle nodes answered 22 and 45 ms late, and were drained as slow, which stopped the job for 20 s each time.
+  The new rule for a lone thread then sent one stage to an empty node, though the heap fitted, and the layout changed 20 times in 90 s.
+
+## The third try
+
+**The question.** Are those faults gone, and what do all five programs reach? Then: does a checkpoint of 240 GB commit, and how near to what the links and disks allow?
