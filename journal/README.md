@@ -37,6 +37,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [reconnection](network/reconnection.md): a broken connection as a delay, and not a rollback
 - [launcher-and-daemon](network/launcher-and-daemon.md): one port, no strays, and one line that names the cause
 - [the-bulk-path](network/the-bulk-path.md): one way to pace bulk bytes, and saving apart from the worker
+- [copying tables](network/copying-tables.md): finding a read-only table from its misses, chains, and more connections
 
 ## Surviving failures
 
@@ -55,6 +56,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [same-command](failures/same-command.md): what a repeated command is held to
 - [failed-disks](failures/failed-disks.md): leaving out a dead, stuck or slow store
 - [upgrades](failures/upgrades.md): reading old formats by their recorded schemas
+- [nobody there](failures/nobody-there.md): waiting, taking machines back, warnings, the default standby and slow nodes
 
 ## Speed on one node
 
@@ -95,6 +97,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [hand-overs](several-nodes/hand-overs.md): a core at once for a mutex's next thread, and its pages and file with it
 - [interpreter](several-nodes/interpreter.md): letting the CPU do the arithmetic, and a loss that was not its own
 - [lent lines](several-nodes/lent-lines.md): the prototype with 8 and 16 cores in a node
+- [teams](several-nodes/teams.md): making and joining them, lulls for a thread that hands out tasks, and the allocator's inbox
 
 ## Scale
 
@@ -116,6 +119,8 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [main-job-in-miniature](scale/main-job-in-miniature.md): 1,024 threads on slow links and disks, through the loss of a node
 - [rehearsal](scale/rehearsal.md): four programs by phase, and what holds each back on 32 nodes
 - [rehearsal on machines](scale/rehearsal-on-machines.md): what limits each program on 32 of them
+- [service cores](scale/service-cores.md): polling against signals, and shared shootdowns
+- [placement on many nodes](scale/placement-on-many-nodes.md): first copies as an investment, teams placed at birth, and lone threads
 
 ## Operating it
 
