@@ -31,6 +31,8 @@ const SHORTEST_BAN: u32 = 64;
 const LONGEST_BAN: Duration = Duration::from_secs(4);
 /// A node is one of a page's crowd for one or two of these after its last visit.
 const CROWD_PERIOD: Duration = Duration::from_secs(1);
+/// In one period. Fewer cost less than a split would.
+const MANY_BYSTANDERS: u8 = 6;
 /// Until a page has had so many visits, one node's threads may only have come first.
 const FIRST_VISITS: u8 = 64;
 
@@ -251,6 +253,8 @@ struct Crowd {
     nodes: [u64; 2],
     period_began: JobTime,
     visits: u8,
+    /// In this period.
+    bystanders: u8,
     /// Of whether its sections can be finished here.
     doubt: u8,
     /// A bit for each word that a section has stored to.
@@ -264,7 +268,7 @@ impl Crowds {
         let age = now.since(crowd.period_began);
         if age >= CROWD_PERIOD {
             let last = if age < 2 * CROWD_PERIOD { crowd.nodes[0] } else { 0 };
-            (crowd.nodes, crowd.period_began) = ([0, last], now);
+            (crowd.nodes, crowd.period_began, crowd.bystanders) = ([0, last], now, 0);
         }
         crowd.nodes[0] |= 1 << (from.0 % 64);
         crowd.visits = crowd.visits.saturating_add(1);
@@ -290,8 +294,11 @@ impl Crowds {
         span.parts().for_each(|(at, words)| guarded[at.0 as usize % guarded.len()] |= words.0);
     }
 
-    pub fn has_sections(&self, page: Page) -> bool {
-        self.0.get(&page).is_some_and(|it| it.guarded.iter().any(|&words| words != 0))
+    /// A visit was for a word beside the page's locks. Returns whether that is worth a split.
+    pub fn on_bystander(&mut self, page: Page) -> bool {
+        let crowd = self.crowd(page);
+        crowd.bystanders = crowd.bystanders.saturating_add(1);
+        crowd.bystanders >= MANY_BYSTANDERS && crowd.guarded.iter().any(|&words| words != 0)
     }
 
     /// Whether many sections have left the word alone.

@@ -23,11 +23,10 @@ impl Patch {
     }
 
     pub(crate) fn of_lines(new: &[u8], differs: impl Fn(usize, &[u8; LINE]) -> bool) -> Patch {
-        let (mut lines, mut bytes) = (0, Vec::new());
-        for (n, line) in new.as_chunks().0.iter().enumerate().filter(|(n, it)| differs(*n, it)) {
-            lines |= 1 << n;
-            bytes.extend_from_slice(line);
-        }
+        let all = || new.as_chunks().0.iter().enumerate();
+        let lines = all().fold(0, |lines, (n, line)| lines | u64::from(differs(n, line)) << n);
+        let mut bytes = Vec::with_capacity(lines.count_ones() as usize * LINE);
+        all().filter(|(n, _)| lines >> n & 1 == 1).for_each(|(_, it)| bytes.extend_from_slice(it));
         Patch { lines, bytes: bytes.into() }
     }
 

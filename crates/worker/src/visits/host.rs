@@ -163,7 +163,7 @@ fn conclude(
     // One node that fetched the page would undo the visits of all the others.
     let is_dense = is_dense && !crowds.mostly_finish(visit.terms.word.page());
     let is_bystander = !has_locked && crowds.is_bystander(visit.terms.word);
-    if is_bystander && crowd > 1 && crowds.has_sections(visit.terms.word.page()) {
+    if is_bystander && crowd > 1 && crowds.on_bystander(visit.terms.word.page()) {
         splitter.on_bystander(visit.terms.word.page());
     }
     Homecoming { visitor, stored, crowd, is_bystander, is_dense, lacked }
