@@ -26,6 +26,7 @@ workers=($(status "*(it['pids'][-1] for it in s['nodes'])"))
 touch "$dir/trace"
 strace -f -y -o "$dir/trace" -e signal=none -e trace=$calls -e inject=$calls:delay_exit=20ms "${daemons[@]/#/-p}" "${workers[@]/#/-p}" 2>"$dir/strace" & tracer=$!
 within 10 eval '[ "$(grep -c "attached with" "$dir/strace")" -ge 8 ]' || unsure "cannot trace the nodes"
+asked_at=$(sed -n 's/^step //p' "$dir/err" | tail -n 1)
 checkpoint >"$dir/said" & order=$!
 read -r call < <(tail -n +1 -f --pid=$order -s 0.05 "$dir/trace" | grep --line-buffered "$dir/s[0-3]" | sed -un "${CALL:-12}{p;q}")
 echo "after ${call:-the last call}"
@@ -44,7 +45,9 @@ if [ "${FAULT:-power}" = power ]; then
     [ $n = "$victim" ] || { plug_in $n; start_daemon $n; }
   done
   launch resume "$dir/job" || fails "it did not go on after the power cut"
-  grep -q committed "$dir/said" && ! grep -q 'checkpoint 2' "$dir/err" && fails "it went back past a confirmed checkpoint"
+  back_at=$(sed -n 's/^step //p' "$dir/err" | head -n 1)
+  echo "asked at step $asked_at, and back at step $back_at: $(cat "$dir/said")"
+  ! grep -q committed "$dir/said" || [ "$back_at" -gt "$asked_at" ] || fails "it went back past a confirmed checkpoint"
 else
   ends 90 $order || fails "the checkpoint was never answered"
   within 60 checkpoint || fails "no later checkpoint was committed"
