@@ -13,8 +13,6 @@ use tessellate_checkpoint::Saving;
 use tessellate_sys::Window;
 use tessellate_types::{Extent, Page, PageSet};
 
-use super::Memory;
-
 /// Who is taking some steps, as far as their copies are concerned.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Stepper {
@@ -86,16 +84,5 @@ impl Copies {
             (Stepper::Handler, Some(end)) => _ = self.last_of_handler.fetch_max(end, Relaxed),
             _ => *by = Stepper::ThreadThatCopied,
         }
-    }
-}
-
-impl Memory {
-    /// For the threads that save a checkpoint, which make room and so never wait for it.
-    pub fn preserve(&'static self, extents: &[Extent]) {
-        self.act(Stepper::Saver, |actions| {
-            for &extent in extents {
-                self.shard(extent).step(actions, |shard, host| shard.preserve(host, extent));
-            }
-        });
     }
 }

@@ -179,6 +179,15 @@ impl Memory {
         self.enter(extent, |pager, cx| pager.step(cx, step))
     }
 
+    /// For the threads that save a checkpoint, which make room and so never wait for it.
+    pub fn preserve(&'static self, extents: &[Extent]) {
+        self.act(Stepper::Saver, |actions| {
+            for &extent in extents {
+                self.shard(extent).step(actions, |shard, host| shard.preserve(host, extent));
+            }
+        });
+    }
+
     /// Starts to fetch pages that nobody waits for yet. Returns those that it asked for.
     pub fn prefetch(&'static self, extent: Extent, goal: Goal, pages: PageSet) -> PageSet {
         self.with_actions(|actions| self.prefetch_with(actions, extent, goal, pages))
