@@ -43,18 +43,18 @@ What is left there is mostly the splitting and joining of the team's barrier pag
 racon has a queue for each worker, and an idle worker tries the lock of every queue. The producer writes to about twelve pages for a task, and the worker that it wakes takes them away.
 So it makes 50 tasks a second, the workers stay idle, and their searches slow it further. Natively it fills all queues before the first worker looks.
 
-| `racon -t 256` on 400 kb, eight nodes 2 ms apart | To hand out 1,200 alignments |
+| `racon -t 256` on 400 kb, eight nodes 2 ms apart | Until its alignments are done |
 |---|--:|
 | Before, with or without split pages | over 23 s |
-| The producer's pages stay on its node for a burst (commit "Keep a producer's pages on its node for a burst") | 12 to 13 s |
-| That, and it asks for whole pages and extents | 10 s |
-| **A lull:** other threads stop at their next fault or wake-up | about 0.3 s |
+| The producer's pages stay on its node for a burst (commit "Keep a producer's pages on its node for a burst") | over 12 s |
+| That, and it asks for whole pages and extents | 10.6 s |
+| **A lull:** other threads stop at their next fault or wake-up | 6.7 s |
 
-Holding pages failed because workers still split the pages that the producer had yet to reach, and took its core.
+In a lull, the first 1,200 tasks were handed out in about 0.3 s. Holding pages failed because workers still split the pages that the producer had yet to reach, and took its core.
 The `queue` idiom went from 0.33 to 1.1 tasks a round trip on 8 nodes. On 32, with visits, it makes 18.
 A split page that a thread sweeps through, record by record, is now joined and stays whole for 20 s.
 
-**racon is still slow.** With 128 threads that input takes 18 s without visits and 23 s with them, and about 5 s natively.
+**racon is still slow.** With 128 threads that input takes 18 s without visits and 23 s with them. We estimate 5 s natively.
 
 - Idle workers still search every queue. Having them fetch those pages, and not visit, gave 19.7 s against 20.9, and took `queue` from 18 to 7.
   That is the reverted commit "Fetch a page of locks that a thread tries in turn".
@@ -70,3 +70,11 @@ A stage of a pipeline now takes the heap of an earlier stage, and may keep a 64t
 A prototype that kept up to a 16th took hifiasm's count and first index from 12.2 and 15.0 s to 9.2 and 10.1 s on 12 cores. This version was not timed, and pages do not age.
 
 We also let new threads leave up to 16 MiB of their predecessors' slabs unused. A test of short-lived threads then took 44 MiB, where it allows 32, so we took that back.
+
+Whole runs on one node of four cores are too noisy to show 5%. Two of each, in turn:
+
+| Seconds | Native | Tessellate |
+|---|--:|--:|
+| hifiasm, 1.5 Mb | 25.7, 26.5 | 30.0, 25.5 |
+| racon, 1 Mb | 13.6, 12.4 | 13.2, 13.4 |
+| SKESA, 0.5 Mb | 14.4, 16.3 | 15.1, 13.6 |
