@@ -15,6 +15,8 @@ use crate::{Commit, Host, Obstacle, Patch, Terms, Visitor};
 const MOST_STEPS: u32 = 12_000;
 /// For the odd long section. To finish it at home would keep its lock for many round trips.
 const MOST_STEPS_INSIDE: u32 = 400_000;
+/// A thread that has come to no lock after so many is doing something else.
+const MOST_STEPS_TO_LOCK: u32 = 64;
 /// A thread has left its section after so many with no lock, and no use of the host's bytes.
 const QUIET_STEPS: u32 = 64;
 /// A thread that makes so many in one visit is in a tight loop.
@@ -123,6 +125,7 @@ impl<H: Host> Pass<'_, H> {
             let was_inside = self.bytes.locks.is_inside;
             self.step()?;
             self.steps += 1;
+            self.bytes.is_approaching &= self.steps < MOST_STEPS_TO_LOCK;
             quiet = if mem::take(&mut self.bytes.is_of_use) { 0 } else { quiet + 1 };
             if was_inside && !self.bytes.locks.is_inside {
                 self.steps_to_exit = self.steps;

@@ -188,6 +188,8 @@ impl Traveller {
                     self.provide(faults, &thread.registers, journey, span, access);
                 }
                 VisitEnd::CalledBack if self.mailbox.status.is_wanted() => {}
+                // Here the thread can fetch pages as well as an errand, and it guesses too.
+                VisitEnd::CalledBack if host == link.id && journey.terms.may_sleep => return false,
                 VisitEnd::CalledBack => journey.terms.may_sleep = true,
                 VisitEnd::Lacks(..) | VisitEnd::Unsuitable => {
                     habits.lock().on_failure(unit, cost.min(self.round_trip), now);
