@@ -73,4 +73,6 @@ Survivors do not roll back in place. That was not built, so every recovery reads
 ## Faults
 
 `scripts/campaign-commit` holds each call that writes, syncs, renames or removes in a store for 20 ms, and strikes after the n-th. On a loaded host the fault may come a few calls late.
-FAULTS
+Its commit has about 195 such calls. With `STRIDE=4` each was struck once, by a killed worker, a lost machine, a dead disk or a power cut, and all 195 jobs gave the right answer. So did 64 more that were struck early in the commit.
+
+Fifteen power cuts after the last call were reported as failures. The case was wrong: it looked for a message that `resume` never prints. It now compares the program's steps, and was run that way four times, once after a confirmed commit.
