@@ -36,6 +36,9 @@ One host, 1 ms, 1,024 threads, tiny inputs, `--visits auto`, three runs each in 
 That is far from 80% of native. On both sides a gathering then left node 0 doing nothing for 10 s. It had up to 93 threads fetching pages back, each polling every 250 us. They now poll
 less often as there are more. In one later run on four cores, the phases after a gathering took 0.5 to 1 s each.
 
+At `1719987e`, which has all of this page and much other work, that stand-in was right in 16.9, 15.8 and 16.0 s, against 2.85 natively: **18% of native**. racon with 1 Mb, 1.9 s natively, was stopped at 19 s three times.
+`6a5bf337` was stopped in all six runs. Inputs so small show mostly fixed costs; the rehearsal's own sizes were not run.
+
 ## 32 machines
 
 One run of the rehearsal's stand-in, at `bd234b66`, was right in 232 s. Placement made two mistakes. It gathered as a shuffle of 38 s was ending, since fewer busy threads made the stake smaller.
@@ -68,7 +71,8 @@ The scan takes 4.2 times as long as with no limit, from 39; the target was 3. Wh
 **A wrong guess:** that one tick of traffic shows a stream. Read-ahead from a third node sent the thread there, its return looked like a bounce, and it was left alone for the rest of the pass: 0.6 and 1.0 s for the scan.
 
 **Another:** that a thread which is alone for a moment is a lone thread. On 32 machines, minimap2's heap reached 23 of node 0's 27 GiB. The stage that appends to its index was sent to an empty node,
-missed its pages there, and was gathered, 20 times in 90 s. Now a thread must have filled a quarter of the node by itself, and node 0 must be about to evict. The table is from before that.
+missed its pages there, and was gathered, 20 times in 90 s. Now a thread must have filled a quarter of the node by itself, and node 0 must be about to evict. The table is from before that; afterwards the scan took 0.26 to 0.29 s and the update 0.34 to 0.50.
+A small minimap2 on four local nodes showed the fault neither before nor after, so only a model checks the cure.
 
 ## Not done
 
