@@ -64,6 +64,6 @@ The other programs of the table were not timed.
 `output rounds 1024 24 20` gives 897 a second. That is 75% of the native 1,204. Its joins are still serial.
 
 A turn of 32 writes takes 10 ms: about 3 for the page and then what it guards, 2 for the loan, and 5 for the sections. To reach 10,000 a second it would have to take 3.2.
-The guarded pages and the loan would have to go straight to the successor, or the section to the lock.
+The guarded pages and the loan would have to go straight to the successor, or [the section to the lock](visits.md).
 
 Only glibc's mutex names its holder, so other kinds get the prompt wake but no escort. A section's second file is not asked for.

@@ -1,0 +1,92 @@
+# Running a critical section where its lock is
+
+## The problem
+
+A page needs 16 round trips to tour 32 nodes, so [prompt hand-overs](hand-overs.md) cannot pass 64 operations a round trip, of a possible 93. A spin lock
+made 2.6. On 32 machines the stand-in's `correct` phase kept 14 of 256 cores busy, while its threads waited for three mutexes in one page.
+
+## How to make a visit exact
+
+A prototype copied the thread's stack, rehearsed the section, and then ran it against the host's page tables. Other threads could see the stale stack, and a
+visitor's store could pass a local thread's load.
+
+| Design | Verdict |
+|---|---|
+| Store to the page tables, with a `membarrier` before each later load | Reasoned only. It interrupts every core several times a section, and nothing can be undone |
+| Withdraw the host's pages for each visit | Reasoned only. Three system calls a page, and local threads hold the lock when visitors come |
+| **Withdraw them until somebody else needs them, and have local threads visit too** | Built. A visit is a transaction on private bytes, with no rehearsal and no fence |
+| Write-protect lent pages, and leave them readable | Unsound. A neighbour can learn of the unlock first, and then read the old stack |
+
+So one operation of the protocol serves both ends. Three things needed more than that.
+
+- A revocation of rights is answered only when no page that it covers is out, since withdrawn bytes escape `mprotect`.
+- From a visitor's first `write` until it commits, the node's loans cannot end. Otherwise a later load could come before the write.
+- A host fetches a page of a private file for writing only if it is dirty. The visit may be undone, and the page would stop following its file.
+
+## What it gains
+
+Operations for each round trip, from `scripts/bench-locks --nodes 32 --delay-ms 16 --work-ms 160 --seconds 4`, on four cores of a loaded host. "Before" is one
+run of `d5183c9d`. The other column has two runs, and all other changes since then too.
+
+| Idiom | Before | With visits | Best possible |
+|---|--:|--:|--:|
+| `mutex` | 50.5 | 92.9, 93.0 | 93 |
+| `mutex-slots` | 32.6 | 88.8, 91.1 | 93 |
+| `spin` | 2.6 | 91.9, 92.1 | 93 |
+| `striped` | 42 | 89.6, 90.5 | 93 |
+| `rwlock` | 31.1 | 93.1, 93.1 | 102 |
+| `counter` | 87 | 92.1, 93.1 | 93 |
+| `writer` | 6.6 | 88.3, 91.9 | 93 |
+| `openmp` | no end in 40 s | 62.3, 65.4 | 90 |
+| `steal` | 39.7 | 76.1, 78.1 | 128 |
+| `queue` | no end in 40 s | 17.0, 20.3 | 91 |
+| `barrier`, trips a round | 19.5 | 9.6, 10.0 | 1 |
+| `broadcast`, trips a round | 22.1 | 6.6, 7.9 | 1 |
+
+On a host of 32 cores, 1 ms apart, three runs each in turn:
+
+| | `d5183c9d` | `9ab6162d` |
+|---|--:|--:|
+| `output steady 1024 5 1` on 32 nodes, writes a second | 2,478, 2,816, 2,976 | 3,012, 3,155, 3,300 |
+| `hot-page mutex 32 3` on four nodes of 8 cores, million a second; 21 natively | 9.2, 9.5, 9.8 | **4.6, 4.7**, 9.8 |
+| `barrier`, 16 ms apart, trips a round | 21.3, 26.3, 26.7 | 8.0, 8.1, 8.2 |
+
+Visits by themselves, on four real cores, with nodes of one core 2 ms apart. Each figure is one run.
+
+| | `--visits never` | `auto` |
+|---|--:|--:|
+| The stand-in's `correct`, 8 nodes, seconds; 1.8 natively | 8.9 | 4.6 |
+| `hot-page mutex 32 3`, 4 nodes, million a second | 25, 19 | 34, 33 |
+| `hot-page mutex 4 3` | 23, 19 | 20, 20 |
+| `hot-page tickets 32 2`, thousand a second | 29 | **24** |
+| `bins 32 100`, seconds; the second wrote a log | 22.0 | **23.4** |
+| racon, 100 kb, seconds | 5.1 | 5.3 |
+| `output steady 1024 5 1`, 32 nodes 1 ms apart, so that the host has an eighth of a core | 1,382 | **847** |
+
+## What failed
+
+The mechanism worked at once. Nearly every failure was of one kind: **visitors and threads that fetch the page undo each other, and the mixture lasts.**
+These are single runs, each with the changes above it.
+
+| First design | What happened | Change | Gain |
+|---|---|---|---|
+| Follow the page's owner | A page that moves every half trip is never caught | After a miss, go to a node that fetches it | `counter` 81 to 90 |
+| Fetch the page after three waits | That fed the tour | Sleep on the mutex; let one thread take the lock home | `writer` 0 to 18 |
+| 12,000 instructions a section | The writer's catching up is longer | 400,000, while that is rare | `writer` 18 to 69 |
+| A mutex in a split page moves with its neighbours | Readers of a `FILE *` beside it took the lock's word | Those groups are deleted | `mutex-slots` 14 to 66 |
+| Meet at a hash of the extent | Nested locks pulled each other between hosts | Meet on node 0 | `queue` from no end to 15; `openmp` 14 to 57 |
+| One dense visit bans a node | That node then spoilt all others' visits | The host must have seen three | `writer` 67 to 88 |
+| Fetch whatever is lacked before a lock | libgomp's loop over its team passed for an approach | It lasts 64 instructions | `openmp` had given 19, 28 and no end in 3 runs of 6 |
+
+Two smaller changes came with node 0, and were not timed alone: a holder that comes back is known to be in its section, and a visit that takes no lock costs four times as much credit.
+
+Two wrong guesses cost time. We blamed visits for a threefold loss on `hot-page`, which came from our own logging: it delayed misses past the 150 us by which residence is judged.
+And we blamed translated code for a slow `correct`, but translation alone cost it nothing (2.1 s against 2.2).
+
+## What is left
+
+- `output steady` is far from 10,000 a second. Its host has one core, and one store of 1 MiB in flight. We have not found out which is the limit.
+- A barrier takes two visits and a futex wait. A visitor could sleep at its host, and go on there when it is woken.
+- A node runs one visit at a time, and locks that have toured all end on node 0.
+- Visits interleave the nodes at a queue, where a touring lock gave neighbouring tasks to one node. By arithmetic, that is why a shuffle of 900-byte slices moved 97 GB in place of 36.
+- Remote additions, escorts and rousing stay, for tight loops and for sections that cannot visit.
