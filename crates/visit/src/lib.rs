@@ -45,7 +45,7 @@ pub struct Terms {
     pub expects_lock: bool,
     /// How many were made before this one.
     pub attempts: u32,
-    /// It has waited long enough for a mutex, and may go home to sleep on it.
+    /// It has waited long enough for a lock, and may go home to sleep or spin on it.
     pub may_sleep: bool,
     /// Its section may be long. If it cannot be finished here, the thread takes the lock home.
     pub may_keep_lock: bool,

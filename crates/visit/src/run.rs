@@ -23,6 +23,8 @@ const QUIET_STEPS: u32 = 64;
 const MOST_LOCKED_ACCESSES: u32 = 48;
 /// A section that has been sent back this often may not be one.
 const MOST_ATTEMPTS: u32 = 12;
+/// Many locks spin for a while, and then sleep. musl's do so a hundred times.
+const MOST_PAUSES: u32 = 128;
 const PAUSE: [u8; 2] = [0xf3, 0x90];
 const SYSCALL_LEN: u64 = 2;
 
@@ -82,7 +84,7 @@ impl Runner {
             if let Some(mutex) = self.blocking.filter(|_| holder == Some(terms.thread)) {
                 pass.bytes.locks.on_arrival_with(mutex);
             }
-            let stop = pass.run(limit, word).err();
+            let stop = pass.run(limit, terms).err();
             let mut obstacle = pass.objection(stop, terms.may_keep_lock);
             if obstacle.is_none() {
                 obstacle = pass.calls.commit(pass.bytes.host).err();
@@ -114,8 +116,8 @@ impl Runner {
 }
 
 impl<H: Host> Pass<'_, H> {
-    fn run(&mut self, limit: u32, word: Addr) -> Result<(), Obstacle> {
-        let mut quiet = 0;
+    fn run(&mut self, limit: u32, Terms { word, may_sleep, .. }: Terms) -> Result<(), Obstacle> {
+        let (mut quiet, mut pauses) = (0, 0);
         while self.bytes.locks.is_inside
             || quiet < QUIET_STEPS && self.steps < MOST_STEPS && !self.is_dense()
         {
@@ -130,7 +132,9 @@ impl<H: Host> Pass<'_, H> {
             if was_inside && !self.bytes.locks.is_inside {
                 self.steps_to_exit = self.steps;
             }
-            if self.bytes.instruction().starts_with(&PAUSE) {
+            pauses += u32::from(self.bytes.instruction().starts_with(&PAUSE));
+            // A spin may end by itself, so it must not be undone for ever.
+            if pauses == MOST_PAUSES && !may_sleep {
                 return Err(Obstacle::Locked(self.bytes.locks.last.take().unwrap_or(word)));
             }
         }

@@ -44,34 +44,35 @@ impl Host {
             *runner = Runner::new().ok();
         }
         parts.memory.as_handler(|actions| {
-            let (mut bench, mut batch) = (Bench::new(parts, actions, kept), VecDeque::from(batch));
-            while let Some(visit) = batch.pop_front() {
-                let outcome = match runner.as_mut().filter(|_| visits.lease.is_valid()) {
-                    Some(runner) => attempt(parts, runner, &mut bench, crowds, &visit),
-                    None => Ok(VisitEnd::Unsuitable),
+            let mut bench = Bench::new(parts, actions, kept);
+            let awaited = done.map(|(errand, _)| errand);
+            let mut batch = VecDeque::from_iter(batch.into_iter().map(|it| (it, awaited)));
+            let mut in_vain = Vec::new();
+            while let Some((visit, awaited)) = batch.pop_front() {
+                // Those that have waited for the same thing, at the same place, would fare no better.
+                let wait = awaited.map(|it| (it, visit.terms.word, visit.visitor.registers.rip));
+                let outcome = match (wait, runner.as_mut().filter(|_| visits.lease.is_valid())) {
+                    (Some(wait), _) if in_vain.contains(&wait) => Err(wait.0),
+                    (_, Some(runner)) => attempt(parts, runner, &mut bench, crowds, &visit),
+                    (_, None) => Ok(VisitEnd::Unsuitable),
                 };
                 match outcome {
                     Ok(end) => {
                         // Before any other node can take a lock that it has freed.
-                        if let (VisitEnd::Done(news), None) = (&end, done) {
+                        if let (VisitEnd::Done(news), None) = (&end, awaited) {
+                            in_vain.clear();
                             batch.extend(take_unblocked(waiting, &news.stored));
                         }
                         answer_soon(parts.link, visit.asker, end)
                     }
                     Err(errand) => {
+                        in_vain.extend(wait.filter(|it| it.0 == errand && !in_vain.contains(it)));
                         let repeats = done.filter(|it| it.0 == errand).map_or(0, |it| it.1 + 1);
-                        let queue = &mut waiting
-                            .entry(errand)
-                            .or_insert_with(|| {
-                                visits.errands.send(visits, visit.process, (errand, repeats));
-                                Queue { visits: Vec::new(), repeats }
-                            })
-                            .visits;
-                        queue.push(visit);
-                        // The rest would fare no better.
-                        if repeats > 0 || done.is_none() && matches!(errand, Errand::AwaitLock(_)) {
-                            queue.extend(batch.drain(..));
-                        }
+                        let queue = waiting.entry(errand).or_insert_with(|| {
+                            visits.errands.send(visits, visit.process, (errand, repeats));
+                            Queue { visits: Vec::new(), repeats }
+                        });
+                        queue.visits.push(visit);
                     }
                 }
             }
@@ -110,11 +111,18 @@ fn answer_soon(link: &Link, asker @ Asker { node, ticket }: Asker, end: VisitEnd
     }
 }
 
-fn take_unblocked(waiting: &mut FxHashMap<Errand, Queue>, stored: &[Page]) -> Vec<Visit> {
+/// Each with what it waited for.
+fn take_unblocked(
+    waiting: &mut FxHashMap<Errand, Queue>,
+    stored: &[Page],
+) -> Vec<(Visit, Option<Errand>)> {
     let has_changed = |word| stored.iter().any(|unit| unit.guest_span().contains(word));
-    let found =
-        waiting.iter_mut().find(|it| matches!(*it.0, Errand::AwaitLock(word) if has_changed(word)));
-    found.map(|(_, queue)| std::mem::take(&mut queue.visits)).unwrap_or_default()
+    let queues = waiting
+        .iter_mut()
+        .filter(|it| matches!(*it.0, Errand::AwaitLock(word) if has_changed(word)));
+    queues
+        .flat_map(|(&errand, queue)| queue.visits.drain(..).map(move |it| (it, Some(errand))))
+        .collect()
 }
 
 fn attempt(
