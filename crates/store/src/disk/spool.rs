@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
@@ -105,7 +106,7 @@ impl Disk {
             return Err(io::ErrorKind::StorageFull.into());
         }
         bypass_cache(&self.file, !is_last);
-        self.file.write_all(bytes)?;
+        self.file.write_all_at(bytes, self.written)?;
         self.written += len;
         if is_last || self.written.is_multiple_of(SYNC_EVERY_BYTES) {
             self.file.sync_data()?;
