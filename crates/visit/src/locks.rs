@@ -19,7 +19,7 @@ pub struct Locks<'a> {
     pub freed: Vec<Addr>,
     /// The word of the last locked instruction.
     pub last: Option<Addr>,
-    /// Not counting those within a section.
+    /// Not counting those within a section, or those of a spin.
     pub locked_accesses: u32,
     /// The first exchange that has found its word taken.
     loser: Option<u64>,
@@ -41,7 +41,8 @@ impl Locks<'_> {
     /// `code` begins with the instruction, which is at `rip`.
     pub fn on_locked(&mut self, word: Addr, [old, new]: [&[u8]; 2], rip: u64, code: &[u8]) {
         self.last = Some(word);
-        self.locked_accesses += u32::from(!self.is_inside);
+        self.locked_accesses +=
+            u32::from(!self.is_inside && (old != new || self.locked_accesses == 0));
         if is_exchange(code) && !is_zero(old) {
             self.loser.get_or_insert(rip);
         } else if is_exchange(code) && !is_zero(new) {
