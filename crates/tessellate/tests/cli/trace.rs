@@ -13,9 +13,9 @@ fn trace(time_limit: &str, pattern: &str, seconds: &str) -> Outcome {
     let program = Build::new(repository().join("workloads/hot-page.c")).compile().unwrap();
     let run =
         Run::native("timeout").args(["--foreground", "--signal=KILL", time_limit, TESSELLATE]);
-    // The page stays whole, so that it is fought over for the whole run.
-    let run =
-        run.args("run --nodes 2 --placement spread --no-split-pages --trace events".split(' '));
+    // The page stays whole and is not visited, so that it is fought over for the whole run.
+    let options = "run --nodes 2 --placement spread --no-split-pages --visits never --trace events";
+    let run = run.args(options.split(' '));
     run.args([program]).args([pattern, "2", seconds]).finish().unwrap()
 }
 
