@@ -21,7 +21,7 @@ checkpoint || unsure "no first checkpoint"
 kill -9 "$(worker 1)"
 within 40 has_recovered 1 4 && goes_on || fails "it did not recover"
 
-calls=write,fdatasync,fsync,rename,renameat,unlink
+calls=write,pwrite64,fdatasync,fsync,rename,renameat,unlink
 read -ra workers < <(status "*(it['pids'][-1] for it in s['nodes'])")
 touch "$dir/trace"
 strace -f -y -o "$dir/trace" -e signal=none -e trace=$calls -e inject=$calls:delay_exit=20ms "${daemons[@]/#/-p}" "${workers[@]/#/-p}" 2>"$dir/strace" & tracer=$!
