@@ -28,24 +28,35 @@ struct Storing<'a> {
     gives_up: &'a dyn Fn(Duration) -> bool,
 }
 
-impl Sink for Storing<'_> {
-    /// The block is sent by another thread, which can be left behind.
-    fn append(&mut self, bytes: &[u8]) -> io::Result<Block> {
+impl Storing<'_> {
+    /// Another thread does the work, and can be left behind.
+    fn unless_stuck<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> io::Result<T> {
         const LOOK: Duration = Duration::from_millis(250);
-        let begin = || self.scribe.writer(self.checkpoint, Author::Files).map_err(io::Error::other);
-        let mut writer = self.writer.take().map_or_else(begin, Ok)?;
-        let (bytes, (done, outcome)) = (bytes.to_vec(), mpsc::channel());
-        let append = move || drop(done.send((writer.append(&bytes), writer)));
-        thread::Builder::new().name("store-append".into()).spawn(append)?;
+        let (done, outcome) = mpsc::channel();
+        thread::Builder::new()
+            .name("store-append".into())
+            .spawn(move || drop(done.send(work())))?;
         let mut waited = Duration::ZERO;
         while !(self.gives_up)(waited) && self.scribe.unfit.lock().is_empty() {
-            if let Ok((block, writer)) = outcome.recv_timeout(LOOK) {
-                self.writer = Some(writer);
-                return block.map_err(io::Error::other);
+            if let Ok(outcome) = outcome.recv_timeout(LOOK) {
+                return Ok(outcome);
             }
             waited += LOOK;
         }
         Err(io::Error::other("a node's disk is stuck"))
+    }
+}
+
+impl Sink for Storing<'_> {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<Block> {
+        let begin = || self.scribe.writer(self.checkpoint, Author::Files).map_err(io::Error::other);
+        let (mut writer, bytes) = (self.writer.take().map_or_else(begin, Ok)?, bytes.to_vec());
+        let (block, writer) = self.unless_stuck(move || (writer.append(&bytes), writer))?;
+        self.writer = Some(writer);
+        block.map_err(io::Error::other)
     }
 }
 
@@ -68,7 +79,11 @@ impl Scribe {
     ) -> Result<T> {
         let mut sink = Storing { scribe: self, checkpoint, writer: None, gives_up };
         let saved = save(&mut sink)?;
-        sink.writer.map(Writer::finish).transpose()?;
+        if let Some(writer) = sink.writer.take() {
+            // A sync that is only slow is worth waiting for.
+            sink.gives_up = &|_| false;
+            sink.unless_stuck(|| writer.finish())??;
+        }
         Ok(saved)
     }
 }
