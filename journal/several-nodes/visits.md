@@ -51,6 +51,16 @@ On a host of 32 cores, 1 ms apart, three runs each in turn:
 | `hot-page mutex 32 3` on four nodes of 8 cores, million a second; 21 natively | 9.2, 9.5, 9.8 | **4.6, 4.7**, 9.8 |
 | `barrier`, 16 ms apart, trips a round | 21.3, 26.3, 26.7 | 8.0, 8.1, 8.2 |
 
+Visits by themselves on that host, with one build of `9ab6162d`:
+
+| | `--visits never` | `auto` |
+|---|--:|--:|
+| `output rounds 1024 24 20` on 32 nodes of one core, writes a second; about 1,160 natively | 1,141, 1,146, 1,147 | **905, 912, 918** |
+| `hot-page mutex 32 3`, million a second, six runs | 11.5 to 17.6, median 12.6 | **7.1 to 13.1, median 11.3** |
+
+The first loss is probably node 0's. A profile shows about 240 us of its time for each visit that writes 16 KiB, spread over many functions. That makes 6 s for its one
+core, on top of a full share of the threads, and the run takes 5.5 s longer.
+
 Visits by themselves, on four real cores, with nodes of one core 2 ms apart. Each figure is one run.
 
 | | `--visits never` | `auto` |
@@ -78,6 +88,10 @@ These are single runs, each with the changes above it.
 | One dense visit bans a node | That node then spoilt all others' visits | The host must have seen three | `writer` 67 to 88 |
 | Fetch whatever is lacked before a lock | libgomp's loop over its team passed for an approach | It lasts 64 instructions | `openmp` had given 19, 28 and no end in 3 runs of 6 |
 
+**A spin that was always undone never ended.** A visitor gave up at its first `pause`, to wait for the word to change. musl's locks and libgomp's barrier spin for a while and
+then sleep, so their threads hung or crawled. Now a visitor spins 128 times first, and once it has been called back it commits however far it has come. Random visits had
+missed this, because they often give up.
+
 Two smaller changes came with node 0, and were not timed alone: a holder that comes back is known to be in its section, and a visit that takes no lock costs four times as much credit.
 
 Two wrong guesses cost time. We blamed visits for a threefold loss on `hot-page`, which came from our own logging: it delayed misses past the 150 us by which residence is judged.
@@ -85,7 +99,7 @@ And we blamed translated code for a slow `correct`, but translation alone cost i
 
 ## What is left
 
-- `output steady` is far from 10,000 a second. Its host has one core, and one store of 1 MiB in flight. We have not found out which is the limit.
+- `output steady` is far from 10,000 a second. At 240 us a visit, one core serves about 4,000. The choice to visit does not weigh the host's time.
 - A barrier takes two visits and a futex wait. A visitor could sleep at its host, and go on there when it is woken.
 - A node runs one visit at a time, and locks that have toured all end on node 0.
 - Visits interleave the nodes at a queue, where a touring lock gave neighbouring tasks to one node. By arithmetic, that is why a shuffle of 900-byte slices moved 97 GB in place of 36.
