@@ -55,6 +55,24 @@ And the good phase after that waited 13 s for the debt. So the limit no longer f
 | `minimap2 -c` | 1.62, 1.48, 1.57 | 1.52, 1.46, 1.49 |
 | racon | 4.27, 3.49, 3.95 | 3.53, 3.82, 3.33 |
 
+The next table has all the work between two commits, and not only placement's. Four nodes of 8 cores, 32 threads, default options, in turn; every check passed.
+The first five have `quick` inputs, and the next four 1 Mb.
+
+| Seconds | `d5183c9d` | `e9ef51c5` | Medians |
+|---|--:|--:|--:|
+| `standin-lean` | 4.71, 4.24, 4.52 | 3.55, 4.30, 3.34 | -21% |
+| SKESA | 12.69, 12.72, 12.84 | 13.70, 12.83, 11.75 | +1% |
+| `minimap2 -c` | 6.24, 5.87, 5.99 | 5.60, 5.48, 5.46 | -9% |
+| racon | 6.56, 7.59, 6.63 | 6.25, 6.17, 5.37 | -7% |
+| xz | 7.76, 7.37, 7.10 | 8.20, 7.57, 7.06 | +3% |
+| MEGAHIT `read2sdbg` | 4.89, 4.94, 5.12 | 4.81, 5.33, 4.69 | -3% |
+| bowtie2 | 7.16, 6.46, 6.35 | 5.49, 5.30, 5.29 | -18% |
+| bwa | 2.84, 2.49, 2.51 | 2.63, 2.18, 2.27 | -10% |
+| pigz | 1.28, 1.19, 1.08 | 1.18, 1.27, 0.89 | -1% |
+| `micro-bins` | 2.03, 1.98, 1.83 | 1.96, 1.84, 1.88 | -5% |
+
+**`micro-mutex` lost 63%**: 10.8, 12.7 and 16.8 million sections a second, against 31.9, 34.2 and 34.4. It runs with `--placement spread`, so the controller has no part in that. We suspect visits, and have not checked.
+
 ## A lone thread
 
 It is sent to the node that is sending most, once 8 MB have come from there without a break. That needs nothing on the path of a miss, and costs two or three ticks for each move.
