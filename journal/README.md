@@ -57,6 +57,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [failed-disks](failures/failed-disks.md): leaving out a dead, stuck or slow store
 - [upgrades](failures/upgrades.md): reading old formats by their recorded schemas
 - [nobody there](failures/nobody-there.md): waiting, taking machines back, warnings, the default standby and slow nodes
+- [checkpoint pipeline](failures/checkpoint-pipeline.md): stripes, partners, and who inherits a lost node
 
 ## Speed on one node
 
@@ -98,6 +99,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [interpreter](several-nodes/interpreter.md): letting the CPU do the arithmetic, and a loss that was not its own
 - [lent lines](several-nodes/lent-lines.md): the prototype with 8 and 16 cores in a node
 - [teams](several-nodes/teams.md): making and joining them, lulls for a thread that hands out tasks, and the allocator's inbox
+- [visits](several-nodes/visits.md): running a critical section where its lock is
 
 ## Scale
 

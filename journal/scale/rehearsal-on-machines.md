@@ -58,3 +58,45 @@ Two runs were stopped, and each showed faults that one host had not:
 ## The third try
 
 **The question.** Are those faults gone, and what do all five programs reach? Then: does a checkpoint of 240 GB commit, and how near to what the links and disks allow?
+
+At `35b720e7`, on new machines 1.2 ms apart, with 190 MB/s for a connection and disks of 390 MB/s.
+
+**The stand-in that writes took 197 s, which is 8.2x**, with the native answer, one layout and 1,630 moves. `correct` took 97 s on 176 cores, the two shuffles 62 s, `contigs` 14 s and the end 11 s.
+
+**minimap2 was stopped at 370 s, before its first overlap.** Natively it gets there in 107 s. No node was drained, and the layout changed once.
+
+| Phase | Time, s | Natively | What held it |
+|---|--:|--:|---|
+| minimizers | 216 | 95 | It was gathered, with two checkpoints of one node's growing heap. We have not told those apart from first touches |
+| sort | 91 | 9.5 | It was spread on six nodes, and fetched every bucket from the first |
+| statistics | over 60 | 2.5 | One thread then read the index back, a miss at a time, and the job was not gathered |
+
+**racon was stopped at 200 s**, still in `align`, with 20 to 40 cores busy when we looked. The arena's lock had gone from its waits. What is left is idle workers trying all the queues' locks, and the page of the main thread's inbox.
+We did not run hifiasm, whose index is built much as minimap2's is.
+
+### 243 GB
+
+`lean`, with automatic placement, the launcher on a further machine, and one checkpoint, ordered after `partition`. **It gave the right answer after 919 s**, having gone back to that checkpoint twice.
+
+| | Seconds |
+|---|--:|
+| Loading 29 GB of reads, all through the first node | 74 |
+| partition | 47 |
+| The checkpoint, while `graph` ran: 120 GB after packing, stored twice. Threads paused for 0.2 s | 96 |
+| What the disks need for that: if shared evenly; the fullest, with 13 GB | 19; 34 |
+| The longer recovery, from when the loss was known until threads ran | 39 |
+| From the last recovery to the end: graph 86, correct 93, partition 10, graph 78, contigs 44, write 29, exit 11 | 352 |
+
+Without any loss the same phases add up to about 480 s. The first node held 25 GB where most held 5 to 10, which is why its disk had the most to write.
+
+**Two healthy nodes were taken for lost.** We destroyed one machine. Another was blamed for 8 s of silence at about that time, and a third five minutes later.
+Both came at the end of a `graph`, when the program frees 200 GB. We then sampled every thread of every node each second, and the third such moment passed without a loss.
+In it, some machines lost a quarter to a third of their time to their hosts, and threads queued in the kernel behind `madvise` and `mprotect`. So the cause may be ours or the hosts'. It is not found.
+
+## What to do next, by what it costs
+
+1. Find why a node falls silent while the job frees its heap.
+2. The shuffles: send lists of slices in one message, and serve one node's visits to a queue together.
+3. Keep a growing index gathered through its sort, or send a lone reader to it even when the heap would fit one node.
+4. Load through many nodes, so that the first does not hold four times its share.
+5. Make an idle worker's sweep of a thousand locks cheap.
