@@ -82,11 +82,12 @@ We did not run hifiasm, whose index is built much as minimap2's is.
 |---|--:|
 | Loading 29 GB of reads, all through the first node | 74 |
 | partition | 47 |
-| The checkpoint, while `graph` ran: 120 GB after packing, stored twice. Threads paused for 0.2 s | 96 |
+| The checkpoint, while `graph` ran: 215 GB, or 120 after packing, stored twice. Threads paused for 0.2 s | 96 |
 | What the disks need for that: if shared evenly; the fullest, with 13 GB | 19; 34 |
 | The longer recovery, from when the loss was known until threads ran | 39 |
 | From the last recovery to the end: graph 86, correct 93, partition 10, graph 78, contigs 44, write 29, exit 11 | 352 |
 
+The runtime put the checkpoint's cost at all 96 s, though `graph` was nearly over by then: it takes 86 s by itself. So that figure is too high, and `auto` would have waited half an hour for the next.
 Without any loss the same phases add up to about 480 s. The first node held 25 GB where most held 5 to 10, which is why its disk had the most to write.
 
 **Two healthy nodes were taken for lost.** We destroyed one machine. Another was blamed for 8 s of silence at about that time, and a third five minutes later.
