@@ -71,7 +71,9 @@ The first five have `quick` inputs, and the next four 1 Mb.
 | pigz | 1.28, 1.19, 1.08 | 1.18, 1.27, 0.89 | -1% |
 | `micro-bins` | 2.03, 1.98, 1.83 | 1.96, 1.84, 1.88 | -5% |
 
-**`micro-mutex` lost 63%**: 10.8, 12.7 and 16.8 million sections a second, against 31.9, 34.2 and 34.4. It runs with `--placement spread`, so the controller has no part in that. We suspect visits, and have not checked.
+**`micro-mutex` lost 63%**: 10.8, 12.7 and 16.8 million sections a second, against 31.9, 34.2 and 34.4. It runs with `--placement spread`, so the controller has no part in that. We suspected visits, but the loss comes with splitting.
+With 32 threads a run makes either about 31 million or 11 to 16. The slow kind came in one run of three before, and now in three of three, four of six without visits, and none of six with `--no-split-pages`.
+With 8 threads no run was slow. We have not found why it has become more common.
 
 ## A lone thread
 
