@@ -30,6 +30,7 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 pub use adopted::{AdoptedFiles, AdoptedMapping, AdoptedProcess, NativeSet};
 pub use epoch::{Cut, NotNow};
@@ -102,6 +103,8 @@ pub(crate) struct Job {
     call_ended: Condvar,
     /// Held for reading while a call is admitted.
     is_retired: RwLock<bool>,
+    /// A call has halted the job. Its threads run on for a moment, and must change nothing.
+    has_halted: AtomicBool,
     pool: Arc<Pool>,
     /// The way to the process of each child that has yet to call `execve`.
     reserved: Mutex<HashMap<Tid, Arc<process::Placeholder>>>,
@@ -142,6 +145,7 @@ impl Origin {
             in_flight: Mutex::default(),
             call_ended: Condvar::new(),
             is_retired: RwLock::default(),
+            has_halted: AtomicBool::default(),
             pool: Arc::default(),
             reserved: Mutex::default(),
             zombies: Mutex::default(),

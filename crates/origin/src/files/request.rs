@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -81,6 +82,9 @@ pub struct Request<'a> {
 impl Request<'_> {
     pub fn serve(&self, call: &FileCall) -> Outcome {
         use FileCall::*;
+        if self.job.has_halted.load(Relaxed) {
+            return Err(Errno::EIO.into());
+        }
         let mapped = &self.files.mapped;
         self.will_serve(call)?;
         if let Open { .. }

@@ -163,6 +163,7 @@ impl Request<'_> {
 
     pub fn halt(&self, why: &str) -> Stop {
         self.job.events.halt(why);
+        self.job.has_halted.store(true, Relaxed);
         tessellate_linux::Errno::EIO.into()
     }
 }
