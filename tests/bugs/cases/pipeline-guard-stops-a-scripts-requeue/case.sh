@@ -21,13 +21,16 @@ must_end() {
   within 60 has_left "$id" || unsure "the job did not end"
   cat "$dir/slurm-$id.out"
   ending=$(scontrol show job "$id" | grep -o 'JobState=[A-Z]*\| ExitCode=[0-9]*' | xargs)
+  [[ $ending =~ $2 ]] || tail -n 20 "$dir/slurm.log"
   [[ $ending =~ $2 ]] || bug "$1: $ending, with $(zcat out.gz | wc -l) of 60 lines"
 }
 is_whole() { zcat out.gz | cmp - <(seq 60); }
 run="$ts run --job-dir $dir/job -- perl tool"
 
 stop "set -o pipefail; $run | gzip >out.gz; [ \$? != 143 ] || { touch ../go; scontrol requeue \$SLURM_JOB_ID; }"
-within 40 eval "has_left $id || scontrol update jobid=$id starttime=now"
+# Slurm refuses to start a job again within the second in which it was requeued.
+within 40 eval "has_left $id || scontrol update jobid=$id starttime=now+60"
+sleep 2; scontrol update jobid="$id" starttime=now
 must_end "a script that requeues" COMPLETED; is_whole || bug "the requeue gave half an output"
 stop "for _ in 1 2; do $run | gzip >out.gz; [ \${PIPESTATUS[0]} = 0 ] && break; touch ../go; done"
 must_end "a script that tries again" COMPLETED; is_whole || bug "the second attempt gave half an output"
