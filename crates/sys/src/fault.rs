@@ -25,6 +25,9 @@ pub enum Cause {
     NeedsWholePage,
     /// The page is split, and the store lies partly in a neighbour that is not. They must be alike.
     Straddles,
+    /// The instruction borrows lines, and its thread lacks that of the `len` bytes at the address. Nothing is
+    /// known of the page, which is tried only after [`expect_whole`](crate::expect_whole).
+    Line { len: u8 },
 }
 
 /// A copy that stopped at a fault.

@@ -3,6 +3,7 @@
 //!
 //! - [`Window`] is the guest's memory on this node, and [`SplitPages`] the pages that it has in parts.
 //! - [`Vcpu`] runs guest code on the calling thread, and returns when it traps.
+//! - A [`LineTable`] holds the lines that it has borrowed.
 //! - [`stubs`] run its single instructions for the interpreter.
 //! - An [`interrupt`] borrows such a thread for messages and timers.
 //! - [`vdso`] lets it read the clock without trapping, and [`vsyscall`] makes the older way trap.
@@ -36,6 +37,7 @@ pub mod inbox;
 pub mod interrupt;
 pub mod lease;
 pub mod limits;
+mod lines;
 mod mapped;
 pub mod memory;
 pub mod ours;
@@ -63,11 +65,12 @@ pub use disk::Disk;
 pub use fault::{Cause, PageFault, PartialCopy};
 pub use file_version::file_version;
 pub use file_view::FileView;
+pub use lines::{LineTable, LockedLines, expect_whole};
 pub use revalidate::{revalidate, revalidate_paths};
 pub use self_test::self_test;
 pub use slate::Slate;
 pub use split::{CannotSplit, MOST_SPLIT_PAGES, PART_SIZE, SplitPages};
-pub use tessellate_translate::{Addition, Detached};
+pub use tessellate_translate::{Addition, Detached, Touch};
 pub use vcpu::{CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
 pub use window::{
     HUGE_PAGE_SIZE, HostOutOfMemory, HugeFrame, OutOfMappings, Window, guest_span_at,

@@ -24,8 +24,9 @@ const TRAPS: [c_int; 6] =
     [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGSYS];
 
 /// Blocked while a `Vcpu`'s thread is in the runtime.
-pub fn runtime_mask() -> u64 {
-    TRAPS.into_iter().fold(u64::MAX, |mask, signal| mask & !bit(signal))
+pub const fn runtime_mask() -> u64 {
+    let [a, b, c, d, e, f] = TRAPS;
+    !(bit(a) | bit(b) | bit(c) | bit(d) | bit(e) | bit(f))
 }
 
 /// Blocked while guest code runs: nobody else's handler could cope with the guest's stack and TLS.

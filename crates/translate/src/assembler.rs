@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use iced_x86::{Code, Encoder, IcedError, Instruction, MemoryOperand, Register};
-use tessellate_types::Registers;
+use tessellate_types::{Access, Registers};
 
 use crate::layout::slot;
 use crate::{Layout, Slots};
@@ -22,6 +22,8 @@ pub struct Point {
     spilled: u16,
     /// The instruction is a `ud2` of ours, which asks for the guest's next one to be translated.
     pub is_exit: bool,
+    /// It calls the runtime for want of a line: so many bytes at the hazard, for this access.
+    pub wanted: Option<(u8, Access)>,
 }
 
 impl Point {
@@ -61,6 +63,7 @@ pub struct Assembler {
     pub links: Vec<Link>,
     rip: Option<u64>,
     spilled: u16,
+    wanted: Option<(u8, Access)>,
     encoder: Encoder,
 }
 
@@ -68,7 +71,17 @@ impl Assembler {
     pub fn new(layout: Layout, start: u32) -> Assembler {
         let (bytes, points, links) = Default::default();
         let encoder = Encoder::new(64);
-        Assembler { layout, start, bytes, points, links, rip: None, spilled: 0, encoder }
+        Assembler {
+            layout,
+            start,
+            bytes,
+            points,
+            links,
+            rip: None,
+            spilled: 0,
+            wanted: None,
+            encoder,
+        }
     }
 
     pub fn offset(&self) -> u32 {
@@ -88,6 +101,10 @@ impl Assembler {
     /// What follows is reached only by jumps, with these spilled.
     pub fn assume_spilled(&mut self, spilled: &[Register]) {
         self.spilled = spilled.iter().fold(0, |all, register| all | 1 << register.number());
+    }
+
+    pub fn spilled(&self) -> Vec<Register> {
+        (0..16).filter(|nth| self.spilled >> nth & 1 == 1).map(|nth| Register::RAX + nth).collect()
     }
 
     pub fn spill(&mut self, register: Register) {
@@ -121,8 +138,15 @@ impl Assembler {
         self.bytes.extend(UD2);
     }
 
+    pub fn call(&mut self, len: u64, access: Access) {
+        self.wanted = Some((len as u8, access));
+        self.emit(Instruction::with1(Code::Jmp_rm64, slot::call()));
+        self.wanted = None;
+    }
+
     fn mark(&mut self, is_exit: bool) {
-        let point = Point { offset: self.offset(), rip: self.rip, spilled: self.spilled, is_exit };
+        let Assembler { rip, spilled, wanted, .. } = *self;
+        let point = Point { offset: self.offset(), rip, spilled, is_exit, wanted };
         if self.points.last().is_none_or(|last| Point { offset: point.offset, ..*last } != point) {
             self.points.push(point);
         }
@@ -147,6 +171,10 @@ impl Assembler {
 
     pub fn lea(&mut self, to: Register, from: MemoryOperand) {
         self.emit(Instruction::with2(Code::Lea_r64_m, to, from));
+    }
+
+    pub fn rotate_right(&mut self, to: Register, from: Register, bits: u32) {
+        self.emit(Instruction::with3(Code::VEX_Rorx_r64_rm64_imm8, to, from, bits));
     }
 
     pub fn set(&mut self, to: Register, value: u64) {

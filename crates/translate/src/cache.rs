@@ -50,6 +50,8 @@ pub enum Entrance {
     Plain(u64),
     /// The same, but the instruction has touched a split page.
     Checked(u64),
+    /// The same, but the instruction borrows lines.
+    Lent(u64),
     /// The same, but it is the target of an indirect branch.
     Indirect(u64),
     /// Only this instruction, with its operand in [`Slots::bounce`](crate::Slots).
@@ -74,6 +76,7 @@ pub struct Cache<M> {
     /// The jumps that lead to each guest address, or will when it is translated.
     links: FxHashMap<u64, Vec<u32>>,
     checked: FxHashSet<u64>,
+    borrowers: FxHashSet<u64>,
     checks_all: bool,
     padded: FxHashSet<u64>,
     /// The first pad of each chain.
@@ -92,6 +95,7 @@ impl<M: CodeMemory> Cache<M> {
             entries,
             links,
             checked,
+            borrowers: FxHashSet::default(),
             checks_all,
             padded,
             chains,
@@ -110,9 +114,11 @@ impl<M: CodeMemory> Cache<M> {
             Entrance::Bounce(_) | Entrance::Once(_) => *self.singles.get(&entrance)?,
             Entrance::Checked(rip) if !self.is_checked(rip) => return None,
             Entrance::Indirect(rip) if !self.padded.contains(&rip) => return None,
-            Entrance::Plain(rip) | Entrance::Checked(rip) | Entrance::Indirect(rip) => {
-                self.entries.get(&rip)?.offset
-            }
+            Entrance::Lent(rip) if !self.borrowers.contains(&rip) => return None,
+            Entrance::Plain(rip)
+            | Entrance::Checked(rip)
+            | Entrance::Lent(rip)
+            | Entrance::Indirect(rip) => self.entries.get(&rip)?.offset,
         };
         Some(self.layout.code + u64::from(offset))
     }
@@ -128,7 +134,8 @@ impl<M: CodeMemory> Cache<M> {
         match entrance {
             Entrance::Bounce(rip) | Entrance::Once(rip) => self.add_single(entrance, rip, code)?,
             Entrance::Plain(rip) => self.ensure(rip, code)?,
-            Entrance::Checked(rip) => {
+            Entrance::Checked(rip) | Entrance::Lent(rip) => {
+                self.borrowers.extend((entrance == Entrance::Lent(rip)).then_some(rip));
                 self.checked.insert(rip);
                 if let Some(old) = self.entries.remove(&rip) {
                     self.add_run(old.run, code)?;
@@ -185,8 +192,8 @@ impl<M: CodeMemory> Cache<M> {
             }
             entries.push((rip, Entry { offset: a.offset(), run }));
             let (bytes, is_checked) = (&bytes[start..decoder.position()], self.is_checked(rip));
-            if !(Translation { a: &mut a, info: &mut info, instruction, bytes, is_checked }).emit()
-            {
+            let (a, info, borrows) = (&mut a, &mut info, self.borrowers.contains(&rip));
+            if !(Translation { a, info, instruction, bytes, is_checked, borrows }).emit() {
                 break;
             }
         }
@@ -217,7 +224,9 @@ impl<M: CodeMemory> Cache<M> {
         }
         a.reach(rip);
         let (info, bytes) = (&mut InstructionInfoFactory::new(), &bytes[..instruction.len()]);
-        let mut translation = Translation { a: &mut a, info, instruction, bytes, is_checked: true };
+        let borrows = self.borrowers.contains(&rip);
+        let mut translation =
+            Translation { a: &mut a, info, instruction, bytes, is_checked: true, borrows };
         if entrance == Entrance::Bounce(rip) {
             translation.with_operand(slot::bounce());
             a.exit();

@@ -22,7 +22,12 @@ pub fn check(
     access: Access,
     result: Register,
 ) {
-    let layout = a.layout;
+    note_hazard(a, operand, result);
+    find_shadow(a, operand, len, access, result);
+}
+
+/// Leaves the operand's address in `rcx` too. That and `result` are left spilled.
+pub fn note_hazard(a: &mut Assembler, operand: MemoryOperand, result: Register) {
     a.spill(RCX);
     a.spill(result);
     address(a, RCX, operand);
@@ -31,8 +36,18 @@ pub fn check(
         a.lea(RCX, MemoryOperand::with_base_index(RCX, result));
     }
     a.store(slot::hazard(), RCX);
+}
 
-    a.emit(Instruction::with3(Code::VEX_Rorx_r64_rm64_imm8, RCX, RCX, GRANULE_BITS));
+/// The rest of [`check`].
+pub fn find_shadow(
+    a: &mut Assembler,
+    operand: MemoryOperand,
+    len: u64,
+    access: Access,
+    result: Register,
+) {
+    let layout = a.layout;
+    a.rotate_right(RCX, RCX, GRANULE_BITS);
     a.emit(Instruction::with2(Code::Mov_r32_rm32, ECX, ECX));
     a.set(result, layout.index);
     a.load(RCX, MemoryOperand::with_base_index_scale(result, RCX, 8));

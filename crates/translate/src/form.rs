@@ -6,7 +6,7 @@ use iced_x86::{
 };
 use tessellate_types::{Access, Addr, Registers, Span};
 
-use crate::LONGEST_ACCESS;
+use crate::{LINE_BITS, LONGEST_ACCESS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Form {
@@ -134,6 +134,12 @@ pub struct Touch {
     pub access: Access,
 }
 
+impl Touch {
+    pub fn is_in_one_line(&self) -> bool {
+        self.span.start.0 >> LINE_BITS == self.span.end.0.wrapping_sub(1) >> LINE_BITS
+    }
+}
+
 /// What remains of a `movs` or `stos` that goes upwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StringMove {
@@ -190,6 +196,16 @@ pub fn remedy(code: &[u8], registers: &Registers) -> Remedy {
     } else {
         Remedy::WholePage
     }
+}
+
+/// What the instruction at the start of `code` touches, if it has one plain operand in memory.
+pub fn sole_operand(code: &[u8], registers: &Registers) -> Option<Touch> {
+    let (instruction, mut info) =
+        (decoder(code, registers.rip).decode(), InstructionInfoFactory::new());
+    let Form::Operand { len, access } = Form::of(&instruction, &mut info) else { return None };
+    let used = info.info(&instruction).used_memory()[0];
+    let start = used.virtual_address(0, |register, _, _| address_part(registers, register))?;
+    Some(Touch { span: Span::at(Addr(start), len), access })
 }
 
 /// A copy touches the bytes that a mask would spare. It is also loaded and stored in two steps, so

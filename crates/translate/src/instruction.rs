@@ -5,10 +5,10 @@ use iced_x86::{Code, Instruction, InstructionInfoFactory, MemoryOperand, OpKind}
 use tessellate_types::Access;
 
 use crate::assembler::{Assembler, JUMP, SHORT_JUMP, at};
-use crate::branch;
 use crate::check::{address, check, is_absolute};
 use crate::form::{Form, has_memory_operand, memory_operand};
 use crate::layout::slot;
+use crate::{branch, lent};
 
 const WORD: u64 = 8;
 
@@ -18,6 +18,8 @@ pub struct Translation<'a> {
     pub instruction: Instruction,
     pub bytes: &'a [u8],
     pub is_checked: bool,
+    /// Only one that is checked does.
+    pub borrows: bool,
 }
 
 impl Translation<'_> {
@@ -29,6 +31,7 @@ impl Translation<'_> {
         match form {
             Form::Operand { len, access } if self.is_checked => {
                 let scratch = self.unused_register();
+                let check = if self.borrows { lent::check } else { check };
                 check(self.a, memory_operand(&instruction), len, access, scratch);
                 self.a.restore(RCX);
                 self.with_operand(at(scratch, 0));

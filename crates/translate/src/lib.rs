@@ -1,4 +1,4 @@
-//! Translates x86-64 code into x86-64 code that can use split pages.
+//! Translates x86-64 code into x86-64 code that can use split pages and borrowed lines.
 //!
 //! A split page is absent from the address space, and its bytes are in a shadow frame. A thread that
 //! faults on one goes on in a copy of its code. There, each instruction that has ever touched a split
@@ -15,6 +15,7 @@
 //! - `form` sorts instructions by how they are translated, and finds what they touch.
 //! - `assembler` emits host instructions, and records the points.
 //! - `check` is the inline check, and `branch` the look-up of an indirect branch's target.
+//! - `lent` is the check of an instruction that borrows lines, which goes before the other.
 //! - `instruction` translates one instruction with those.
 //! - [`Cache`] holds translations and links them together.
 //! - An [`Addition`] is not translated, but finished here once another node has made it.
@@ -31,10 +32,14 @@ mod detached;
 mod form;
 mod instruction;
 mod layout;
+mod lent;
 
 pub use addition::Addition;
 pub use assembler::Point;
 pub use cache::{Cache, CodeMemory, Entrance, GuestCode, Untranslated};
 pub use detached::Detached;
-pub use form::{Remedy, StringMove, Touch, remedy};
-pub use layout::{CODE_LEN, GRANULE_BITS, LONGEST_ACCESS, Layout, Slots, TABLE_LEN};
+pub use form::{Remedy, StringMove, Touch, remedy, sole_operand};
+pub use layout::{
+    CODE_LEN, GRANULE_BITS, LINE_BITS, LINE_ENTRIES, LONGEST_ACCESS, Layout, LineEntry, Slots,
+    TABLE_LEN,
+};

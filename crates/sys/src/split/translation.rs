@@ -52,6 +52,11 @@ impl SplitPages {
         Ok(())
     }
 
+    pub(crate) fn can_translate(&self) -> bool {
+        let is_open = self.table.read().shadows.is_some();
+        is_open || self.table.write().open_shadows().is_ok()
+    }
+
     pub(crate) fn reviews(&self) -> u64 {
         self.reviews.load(Ordering::SeqCst)
     }
@@ -108,6 +113,7 @@ impl SplitPages {
             code: 0,
             table: 0,
             index: self.table.read().shadows.as_ref().expect("a page was split").index_address(),
+            whole_pages: crate::lines::whole_pages_address(),
             readable: permission_offset(Access::Read) as u32,
             writable: permission_offset(Access::Write) as u32,
         }

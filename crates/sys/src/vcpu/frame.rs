@@ -13,6 +13,7 @@ use linux_raw_sys::prctl::{
 };
 use tessellate_types::Registers;
 
+use super::call;
 use super::switch::{self, Switch};
 use crate::split::runners::{self, Runner};
 use crate::{arch, checked, signals};
@@ -131,12 +132,20 @@ impl Frame {
         unsafe {
             (&raw mut (*(*switch).context).uc_sigmask).cast::<u64>().write(self.guest_mask);
             (*switch).guest_fs = registers.fs_base;
+            (*switch).has_called = false;
             switch::enter(switch);
             registers.fs_base = (*switch).guest_fs;
         }
 
         let saved = &self.context().gregs;
         saved.iter().zip(registers.in_frame_order()).for_each(|(slot, r)| *r = *slot as u64);
+        call::roll_back(registers);
+        if self.has_called() {
+            // A signal would have done this.
+            let disarmed =
+                stack_t { ss_sp: ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 };
+            replace_stack(Some(&disarmed)).expect("the thread is not on its signal stack");
+        }
         if self.has_fsgsbase() {
             // SAFETY: the kernel has enabled the instruction.
             unsafe { asm!("rdgsbase {}", out(reg) self.gs_base, options(nomem, nostack)) };
@@ -164,6 +173,12 @@ impl Frame {
     fn has_fsgsbase(&self) -> bool {
         // SAFETY: the switch is ours until we are dropped.
         unsafe { (*self.switch.as_ptr()).has_fsgsbase }
+    }
+
+    /// Whether the last run ended in a [`call`], and not in a signal.
+    pub fn has_called(&self) -> bool {
+        // SAFETY: the switch is ours until we are dropped.
+        unsafe { (*self.switch.as_ptr()).has_called }
     }
 
     pub fn was_in_long_mode(&self) -> bool {

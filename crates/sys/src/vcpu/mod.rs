@@ -1,5 +1,7 @@
 //! Runs guest code natively on a host thread, as a call that returns when the guest traps.
 
+mod borrowing;
+mod call;
 mod deadline;
 mod decode;
 mod detached;
@@ -13,7 +15,7 @@ pub(crate) mod switch;
 mod translated;
 mod xsave;
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState};
@@ -21,7 +23,7 @@ use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState};
 use crate::cpu::host;
 use crate::mapped::Mapped;
 use crate::window::is_guests;
-use crate::{PageFault, Window, fault, signals, vdso, vsyscall};
+use crate::{LineTable, PageFault, Window, fault, signals, vdso, vsyscall};
 pub use deadline::{CpuTicker, Deadline, uptime};
 use decode::Instruction;
 use frame::Frame;
@@ -67,6 +69,7 @@ pub struct Vcpu {
     was_in_gate: bool,
     /// Where a detached instruction runs.
     workbench: Option<Mapped>,
+    lines: Option<Arc<LineTable>>,
 }
 
 impl Vcpu {
@@ -86,6 +89,7 @@ impl Vcpu {
             pace: Pace::default(),
             was_in_gate: false,
             workbench: None,
+            lines: None,
         };
         vcpu.set_vector_state(&VectorState::initial()).expect("every CPU has the initial state");
         if host::set_cpuid_trapped(model.can_mask) || !model.can_mask {
@@ -110,6 +114,7 @@ impl Vcpu {
     pub fn start_afresh(&mut self) {
         std::mem::replace(&mut self.kicker, Kicker::for_this_thread()).retire();
         self.pace = Pace::default();
+        self.lines = None;
     }
 
     /// Runs the guest from `registers` until it traps, and leaves them as they then were.

@@ -33,6 +33,8 @@ pub struct Switch {
     pub selector: u8,
     /// Without the `FSGSBASE` instructions, changing FS takes a system call.
     pub has_fsgsbase: bool,
+    /// The guest last left by a [`call`](super::call), so `info` is stale.
+    pub has_called: bool,
     /// It holds one frame: under 4 KiB today, and 12 KiB with AMX. Only that much is touched.
     pub stack: [MaybeUninit<u8>; 32 << 10],
 }
@@ -51,7 +53,7 @@ unsafe extern "C" {
 }
 
 global_asm!(
-    ".globl tessellate_enter, tessellate_on_signal, tessellate_after_sigreturn",
+    ".globl tessellate_enter, tessellate_on_signal, tessellate_after_sigreturn, tessellate_return_to_host",
     // Sets FS to rsi, for the switch in rbx.
     ".macro tessellate_set_fs",
     "    cmp byte ptr [rbx + {has_fsgsbase}], 0",
@@ -94,6 +96,7 @@ global_asm!(
     "    mov byte ptr [rbx + {selector}], {allow}",
     "    mov [rbx + {info}], rsi",
     "    mov [rbx + {context}], rdx",
+    "tessellate_return_to_host:",
     "    mov rsp, [rbx + {host_rsp}]",
     // The kernel has reset the direction flag and the vector unit, but not alignment checking.
     "    push 0",

@@ -1,4 +1,4 @@
-//! Runs a guest in translated code for as long as it uses split pages.
+//! Runs a guest in translated code for as long as it uses split pages or borrowed lines.
 
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -7,11 +7,11 @@ use tessellate_translate::{Entrance, Point, Remedy, Untranslated};
 use tessellate_types::{Addr, Exception, Registers};
 
 use super::{
-    GENERAL_PROTECTION_VECTOR, RESUME_FLAG, TRAP_FLAG, Trap, Vcpu, emulate, is_single_step,
+    GENERAL_PROTECTION_VECTOR, RESUME_FLAG, TRAP_FLAG, Trap, Vcpu, call, emulate, is_single_step,
 };
 use crate::split::code::Translations;
 use crate::window::is_guests;
-use crate::{Cause, PageFault, Window};
+use crate::{Cause, PageFault, Window, lines};
 
 const ALIGNMENT_CHECK_FLAG: u64 = 1 << 18;
 
@@ -112,6 +112,9 @@ impl Vcpu {
     fn use_parts(&mut self, window: &Window, registers: &mut Registers, trap: Trap) -> Next {
         let split = window.split();
         let fault = match trap {
+            Trap::Fault(it) if self.has_line(window, registers, it) => {
+                return Next::Enter(Entrance::Lent(registers.rip));
+            }
             Trap::Fault(it) if it.cause == Cause::Absent && split.contains(it.addr.page()) => it,
             _ => return Next::Report(trap),
         };
@@ -161,11 +164,13 @@ impl Vcpu {
     }
 
     fn is_translating(&self, window: &Window) -> bool {
-        self.pace.is_fast(window.split().reviews()) || window.split().translates_always()
+        self.lines.is_some()
+            || self.pace.is_fast(window.split().reviews())
+            || window.split().translates_always()
     }
 
     /// Translated code needs GS, and would show itself to a guest that steps or checks alignment.
-    fn can_translate(&self, registers: &Registers) -> bool {
+    pub(super) fn can_translate(&self, registers: &Registers) -> bool {
         registers.gs_base == 0
             && registers.rflags & (TRAP_FLAG | ALIGNMENT_CHECK_FLAG) == 0
             && self.frame.accepts(registers)
@@ -189,12 +194,16 @@ impl Vcpu {
         };
         let runner = self.frame.runner();
         runner.slots.fs_base.store(registers.fs_base, Ordering::Relaxed);
+        runner.slots.lines.store(lines::table_address(self.lines.as_deref()), Ordering::Relaxed);
+        runner.slots.call.store(call::address(), Ordering::Relaxed);
+        self.lines.iter().for_each(|it| it.enter());
         runner.slots.is_inside.store(true, Ordering::SeqCst);
         let stay = match code.is_stale() {
             true => Stay::Exit(entrance),
             false => self.run_in(&code, address, registers, watcher),
         };
         self.frame.runner().slots.is_inside.store(false, Ordering::Release);
+        self.lines.iter().for_each(|it| it.leave());
         stay
     }
 
@@ -215,6 +224,13 @@ impl Vcpu {
             if let Some(point) = point {
                 point.recover(registers, &self.frame.runner().slots);
             }
+            let wanted = point.and_then(|it| it.wanted).map(|(len, access)| {
+                let addr = Addr(self.frame.runner().slots.hazard.load(Ordering::Relaxed));
+                Trap::Fault(PageFault { addr, access, fetch: false, cause: Cause::Line { len } })
+            });
+            if self.frame.has_called() {
+                return Stay::Trap(wanted.expect("only a check calls"));
+            }
             if let Some(point) = point.filter(|point| point.is_exit && self.is_illegal()) {
                 registers.rflags &= !RESUME_FLAG;
                 return Stay::Exit(entrance_after(point, registers.rip));
@@ -224,10 +240,11 @@ impl Vcpu {
                 None => return Stay::Exit(Entrance::Plain(registers.rip)),
             };
             if let Some(watcher) = watcher.as_mut().filter(|_| is_single_step(trap)) {
-                if watcher(self, registers) {
+                // The way out cannot be stepped through.
+                if wanted.is_none() && watcher(self, registers) {
                     continue;
                 }
-                trap = Trap::Stepped;
+                trap = wanted.unwrap_or(Trap::Stepped);
             }
             if let Trap::Exception(exception) = &mut trap
                 && exception.addr == Addr(host.rip)

@@ -1,12 +1,15 @@
-//! A case's data, with some of its pages split.
+//! A case's data, with some of its pages split, or lent by the line.
+
+use std::sync::Arc;
 
 use rand::Rng;
 use rand::rngs::StdRng;
 use tessellate_types::{Access, Addr, PAGE_SIZE, Page, Span};
 
-use crate::{PART_SIZE, Window};
+use crate::{LineTable, PART_SIZE, Window, expect_whole};
 
 const PART: usize = PART_SIZE as usize;
+const LINE: usize = 64;
 
 /// The shadow of a part that the node lacks holds rubbish, so that reading it gives a wrong answer.
 pub struct Data<'a> {
@@ -14,13 +17,72 @@ pub struct Data<'a> {
     span: Span,
     original: &'a [u8],
     permissions: Vec<Option<Access>>,
+    kept: Vec<Page>,
+    lines: Option<Arc<LineTable>>,
 }
 
 impl<'a> Data<'a> {
     pub fn whole(window: &'a Window, span: Span, original: &'a [u8]) -> Data<'a> {
         window.install(span.start, original, true);
         let permissions = vec![Some(Access::Write); original.len() / PART];
-        Data { window, span, original, permissions }
+        Data { window, span, original, permissions, kept: Vec::new(), lines: None }
+    }
+
+    pub fn lend_at_random(&mut self, rng: &mut StdRng) -> Arc<LineTable> {
+        let table = Arc::new(LineTable::new((self.original.len() / LINE) as u16).unwrap());
+        self.lines = Some(table.clone());
+        for page in self.pages() {
+            expect_whole(page, rng.random_ratio(1, 4));
+            if rng.random_ratio(3, 4) {
+                self.window.drop_pages(page.span());
+                self.kept.push(page);
+                for line in lines_of(page) {
+                    let access = [Access::Read, Access::Write].get(rng.random_range(0..4));
+                    access.into_iter().for_each(|&access| _ = self.lend(line, access));
+                }
+            }
+        }
+        table
+    }
+
+    pub fn is_kept(&self, page: Page) -> bool {
+        self.kept.contains(&page)
+    }
+
+    /// Returns whether the permission was lacking.
+    pub fn lend(&self, addr: Addr, access: Access) -> bool {
+        let mut table = self.lines.as_ref().unwrap().lock();
+        let line = Span::at(addr - addr.0 % LINE as u64, LINE as u64);
+        let was_lacking = table.read(addr, access).is_none();
+        if table.read(addr, Access::Read).is_some() {
+            assert_eq!(table.take(addr), self.original_of(line));
+        }
+        table.put(addr, access, self.original_of(line).try_into().unwrap());
+        was_lacking
+    }
+
+    pub fn make_whole(&mut self, page: Page) {
+        let mut bytes = [0; PAGE_SIZE as usize];
+        self.read_kept(page, &mut bytes);
+        let mut table = self.lines.as_ref().unwrap().lock();
+        for line in lines_of(page) {
+            table.read(line, Access::Read).inspect(|_| _ = table.take(line));
+        }
+        self.kept.retain(|&it| it != page);
+        self.window.install(page.addr(), &bytes, true);
+    }
+
+    fn read_kept(&self, page: Page, into: &mut [u8]) {
+        let table = self.lines.as_ref().unwrap().lock();
+        into.copy_from_slice(self.original_of(page.span()));
+        for (line, into) in lines_of(page).zip(into.chunks_mut(LINE)) {
+            let Some(copy) = table.read(line, Access::Read) else { continue };
+            assert!(
+                copy == *into || table.read(line, Access::Write).is_some(),
+                "a forbidden store"
+            );
+            into.copy_from_slice(&copy);
+        }
     }
 
     pub fn split_at_random(&mut self, rng: &mut StdRng) {
@@ -74,6 +136,7 @@ impl<'a> Data<'a> {
         for (page, into) in self.pages().zip(bytes.chunks_mut(PAGE_SIZE as usize)) {
             match self.window.split().contains(page) {
                 true => self.window.split().read(page.addr(), into),
+                false if self.is_kept(page) => self.read_kept(page, into),
                 false => self.window.copy_out(page.addr(), into),
             }
         }
@@ -102,6 +165,10 @@ impl<'a> Data<'a> {
     fn original_of(&self, span: Span) -> &'a [u8] {
         &self.original[self.offset(span.start)..self.offset(span.end)]
     }
+}
+
+fn lines_of(page: Page) -> impl Iterator<Item = Addr> {
+    (0..PAGE_SIZE).step_by(LINE).map(move |offset| page.addr() + offset)
 }
 
 impl Drop for Data<'_> {

@@ -1,4 +1,4 @@
-//! Runs random instructions natively on whole pages, and then translated on split ones.
+//! Runs random instructions natively on whole pages, and then translated on split ones, or on borrowed lines.
 //!
 //! The translation is stopped after every host instruction, as a kick might stop it. The guest's
 //! registers and memory must then be those from before the native run, or those from after it.
@@ -21,7 +21,7 @@ use tessellate_types::{Prot, Registers, Span};
 use super::pace::{BURST, Pace};
 use super::translated::Next;
 use super::{RESUME_FLAG, Trap, Vcpu};
-use crate::{Cause, PageFault, Window, cpu};
+use crate::{Cause, PageFault, Window, cpu, expect_whole};
 use case::{ARENAS, Case};
 use memory::Data;
 
@@ -76,7 +76,13 @@ impl Reference {
 }
 
 /// Returns how it went, for the tally.
-fn try_case(vcpu: &mut Vcpu, window: &Window, case: &Case, rng: &mut StdRng) -> &'static str {
+fn try_case(
+    vcpu: &mut Vcpu,
+    window: &Window,
+    case: &Case,
+    lends: bool,
+    rng: &mut StdRng,
+) -> &'static str {
     window.drop_pages(case.code);
     window.install(case.code.start, &case.code_bytes, false);
     let Reference { before, after, trap: expected } = Reference::of(vcpu, window, case);
@@ -91,7 +97,10 @@ fn try_case(vcpu: &mut Vcpu, window: &Window, case: &Case, rng: &mut StdRng) -> 
 
     let (mut data, mut registers) =
         (Data::whole(window, case.data, &case.data_bytes), case.registers);
-    data.split_at_random(rng);
+    match lends {
+        true => vcpu.set_lines(Some(data.lend_at_random(rng))),
+        false => data.split_at_random(rng),
+    }
     vcpu.set_vector_state(&case.vectors).unwrap();
     // With the pace fixed, the clock cannot change what a seed does.
     vcpu.pace = Pace::default();
@@ -109,7 +118,8 @@ fn try_case(vcpu: &mut Vcpu, window: &Window, case: &Case, rng: &mut StdRng) -> 
             }
             true
         };
-        let entrance = [Entrance::Plain, Entrance::Checked, Entrance::Once][rng.random_range(0..3)];
+        let checked = if lends { Entrance::Lent } else { Entrance::Checked };
+        let entrance = [Entrance::Plain, checked, Entrance::Once][rng.random_range(0..3)];
         let next = Next::Enter(entrance(registers.rip));
         let trap = vcpu.go_on(window, &mut registers, next, Some(&mut watcher));
         // What follows the instruction is an `int3`, or no code at all.
@@ -126,6 +136,16 @@ fn try_case(vcpu: &mut Vcpu, window: &Window, case: &Case, rng: &mut StdRng) -> 
                 data.join(fault.addr.page());
                 outcome = "joined";
             }
+            Cause::Absent | Cause::Line { .. } if data.is_kept(fault.addr.page()) => {
+                if let Some(touch) = vcpu.lendable(window, &registers, fault) {
+                    assert!(data.lend(touch.span.start, touch.access), "a false miss");
+                    outcome = "missed";
+                } else {
+                    data.make_whole(fault.addr.page());
+                    outcome = "joined";
+                }
+            }
+            Cause::Line { .. } => expect_whole(fault.addr.page(), true),
             Cause::Absent | Cause::Denied => break trap,
         }
     };
@@ -141,9 +161,12 @@ fn try_case(vcpu: &mut Vcpu, window: &Window, case: &Case, rng: &mut StdRng) -> 
     if expected == Trap::Stepped { outcome } else { "trapped" }
 }
 
-#[test]
-fn translated_instructions_do_what_the_cpu_does() {
-    let seeds = std::env::var("TRANSLATION_SEEDS").unwrap_or(USUAL_SEEDS.into());
+/// Returns how many cases had an outcome, among string instructions or among the rest.
+fn try_cases(lends: bool) -> impl Fn(&'static str, bool) -> u64 {
+    static ARENAS_IN_USE: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _alone = ARENAS_IN_USE.lock();
+    let usual = if lends { "0..2500" } else { USUAL_SEEDS };
+    let seeds = std::env::var("TRANSLATION_SEEDS").unwrap_or(usual.into());
     let (from, to) = seeds.split_once("..").expect("a range");
     let (window, mut vcpu) = (window(), Vcpu::new(&cpu::detect()));
     for arena in ARENAS {
@@ -157,7 +180,8 @@ fn translated_instructions_do_what_the_cpu_does() {
     for seed in from.parse().unwrap()..to.parse().unwrap() {
         let mut rng = StdRng::seed_from_u64(seed);
         let case = Case::draw(&mut rng);
-        let attempt = std::panic::AssertUnwindSafe(|| try_case(&mut vcpu, window, &case, &mut rng));
+        let attempt =
+            std::panic::AssertUnwindSafe(|| try_case(&mut vcpu, window, &case, lends, &mut rng));
         let outcome = std::panic::catch_unwind(attempt).unwrap_or_else(|_| {
             panic!("TRANSLATION_SEEDS={seed}..{}: {:?}", seed + 1, case.instruction.code())
         });
@@ -167,7 +191,18 @@ fn translated_instructions_do_what_the_cpu_does() {
         forms.extend((outcome == "missed").then_some(case.instruction.code()));
     }
     println!("{tally:?}, and {} kinds of instruction missed", forms.len());
-    let count = |outcome, is_string| tally.get(&(outcome, is_string)).copied().unwrap_or(0);
+    move |outcome, is_string| tally.get(&(outcome, is_string)).copied().unwrap_or(0)
+}
+
+#[test]
+fn instructions_that_borrow_lines_do_what_the_cpu_does() {
+    let count = try_cases(true);
+    assert!(count("missed", false) * 6 >= count("held", false), "too few borrow a line");
+}
+
+#[test]
+fn translated_instructions_do_what_the_cpu_does() {
+    let count = try_cases(false);
     assert!(count("joined", false) * 7 <= count("missed", false), "too many need the whole page");
     assert!(count("joined", true) * 4 <= count("missed", true) * 5, "too few moves are emulated");
     let total = |outcome| count(outcome, false) + count(outcome, true);
