@@ -72,6 +72,6 @@ fn warn_user(text: &str) {
 
 /// Writes one line on standard error, which may be closed or shared with the guest.
 pub fn tell_user(text: impl std::fmt::Display) {
-    tessellate_origin::terminal::tell(&text.to_string());
+    tessellate_hostfs::terminal::tell(&text.to_string());
     watch::log("message", serde_json::json!({ "text": text.to_string() }));
 }

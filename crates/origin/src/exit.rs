@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::disk;
 use tessellate_types::{Epoch, Segment};
 
 use crate::epoch::Rollback;
 use crate::image::{Sink, Source};
 use crate::streams::{HeldOutput, SavedOutput};
-use crate::{Host, Origin, Outputs, disk};
+use crate::{Host, Origin, Outputs};
 
 const SYNCING: &str = "syncing the job's output";
 

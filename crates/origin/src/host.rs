@@ -149,7 +149,9 @@ impl Host {
         if temporary.is_none() {
             // It may be new, and so may the job's directory and the one above that.
             let mut parents = directory.ancestors().skip(1).take(3).flat_map(File::open);
-            parents.try_for_each(crate::disk::sync).context("syncing the job's directory")?;
+            parents
+                .try_for_each(tessellate_hostfs::disk::sync)
+                .context("syncing the job's directory")?;
         }
         let prefix = format!("launcher-{}-", boot_id());
         let signs = fs::read_dir(&directory)?.flatten();

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::Location;
 use tessellate_types::{Block, Segment, Usage};
 
 use crate::files::{SavedDescriptors, SavedFeed};
 use crate::output::Names;
 use crate::process::Table;
 use crate::streams::{SavedInput, SavedOutput};
-use crate::undo::{Location, SavedFiles};
+use crate::undo::SavedFiles;
 
 /// Where a [`Cut`](crate::Cut) puts its bulk.
 pub trait Sink {

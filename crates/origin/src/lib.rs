@@ -11,7 +11,6 @@
 
 mod adopted;
 mod cancel;
-mod disk;
 mod epoch;
 mod exit;
 mod files;
@@ -23,7 +22,6 @@ mod pool;
 mod process;
 mod program;
 mod streams;
-pub mod terminal;
 mod undo;
 
 use std::collections::HashMap;
@@ -35,7 +33,7 @@ use std::sync::atomic::AtomicBool;
 pub use adopted::{AdoptedFiles, AdoptedMapping, AdoptedProcess, NativeSet};
 pub use epoch::{Cut, NotNow};
 pub use exit::{SavedTail, Tail};
-pub use files::{BorrowedRoom, is_out_of_reach};
+pub use files::BorrowedRoom;
 pub use given::Originals;
 pub use host::{Host, Settings, Trust};
 pub use image::{OriginImage, Sink, Source};
@@ -50,7 +48,7 @@ use tessellate_linux::{Cluster, Interrupted};
 use tessellate_protocol::loan::{Descriptor, Scope, ToBorrower, ToLender};
 use tessellate_sys::child::{Mark, Process, Sent};
 use tessellate_types::{JobTime, NodeId, OWN_FAILURE, Tid, Usage};
-pub use undo::{OUTPUT_LIST, has_undo_log, is_set_aside};
+pub use undo::{OUTPUT_LIST, has_undo_log};
 
 use crate::cancel::Cancel;
 use crate::files::Files;

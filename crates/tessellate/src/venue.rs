@@ -12,11 +12,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use libc::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 use rustix::fs::{Access, access};
+use tessellate_hostfs::is_set_aside;
 use tessellate_hosts::{Search, slurm};
 use tessellate_launcher::{
     DEFAULT_JOB_DIRS, Nodes, Recipe, check_job_dir, standing_address, tell_user,
 };
-use tessellate_origin::{ignored_signals, is_set_aside};
+use tessellate_origin::ignored_signals;
 
 use crate::cli::{Launching, Stopping};
 
@@ -144,7 +145,7 @@ pub fn tidy_above(job_dir: &Path) {
 /// As after `sudo -u USER tessellate ... > FILE`. A rollback has to open the file again.
 pub fn warn_if_output_is_foreign() {
     let output = Path::new("/proc/self/fd/1");
-    if output.is_file() && tessellate_origin::is_out_of_reach(std::io::stdout()) {
+    if output.is_file() && tessellate_hostfs::is_out_of_reach(std::io::stdout()) {
         tell_user(
             "warning: standard output is a file that you may not read, so the program sees a pipe, and its output is held until each checkpoint",
         );

@@ -24,7 +24,7 @@ pub use log::log;
 use parking_lot::Mutex;
 use serde_json::json;
 use tessellate_figures::{Hot, Subject};
-use tessellate_origin::terminal;
+use tessellate_hostfs::terminal;
 use tessellate_report::{
     Children, EventKind, HotRow, Live, Machines, Node, Run, Symbols, counted, time,
 };

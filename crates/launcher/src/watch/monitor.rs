@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde_json::{Map, json};
 use tessellate_figures::Doing;
-use tessellate_origin::terminal;
+use tessellate_hostfs::terminal;
 use tessellate_report::{EventKind, Live, progress_line};
 
 use super::log;

@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fcntl_setfl, fstat};
+use tessellate_hostfs::Inode;
 use tessellate_types::{FileId, Tid};
 
 use super::mapped::Mapped;
 use super::sockets::Endpoint;
-use super::{Description, Files, Inode};
+use super::{Description, Files};
 use crate::adopted::{AdoptedFiles, AdoptedMapping};
 use crate::given::is_same;
 

@@ -6,20 +6,19 @@ use std::sync::Arc;
 
 use rustix::fs::{self, AtFlags, FallocateFlags, FileType, Gid, Mode, OFlags, RenameFlags, Uid};
 use rustix::io::{self, pwrite};
+use tessellate_hostfs::{Inode, Kind, MOST_LINKS, set_mode};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Change, Path, Position, Subject, Timestamp};
 use tessellate_sys::descriptor::set_thread_umask;
 use tessellate_sys::lease::between_probes;
 use tessellate_types::PAGE_SIZE;
 
-use super::description::Kind;
 use super::guard::{Extent, Intent};
 use super::look::locate;
 use super::request::{DONE, Outcome, Request, Stop, done};
-use super::resolve::{MOST_LINKS, Name, Target};
-use super::unreadable::set_mode;
+use super::resolve::{Name, Target};
 use super::write::appends;
-use super::{Description, Files, Inode};
+use super::{Description, Files};
 
 impl Files {
     pub fn write(&self, file: &Description, at: Position, bytes: &[u8]) -> Outcome<u64> {

@@ -10,11 +10,11 @@ use libc::{
 };
 use rustix::fs::{self, Advice, FlockOperation, OFlags, SealFlags, SeekFrom};
 use rustix::pipe;
+use tessellate_hostfs::Kind;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, RangeLock};
 use tessellate_sys::descriptor::{IOCTL_ROOM, lock_range, plain_ioctl};
 
-use super::description::Kind;
 use super::request::{Outcome, Request, done};
 use crate::process::process_group;
 

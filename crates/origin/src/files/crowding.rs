@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::fs::{fstat, fstatvfs};
+use tessellate_hostfs::disk::is_full;
 
 use super::Files;
 use super::observed::may_matter;
-use crate::disk::is_full;
 use crate::{Job, start_thread};
 
 /// A file system refuses writes a little before it says that it has no room.

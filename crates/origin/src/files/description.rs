@@ -8,9 +8,10 @@ use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use rustix::fs::{FileType, Mode, OFlags, Stat, Statx, makedev};
+use rustix::fs::{FileType, makedev};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tessellate_hostfs::{Inode, Kind, MEMORY_DEVICES, magic_link};
 use tessellate_types::NodeId;
 
 use super::epoll::Disarmed;
@@ -21,9 +22,6 @@ use super::named_pipes::OpenPipe;
 use super::sockets::{Endpoint, LateError, Options};
 use super::timer::Schedule;
 use crate::undo::Held;
-
-/// The major number of `/dev/null`, `/dev/zero` and their like.
-const MEMORY_DEVICES: u32 = 1;
 
 pub struct Description {
     pub kind: Kind,
@@ -76,51 +74,6 @@ pub enum Made {
     },
     Epoll(Disarmed),
     Timer(Mutex<Schedule>),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    Regular(Inode),
-    Directory,
-    /// A disk, or a device such as `/dev/zero` that never makes a reader wait.
-    Device,
-    /// A pipe, a terminal or anything else that can block for ever.
-    Stream,
-}
-
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Inode {
-    pub device: u64,
-    pub number: u64,
-}
-
-impl Inode {
-    pub fn of(status: &Stat) -> Inode {
-        Inode { device: status.st_dev, number: status.st_ino }
-    }
-
-    pub fn of_statx(status: &Statx) -> Inode {
-        Inode {
-            device: makedev(status.stx_dev_major, status.stx_dev_minor),
-            number: status.stx_ino,
-        }
-    }
-}
-
-impl Kind {
-    pub fn of(status: &Stat) -> Kind {
-        match FileType::from_raw_mode(status.st_mode) {
-            FileType::RegularFile => Kind::Regular(Inode::of(status)),
-            FileType::Directory => Kind::Directory,
-            FileType::BlockDevice => Kind::Device,
-            FileType::CharacterDevice if rustix::fs::major(status.st_rdev) == MEMORY_DEVICES => {
-                Kind::Device
-            }
-            _ => Kind::Stream,
-        }
-    }
 }
 
 impl Description {
@@ -215,14 +168,4 @@ impl AsRawFd for Description {
     fn as_raw_fd(&self) -> i32 {
         self.real.as_raw_fd()
     }
-}
-
-/// A path that leads to an open file, even one that has no name.
-pub fn magic_link(fd: impl AsFd) -> String {
-    format!("/proc/thread-self/fd/{}", fd.as_fd().as_raw_fd())
-}
-
-/// The same file, with an offset, flags and `flock` of its own.
-pub fn reopen(fd: impl AsFd, access: OFlags) -> rustix::io::Result<OwnedFd> {
-    rustix::fs::open(magic_link(fd.as_fd()), access | OFlags::CLOEXEC, Mode::empty())
 }

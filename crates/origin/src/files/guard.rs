@@ -8,17 +8,17 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use rustix::fs::{self, Access, AtFlags, FileType, OFlags};
+use tessellate_hostfs::{Kind, Location, Translation, magic_link, reopen};
 use tessellate_linux::Errno;
 use tessellate_sys::descriptor::truncate_by_path;
 
-use super::description::{Kind, magic_link, reopen};
 use super::look::locate;
 use super::request::Outcome;
 use super::resolve::Name;
 use super::{Description, Files};
 use crate::epoch::Rollback;
 use crate::given::Role;
-use crate::undo::{EVERYTHING, Held, Ledger, Location, Renaming, Tail, Tracker, Translation};
+use crate::undo::{EVERYTHING, Held, Ledger, Renaming, Tail, Tracker};
 
 /// What a call does with a name.
 #[derive(Clone, Copy, PartialEq)]
@@ -77,7 +77,7 @@ impl Files {
             Some(tracker) => tracker.let_guest_sync(sync),
             None => sync(),
         };
-        if synced.as_ref().is_err_and(crate::disk::is_lost_write) {
+        if synced.as_ref().is_err_and(tessellate_hostfs::disk::is_lost_write) {
             self.disks.note_told();
         }
         synced

@@ -10,12 +10,13 @@ use std::os::fd::AsFd;
 
 use rustix::fs::{FileType, OFlags, RawDir, SeekFrom, seek, tell};
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::{Inode, Kind, Location, SHORTCUT, is_left_by_restore, reopen_as_owner};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Entry, Fd, FileReply};
 
+use super::Description;
 use super::request::{Outcome, Request};
-use super::{Description, Inode, Kind, reopen_as_owner};
-use crate::undo::{Location, SHORTCUT, Tracker, is_left_by_restore};
+use crate::undo::Tracker;
 
 const BUFFER_BYTES: usize = 64 << 10;
 

@@ -7,13 +7,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use tessellate_hostfs::Kind;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Located, Position};
 use tessellate_sys::file_version;
 use tessellate_types::{FileVersion, Volume};
 
 use super::Description;
-use super::description::Kind;
 use super::read::{Claim, read_once, span};
 use super::request::{Outcome, Request};
 

@@ -34,7 +34,6 @@ mod sockets;
 mod stamp;
 mod table;
 mod timer;
-mod unreadable;
 mod wait;
 mod write;
 mod written;
@@ -45,24 +44,19 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::Context;
-pub(crate) use description::{Description, Inode, Kind, magic_link, reopen};
+pub(crate) use description::Description;
 pub(crate) use feeds::{FeedCut, LoadedFeed, SavedFeed};
 pub(crate) use loans::Embargo;
 use parking_lot::{Mutex, RwLock};
-pub(crate) use resolve::MOST_LINKS;
 pub use room::BorrowedRoom;
 use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use rustix::process::{Resource, getrlimit};
 pub(crate) use saved::SavedDescriptors;
 pub(crate) use sockets::KeptSockets;
-pub(crate) use stamp::is_settled;
+use tessellate_hostfs::{Inode, Kind, disk};
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Image, Reply};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::Tid;
-pub use unreadable::is_out_of_reach;
-pub(crate) use unreadable::{
-    examine, examine_at, forget_times, is_write_only, reopen_as_owner, unnoticed,
-};
 
 use self::feeds::Feeds;
 use self::loans::Loans;
@@ -75,7 +69,7 @@ use self::table::Table;
 use crate::cancel::Cancel;
 use crate::epoch::Rollback;
 use crate::output::Disks;
-use crate::{Asker, Job, Served, disk};
+use crate::{Asker, Job, Served};
 
 /// The descriptor tables, working directories and umasks of the job's process and of the children
 /// that have not yet called `execve`.

@@ -14,10 +14,11 @@ use anyhow::{Context, Result};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::read;
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+use tessellate_hostfs::magic_link;
 use tessellate_linux::Errno;
 
 use super::resolve::Name;
-use super::{Description, Files, magic_link};
+use super::{Description, Files};
 use crate::epoch::Rollback;
 use crate::start_thread;
 use crate::undo::Tracker;

@@ -5,13 +5,13 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{Component, Path};
 use std::sync::{Arc, mpsc};
 
+use tessellate_hostfs::{Inode, Location};
 use tessellate_sys::child::{Observer, Sighting, Use};
 
-use super::Inode;
 use super::inputs::{mark, named_places, note_input};
 use crate::epoch::Rollback;
 use crate::output::Disks;
-use crate::undo::{Finding, Location, Look, Usage, links_along};
+use crate::undo::{Finding, Look, Usage, links_along};
 use crate::{Job, start_thread};
 
 /// These differ between machines, or would mean the launcher's own files.

@@ -12,11 +12,12 @@ use rustix::io::fcntl_dupfd_cloexec;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::pipe::{PipeFlags, pipe_with};
 use rustix::process::{Resource, getrlimit};
+use tessellate_hostfs::Kind;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Path};
 use tessellate_protocol::loan::Scope;
 
-use super::description::{Kind, Made};
+use super::description::Made;
 use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::Target;
 use super::table::Slot;

@@ -3,11 +3,12 @@
 
 use rustix::fs::{FileType, tell};
 use rustix::termios::tcgetattr;
+use tessellate_hostfs::Kind;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Fd;
 use tessellate_types::Tid;
 
-use super::{Description, Files, Kind};
+use super::{Description, Files};
 use crate::epoch::Rollback;
 use crate::streams::lacks;
 

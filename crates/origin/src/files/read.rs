@@ -10,10 +10,11 @@ use std::sync::Arc;
 use rustix::buffer::spare_capacity;
 use rustix::fs::{OFlags, SeekFrom, seek, tell};
 use rustix::io::{ReadWriteFlags, pread, preadv2};
+use tessellate_hostfs::Kind;
 use tessellate_linux::calls::{CHUNK, Fd, FileReply, Position};
 
 use super::Description;
-use super::description::{Kind, Made};
+use super::description::Made;
 use super::request::{DONE, Outcome, Request};
 
 /// The part of a file that one long transfer has set aside and not yet used.

@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tessellate_hostfs::Kind;
 use tessellate_linux::calls::{Caller, Fd, FileCall, FileReply, Overlap, Survey};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::{JobTime, NodeId};
 
-use super::description::Kind;
 use super::{Description, Embargo, Files, Table};
 use crate::Job;
 use crate::cancel::Cancel;

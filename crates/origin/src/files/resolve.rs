@@ -8,16 +8,13 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use rustix::fs::{AtFlags, Mode, OFlags, openat, readlink, readlinkat_raw};
+use tessellate_hostfs::{MOST_LINKS, magic_link};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, Path, Subject};
 
 use super::Description;
-use super::description::magic_link;
 use super::made_up::Node;
 use super::request::{Outcome, Request};
-
-/// As many as Linux follows in one path.
-pub const MOST_LINKS: u32 = 40;
 
 pub enum Target {
     Real(Name),

@@ -14,14 +14,14 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, openat};
 use rustix::process::{Resource, getrlimit};
+use tessellate_hostfs::disk::is_full;
+use tessellate_hostfs::{Kind, Location};
 use tessellate_linux::calls::{Change, FileCall};
 use tessellate_sys::Disk;
 
 use super::request::{Outcome, Request, Stop};
-use super::{Description, Files, Kind};
-use crate::disk::is_full;
+use super::{Description, Files};
 use crate::epoch::Rollback;
-use crate::undo::Location;
 
 /// What a store has dropped takes a moment to be free.
 const FREEING_TIME: Duration = Duration::from_secs(2);

@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::{makedev, stat};
-
-use super::Inode;
+use tessellate_hostfs::Inode;
 
 /// Searches take no more than this share of the time.
 const REST_PER_SEARCH: u32 = 10;

@@ -1,14 +1,14 @@
 //! When a file's size and times can stand for its content.
 
 use std::os::fd::AsFd;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use rustix::fs::{Stat, fdatasync, fstatfs};
+use rustix::fs::{fdatasync, fstatfs};
 use rustix::io::Errno;
+use tessellate_hostfs::disk;
 use tessellate_sys::lease::Lease;
 
 use super::Description;
-use crate::{Job, disk};
+use crate::Job;
 
 /// On these a store to a page that has been written out alters the file's times.
 const TELLING_FILE_SYSTEMS: [libc::c_long; 9] = [
@@ -22,22 +22,6 @@ const TELLING_FILE_SYSTEMS: [libc::c_long; 9] = [
     0x00c3_6400, // Ceph
     0x7371_7368, // SquashFS, which nobody can write
 ];
-
-/// Two changes this close together may leave a file the same time: by the kernel's slowest tick, and
-/// where times count whole seconds, or pairs of them.
-const FINE_TICK: Duration = Duration::from_millis(20);
-const COARSE_TICK: Duration = Duration::from_millis(2020);
-
-/// Whether any change from now on will alter its times.
-pub fn is_settled(status: &Stat) -> bool {
-    is_settled_at(status, SystemTime::now())
-}
-
-pub fn is_settled_at(status: &Stat, time: SystemTime) -> bool {
-    let tick = if status.st_ctime_nsec == 0 { COARSE_TICK } else { FINE_TICK };
-    let changed = Duration::new(status.st_ctime.max(0) as u64, status.st_ctime_nsec as u32);
-    time.duration_since(UNIX_EPOCH).is_ok_and(|now| now > changed + tick)
-}
 
 /// Whether [`show_next_store`] can work for the file.
 pub fn has_telling_times(file: &Description) -> bool {

@@ -7,14 +7,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustix::fs::{FileType, OFlags, fcntl_getfl};
+use tessellate_hostfs::{Kind, terminal};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Position};
 
-use super::description::Kind;
 use super::read::{Claim, span};
 use super::request::{Outcome, Request, Stop};
 use super::{Description, Files};
-use crate::terminal;
 
 pub enum LongWrite {
     Placed { claim: Claim, start: u64 },

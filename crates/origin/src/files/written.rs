@@ -9,13 +9,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rustix::fs::{OFlags, fcntl_getfl};
+use tessellate_hostfs::{Kind, Location, disk};
 use tessellate_sys::child::Recipe;
 use tessellate_sys::descriptor::take_write_error;
 
 use super::guard::Intent;
-use super::{Description, Files, Kind};
-use crate::disk;
-use crate::undo::Location;
+use super::{Description, Files};
 
 /// What stands around a name in a shell's line, or in an option's value.
 const SEPARATORS: &[u8] = b" \t\n<>|;&()'\"`=,";

@@ -13,9 +13,10 @@ pub use originals::Originals;
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl, fstat, tell};
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::{Inode, Kind, is_out_of_reach};
 
 use crate::Settings;
-use crate::files::{Description, Inode, Kind, Start, is_out_of_reach};
+use crate::files::{Description, Start};
 use crate::streams::lacks;
 use crate::undo::Key;
 

@@ -10,11 +10,10 @@ use libc::STDOUT_FILENO;
 use rustix::fs::{self, Mode, OFlags, SeekFrom, fcntl_getfl, fstat, tell};
 use rustix::pipe::{PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::{FileIdentity, Inode, Kind, Location, examine, reopen, terminal};
 
 use super::{Given, Role, Slot, script};
-use crate::files::{Inode, Kind, examine, reopen};
-use crate::undo::{FileIdentity, Location};
-use crate::{Settings, terminal};
+use crate::Settings;
 
 /// Empty if the job's first launcher did not note them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -9,11 +9,7 @@ use std::os::unix::process::parent_id;
 use std::sync::LazyLock;
 
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, stat};
-
-use crate::disk;
-use crate::files::{Inode, is_out_of_reach, reopen};
-use crate::terminal::inode_of;
-use crate::undo::Location;
+use tessellate_hostfs::{Inode, Location, disk, inode_of, is_out_of_reach, reopen};
 
 /// Standard output, if it is such a file, and is not held anyway.
 pub fn uncuttable(output_is_log: bool) -> Option<Inode> {

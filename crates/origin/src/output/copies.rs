@@ -10,11 +10,11 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{OFlags, SeekFrom, fcntl_getfl, fstat, fstatvfs, seek};
 use rustix::process::{Resource, getrlimit};
+use tessellate_hostfs::{Inode, reopen};
 use tessellate_sys::descriptor::duplicate_inherited;
 use tessellate_sys::ours;
 
 use super::listed::{Output, each_block};
-use crate::files::{Inode, reopen};
 use crate::undo::{Fence, OUTPUT_COPY};
 
 /// A copy up to this size is freed in no time.

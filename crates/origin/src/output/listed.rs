@@ -9,10 +9,10 @@ use anyhow::{Context, Result, ensure};
 use rustix::fs::{FileType, SeekFrom, seek};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::{Inode, Location};
 
 use super::copies;
-use crate::files::Inode;
-use crate::undo::{Fence, Location};
+use crate::undo::Fence;
 
 const BLOCK: u64 = 1 << 20;
 /// The job's record must stay small.

@@ -28,13 +28,12 @@ pub use listed::{Output, Outputs};
 pub use names::Names;
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, StatVfsMountFlags, fstat, fstatvfs, syncfs};
+use tessellate_hostfs::disk::{self, open_directory};
+use tessellate_hostfs::{Location, reopen};
 use tessellate_sys::Disk;
 use tessellate_sys::child::ask_at_a_distance;
 
 use self::other::Outset;
-use crate::disk::{self, open_directory};
-use crate::files::reopen;
-use crate::undo::Location;
 
 /// How long a program waits, before its first write or child, for what others have written.
 const CLEARING_PATIENCE: Duration = Duration::from_secs(3);

@@ -9,12 +9,10 @@ use anyhow::{Context, Result};
 use rustix::fs::{FileType, OFlags, fstat};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::{Location, disk, reopen_as_owner};
 use tessellate_sys::descriptor::take_write_error;
 
 use super::Output;
-use crate::disk;
-use crate::files::reopen_as_owner;
-use crate::undo::Location;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Names {

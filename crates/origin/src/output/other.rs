@@ -17,9 +17,9 @@ use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use rustix::fs::{Access, AtFlags, CWD, FileType, Statx, StatxFlags, major, makedev, minor, statx};
 use rustix::time::{ClockId, Timespec, clock_gettime};
+use tessellate_hostfs::disk::{self, open_directory};
 
 use super::LostWrite;
-use crate::disk::{self, open_directory};
 
 /// A disk that completes no transfer for this long is stuck.
 const STANDSTILL: Duration = Duration::from_secs(15);

@@ -10,10 +10,10 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use tessellate_hostfs::examine;
 
 use super::held::BLOCK;
 use super::spool::Spool;
-use crate::files::examine;
 use crate::host::boot_id;
 use crate::output::copies::can_grow;
 use crate::undo::Fence;

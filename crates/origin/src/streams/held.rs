@@ -13,6 +13,8 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::ioctl_fionread;
 use rustix::pipe::{PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::terminal::tell;
+use tessellate_hostfs::{disk, reopen};
 use tessellate_types::Block;
 
 use super::archive::Archive;
@@ -20,11 +22,9 @@ use super::progress::Progress;
 use super::release::Release;
 use super::spool::Spool;
 use super::{Alarm, PAUSE, becomes_ready, events_now, stream_name};
-use crate::files::reopen;
 use crate::image::{Sink, Source};
-use crate::terminal::tell;
+use crate::start_thread;
 use crate::undo::Fence;
-use crate::{disk, start_thread};
 
 pub(super) const BLOCK: u64 = 1 << 20;
 const OPENING_LEN: usize = 64;

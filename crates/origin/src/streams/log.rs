@@ -8,10 +8,10 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
 use rustix::pipe::PIPE_BUF;
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::Location;
 use tessellate_types::PAGE_SIZE;
 
 use super::spool::Spool;
-use crate::undo::Location;
 
 /// A file is given so much in each write.
 const PIECE: u64 = PIPE_BUF as u64;

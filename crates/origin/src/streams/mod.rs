@@ -28,9 +28,9 @@ pub use replayed::{ReplayedInput, SavedInput};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::fstat;
 pub use spool::Spool;
+use tessellate_hostfs::Inode;
 
 use self::spool::Full;
-use crate::files::Inode;
 use crate::given::Role;
 use crate::image::{OriginImage, Source};
 use crate::undo::Fence;

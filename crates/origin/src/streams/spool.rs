@@ -9,8 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use rustix::fs::{FallocateFlags, fallocate};
-
-use crate::disk;
+use tessellate_hostfs::disk;
 
 /// With this many bytes in memory, they must go to the disk before more are added.
 const MOST_IN_MEMORY: usize = 1 << 20;

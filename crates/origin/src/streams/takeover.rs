@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use rustix::fs::fstat;
+use tessellate_hostfs::{Kind, is_out_of_reach};
 
 use super::archive::Archive;
 use super::progress::Progress;
 use super::transcript::Transcript;
 use super::{HeldOutput, SavedOutput, stream_name};
 use crate::Host;
-use crate::files::{Kind, is_out_of_reach};
 use crate::image::Source;
 use crate::undo::Fence;
 

@@ -9,10 +9,9 @@ use anyhow::{Context, Result};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use tessellate_formats::Kind;
+use tessellate_hostfs::{disk, reopen};
 
 use super::log::read;
-use crate::disk;
-use crate::files::reopen;
 use crate::undo::{Fence, frame, unframe};
 
 pub const PREFIX: &str = "logged-";

@@ -9,11 +9,10 @@ use std::time::Duration;
 use anyhow::Result;
 use rustix::fs::fstat;
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::{Kind, Location, Time};
 use tessellate_linux::Errno;
 
-use super::identity::Time;
-use super::{Fence, Location, SavedFiles, Tracker};
-use crate::files::Kind;
+use super::{Fence, SavedFiles, Tracker};
 
 /// Each lasts from a checkpoint until a new launcher went on from it.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -13,11 +13,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessellate_formats::Kind;
+use tessellate_hostfs::terminal;
 
 use super::fence::{Fence, remove_if_there};
 use super::log::{frame, unframe};
 use super::saved::Key;
-use crate::terminal;
 
 const PREFIX: &str = "appended-";
 const NOTE_LEN: usize = 64;

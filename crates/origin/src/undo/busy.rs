@@ -6,8 +6,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::{Condvar, Mutex};
-
-use crate::files::Inode;
+use tessellate_hostfs::Inode;
 
 #[derive(Default)]
 pub struct Busy {

@@ -11,6 +11,8 @@ use anyhow::{Context, Result, ensure};
 use rangemap::RangeSet;
 use rustix::fs::{Access, AtFlags, CWD, Stat, accessat, fcntl_get_seals, fstat};
 use rustix::process::geteuid;
+use tessellate_hostfs::Location;
+use tessellate_hostfs::disk::may_be_remote;
 use tessellate_types::{Block, Segment};
 
 use super::Tracker;
@@ -19,8 +21,7 @@ use super::inputs::{Doings, Inputs};
 use super::ledger::Ledger;
 use super::log::{self, Log};
 use super::restore::list_home;
-use super::saved::{Entry, Key, Location, Mark, SavedFile, SavedFiles};
-use crate::disk::may_be_remote;
+use super::saved::{Entry, Key, Mark, SavedFile, SavedFiles};
 use crate::files::Description;
 use crate::image::Sink;
 

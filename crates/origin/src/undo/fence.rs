@@ -15,17 +15,14 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, open};
 use rustix::io::fcntl_dupfd_cloexec;
+use tessellate_hostfs::{Location, SHORTCUT, disk, is_silly_name};
 use tessellate_sys::ours::{self, Held};
 use tessellate_sys::process::first_thread;
 use tessellate_types::Epoch;
 
-use super::saved::{Location, is_silly_name};
 use super::spare::Spare;
-use crate::disk;
 
 const PREFIX: &str = "epoch-";
-/// No job's program is shown such a name: in a container, its launcher may have the same id as ours.
-pub const SHORTCUT: &str = ".tessellate-root-";
 /// A tool with our id, in another container, has no descriptor this high.
 const HIGH_NUMBER: i32 = 700;
 const FINISHED: &str = "finished";

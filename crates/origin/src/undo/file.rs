@@ -16,14 +16,13 @@ use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rangemap::{RangeMap, RangeSet};
 use rustix::fs::{FileType, OFlags, SeekFrom, fstat, seek};
+use tessellate_hostfs::disk::{Scratch, may_be_remote};
+use tessellate_hostfs::{Attributes, Inode, Location, reopen, reopen_as_owner};
 use tessellate_types::Segment;
 
 use super::appends::Tail;
-use super::attributes::Attributes;
 use super::log::Deed;
-use super::saved::{Blocks, Key, Location, Mark, SavedFile};
-use crate::disk::{Scratch, may_be_remote};
-use crate::files::{Inode, reopen, reopen_as_owner};
+use super::saved::{Blocks, Key, Mark, SavedFile};
 use crate::image::Sink;
 
 /// A manifest spends about 60 bytes on each.

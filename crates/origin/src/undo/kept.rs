@@ -14,13 +14,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, fstat, linkat, lstat, open, statvfs, unlink};
 use rustix::io::Errno;
+use tessellate_hostfs::{
+    Inode, Location, Time, disk, forget_times, is_write_only, magic_link, unnoticed,
+};
 
 use super::fence::{Fence, remove_if_there};
 use super::file::{BLOCK, Tracked, each_block_with_data};
-use super::identity::Time;
-use super::saved::{Key, Location, Mark};
-use crate::disk;
-use crate::files::{Inode, forget_times, is_write_only, magic_link, unnoticed};
+use super::saved::{Key, Mark};
 
 pub const PREFIX: &str = "kept-";
 /// Between a key and a mark: that copy is right for the cuts before the mark.

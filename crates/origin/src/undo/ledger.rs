@@ -6,20 +6,18 @@ use std::sync::{Arc, Weak};
 
 use anyhow::Result;
 use rustix::fs::{FileType, OFlags, Statx, fcntl_getfl, makedev, readlinkat, tell};
+use tessellate_hostfs::{Attributes, Inode, Location, Translation, examine, is_silly_name};
 use tessellate_types::Segment;
 
 use super::absences::Absences;
 use super::appends::Tail;
-use super::attributes::Attributes;
 use super::busy::Busy;
 use super::fence::Fence;
 use super::file::{Held, State, Tracked};
-use super::identity::Translation;
 use super::inputs::{Doings, Inputs};
 use super::kept::Kept;
 use super::log::{Deed, Log, Record};
-use super::saved::{Entry, Key, Location, Mark, is_silly_name};
-use crate::files::{Inode, examine};
+use super::saved::{Entry, Key, Mark};
 
 pub struct Ledger {
     pub log: Log,

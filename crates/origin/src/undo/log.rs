@@ -15,11 +15,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_formats::{self as formats, Kind};
+use tessellate_hostfs::Location;
 
 pub use self::frame::{frame, unframe};
 pub use self::upgrade::upgrade;
 use super::fence::{Fence, remove_if_there};
-use super::saved::{Entry, Key, Location, Mark, SavedFile};
+use super::saved::{Entry, Key, Mark, SavedFile};
 
 pub const PREFIX: &str = "log-";
 /// Holds the mark before which the log has been discarded, and the names of those that are left.

@@ -8,12 +8,10 @@
 
 mod absences;
 mod appends;
-mod attributes;
 mod busy;
 mod cut;
 mod fence;
 mod file;
-mod identity;
 mod inputs;
 mod kept;
 mod ledger;
@@ -33,21 +31,20 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 pub use appends::Tail;
-pub use attributes::Attributes;
 pub use cut::{FilesCut, OpenFiles};
-pub use fence::{Fence, OUTPUT_COPY, OUTPUT_LIST, SHORTCUT};
+pub use fence::{Fence, OUTPUT_COPY, OUTPUT_LIST};
 pub use file::{EVERYTHING, Held};
-pub use identity::{FileIdentity, Translation};
 pub use inputs::{Finding, Look, Usage, is_name_cache, links_along, possible_names, values_used};
 pub use ledger::Ledger;
 pub use log::{begin_log, discard_undone, frame, has_undo_log, unframe};
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use renaming::Renaming;
-pub use restore::{Plan, Restored, is_left_by_restore, is_set_aside};
+pub use restore::{Plan, Restored};
 use rustix::fs::{FileType, Statx, fstat, fstatfs};
 use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::io;
-pub use saved::{Key, Location, SavedFiles};
+pub use saved::{Key, SavedFiles};
+use tessellate_hostfs::{Inode, Kind, Location, Translation, is_set_aside};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::JobTime;
 
@@ -55,7 +52,6 @@ use self::inputs::{Doings, Hasher, Inputs};
 use self::log::Record;
 use crate::Events;
 use crate::cancel::Cancel;
-use crate::files::{Inode, Kind};
 use crate::output::Disks;
 
 pub struct Tracker {

@@ -8,16 +8,14 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rustix::fs::{Access, AtFlags, CWD, FileType, Statx, accessat, fstatfs};
+use tessellate_hostfs::{Inode, Kind, Location, disk, examine, examine_at, is_silly_name, time};
 
 use super::Tracker;
 use super::file::{State, Tracked};
-use super::identity::time;
 use super::kept::Form;
 use super::ledger::{Found, Ledger};
 use super::log::{Deed, Record};
-use super::saved::{Entry, Location, is_silly_name};
-use crate::disk;
-use crate::files::{Inode, Kind, examine, examine_at};
+use super::saved::Entry;
 
 /// What a call will have done to names, if it succeeds.
 #[derive(Default)]

@@ -239,7 +239,7 @@ fn write_start(directory: &Path, start: Mark) -> io::Result<()> {
 }
 
 fn sync_directory(directory: &Path) -> io::Result<()> {
-    crate::disk::sync(File::open(directory)?)
+    tessellate_hostfs::disk::sync(File::open(directory)?)
 }
 
 fn sweep(all: &Path) {

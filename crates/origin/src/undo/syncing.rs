@@ -7,13 +7,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result, ensure};
+use tessellate_hostfs::Location;
+use tessellate_hostfs::disk::{self, is_lost_write};
 use tessellate_sys::descriptor::take_write_error;
 
 use super::Tracker;
 use super::cut::parents;
 use super::file::Tracked;
-use super::saved::Location;
-use crate::disk::{self, is_lost_write};
 use crate::files::Description;
 use crate::output::{LostWrite, Output};
 

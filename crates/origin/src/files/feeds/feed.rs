@@ -18,9 +18,9 @@ use rustix::io::{Errno, ioctl_fionread, read, write};
 use rustix::pipe::fcntl_getpipe_size;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tessellate_hostfs::Inode;
 use tessellate_types::{Block, PAGE_SIZE};
 
-use crate::files::Inode;
 use crate::image::{Sink, Source};
 use crate::start_thread;
 use crate::streams::Spool;

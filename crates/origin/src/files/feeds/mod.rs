@@ -17,14 +17,14 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl, fstatvfs};
 use rustix::pipe::{PipeFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with};
+use tessellate_hostfs::{Attributes, Inode, examine, reopen};
 use tessellate_sys::child::Mark;
 
 use self::feed::Feed;
 pub use self::feed::{FeedCut, LoadedFeed, SavedFeed};
 use super::description::Former;
-use super::{Description, Files, Inode, examine, reopen};
+use super::{Description, Files};
 use crate::epoch::Rollback;
-use crate::undo::Attributes;
 
 /// A spool may take this part of its disk's free space. The stores may need two copies of it.
 const DISK_SHARE: u64 = 8;

@@ -11,13 +11,14 @@ use std::sync::{Arc, OnceLock};
 pub use habit::Habit;
 use habit::RecentWrites;
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tessellate_hostfs::Kind;
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, ProcessCall, Subject};
 use tessellate_protocol::loan::{Descriptor, EmbargoId, Lender, Scope, Terms, ToBorrower};
 use tessellate_types::{NodeId, Tid};
 
 use super::request::{Outcome, Request, Stop};
-use super::{Description, Files, Inode, Kind};
+use super::{Description, Files};
 
 type Post = Box<dyn Fn(NodeId, Descriptor, ToBorrower) + Send + Sync>;
 
@@ -163,12 +164,6 @@ impl Files {
             }
             _ => None,
         }
-    }
-}
-
-impl Inode {
-    pub fn key(self) -> u128 {
-        u128::from(self.device) << 64 | u128::from(self.number)
     }
 }
 

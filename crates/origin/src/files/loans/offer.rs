@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 use rustix::fs::{OFlags, Stat, fcntl_getfl, fstat, fstatvfs, tell};
 use rustix::process::{Resource, getrlimit};
+use tessellate_hostfs::{Kind, is_settled};
 use tessellate_linux::calls::{CHUNK, Fd, FileCall, FileReply, Position};
 use tessellate_protocol::loan::{Descriptor, Loan, Pledge, Scope, Terms};
 use tessellate_types::{NodeId, Tid};
@@ -15,7 +16,7 @@ use super::habit::Use;
 use super::{Lent, Loans, News};
 use crate::files::request::Request;
 use crate::files::stamp::{has_telling_times, show_next_store};
-use crate::files::{Description, Files, Kind, is_settled};
+use crate::files::{Description, Files};
 use crate::{Asker, Job};
 
 /// Bounds a node's buffers, at two chunks each.

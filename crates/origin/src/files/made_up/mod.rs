@@ -16,12 +16,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use process::Task;
 use rustix::fs::{MemfdFlags, OFlags, SeekFrom, fcntl_getfl, memfd_create, seek, tell};
+use tessellate_hostfs::reopen;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Entry, FileReply, Position};
 use tessellate_types::Addr;
 
 use super::Description;
-use super::description::reopen;
 use super::look::inode_of;
 use super::read::span;
 use super::request::{Outcome, Request, Stop};

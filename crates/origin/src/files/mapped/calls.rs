@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{Mode, SealFlags, fchmod, fcntl_get_seals, fstat};
+use tessellate_hostfs::{Inode, Kind, is_settled_at};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Copies, Fd, FileReply, Occasion, Overlap, Position};
 use tessellate_types::{FileId, Sharing, Tid};
@@ -12,10 +13,9 @@ use tessellate_types::{FileId, Sharing, Tid};
 use super::baselines::PAGE;
 use super::copies::changed_under_job;
 use super::{Known, Mapped, WRITE_SEALS, direct};
+use crate::files::Description;
 use crate::files::read::read_once;
 use crate::files::request::{DONE, Outcome, Request, Stop};
-use crate::files::stamp::is_settled_at;
-use crate::files::{Description, Inode, Kind};
 
 /// How often a mapping that waits for a change looks whether it has been cancelled.
 const CANCEL_POLL: Duration = Duration::from_millis(10);

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, bail};
+use tessellate_hostfs::Kind;
 use tessellate_linux::calls::{Call, Caller, FileCall, Groundwork, Position, ProcessCall};
 use tessellate_protocol::loan::Scope;
 use tessellate_types::FileId;
@@ -15,9 +16,9 @@ use tessellate_types::FileId;
 use super::MappedFiles;
 use super::baselines::PAGE;
 use crate::Job;
+use crate::files::Description;
 use crate::files::read::read_once;
 use crate::files::request::{DONE, Outcome, Request, Stop};
-use crate::files::{Description, Kind};
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 

@@ -21,6 +21,8 @@ use std::time::SystemTime;
 
 use parking_lot::{Condvar, Mutex, RwLock};
 use rustix::fs::{MemfdFlags, OFlags, SealFlags, fcntl_get_seals, fcntl_getfl, memfd_create};
+use tessellate_hostfs::disk::may_be_remote;
+use tessellate_hostfs::{Inode, Kind, reopen, reopen_as_owner};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::FileReply;
 use tessellate_types::{FileId, Tid};
@@ -31,10 +33,8 @@ use self::program::Program;
 use self::read_pages::ReadPages;
 pub use self::served::Served;
 use self::watch::Watch;
-use super::description::{Inode, Kind, reopen};
 use super::request::Outcome;
-use super::{Description, Files, reopen_as_owner};
-use crate::disk::may_be_remote;
+use super::{Description, Files};
 
 /// Every dynamic program maps it while it starts. It differs between machines, and is replaced
 /// whenever a library is installed, so it must not stay among the job's inputs.

@@ -6,10 +6,11 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use rustix::fs::{fstat, stat};
 use rustix::io::{pread, retry_on_intr};
+use tessellate_hostfs::Inode;
 use tessellate_types::FileId;
 
 use super::{MappedFiles, is_code};
-use crate::files::{Description, Files, Inode};
+use crate::files::{Description, Files};
 
 pub struct Program {
     id: FileId,

@@ -14,6 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{Stat, fstat};
+use tessellate_hostfs::is_settled;
 use tessellate_linux::calls::{
     Call, Caller, Errand, FileCall, ProcessCall, ProcessReply, Reply, SigSet,
 };
@@ -24,7 +25,7 @@ use super::{MappedFiles, is_code};
 use crate::Job;
 use crate::files::Description;
 use crate::files::loans::News;
-use crate::files::stamp::{has_writer, is_settled, show_next_store};
+use crate::files::stamp::{has_writer, show_next_store};
 
 const PERIOD: Duration = Duration::from_millis(20);
 /// Looking takes no more than this share of the time.

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Access, AtFlags, CWD, FileType, OFlags, accessat, fcntl_getfl, fstat, tell};
 use rustix::process::geteuid;
+use tessellate_hostfs::{Attributes, Inode, Location, Translation, examine, magic_link};
 
 use super::channels::{SavedPipe, SavedSocket};
 use super::kernel::Info;
@@ -15,9 +16,9 @@ use super::{Index, Object, SavedDescription, SavedDescriptors, SavedTable};
 use crate::epoch::Rollback;
 use crate::files::description::{Former, Made};
 use crate::files::sockets::SavedEndpoint;
-use crate::files::{Description, Files, Inode, Table, examine, magic_link};
+use crate::files::{Description, Files, Table};
 use crate::given::Role;
-use crate::undo::{Attributes, Location, OpenFiles, Translation};
+use crate::undo::OpenFiles;
 
 /// Gives each description an index, however many descriptors share it.
 #[derive(Default)]

@@ -12,8 +12,8 @@ use rustix::net::{
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tessellate_hostfs::reopen;
 
-use crate::files::reopen;
 use crate::files::sockets::Options;
 
 #[derive(Clone, Serialize, Deserialize)]

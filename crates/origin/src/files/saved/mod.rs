@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tessellate_hostfs::{Attributes, Location};
 use tessellate_linux::calls::{EpollEvent, Fd, Image};
 use tessellate_types::{FileId, Tid};
 
@@ -18,7 +19,7 @@ use super::description::Former;
 use super::mapped::{Baselines, Served};
 use super::sockets::SavedEndpoint;
 use super::timer::Schedule;
-use crate::undo::{Attributes, Key, Location};
+use crate::undo::Key;
 
 /// A place in [`SavedDescriptors::descriptions`].
 type Index = usize;

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use rustix::event::{EventfdFlags, epoll, eventfd};
 use rustix::fs::{self, FlockOperation, Mode, OFlags, SeekFrom};
 use rustix::time::TimerfdFlags;
+use tessellate_hostfs::{Location, reopen, reopen_as_owner};
 use tessellate_linux::calls::Fd;
 use tessellate_sys::descriptor::lock_range;
 use tessellate_types::Tid;
@@ -19,10 +20,10 @@ use crate::epoch::Rollback;
 use crate::files::description::Made;
 use crate::files::made_up::MadeUpFile;
 use crate::files::mapped::Mapped;
-use crate::files::{Description, Files, LoadedFeed, Table, reopen, reopen_as_owner};
+use crate::files::{Description, Files, LoadedFeed, Table};
 use crate::given::Role;
 use crate::streams::Pipes;
-use crate::undo::{Key, Location, Restored, Tracker};
+use crate::undo::{Key, Restored, Tracker};
 
 impl Files {
     /// For a job at its start.

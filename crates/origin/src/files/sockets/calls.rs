@@ -10,6 +10,7 @@ use libc::{AF_INET, AF_INET6, AF_NETLINK, AF_UNIX, AF_UNSPEC, SOCK_CLOEXEC, SOCK
 use rustix::fs::OFlags;
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{self, Shutdown};
+use tessellate_hostfs::{Inode, Kind, Location, magic_link};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
     Accepted, Fd, FileReply, MOST_SIDE_DATA, Outgoing, Path, SocketCall, SocketOption,
@@ -18,12 +19,11 @@ use tessellate_sys::descriptor::set_thread_umask;
 use tessellate_sys::socket as sys;
 
 use super::{Address, Endpoint, Stage};
+use crate::files::Description;
 use crate::files::description::Made;
 use crate::files::guard::Intent;
 use crate::files::look::locate;
 use crate::files::request::{DONE, Outcome, Request, Stop, done};
-use crate::files::{Description, Inode, Kind, magic_link};
-use crate::undo::Location;
 
 const FLAGS: i32 = SOCK_CLOEXEC | SOCK_NONBLOCK;
 

@@ -26,14 +26,14 @@ use parking_lot::Mutex;
 pub use restore::{KeptSockets, SavedEndpoint};
 use rustix::rand::{GetRandomFlags, getrandom};
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::{Inode, Location};
 use tessellate_linux::calls::SocketOption;
 
 use self::address::Address;
+use super::Description;
 use super::description::Made;
 use super::request::{Outcome, Request};
-use super::{Description, Inode};
 use crate::epoch::Rollback;
-use crate::undo::Location;
 
 /// What the job as a whole has done with the network, in this epoch.
 #[derive(Default)]

@@ -9,14 +9,15 @@ use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::io::ioctl_fionread;
 use rustix::net::SocketType;
 use rustix::net::sockopt::{Timeout, socket_timeout, socket_type};
+use tessellate_hostfs::Kind;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{CHUNK, Incoming};
 use tessellate_sys::socket as sys;
 
 use super::Address;
+use crate::files::Description;
 use crate::files::read::take_unread;
 use crate::files::request::{Outcome, Request, Stop};
-use crate::files::{Description, Kind};
 
 impl Request<'_> {
     /// Makes a real call that may wait, until it is cancelled or the socket's time-out is over.

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
+use tessellate_hostfs::Location;
 
 use super::children::is_within;
 use super::file::{Comparer, Complaint};
 use super::searches::Finding;
 use super::{Inputs, Usage, describes_machine, is_name_cache};
-use crate::undo::saved::Location;
 
 const MOST_NAMED: usize = 8;
 const REMEDY: &str = "`tessellate resume` goes on with what it read";

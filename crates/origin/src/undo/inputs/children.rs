@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::Location;
 
 use super::{Doings, Inputs};
-use crate::undo::saved::Location;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Children {

@@ -9,11 +9,9 @@ use std::os::fd::AsFd;
 
 use rustix::fs::{Stat, fstat, stat};
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::{Inode, Location, Time, is_settled};
 
 use super::hash::{Hash, PIECE, hash};
-use crate::files::{Inode, is_settled};
-use crate::undo::identity::Time;
-use crate::undo::saved::Location;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Input {

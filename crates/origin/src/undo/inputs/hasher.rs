@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 use rustix::fs::{Stat, fstat};
+use tessellate_hostfs::{Inode, Kind, Location};
 use tessellate_sys::descriptor::with_own_table;
 
 use super::file::Input;
 use super::{Doings, Inputs, Usage, regular_file_at};
-use crate::files::{Inode, Kind};
 use crate::start_thread;
 use crate::undo::busy::{Busy, InUse};
-use crate::undo::{Ledger, Location, Tracker};
+use crate::undo::{Ledger, Tracker};
 
 #[derive(Default)]
 pub struct Hasher {

@@ -4,10 +4,9 @@ use std::fs;
 use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::{Location, MOST_LINKS};
 
 use super::file::{Complaint, Usage};
-use crate::files::MOST_LINKS;
-use crate::undo::saved::Location;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Link {

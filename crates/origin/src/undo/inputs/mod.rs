@@ -19,6 +19,7 @@ use std::path::Path;
 
 use rustix::fs::{Stat, stat};
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::{Inode, Kind, Location, Translation};
 
 pub use self::check::{Circumstances, Occasion, PUT_BACK};
 use self::children::Children;
@@ -30,9 +31,6 @@ pub use self::link::links_along;
 use self::searches::Searches;
 pub use self::searches::{Finding, Look};
 pub use self::words::{possible_names, values_used};
-use super::identity::Translation;
-use super::saved::Location;
-use crate::files::{Inode, Kind};
 
 /// Each is in every checkpoint.
 const MOST_SEARCHES: usize = 200_000;

@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use rustix::fs::lstat;
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::{Kind, Location, SHORTCUT, is_left_by_restore};
 
 use super::file::{Complaint, Stamp};
-use crate::files::Kind;
-use crate::undo::{Location, SHORTCUT, is_left_by_restore};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Searches {

@@ -7,14 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 
 use anyhow::Result;
+use tessellate_hostfs::{Location, Time, is_set_aside};
 
 use super::Plan;
 use super::content::has_directory;
-use super::scratch::is_set_aside;
 use crate::Events;
-use crate::undo::identity::Time;
 use crate::undo::log::{Deed, Record};
-use crate::undo::saved::{Entry, Key, Location};
+use crate::undo::saved::{Entry, Key};
 
 /// The names that the job had touched when it last started a child, and those since.
 #[derive(Default)]

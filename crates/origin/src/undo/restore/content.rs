@@ -13,17 +13,18 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fstat, memfd_create};
+use tessellate_hostfs::{Inode, Kind, Location, disk, reopen, reopen_as_owner};
 
 use super::patch::{Patch, sync_restored};
 use super::shorten::InUse;
 use super::survey::{Survivor, regular};
 use super::{Plan, Wanted};
-use crate::files::{Description, Inode, Kind, reopen, reopen_as_owner};
+use crate::Events;
+use crate::files::Description;
 use crate::image::Source;
 use crate::undo::fence::remove_if_there;
 use crate::undo::kept::{self, Form};
-use crate::undo::saved::{Key, Location, SavedFile};
-use crate::{Events, disk};
+use crate::undo::saved::{Key, SavedFile};
 
 /// The way to a file. There may be more files than we can have open.
 pub enum Way {

@@ -10,13 +10,12 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{FileType, Mode, Statx, chmod};
 use rustix::process::geteuid;
+use tessellate_hostfs::{Attributes, Location, is_unmounted};
 
 use super::Plan;
 use super::content::has_directory;
 use crate::Events;
-use crate::undo::Attributes;
-use crate::undo::identity::is_unmounted;
-use crate::undo::saved::{Entry, Location};
+use crate::undo::saved::Entry;
 
 /// Where directories of the cut are, each with where it belongs; and the other way round.
 #[derive(Default)]

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{AtFlags, CWD, OFlags, SeekFrom, fcntl_getfl, fstat, linkat, seek};
 use rustix::stdio::{dup2_stderr, stderr};
+use tessellate_hostfs::{Inode, examine, magic_link, reopen};
 
 use super::content::{Staged, Way, has_directory};
 use super::shorten::InUse;
 use super::survey::regular;
 use super::{Plan, Wanted};
 use crate::Events;
-use crate::files::{Inode, examine, magic_link, reopen};
 use crate::given::Role;
 use crate::image::Source;
 use crate::undo::inputs::PUT_BACK;

@@ -5,11 +5,12 @@ use std::fs::File;
 use std::io;
 
 use anyhow::{Result, ensure};
+use tessellate_hostfs::Location;
 
 use super::Plan;
 use super::survey::regular;
 use crate::undo::inputs::{Circumstances, Comparer, Occasion, PUT_BACK};
-use crate::undo::{Location, SavedFiles, Tracker};
+use crate::undo::{SavedFiles, Tracker};
 
 impl Plan<'_> {
     /// `awaited` is the last epoch's, if that was this launcher's.

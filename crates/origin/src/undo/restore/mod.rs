@@ -27,24 +27,21 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::{MappedMutexGuard, MutexGuard};
+use tessellate_hostfs::{Attributes, Location, Translation, examine};
 
 use self::content::{Staged, Way};
 use self::scratch::Scratch;
-pub use self::scratch::{is_left_by_restore, is_set_aside};
 use self::survey::Survivor;
 pub use self::unlogged::list_home;
 use self::wanted::Wanted;
 use super::absences::Absences;
 use super::appends::{self, Appends, Tail};
-use super::attributes::Attributes;
 use super::file::{Held, State, Tracked};
-use super::identity::Translation;
-use super::kept;
 use super::ledger::Ledger;
 use super::log::{self, Record};
-use super::saved::{Entry, Key, Location, Mark, SavedFiles};
-use super::{Fence, Tracker};
-use crate::files::{Description, examine};
+use super::saved::{Entry, Key, Mark, SavedFiles};
+use super::{Fence, Tracker, kept};
+use crate::files::Description;
 use crate::image::Source;
 use crate::{Events, Host, Trust};
 

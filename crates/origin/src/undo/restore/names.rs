@@ -6,13 +6,13 @@ use std::fs;
 use anyhow::{Context, Result};
 use rustix::fs::{AtFlags, CWD, RenameFlags, linkat, renameat_with};
 use rustix::io::Errno;
+use tessellate_hostfs::{Kind, Location, magic_link};
 
 use super::Plan;
 use super::content::{Staged, Way, has_directory};
 use super::survey::regular;
 use crate::Events;
-use crate::files::{Kind, magic_link};
-use crate::undo::saved::{Entry, Key, Location};
+use crate::undo::saved::{Entry, Key};
 
 impl Plan<'_> {
     pub(super) fn place_all(

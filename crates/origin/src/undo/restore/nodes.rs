@@ -10,13 +10,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, Statx, makedev, mknodat};
+use tessellate_hostfs::{Attributes, Inode, Location, examine_at};
 
 use super::Plan;
 use super::content::{Staged, Way};
 use crate::Events;
-use crate::files::{Inode, examine_at};
-use crate::undo::saved::{Entry, Location};
-use crate::undo::{Attributes, kept};
+use crate::undo::kept;
+use crate::undo::saved::Entry;
 
 struct Node<'a> {
     attributes: &'a Attributes,

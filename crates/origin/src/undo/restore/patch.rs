@@ -8,19 +8,18 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, fstat, statx};
+use tessellate_hostfs::{Inode, Location, disk, inode_of};
 
 use super::shorten::shorten_shared;
 use super::{Plan, Wanted};
-use crate::files::Inode;
 use crate::given::Role;
 use crate::image::Source;
-use crate::terminal::inode_of;
 use crate::undo::appends::Tail;
 use crate::undo::file::{BLOCK, block_len, each_block_with_data, read_block};
 use crate::undo::kept::{self, Form, Hashes};
 use crate::undo::log::Deed;
-use crate::undo::saved::{Key, Location};
-use crate::{Events, Trust, disk};
+use crate::undo::saved::Key;
+use crate::{Events, Trust};
 
 /// How a file differs from what it was.
 pub struct Patch {

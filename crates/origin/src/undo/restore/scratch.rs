@@ -4,29 +4,16 @@
 //! cut short, the next one finds what is there, and removes the name like any other of the job's.
 
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use tessellate_hostfs::{DRAFT, Location, SET_ASIDE};
 
 use crate::undo::Fence;
 use crate::undo::log::{Log, Record};
-use crate::undo::saved::{Entry, Location, Mark, is_silly_name};
-
-const DRAFT: &str = ".tessellate-restoring-";
-const SET_ASIDE: &str = "tessellate-set-aside-";
-
-/// Whether a name is one that a restore leaves behind, and so is not for the guest to list.
-pub fn is_left_by_restore(name: &[u8]) -> bool {
-    [DRAFT, SET_ASIDE].iter().any(|it| name.starts_with(it.as_bytes()))
-        || is_silly_name(std::os::unix::ffi::OsStrExt::from_bytes(name))
-}
-
-pub fn is_set_aside(name: &OsStr) -> bool {
-    name.as_encoded_bytes().starts_with(SET_ASIDE.as_bytes())
-}
+use crate::undo::saved::{Entry, Mark};
 
 pub struct Scratch {
     tag: u64,

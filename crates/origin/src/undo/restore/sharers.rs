@@ -12,13 +12,13 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rustix::fs::StatxAttributes;
 use rustix::process::{Pid, Signal, geteuid, pidfd_send_signal};
+use tessellate_hostfs::{Inode, Location, is_left_by_restore};
 
 use super::survey::regular;
-use super::{Plan, Wanted, is_left_by_restore};
+use super::{Plan, Wanted};
 use crate::Events;
-use crate::files::Inode;
 use crate::undo::cut::parents;
-use crate::undo::saved::{Key, Location};
+use crate::undo::saved::Key;
 
 /// For a launcher to die. One that is stuck in the kernel does not.
 const PATIENCE: Duration = Duration::from_secs(5);

@@ -14,11 +14,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fstatvfs};
+use tessellate_hostfs::terminal::SIGNATURE;
+use tessellate_hostfs::{disk, inode_of, reopen_as_owner};
 use tessellate_sys::lease::Lease;
-
-use crate::disk;
-use crate::files::reopen_as_owner;
-use crate::terminal::{SIGNATURE, inode_of};
 
 const MOST_TRIES_FOR_LEASE: usize = 20;
 const MOST_TRIES_FOR_PADDING: usize = 100;

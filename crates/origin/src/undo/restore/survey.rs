@@ -6,14 +6,13 @@ use anyhow::{Context, Result};
 use rustix::fs::{AtFlags, CWD, FileType, Statx};
 use rustix::io::Errno;
 use rustix::process::geteuid;
+use tessellate_hostfs::{Inode, Location, examine_at, time};
 
 use super::{Plan, Wanted};
-use crate::files::{Inode, examine_at};
 use crate::undo::Tracker;
-use crate::undo::identity::time;
 use crate::undo::kept::{self, Form};
 use crate::undo::log::Deed;
-use crate::undo::saved::{Key, Location};
+use crate::undo::saved::Key;
 
 #[derive(Clone)]
 pub struct Survivor {

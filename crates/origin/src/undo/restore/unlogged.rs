@@ -8,14 +8,13 @@ use std::{env, fs};
 
 use anyhow::{Error, Result, anyhow};
 use rustix::fs::{FileType, Statx};
+use tessellate_hostfs::{FileIdentity, Inode, Location, Time, time};
 
 use super::Plan;
-use crate::files::Inode;
 use crate::undo::fence::remove_if_there;
-use crate::undo::identity::{FileIdentity, Time, time};
 use crate::undo::kept::{self, Form};
 use crate::undo::log::Deed;
-use crate::undo::saved::{Entry, Location, SavedFiles};
+use crate::undo::saved::{Entry, SavedFiles};
 
 /// Threads are stopped while they are listed.
 const MOST_AT_HOME: usize = 1024;

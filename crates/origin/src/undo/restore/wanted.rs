@@ -1,8 +1,9 @@
 //! One regular file as it was at the cut, and what the job has done to it since.
 
-use crate::undo::attributes::Attributes;
+use tessellate_hostfs::{Attributes, Location};
+
 use crate::undo::log::Deed;
-use crate::undo::saved::{Location, SavedFile};
+use crate::undo::saved::SavedFile;
 
 pub struct Wanted {
     pub saved: SavedFile,

@@ -14,7 +14,7 @@ use rustix::io::{Errno, Result};
 use rustix::path::Arg;
 use rustix::process::geteuid;
 
-use super::{Inode, magic_link, reopen};
+use crate::{Inode, magic_link, reopen};
 
 /// The time of change that we left, and the one that the guest knows. It outlasts epochs, as files do.
 type Widened = BTreeMap<Inode, [StatxTimestamp; 2]>;

@@ -9,8 +9,7 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::identity::{FileIdentity, Time, Translation, time};
-use crate::files::{examine, magic_link};
+use crate::{FileIdentity, Time, Translation, examine, magic_link, time};
 
 const ACLS: [&str; 3] = ["system.posix_acl_access", "system.posix_acl_default", "system.nfs4_acl"];
 

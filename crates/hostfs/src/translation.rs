@@ -14,7 +14,7 @@ use rustix::fs::{Statx, StatxTimestamp, makedev};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::files::{Inode, examine};
+use crate::{Inode, examine};
 
 /// In seconds and nanoseconds.
 pub type Time = (i64, i64);

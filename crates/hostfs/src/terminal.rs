@@ -12,11 +12,11 @@ use rustix::fs::{SeekFrom, fstat, seek};
 use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::process::Pid;
 use rustix::termios::{isatty, tcgetpgrp, tcgetwinsize};
+use tessellate_sys::process::Stat;
 
-use crate::files::Inode;
-use crate::process::process_group;
+use crate::{Inode, inode_of};
 
-pub(crate) const SIGNATURE: &str = "tessellate: ";
+pub const SIGNATURE: &str = "tessellate: ";
 const ERASE_REST: &str = "\x1b[K";
 
 struct Screen {
@@ -33,10 +33,6 @@ static SCREEN: Mutex<Screen> =
 static OURS: LazyLock<(Option<Inode>, bool)> =
     LazyLock::new(|| (inode_of(stderr()), isatty(stderr())));
 
-pub(crate) fn inode_of(file: impl AsFd) -> Option<Inode> {
-    fstat(file).ok().as_ref().map(Inode::of)
-}
-
 /// Writes a message of ours, on a line of its own, where people and scripts will find it.
 pub fn tell(message: &str) {
     let start = if SCREEN.lock().is_mid_line { "\n" } else { "" };
@@ -45,7 +41,7 @@ pub fn tell(message: &str) {
 }
 
 /// Whether [`tell`] may have written all of these bytes.
-pub(crate) fn are_messages(bytes: &[u8]) -> bool {
+pub fn are_messages(bytes: &[u8]) -> bool {
     let mut lines = bytes.strip_prefix(b"\n").unwrap_or(bytes).split_inclusive(|&it| it == b'\n');
     lines.all(|line| line.starts_with(SIGNATURE.as_bytes()))
 }
@@ -65,7 +61,9 @@ fn write_over_nothing(line: &[u8]) -> io::Result<()> {
 /// how long it may be.
 pub fn show(line: impl FnOnce(usize) -> String) {
     let is_dumb = std::env::var_os("TERM").is_some_and(|it| it == "dumb");
-    let is_ours = |group: Pid| group.as_raw_pid() == process_group().0;
+    // It is zero if it is outside our pid namespace, which `rustix` cannot represent.
+    let own_group = || Stat::of("self").map_or(0, |it| it.relatives()[1]);
+    let is_ours = |group: Pid| group.as_raw_pid() == own_group();
     if is_dumb || !tcgetpgrp(stderr()).is_ok_and(is_ours) {
         return;
     }
@@ -90,7 +88,7 @@ pub fn retire() {
 }
 
 /// `write` is to put `bytes` in `file`, which may lead where standard error does.
-pub(crate) fn make_way<T>(
+pub fn make_way<T>(
     file: impl AsFd,
     inode: Option<Inode>,
     bytes: &[u8],

@@ -1,0 +1,27 @@
+//! The launching machine's files, as the kernel shows them. It knows nothing of jobs.
+//!
+//! - A file is an `inode` at a `location`, with `attributes`. Some names are `reserved`.
+//! - A `translation` lets a new inode pass for the one whose place it took.
+//! - `unreadable` opens a file whatever its mode, and `settled` says when its times can be trusted.
+//! - [`disk`] has the syncs, and [`terminal`] shares standard error.
+
+mod attributes;
+pub mod disk;
+mod inode;
+mod location;
+mod reserved;
+mod settled;
+pub mod terminal;
+mod translation;
+mod unreadable;
+
+pub use attributes::Attributes;
+pub use inode::{Inode, Kind, MEMORY_DEVICES, inode_of, magic_link, reopen};
+pub use location::{Location, MOST_LINKS};
+pub use reserved::{DRAFT, SET_ASIDE, SHORTCUT, is_left_by_restore, is_set_aside, is_silly_name};
+pub use settled::{is_settled, is_settled_at};
+pub use translation::{FileIdentity, Mounts, Time, Translation, is_unmounted, time};
+pub use unreadable::{
+    examine, examine_at, forget_times, is_out_of_reach, is_write_only, reopen_as_owner, set_mode,
+    unnoticed,
+};
