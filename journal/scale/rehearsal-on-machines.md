@@ -101,3 +101,8 @@ In it, some machines lost a quarter to a third of their time to their hosts, and
 3. Keep a growing index gathered through its sort, or send a lone reader to it even when the heap would fit one node.
 4. Load through many nodes, so that the first does not hold four times its share.
 5. Make an idle worker's sweep of a thousand locks cheap.
+
+## The fourth try
+
+**The questions.** Why does a node fall silent while the job frees its heap? Four machines with 7.5 GB each can show that, and one host cannot, since its memory is not virtual in the same way.
+Then, on 32: what do lists of pages, lent lines, the finished visits and the new placement gain? The native runs are made again first, for their answers.
