@@ -34,6 +34,9 @@ pub struct Team {
     last_size: u64,
     /// Of its first thread.
     ordinal: u64,
+    /// Of its latest thread, and how many threads others have made since its first.
+    latest: u64,
+    strangers: u64,
     at: JobTime,
 }
 
@@ -41,9 +44,11 @@ impl Team {
     /// Returns whether the team has just become too large for the `first` node.
     pub fn add(&mut self, site: Site, ordinal: u64, first: Capacity, now: JobTime) -> bool {
         if self.size == 0 || site != self.site || now.since(self.at) >= WINDOW {
-            *self = Team { site, size: 0, last_size: self.size, ordinal, at: now };
+            *self =
+                Team { site, last_size: self.size, ordinal, latest: ordinal, ..Team::default() };
         }
-        (self.size, self.at) = (self.size + 1, now);
+        self.strangers += ordinal.saturating_sub(self.latest + 1);
+        (self.size, self.latest, self.at) = (self.size + 1, ordinal, now);
         self.size == u64::from(first.cores).max(STAGES) + 1
     }
 
@@ -55,7 +60,12 @@ impl Team {
     /// Where its latest thread goes. A team starts at a node's first core, so if its threads take
     /// turns at an array, each node's share is aligned as the array is. If it is as large as the
     /// last, each node's threads are in one row.
+    ///
+    /// Parents that make threads side by side share one round. With one each, they fall into step.
     pub fn deal(&self, nodes: &[Capacity]) -> NodeId {
+        if self.strangers >= self.size {
+            return deal(self.latest, nodes);
+        }
         let seats = |nodes: &[Capacity]| nodes.iter().map(|it| u64::from(it.cores)).sum::<u64>();
         let first = seats(&nodes[..deal(self.ordinal, nodes).index()]);
         let per_core = if self.size <= self.last_size { self.last_size / seats(nodes) } else { 1 };
@@ -109,4 +119,16 @@ pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity], is_new: bool) -> Vec<Move
             None => moves.push(Move { from, to, threads: 1, are_busy: true }),
         }
     }
+}
+
+#[test]
+fn parents_that_make_threads_side_by_side_do_not_pick_one_node() {
+    let nodes = [Capacity { cores: 1, memory_bytes: 1 << 30 }; 3];
+    let mut teams: [Team; 3] = Default::default();
+    let mut make = |parent: usize, ordinal| {
+        teams[parent].add(Site::default(), ordinal, nodes[0], JobTime::default());
+        teams[parent].deal(&nodes).0
+    };
+    assert_eq!([make(0, 3), make(1, 6), make(2, 9)], [0; 3]);
+    assert_eq!([make(0, 10), make(1, 11), make(2, 12)], [1, 2, 0]);
 }
