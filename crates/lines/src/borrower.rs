@@ -20,11 +20,9 @@ const MOST_AGE: u8 = 2;
 pub trait Copies {
     /// The line is absent. Only the thread itself calls this.
     fn put(&mut self, line: Line, access: Access, bytes: &Bytes);
-    /// Only the thread itself calls this.
-    fn take(&mut self, line: Line) -> Bytes;
     /// The thread may be running. When this returns, each of its accesses to the line is in the
     /// result, or will never be made.
-    fn seize(&mut self, line: Line) -> Bytes;
+    fn take(&mut self, line: Line) -> Bytes;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,10 +82,10 @@ impl Borrower {
         Borrower { number, nodes, loans, answers, unanswered_guesses, unanswered_needs, owed, want }
     }
 
-    /// The thread cannot go on without `span`. [`Borrower::advance`] follows, and in the end [`Borrower::unpin`].
-    pub fn need(&mut self, span: Span, access: Access) {
-        let lines = [span.start, span.end - 1].map(Line::of);
-        assert!(self.want.is_none() && lines[1].0 - lines[0].0 < NEEDED_LINES as u64);
+    /// The thread cannot go on without `lines`, which may be the same one twice. [`Borrower::advance`]
+    /// follows, and in the end [`Borrower::unpin`].
+    pub fn need(&mut self, lines: [Line; NEEDED_LINES], access: Access) {
+        assert!(self.want.is_none());
         // The first guess may find the page not yet kept.
         self.want = Some(Want { lines, access, has_asked: false, guesses_left: 2, is_met: false });
     }
@@ -175,7 +173,7 @@ impl Borrower {
     /// The thread may use `span` no longer, pinned or not, nor the lines there that it has asked for.
     pub fn revoke(&mut self, span: Span, copies: &mut dyn Copies, post: &mut Post) {
         let lines = Vec::from_iter(self.loans.range(Line::covering(span)).map(|(line, _)| *line));
-        lines.into_iter().for_each(|it| self.repay(it, Debt::Unused, |it| copies.seize(it), post));
+        lines.into_iter().for_each(|it| self.repay(it, Debt::Unused, |it| copies.take(it), post));
     }
 
     pub fn receive(&mut self, record: &Record, copies: &mut dyn Copies, post: &mut Post) {
@@ -187,7 +185,7 @@ impl Borrower {
             _ => unreachable!("it is for a keeper"),
         };
         if let Some(debt) = debt {
-            self.repay(line, debt, |line| copies.seize(line), post);
+            self.repay(line, debt, |line| copies.take(line), post);
         }
     }
 

@@ -90,7 +90,7 @@ impl Keeper {
 
     /// The pages that are wished for. The node is to get those that are not [open](Keeper::open).
     pub fn begin_fetch(&mut self, extent: Extent) -> Option<PageSet> {
-        let kept = self.extents.get_mut(&extent)?;
+        let kept = self.extents.get_mut(&extent).filter(|_| !self.is_suspended)?;
         (!kept.is_being_fetched && !kept.wished.is_empty()).then(|| {
             kept.is_being_fetched = true;
             std::mem::take(&mut kept.wished)
@@ -153,29 +153,34 @@ impl Keeper {
         closed
     }
 
-    /// For a cut: recalls every line, and lends none until [`Keeper::resume`]. Returns whether all are
-    /// at home, and may be called again until they are.
+    /// For a cut: recalls every line, and keeps needs waiting until [`Keeper::resume`]. Returns whether
+    /// all lines are at home, and may be called again until they are.
     pub fn suspend(&mut self, post: &mut Post) -> bool {
         if !std::mem::replace(&mut self.is_suspended, true) {
-            for kept in self.extents.values_mut() {
-                (kept.is_frozen, kept.wished) = (true, PageSet::EMPTY);
-                kept.waiting.drain(..).for_each(|(line, it)| it.answer(line, Body::Refused, post));
-            }
-            self.extents.retain(|_, kept| !kept.is_unused());
+            self.extents.values_mut().for_each(|kept| kept.is_frozen = true);
             for (&line, loan) in &mut self.loans {
-                loan.queue.drain(..).for_each(|claim| claim.answer(line, Body::Refused, post));
+                let kept = self.extents.get_mut(&line.extent()).expect("its page is kept");
+                loan.queue.drain(..).for_each(|claim| kept.wish(line, Some(claim)));
                 loan.recall(line, post);
             }
         }
+        self.is_at_rest()
+    }
+
+    /// Whether all lines are at home, and no page is being fetched.
+    pub fn is_at_rest(&self) -> bool {
         self.loans.is_empty() && !self.extents.values().any(|kept| kept.is_being_fetched)
     }
 
     pub fn resume(&mut self) {
         self.is_suspended = false;
+        for (&extent, kept) in self.extents.iter().filter(|(_, kept)| !kept.wished.is_empty()) {
+            self.news.push(News::Wished { extent, is_needed: !kept.waiting.is_empty() });
+        }
     }
 
     fn on_guess(&mut self, line: Line, claim: Claim, frames: &impl Frames, post: &mut Post) {
-        if !self.is_suspended && self.is_ready(line, claim, false) {
+        if self.is_ready(line, claim, false) {
             let loan = self.loans.entry(line).or_default();
             if !loan.is_recalled && loan.admits(claim) {
                 return loan.lend(line, claim, frames, post);
@@ -185,9 +190,7 @@ impl Keeper {
     }
 
     fn on_need(&mut self, line: Line, claim: Claim, frames: &impl Frames, post: &mut Post) {
-        if self.is_suspended {
-            claim.answer(line, Body::Refused, post);
-        } else if self.is_ready(line, claim, true) {
+        if self.is_ready(line, claim, true) {
             let loan = self.loans.entry(line).or_default();
             loan.queue.push_back(claim);
             loan.serve_queue(line, frames, post);
@@ -198,7 +201,8 @@ impl Keeper {
     fn is_ready(&mut self, line: Line, claim: Claim, is_needed: bool) -> bool {
         let (extent, page) = (line.extent(), line.page());
         let kept = self.extents.entry(extent).or_default();
-        if kept.open().contains(page.slot()) && !(kept.is_frozen && claim.access == Access::Write) {
+        let is_frozen = self.is_suspended || kept.is_frozen && claim.access == Access::Write;
+        if kept.open().contains(page.slot()) && !is_frozen {
             return true;
         }
         if !kept.is_being_fetched
@@ -206,8 +210,7 @@ impl Keeper {
         {
             self.news.push(News::Wished { extent, is_needed });
         }
-        kept.wished |= page.as_set();
-        kept.waiting.extend(is_needed.then_some((line, claim)));
+        kept.wish(line, is_needed.then_some(claim));
         false
     }
 
@@ -241,6 +244,11 @@ impl Keeper {
 impl Kept {
     fn open(&self) -> PageSet {
         self.pages - self.closing
+    }
+
+    fn wish(&mut self, line: Line, need: Option<Claim>) {
+        self.wished |= line.page().as_set();
+        self.waiting.extend(need.map(|claim| (line, claim)));
     }
 
     fn is_unused(&self) -> bool {

@@ -1,4 +1,4 @@
-//! How much memory this process can have.
+//! How much memory this process can have, and giving some back.
 
 use std::fs;
 
@@ -39,4 +39,13 @@ pub fn limit_arenas(count: usize) {
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, count as libc::c_int)
     };
+}
+
+/// Makes whole pages of the heap zeroes, which take no memory until they are next written.
+pub fn clear_pages(bytes: &mut [u8]) {
+    assert!(bytes.len().is_multiple_of(tessellate_types::PAGE_SIZE as usize));
+    // SAFETY: it changes only these bytes, which are ours to write, and refuses them unless they are aligned.
+    let result =
+        unsafe { libc::madvise(bytes.as_mut_ptr().cast(), bytes.len(), libc::MADV_DONTNEED) };
+    assert_eq!(result, 0, "cannot give memory back: {}", std::io::Error::last_os_error());
 }

@@ -17,7 +17,7 @@ pub use checkpoint::{
     Share, Step, ThreadImage,
 };
 use serde::{Deserialize, Serialize};
-pub use shortcuts::{Consistency, Placement, Shortcuts, Visiting};
+pub use shortcuts::{Consistency, Lending, Placement, Shortcuts, Visiting};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted, Program};
 use tessellate_net::{Loss, Packing};
@@ -151,6 +151,13 @@ pub struct NodeStats {
     pub remote_additions: u64,
     /// Those that committed.
     pub visits: u64,
+    /// The lines that its threads borrowed, how often one waited for a line, and how often one went to it.
+    pub lines_lent: u64,
+    pub line_misses: u64,
+    pub line_visits: u64,
+    /// Pages whose lines it began to lend, and those that were then needed whole.
+    pub pages_kept: u64,
+    pub pages_closed: u64,
     /// First touches that were answered with a huge frame.
     pub huge_first_touches: u64,
     /// Calls that waited for the origin, and those that a file on loan served instead.

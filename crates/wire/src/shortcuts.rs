@@ -33,6 +33,18 @@ pub struct Shortcuts {
     /// When a thread's critical section is run on the node that has its lock
     #[arg(long, value_enum, default_value_t = Visiting::Auto, hide = true, overrides_with = "visits")]
     pub visits: Visiting,
+    /// When a thread borrows 64 bytes of a page, in place of fetching it all
+    #[arg(long, value_enum, default_value_t = Lending::Never, hide = true, overrides_with = "lines")]
+    pub lines: Lending,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+pub enum Lending {
+    /// For scattered accesses to a table that nodes can neither copy nor gather
+    Auto,
+    Never,
+    /// For testing: at most misses, with guesses at random
+    Random,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]

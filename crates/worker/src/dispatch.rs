@@ -183,7 +183,7 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::FinishMapping(asker) => {
             mappings.with_authority(|zones, effects| zones.on_finish(asker, effects));
         }
-        Peer::Revoke(asker, span) => mappings.on_revoke(asker, span),
+        Peer::Revoke(asker, span) => mappings.on_revoke(asker, span, || node.lines.revoke(span)),
 
         Peer::Directory(message) => node.directory.on_message(message),
         Peer::Offer { asker, pages, urgency } => {
@@ -198,6 +198,7 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::Thread(image, working_set) => node.hosts.receive(*image, working_set),
         Peer::Visit(visit) => node.visits.on_visit(*visit),
         Peer::CallBack(asker) => node.visits.on_call_back(asker),
+        Peer::Lines(message) => node.lines.on_message(from, message),
         Peer::Placement(message) => node.placer.on_message(message),
         Peer::Lull(end) => node.lulls.on_called(end),
         Peer::BeginFork(asker, tid) => node.forks.on_begin(asker, tid),

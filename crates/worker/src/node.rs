@@ -16,6 +16,7 @@ use crate::eviction::evict;
 use crate::guest::{HostThreads, Services};
 use crate::huge::{HugeFrames, free_page_tables, make_huge_pages};
 use crate::lease::Lease;
+use crate::lines::LentLines;
 use crate::link::{Link, Queries, Relay};
 use crate::lulls::Lulls;
 use crate::mailbox::Mailboxes;
@@ -63,6 +64,7 @@ pub struct Node {
     pub placer: &'static Placer,
     pub hosts: &'static HostThreads,
     pub visits: &'static Visits,
+    pub lines: &'static LentLines,
     pub checkpoint_steps: Sender<Step>,
 }
 
@@ -115,6 +117,7 @@ impl Node {
             meter,
         };
         let visits = forever(Visits::new(faults, mailboxes, placer, lease.clone()));
+        let lines = forever(LentLines::new(faults, mailboxes, lease.clone()));
         let services = Services {
             link,
             mailboxes,
@@ -127,6 +130,7 @@ impl Node {
             recent_usage: Default::default(),
             faults,
             visits,
+            lines,
         };
         let hosts = forever(HostThreads::new(forever(services)));
         let saved = forever(checkpoint::Parts {
@@ -142,6 +146,7 @@ impl Node {
             accounting,
             hosts,
             visits,
+            lines,
         });
         let (checkpoint_steps, steps) = mpsc::channel();
         let node = forever(Node {
@@ -161,6 +166,7 @@ impl Node {
             placer,
             hosts,
             visits,
+            lines,
             checkpoint_steps,
         });
         link.loop_back(move |message| on_peer(node, link.id, message));

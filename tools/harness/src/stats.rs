@@ -22,6 +22,16 @@ pub struct Stats {
     #[serde(default)]
     pub part_misses: u64,
     #[serde(default)]
+    pub lines_lent: u64,
+    #[serde(default)]
+    pub line_misses: u64,
+    #[serde(default)]
+    pub line_visits: u64,
+    #[serde(default)]
+    pub pages_kept: u64,
+    #[serde(default)]
+    pub pages_closed: u64,
+    #[serde(default)]
     pub remote_additions: u64,
     #[serde(default)]
     pub visits: u64,

@@ -87,6 +87,18 @@ pub enum Mark {
     WokenByVisitor,
     RevocationHeldUpByVisit,
 
+    PageKept,
+    KeptPageClosed,
+    LineUsed,
+    LineRefused,
+    NeedRefused,
+    NeedGivenUp,
+    TwoLinesPinned,
+    LineRecalledBeforeUse,
+    LineRevoked,
+    LineCameBackForCut,
+    LineWrittenWhileSaving,
+
     RightsRevoked,
     RightsLostInFault,
     AccessRefused,

@@ -41,7 +41,9 @@ impl<C> Shard<C> {
     /// a transfer, each page has exactly one owner.
     pub fn awaits_nothing(&self) -> bool {
         self.active.values().all(|state| {
-            state.transfers.is_empty() && !state.has_leftovers() && state.withdrawn.all().is_empty()
+            state.transfers.is_empty()
+                && !state.has_leftovers()
+                && state.withdrawn.for_visits().is_empty()
         })
     }
 
@@ -69,7 +71,8 @@ impl<C> Shard<C> {
             let pages = has.dirty();
             let unchanged = last.is_still(pages) && can_reuse(extent);
             let owed = !unchanged && !pages.is_empty();
-            let write_tracked = has.writable & has.resident;
+            let lent = self.active.get(&extent).map(|it| it.withdrawn.lent.pages);
+            let write_tracked = (has.writable & has.resident) - lent.unwrap_or_default();
             if !last.write_tracked.covers(write_tracked) {
                 protect(extent);
             }

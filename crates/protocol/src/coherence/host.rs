@@ -72,6 +72,8 @@ pub enum Action<C> {
     SetTimer(Extent, Duration),
     /// Carry it out, and then call [`Shard::on_shootdown`](super::Shard::on_shootdown).
     Shootdown(Shootdown),
+    /// Have the keeper of these pages recall their lines, and then call [`Shard::end_loan`](super::Shard::end_loan).
+    Close(Extent, PageSet),
 }
 
 /// A change to the page tables that every core must have seen before it counts as done.

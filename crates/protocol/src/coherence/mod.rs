@@ -35,6 +35,7 @@
 //! A page that is falsely shared may be `split` into parts, which are then treated as pages are.
 //!
 //! A thread that visits a lock's node stores only to pages that are `withdrawn` from the page tables.
+//! So are those that are `lent` out in lines.
 //!
 //! A job that runs on one node has that node do every home's work: see `migration`.
 //!
@@ -56,6 +57,7 @@ mod futex;
 mod holder;
 mod holders;
 mod host;
+mod lent;
 mod message;
 mod migration;
 mod pins;
@@ -381,6 +383,7 @@ impl<C> Shard<C> {
         state.map_needed(cx);
         state.serve_recalls(cx);
         state.serve_waiters(cx);
+        state.close_needed(cx);
         state.check();
         *stable = StableState { has: state.has, last_cut: state.last_cut };
         if state.is_empty() {

@@ -6,10 +6,12 @@
 //!   all wait until it is put back. So whoever has it must not wait without end for another page.
 //! - While it is *kept*, its content is here, ready for the next visit. It is mapped again as soon
 //!   as anybody else needs it.
+//! - While it is [`lent`](super::lent), a keeper of lines has its content.
 
 use tessellate_types::{Access, Addr, Extent, PageSet};
 
 use super::extent_state::ExtentState;
+use super::lent::Lent;
 use super::{Context, Host, Revocation, Shard};
 use crate::futex::{FutexRequest, Op};
 
@@ -22,20 +24,26 @@ pub enum Afterwards {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Withdrawn<C> {
-    out: PageSet,
+    pub out: PageSet,
+    pub lent: Lent,
     kept: Vec<(PageSet, C)>,
-    /// For words that are out, in order of arrival.
+    /// For words that are out or lent, in order of arrival.
     deferred: Vec<FutexRequest>,
 }
 
 impl<C> Default for Withdrawn<C> {
     fn default() -> Self {
-        Withdrawn { out: PageSet::EMPTY, kept: Vec::new(), deferred: Vec::new() }
+        let (out, lent, kept, deferred) = Default::default();
+        Withdrawn { out, lent, kept, deferred }
     }
 }
 
 impl<C> Withdrawn<C> {
     pub fn all(&self) -> PageSet {
+        self.for_visits() | self.lent.pages
+    }
+
+    pub fn for_visits(&self) -> PageSet {
         self.out | self.kept()
     }
 
@@ -70,9 +78,7 @@ impl<C> Shard<C> {
             if afterwards == Afterwards::Mapped {
                 state.map_kept(cx, pages);
             }
-            for request in std::mem::take(&mut state.withdrawn.deferred) {
-                state.run_futex(cx, request);
-            }
+            state.run_deferred(cx);
         });
     }
 
@@ -115,7 +121,7 @@ impl<C> Shard<C> {
 }
 
 impl<C> ExtentState<C> {
-    fn withdraw<H: Host<Content = C>>(
+    pub fn withdraw<H: Host<Content = C>>(
         &mut self,
         cx: &mut Context<H>,
         pages: PageSet,
@@ -155,13 +161,23 @@ impl<C> ExtentState<C> {
         cx: &mut Context<H>,
         request: FutexRequest,
     ) -> bool {
-        let must_wait = request.op != Op::Locate && self.withdrawn.out.contains(request.slot());
+        let (page, reads_word) =
+            (request.slot(), matches!(request.op, Op::Wait { .. } | Op::Add { .. }));
+        let must_wait = request.op != Op::Locate && self.withdrawn.out.contains(page)
+            || reads_word && self.withdrawn.lent.pages.contains(page);
         if must_wait {
             self.withdrawn.deferred.push(request);
-        } else if matches!(request.op, Op::Wait { .. } | Op::Add { .. }) {
-            self.map_kept(cx, PageSet::single(request.slot()));
+            self.close(cx, PageSet::single(page));
+        } else if reads_word {
+            self.map_kept(cx, PageSet::single(page));
         }
         must_wait
+    }
+
+    pub fn run_deferred<H: Host<Content = C>>(&mut self, cx: &mut Context<H>) {
+        for request in std::mem::take(&mut self.withdrawn.deferred) {
+            self.run_futex(cx, request);
+        }
     }
 
     fn map_kept<H: Host<Content = C>>(&mut self, cx: &mut Context<H>, pages: PageSet) {

@@ -19,6 +19,7 @@ use tessellate_wire::{
 use crate::directory::Directory;
 use crate::guest::HostThreads;
 use crate::huge::HugeFrames;
+use crate::lines::LentLines;
 use crate::link::{Link, Relay};
 use crate::mailbox::Mailboxes;
 use crate::mappings::Mappings;
@@ -45,6 +46,7 @@ pub struct Parts {
     pub accounting: &'static Accounting,
     pub hosts: &'static HostThreads,
     pub visits: &'static Visits,
+    pub lines: &'static LentLines,
 }
 
 impl tessellate_checkpoint::Node for Parts {
@@ -115,7 +117,8 @@ impl Checkpointer {
                 memory.refuse_offers(true);
                 let mailbox = self.parts.mailboxes.open();
                 // The second look is for a marker that was still on its way here.
-                while !(self.parts.visits.settle()
+                while !(self.parts.lines.suspend()
+                    && self.parts.visits.settle()
                     && splitter.join_all(&mailbox)
                     && memory.awaits_nothing()
                     && splitter.join_all(&mailbox)
@@ -136,6 +139,7 @@ impl Checkpointer {
             Step::Resume => {
                 memory.refuse_offers(false);
                 memory.set_draining(false);
+                self.parts.lines.resume();
                 threads.resume_all();
             }
             Step::GiveUp(checkpoint) => {

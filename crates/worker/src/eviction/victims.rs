@@ -10,7 +10,7 @@ use crate::messages::Content;
 #[derive(Clone, Copy)]
 pub enum Choice {
     ByWorth,
-    /// Whole extents, beginning with those that have gone longest without a fault.
+    /// Whole extents, beginning with those that have gone longest without a fault. Only this takes kept pages.
     Oldest,
 }
 
@@ -68,12 +68,14 @@ impl Iterator for Victims<'_> {
         let has = shard.holdings(extent);
         let victims = match self.oldest {
             Some(_) => has.resident,
-            None => shard.policy.extents.worth(extent).visit(
-                extent,
-                self.hand.lap,
-                has.resident,
-                has.dirty(),
-            ),
+            None => {
+                shard.policy.extents.worth(extent).visit(
+                    extent,
+                    self.hand.lap,
+                    has.resident,
+                    has.dirty(),
+                ) - shard.protocol.lent(extent)
+            }
         };
         drop(shard);
         let dropped =

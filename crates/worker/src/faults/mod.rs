@@ -27,6 +27,7 @@ pub use pins::Pins;
 use pins::{Pinner, Wait};
 use split::pin_parts;
 use stall::Stall;
+pub use stall::step_once;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_pager::Form;
@@ -311,17 +312,7 @@ impl Faults {
             self.stall.reset();
             return Trap::Kicked;
         };
-        let before = *registers;
-        let mut trap = vcpu.step(self.parts.memory.window, registers);
-        // The pages stay pinned, or a kick or a recall's interrupt could always come just ahead of the
-        // instruction.
-        while (trap == Trap::Interrupted || trap == Trap::Kicked && *registers == before)
-            && !self.mailbox.status.is_wanted()
-            && has_lease()
-        {
-            self.mailbox.admission().take_interrupt();
-            trap = vcpu.step(self.parts.memory.window, registers);
-        }
+        let trap = step_once(&self.mailbox, vcpu, self.parts.memory.window, registers, has_lease);
         pins.resume(&self.stall.pages());
         if !matches!(trap, Trap::Fault(_) | Trap::Interrupted) {
             self.stall.reset();

@@ -6,8 +6,10 @@
 
 use smallvec::SmallVec;
 use tessellate_protocol::coherence::{Need, PinSet};
-use tessellate_sys::{Cause, PageFault};
+use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
 use tessellate_types::{Access, Page, Registers, Span};
+
+use crate::mailbox::Mailbox;
 
 /// An unlucky instruction faults this often even when nobody is fighting it for its pages.
 const TOLERATED_FAULTS: u32 = 4;
@@ -79,4 +81,25 @@ impl Stall {
         self.pages.clear();
         self.parts.clear();
     }
+}
+
+/// For a thread that has pinned what its instruction needs. It keeps trying, or a kick or a recall's
+/// interrupt could always come just ahead of the instruction.
+pub fn step_once(
+    mailbox: &Mailbox,
+    vcpu: &mut Vcpu,
+    window: &Window,
+    registers: &mut Registers,
+    has_lease: impl Fn() -> bool,
+) -> Trap {
+    let before = *registers;
+    let mut trap = vcpu.step(window, registers);
+    while (trap == Trap::Interrupted || trap == Trap::Kicked && *registers == before)
+        && !mailbox.status.is_wanted()
+        && has_lease()
+    {
+        mailbox.admission().take_interrupt();
+        trap = vcpu.step(window, registers);
+    }
+    trap
 }

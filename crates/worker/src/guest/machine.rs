@@ -230,6 +230,7 @@ impl Machine for Guest {
 
     fn begin_fork(&mut self) -> Result<(), Interrupted> {
         self.stop_others()?;
+        self.borrowing.give_back(&mut self.host.vcpu);
         self.faults.become_child();
         Ok(())
     }

@@ -36,6 +36,7 @@ use tessellate_wire::{Consistency, ThreadImage, ToLauncher};
 use crate::faults::{Faults, Miss, Parts};
 use crate::futex::Futexes;
 use crate::lease::Lease;
+use crate::lines::{Borrowed, Borrowing, LentLines};
 use crate::link::{Link, Queries};
 use crate::mailbox::{Interrupt, Mailbox, Mailboxes};
 use crate::mappings::MappingClient;
@@ -59,6 +60,7 @@ pub struct Services {
     pub recent_usage: RecentUsage,
     pub faults: Parts,
     pub visits: &'static Visits,
+    pub lines: &'static LentLines,
 }
 
 struct Guest {
@@ -70,6 +72,7 @@ struct Guest {
     handle: Arc<ThreadHandle>,
     faults: Faults,
     traveller: Traveller,
+    borrowing: Borrowing,
     mappings: MappingClient,
     origin: OriginClient,
     /// The separate child that it belongs to, once it has run on this node.
@@ -106,6 +109,7 @@ impl Guest {
             host,
             faults: Faults::new(faults, mailbox.clone(), caller),
             traveller: Traveller::new(services.visits, mailbox.clone()),
+            borrowing: Borrowing::new(services.lines, mailbox.clone()),
             mappings: MappingClient::new(faults.mappings, mailbox.clone()),
             origin: OriginClient::new(faults.origin, mailbox.clone()),
             child: None,
@@ -146,6 +150,7 @@ impl Guest {
 
     fn run(&mut self, thread: Thread) {
         self.run_while_here(thread);
+        self.borrowing.give_back(&mut self.host.vcpu);
         self.confine(None);
     }
 
@@ -255,12 +260,23 @@ impl Guest {
             Trap::Exception(exception) => thread.on_exception(self, exception),
             Trap::Kicked => {
                 self.on_kick([&let_go, &thread.registers]);
+                self.borrowing.give_back_if_idle(&mut self.host.vcpu);
                 self.check_lease();
                 Flow::Resume
             }
             Trap::Stepped | Trap::Interrupted => Flow::Resume,
             Trap::Fault(fault) => {
                 self.spin.on_wait();
+                let (vcpu, may_borrow) = (&mut self.host.vcpu, !self.faults.is_forked_child());
+                match self.borrowing.on_fault(vcpu, &mut thread.registers, fault, may_borrow) {
+                    Borrowed::Not => {}
+                    Borrowed::Ready => return Flow::Resume,
+                    Borrowed::Ran(trap) => {
+                        // It may have used up the kick that was to lead here.
+                        self.check_lease();
+                        return self.on_trap(thread, let_go, trap);
+                    }
+                }
                 let Guest { faults, traveller, host, .. } = self;
                 let served = match faults.sit_out_lull() {
                     Err(interrupted) => Err(interrupted.into()),

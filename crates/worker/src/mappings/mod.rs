@@ -54,8 +54,9 @@ impl Mappings {
         }
     }
 
-    pub fn on_revoke(&self, asker: Asker, span: Span) {
+    pub fn on_revoke(&self, asker: Asker, span: Span, revoke_lines: impl FnOnce()) {
         self.memory.cached_mappings.revoke(span);
+        revoke_lines();
         self.reliances.acknowledge(self.link, asker, span);
     }
 

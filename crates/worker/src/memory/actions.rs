@@ -6,7 +6,7 @@ use super::Memory;
 use super::arrivals::Shootdowns;
 use super::copies::Stepper;
 use crate::mailbox::Mail;
-use crate::messages::{Content, Peer};
+use crate::messages::{Content, LinesMessage, Peer};
 
 /// See [`Memory::with_actions`](super::Memory::with_actions).
 #[derive(Default)]
@@ -29,6 +29,9 @@ impl Actions {
                 Action::Answer(ticket, answer) => mailboxes.deliver(ticket, Mail::Futex(answer)),
                 Action::SetTimer(extent, time) => timers.set(extent, time),
                 Action::Shootdown(shootdown) => shootdowns.push(shootdown),
+                Action::Close(extent, pages) => {
+                    link.tell(link.id, Peer::Lines(LinesMessage::Close(extent, pages)))
+                }
                 Action::Send(to, message) => {
                     let message = Peer::Coherence(message);
                     link.mesh.queue(to, link.lane(to, &message), &message);

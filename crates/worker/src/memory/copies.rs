@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use antidote::Mutex;
 use tessellate_checkpoint::Saving;
-use tessellate_sys::Window;
 use tessellate_types::{Extent, Page, PageSet};
+
+use super::Memory;
 
 /// Who is taking some steps, as far as their copies are concerned.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -57,9 +58,13 @@ impl Copies {
         saving.inspect(|saving| saving.await_room());
     }
 
-    pub(super) fn add(&self, window: &Window, extent: Extent, pages: PageSet, by: &mut Stepper) {
+    pub(super) fn add(&self, memory: &Memory, extent: Extent, pages: PageSet, by: &mut Stepper) {
         let saving = self.saving.lock().clone().expect("a cut is being saved");
-        let read = |page: Page, into: &mut [u8]| window.copy_out(page.addr(), into);
+        let read = |page: Page, into: &mut [u8]| {
+            if !memory.kept.copy_out(page, into) {
+                memory.window.copy_out(page.addr(), into);
+            }
+        };
         if *by == Stepper::Saver {
             return saving.add(extent, pages, read);
         }

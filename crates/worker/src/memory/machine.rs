@@ -147,7 +147,7 @@ impl tessellate_pager::Machine for Machine<'_> {
     }
 
     fn preserve(&mut self, extent: Extent, pages: PageSet) {
-        self.memory.copies.add(self.memory.window, extent, pages, self.stepper);
+        self.memory.copies.add(self.memory, extent, pages, self.stepper);
     }
 
     fn doubts_copies(&self) -> bool {

@@ -5,6 +5,7 @@
 //! - What else follows from a step are its [`actions`], among them [`timers`].
 //! - A message about many pages waits its turn in the [`bulk`] queue, and any other among the [`arrivals`].
 //! - A block that other nodes begin to read gets its [`protection`] all at once.
+//! - Pages whose lines are lent out are [`kept`] outside the window.
 //! - While a checkpoint is being saved, a step may force [`copies`].
 
 mod actions;
@@ -13,6 +14,7 @@ mod bulk;
 mod cached_mappings;
 mod copies;
 mod frames;
+mod kept;
 mod machine;
 mod protection;
 mod shard;
@@ -30,6 +32,8 @@ use bulk::BulkQueue;
 use cached_mappings::CachedMappings;
 use copies::{Copies, Stepper};
 use frames::Frames;
+use kept::KeptPages;
+pub use kept::KeptShard;
 use machine::Machine;
 use protection::Protection;
 pub use protection::lock_block;
@@ -61,6 +65,7 @@ pub struct Memory {
     pub window: &'static Window,
     pub cached_mappings: CachedMappings,
     pub frames: Frames,
+    pub kept: KeptPages,
     pub unsettled: Unsettled,
     pub bulk: BulkQueue,
     pub copies: Copies,
@@ -104,6 +109,7 @@ impl Memory {
             window,
             cached_mappings: CachedMappings::new(link, window),
             frames: Frames::new(plan.memory_budget_bytes / PAGE_SIZE),
+            kept: KeptPages::new(),
             unsettled: Unsettled::new(plan.shortcuts.huge_pages && window.has_huge_pages()),
             link,
             mailboxes,

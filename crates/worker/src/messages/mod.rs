@@ -8,6 +8,7 @@ mod visit;
 pub use content::Content;
 pub use directory::{DirectoryMessage, SHARDS, Search, shard_index};
 use serde::{Deserialize, Serialize};
+use tessellate_lines::Record;
 use tessellate_policy::Urgency;
 use tessellate_policy::placement::{Move, Sample};
 use tessellate_protocol::mapping::{self, Asker, Request};
@@ -49,6 +50,7 @@ pub enum Peer {
     Visit(Box<Visit>),
     /// Ends that visit, if it is waiting.
     CallBack(Asker),
+    Lines(LinesMessage),
     Placement(PlacementMessage),
     /// Until then.
     Lull(JobTime),
@@ -101,6 +103,13 @@ pub enum Question {
         span: Span,
         is_last: bool,
     },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LinesMessage {
+    Frame(Vec<Record>),
+    /// From this node's pager, which needs these kept pages whole.
+    Close(Extent, PageSet),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,4 +1,5 @@
-use tessellate_types::{Addr, FanOut, NodeId, PageSet};
+use tessellate_lines::Line;
+use tessellate_types::{Access, Addr, FanOut, NodeId, PageSet};
 
 use crate::coverage::Mark;
 use crate::model::program::Op;
@@ -63,6 +64,16 @@ impl Scenario {
     pub(super) fn moving_to(self, node: u16) -> Scenario {
         let id = self.plan.threads.len() - 1;
         self.disturbed(Disturbance::Migrate(id, NodeId(node)))
+    }
+
+    /// The thread that was added last borrows lines, and guesses these at each miss.
+    pub(super) fn borrowing(
+        mut self,
+        guesses: impl IntoIterator<Item = (Addr, Access)>,
+    ) -> Scenario {
+        let guesses = guesses.into_iter().map(|(word, access)| (Line::of(word), access));
+        self.plan.borrowers.insert(self.plan.threads.len() - 1, guesses.collect());
+        self
     }
 
     pub(super) fn prepared(mut self, disturbance: Disturbance) -> Scenario {

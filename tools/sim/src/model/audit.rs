@@ -43,6 +43,7 @@ impl Step<'_> {
             );
             let lacks = claim.need.pages - has.meeting(claim.need.goal);
             let is_behind_hold = claim.outcome.is_none()
+                && !self.resolving.contains(&ticket)
                 && claim.need.goal != Goal::Discard
                 && lacks.overlaps(node.pager.protocol.held_up_by_policy(extent));
             require!(self.oracle, !is_behind_hold, "{me} holds up a page that it is waiting for");
@@ -90,6 +91,9 @@ impl Cluster {
             if !node.pager.is_settled() || !node.claims.is_empty() {
                 return Err(format!("a request at node {index} never finishes"));
             }
+            if !node.accounts.is_empty() || !node.keeper.is_at_rest() {
+                return Err(format!("a loan of a line at node {index} never ends"));
+            }
             if node.memory.reserved as usize != node.memory.residents().count() {
                 return Err(format!("node {index} has leaked frames"));
             }
@@ -116,7 +120,8 @@ impl Cluster {
             let mut nodes = self.nodes.iter();
             let owner =
                 nodes.find(|node| node.pager.holdings(unit.extent()).owned.contains(unit.slot()));
-            Some(owner?.memory.frames.get(&unit)?.words)
+            let memory = &owner?.memory;
+            memory.frames.get(&unit).map(|frame| frame.words).or(memory.kept.0.get(&unit).copied())
         };
         copy(page).or_else(|| {
             let words = (0..4).map(|index| Some(copy(word(page, index).part())?[index]));

@@ -5,6 +5,7 @@ use tessellate_protocol::coherence::{HomeEntries, Message, Need, Shootdown};
 use tessellate_protocol::mapping::{Asker, Reply, Request};
 use tessellate_types::{Extent, NodeId, Page, PageSet, Span};
 
+use super::keeping::Lending;
 use super::page::Content;
 use super::visit::Stage;
 use crate::coverage::Mark;
@@ -41,6 +42,7 @@ pub enum Event {
     },
     Run(ThreadId),
     Visit(NodeId, Stage),
+    Lending(NodeId, Lending),
     /// A thread that has run gets round to releasing a pin.
     Unpin(NodeId, Ticket),
     /// The protocol asked for it.

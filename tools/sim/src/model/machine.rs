@@ -148,7 +148,9 @@ impl Machine for ModelMachine<'_> {
 
     fn preserve(&mut self, extent: Extent, pages: PageSet) {
         self.maybe_race(extent);
-        let content = self.copy(extent, pages);
+        let mut content = self.copy(extent, pages);
+        let kept = |slot| Some((slot, *self.memory.kept.0.get(&extent.page(slot))?));
+        content.extend(pages.slots().filter_map(kept));
         let earlier = self.memory.saving.as_mut().map(|part| part.insert(extent, content));
         require!(
             self.oracle,

@@ -106,6 +106,7 @@ impl Step<'_> {
             Note::Revoke(asker, span) => {
                 node.memory.rights.remove(span);
                 self.driver.note(Mark::RightsRevoked);
+                self.revoke_lines(me, span);
                 self.acknowledge_revocation(me, asker);
             }
             Note::Revoked(ticket) => self.on_acknowledged(owner_of(ticket)),

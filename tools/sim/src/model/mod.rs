@@ -3,8 +3,10 @@
 //! It is a plain value, with no clock and no randomness: all choices are its [`Driver`]'s.
 
 mod audit;
+mod borrowing;
 mod event;
 mod futex;
+mod keeping;
 mod machine;
 mod mapping;
 mod memo;
@@ -21,6 +23,7 @@ mod visit;
 use std::collections::BTreeMap;
 
 pub use event::{Disturbance, Driver, Event, Note, ThreadId};
+pub use keeping::Lending;
 use machine::{Arbitrary, ModelMachine};
 pub use memo::Memo;
 use node::Node;
@@ -30,11 +33,13 @@ use restart::Loader;
 pub use round::Fate;
 use round::Launcher;
 use split::Conversion;
+use tessellate_lines::Line;
 use tessellate_pager::{Actions, Context, Machine, Pager};
+use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{
     Action, Body, CENTRAL, Goal, Message, Need, Revocation, Shard,
 };
-use tessellate_types::{Addr, Extent, FanOut, JobTime, NodeId, Page, PageSet, WINDOW};
+use tessellate_types::{Access, Addr, Extent, FanOut, JobTime, NodeId, Page, PageSet, WINDOW};
 use thread::{Thread, owner_of};
 
 use crate::coverage::Mark;
@@ -51,6 +56,8 @@ pub struct Plan {
     pub pages: Vec<Page>,
     /// Where each thread starts, and its program.
     pub threads: Vec<(NodeId, Vec<Op>)>,
+    /// The threads that borrow lines, each with the lines that it may guess.
+    pub borrowers: BTreeMap<ThreadId, Vec<(Line, Access)>>,
     /// What some words must hold at the end.
     pub totals: BTreeMap<Addr, u32>,
     pub fan_out: FanOut,
@@ -79,6 +86,8 @@ struct Step<'a> {
     loaders: &'a mut Vec<Loader>,
     oracle: &'a mut Oracle,
     driver: &'a mut dyn Driver,
+    /// Claims that have ended, though their actions are still to be carried out.
+    resolving: Vec<Ticket>,
 }
 
 impl Plan {
@@ -107,7 +116,8 @@ impl Cluster {
         let scene = self.scene(&event);
         let Cluster { plan, nodes, threads, launcher, loaders, oracle } = self;
         driver.note(Mark::Event);
-        let mut step = Step { plan, nodes, threads, launcher, loaders, oracle, driver };
+        let resolving = Vec::new();
+        let mut step = Step { plan, nodes, threads, launcher, loaders, oracle, driver, resolving };
         step.apply(event);
         step.answer_if_ready(scene);
     }
@@ -129,6 +139,7 @@ impl Cluster {
             | Event::Adopt { to, .. } => to,
             Event::Unpin(node, _)
             | Event::Visit(node, _)
+            | Event::Lending(node, _)
             | Event::Timer(node, _)
             | Event::ShootDown(node, _)
             | Event::ShotDown(node, _)
@@ -169,6 +180,7 @@ impl Step<'_> {
             }
             Event::Run(id) => self.run(id),
             Event::Visit(node, stage) => self.on_stage(node, stage),
+            Event::Lending(node, event) => self.on_lending(node, event),
             Event::Unpin(node, ticket) => self.release(node, ticket, true),
             Event::Timer(node, extent) => {
                 self.enter(node, &[extent], |pager, cx| pager.on_timer(cx, extent));
@@ -322,7 +334,13 @@ impl Step<'_> {
         let result = call(pager, &mut Context { machine, now: JobTime(0), actions: &mut actions });
 
         self.check_stray_wakes();
+        let earlier = self.resolving.len();
+        self.resolving.extend(actions.iter().filter_map(|action| match action {
+            Action::Resolve(ticket, _) => Some(*ticket),
+            _ => None,
+        }));
         actions.into_iter().for_each(|action| self.act(me, action));
+        self.resolving.truncate(earlier);
         extents.iter().zip(before).for_each(|(extent, had)| self.check_holdings(me, *extent, had));
         result
     }
@@ -334,6 +352,9 @@ impl Step<'_> {
             }
             Action::Resolve(ticket, outcome) => self.on_resolved(me, ticket, outcome),
             Action::Answer(ticket, answer) => self.on_answer(ticket, answer),
+            Action::Close(extent, pages) => {
+                self.driver.post(Event::Lending(me, Lending::Close(extent, pages)))
+            }
             Action::SetTimer(extent, _) => {
                 self.driver.note(Mark::RecallHeldByPolicy);
                 self.driver.post(Event::Timer(me, extent));

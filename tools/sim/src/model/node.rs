@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tessellate_lines::Keeper;
 use tessellate_pager::Pager;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Body, Goal, Holdings, Need, Outcome, Revocation, Shard};
@@ -9,12 +10,14 @@ use tessellate_protocol::futex::Queue;
 use tessellate_protocol::mapping::{Authority, Regions};
 use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page};
 
+use super::borrowing::Account;
+use super::keeping::KeptFrames;
 use super::machine::Arbitrary;
 use super::page::{Content, Words, index_of};
 use super::round::{Checkpointer, SavedPages};
 use super::split::Converter;
 use super::visit::Reliances;
-use super::{Driver, Memo};
+use super::{Driver, Memo, ThreadId};
 use crate::coverage::Mark;
 use crate::oracle::Oracle;
 
@@ -29,6 +32,9 @@ pub struct Node {
     pub checkpointer: Checkpointer,
     pub converter: Converter,
     pub reliances: Reliances,
+    pub keeper: Keeper,
+    /// Only those that have a loan or a need.
+    pub accounts: BTreeMap<ThreadId, Account>,
 }
 
 impl Node {
@@ -42,6 +48,8 @@ impl Node {
             checkpointer: Checkpointer::default(),
             converter: Converter::default(),
             reliances: Reliances::default(),
+            keeper: Keeper::default(),
+            accounts: BTreeMap::new(),
         });
         nodes.map(Memo::new).collect()
     }
@@ -57,6 +65,7 @@ pub struct Memory {
     pub frames: BTreeMap<Page, Frame>,
     pub markers: BTreeSet<Page>,
     pub shadows: BTreeSet<Page>,
+    pub kept: KeptFrames,
     pub reserved: u32,
     pub budget: u32,
     /// No other node takes pages while a cut is prepared, so a join must not wait for room.
@@ -116,7 +125,8 @@ impl Memory {
 
     /// The pages that count against the budget.
     pub fn residents(&self) -> impl Iterator<Item = Page> {
-        self.frames.keys().take_while(|unit| !unit.is_part()).chain(&self.markers).copied()
+        let framed = self.frames.keys().take_while(|unit| !unit.is_part());
+        framed.chain(&self.markers).chain(self.kept.0.keys()).copied()
     }
 
     pub fn protect_all(&mut self, oracle: &mut Oracle, extent: Extent) {
@@ -135,15 +145,24 @@ impl Memory {
     ) -> u32 {
         let unit = self.unit_of(word);
         let frame = self.frames.get_mut(&unit).expect("the thread would have faulted");
-        let cell = &mut frame.words[index_of(word)];
-        let old = *cell;
-        oracle.on_load(word, old);
-        if let Some(new) = change(old) {
-            *cell = new;
-            oracle.on_store(word, new);
-        }
-        old
+        access(oracle, word, &mut frame.words[index_of(word)], change)
     }
+}
+
+/// The same, for the copy of a word in `cell`.
+pub fn access(
+    oracle: &mut Oracle,
+    word: Addr,
+    cell: &mut u32,
+    change: impl FnOnce(u32) -> Option<u32>,
+) -> u32 {
+    let old = *cell;
+    oracle.on_load(word, old);
+    if let Some(new) = change(old) {
+        *cell = new;
+        oracle.on_store(word, new);
+    }
+    old
 }
 
 /// Notes the paths that a node holding `has` will take on receiving this.

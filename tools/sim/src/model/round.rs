@@ -106,14 +106,19 @@ impl Step<'_> {
             Order::Stop => self.threads_on(me).into_iter().for_each(|id| self.interrupt(id)),
             Order::Settle => {}
             Order::Cut => self.cut(me),
-            Order::Resume => self.threads_on(me).into_iter().for_each(|id| self.unpark(id)),
+            Order::Resume => {
+                self.with_keeper(me, |keeper, _, _| keeper.resume());
+                self.threads_on(me).into_iter().for_each(|id| self.unpark(id));
+            }
         }
     }
 
     /// Answers the launcher at the first moment that the worker's own test would allow.
     pub(super) fn answer_if_ready(&mut self, me: NodeId) {
         let Some(order) = self.nodes[me.index()].checkpointer.unanswered else { return };
-        let is_whole = order == Order::Settle && self.join_for_cut(me);
+        let is_whole = order == Order::Settle
+            && self.with_keeper(me, |keeper, _, post| keeper.suspend(post))
+            && self.join_for_cut(me);
         let Node { pager, authority, .. } = &*self.nodes[me.index()];
         let settled = is_whole
             && pager.protocol.awaits_nothing()

@@ -6,6 +6,7 @@ use tessellate_protocol::futex::Sleeper;
 use tessellate_types::{Access, Addr, NodeId};
 
 use super::mapping::Change;
+use super::node;
 use super::program::Op;
 use super::{Event, Step, ThreadId};
 use crate::coverage::Mark;
@@ -19,9 +20,11 @@ pub struct Thread {
     pub saved: u32,
     /// While it has pins, or waits for one.
     pub fault: Option<Fault>,
+    /// While it has lines pinned, or waits for them.
+    pub needs_lines: bool,
     /// How many futex waits it has ended.
     pub waits: u32,
-    /// Its wait was answered `Unpopulated`, or its addition or visit was turned away.
+    /// Its wait was answered `Unpopulated`, or its addition, visit or need of a line was turned away.
     pub must_fetch: bool,
 }
 
@@ -30,6 +33,7 @@ pub enum State {
     /// It has one `Run` coming.
     Ready,
     Faulting,
+    Borrowing,
     AwaitingJoin,
     AwaitingRights(Addr, Access),
     Sleeping {
@@ -54,6 +58,7 @@ impl Thread {
             register: 0,
             saved: 0,
             fault: None,
+            needs_lines: false,
             waits: 0,
             must_fetch: false,
         }
@@ -93,8 +98,17 @@ impl<'a> Step<'a> {
         let faults = match op {
             Op::Requeue(..) => true,
             Op::Wait { .. } | Op::Wake { .. } => thread.must_fetch,
-            _ => !words.iter().all(|(word, access)| memory.is_usable(*word, *access)),
+            _ => !words
+                .iter()
+                .all(|&(at, how)| memory.is_usable(at, how) || self.has_line(id, at, how)),
         };
+        if thread.needs_lines || faults && self.begin_need(id, &words) {
+            if self.serve_need(id, &words) {
+                self.execute(id, op, &words);
+            }
+            return;
+        }
+        let thread = &self.threads[id];
         let has_pins = thread.fault.is_some();
         if let Op::RemoteIncrement(word, guess) = *op
             && faults
@@ -132,25 +146,37 @@ impl<'a> Step<'a> {
             Op::Change(request) => self.begin_change(id, request),
             _ => {
                 words.iter().for_each(|(word, access)| self.touch(id, op, *word, *access));
+                self.end_need(id);
                 self.retire(id);
             }
         }
     }
 
     fn touch(&mut self, id: ThreadId, op: &Op, word: Addr, access: Access) {
-        let thread = &mut self.threads[id];
-        let memory = &mut self.nodes[thread.node.index()].memory;
-        if !memory.is_usable(word, access) {
+        let (has_line, thread) = (self.has_line(id, word, access), &mut self.threads[id]);
+        let node = &mut *self.nodes[thread.node.index()];
+        if !has_line && !node.memory.is_usable(word, access) {
             return self.oracle.fail(format!("thread {id} faults on {word:?}, which it pinned"));
         }
         self.driver.note(if access == Access::Read { Mark::Load } else { Mark::Store });
-        thread.register = memory.access(self.oracle, word, |old| match *op {
+        self.driver.note_if(has_line, Mark::LineUsed);
+        let change = |old| match *op {
             _ if access == Access::Read => None,
             Op::Swap(_, new) => Some(new),
             Op::CompareSwap(_, expected, new) => Some(if old == expected { new } else { old }),
             Op::StoreNext(_) => Some(thread.register + 1),
             _ => Some(old + 1),
-        });
+        };
+        thread.register = match node.accounts.get_mut(&id).filter(|_| has_line) {
+            Some(account) => {
+                let bytes = account.copies.word(word);
+                let mut cell = u32::from_le_bytes(*bytes);
+                let old = node::access(self.oracle, word, &mut cell, change);
+                *bytes = cell.to_le_bytes();
+                old
+            }
+            None => node.memory.access(self.oracle, word, change),
+        };
     }
 
     /// Goes on to the next instruction that another thread could notice.
@@ -170,8 +196,9 @@ impl<'a> Step<'a> {
                 None => break,
             }
         }
+        self.give_back_lines(id);
         // Forgetting the rest lets the search merge runs that differ only in their past.
-        *thread = Thread { state: State::Finished, ..Thread::new(NodeId(0)) };
+        self.threads[id] = Thread { state: State::Finished, ..Thread::new(NodeId(0)) };
     }
 
     pub(super) fn make_ready(&mut self, id: ThreadId) {
@@ -190,6 +217,11 @@ impl<'a> Step<'a> {
             State::Faulting => {
                 self.driver.note(Mark::StoppedInFault);
                 self.release_pins(id);
+                self.make_ready(id);
+            }
+            State::Borrowing => {
+                self.driver.note(Mark::NeedGivenUp);
+                self.end_need(id);
                 self.make_ready(id);
             }
             State::Sleeping { bound_for, .. } => {
@@ -216,16 +248,23 @@ impl<'a> Step<'a> {
             State::Ready => {
                 self.driver.note_if(thread.fault.is_some(), Mark::MigratedHoldingPins);
                 self.release_pins(id);
+                self.give_back_lines(id);
                 self.threads[id].node = to;
             }
-            State::Faulting => {
-                self.driver.note(Mark::MigratedInFault);
+            State::Faulting | State::Borrowing => {
+                self.driver.note(if thread.needs_lines {
+                    Mark::NeedGivenUp
+                } else {
+                    Mark::MigratedInFault
+                });
                 self.release_pins(id);
+                self.give_back_lines(id);
                 self.threads[id].node = to;
                 self.make_ready(id);
             }
             State::Sleeping { bound_for, .. } => {
                 *bound_for = Some(to);
+                self.give_back_lines(id);
                 self.leave(id);
             }
             _ => {}

@@ -5,6 +5,7 @@ use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome, PinSet};
 use tessellate_types::{Access, Addr, Extent, JobTime, NodeId, Page, PageSet};
 
+use super::keeping::KEEPER;
 use super::node::Claim;
 use super::page::{Content, first_content, pages_of, slots};
 use super::split::CONVERTER;
@@ -124,6 +125,9 @@ impl Step<'_> {
             return self.on_discarded(id, need.extent, need.pages);
         }
         claims.insert(ticket, Claim { outcome: Some(outcome), ..claim });
+        if id == KEEPER {
+            return self.on_keeper_resolved(node, need);
+        }
         if id == CONVERTER {
             return self.on_converter_resolved(node, outcome);
         }
@@ -189,6 +193,7 @@ impl Step<'_> {
     }
 
     pub(super) fn release_pins(&mut self, id: ThreadId) {
+        self.end_need(id);
         for pin in self.take_pins(id) {
             self.release(self.threads[id].node, pin, false);
         }

@@ -14,7 +14,7 @@ use super::Random;
 use super::schedule::{Entry, Schedule, Time};
 use crate::coverage::{Coverage, Mark};
 use crate::model::page::PARTS;
-use crate::model::{Cluster, Disturbance, Driver, Event, Plan};
+use crate::model::{Cluster, Disturbance, Driver, Event, Lending, Plan};
 
 /// The usual time that a message takes.
 const HOP: Time = 100;
@@ -136,6 +136,7 @@ impl Weather {
             | Entry::Event(
                 Event::Coherence { from, to, .. }
                 | Event::HomeEntries { from, to, .. }
+                | Event::Lending(to, Lending::Record(from, _))
                 | Event::Adopt { from, to, .. },
             )) => (from, to),
             Entry::Event(event) => (cluster.scene(event), cluster.scene(event)),

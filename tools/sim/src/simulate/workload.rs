@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use tessellate_lines::Line;
 use tessellate_protocol::futex::{ANY_BITSET, Requeue};
 use tessellate_protocol::mapping::{Area, Request};
 use tessellate_types::{
@@ -76,7 +77,22 @@ pub fn mixed(random: &mut Random) -> Plan {
     if random.random_bool(0.4) {
         add_checkpoints(random, &mut plan);
     }
+    if random.random_bool(0.25) {
+        add_borrowers(random, &mut plan);
+    }
     plan
+}
+
+fn add_borrowers(random: &mut Random, plan: &mut Plan) {
+    let share = *[0.3, 0.8, 1.0].choose(random).expect("not empty");
+    for id in 0..plan.threads.len() {
+        let guesses = Vec::from_iter((0..random.random_range(0..6)).map(|_| {
+            let page = *plan.pages.choose(random).expect("not empty");
+            let access = if random.random() { Access::Read } else { Access::Write };
+            (Line::of(word(page, random.random_range(0..=RACED_WORD))), access)
+        }));
+        plan.borrowers.extend(random.random_bool(share).then_some((id, guesses)));
+    }
 }
 
 /// Mostly so small that a few nodes make a tree, and have to wait for a supplier.

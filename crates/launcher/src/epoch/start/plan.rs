@@ -7,7 +7,7 @@ use tessellate_linux::Cluster;
 use tessellate_sys::cpu;
 use tessellate_sys::memory::guest_share;
 use tessellate_types::{Capacity, CpuModel, JobTime, PAGE_SIZE};
-use tessellate_wire::{Consistency, NodeReport, Order, Plan};
+use tessellate_wire::{Consistency, Lending, NodeReport, Order, Plan};
 
 use crate::commit::Scribe;
 use crate::epoch::job::{Event, Job};
@@ -102,8 +102,10 @@ fn make(
     let capacities: Vec<_> = reports.iter().zip(&budgets).map(capacity).collect();
 
     let mut shortcuts = recipe.shortcuts;
-    shortcuts.split_pages &=
-        reports.len() > 1 && can_reserve && reports.iter().all(|it| it.can_split_pages);
+    if reports.len() == 1 || !can_reserve || !reports.iter().all(|it| it.can_split_pages) {
+        // Both need translated code.
+        (shortcuts.split_pages, shortcuts.lines) = (false, Lending::Never);
+    }
 
     Ok(Plan {
         nodes: reports.len() as u16,

@@ -5,6 +5,7 @@
 mod additions;
 mod checkpoints;
 mod crowds;
+mod lines;
 mod shootdowns;
 mod split_pages;
 mod visits;
@@ -42,6 +43,7 @@ pub fn scenarios() -> Vec<Scenario> {
         split_pages::all(),
         additions::all(),
         visits::all(),
+        lines::all(),
     ]
     .concat()
 }

@@ -1,0 +1,230 @@
+//! One thread's way from a fault to a line that it can use, with the lines that it will need next.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessellate_figures::Doing;
+use tessellate_lines::{Line, Post, Progress};
+use tessellate_linux::Interrupted;
+use tessellate_sys::{Cause, PageFault, Trap, Vcpu, expect_whole};
+use tessellate_types::{Access, Addr, JobTime, Page, Region, Registers, Span, USER_SPACE};
+use tessellate_wire::Lending;
+
+use super::account::{Account, Books, Table};
+use super::{LentLines, is_lendable};
+use crate::faults::{Parts, step_once};
+use crate::mailbox::{Mailbox, Patience};
+use crate::memory::Memory;
+
+/// A thread that has borrowed nothing for this long gives all back, and so returns to native code.
+const IDLE: Duration = Duration::from_millis(200);
+
+/// What became of a fault.
+pub enum Borrowed {
+    /// It is for the page to serve.
+    Not,
+    /// The thread should run its instruction again.
+    Ready,
+    /// It has been tried already, since somebody waited for the line.
+    Ran(Trap),
+}
+
+pub struct Borrowing {
+    lines: &'static LentLines,
+    mailbox: Rc<Mailbox>,
+    account: Option<&'static Account>,
+    /// What the last look ahead found.
+    listed: Vec<(Line, Access)>,
+    /// The thread's next fault is for this page to serve, if it is there.
+    refused: Option<Page>,
+    /// When the thread last got a line, and its registers then.
+    last: (JobTime, Registers),
+}
+
+/// Remembers the last region that it found.
+struct Rights(&'static Memory, Option<Region>);
+
+impl Borrowing {
+    pub fn new(lines: &'static LentLines, mailbox: Rc<Mailbox>) -> Borrowing {
+        let (account, listed, refused, last) = Default::default();
+        Borrowing { lines, mailbox, account, listed, refused, last }
+    }
+
+    pub fn on_fault(
+        &mut self,
+        vcpu: &mut Vcpu,
+        registers: &mut Registers,
+        fault: PageFault,
+        may_borrow: bool,
+    ) -> Borrowed {
+        let page = fault.addr.page();
+        let may_borrow = may_borrow && self.refused.take() != Some(page);
+        if let Some(borrowed) = may_borrow.then(|| self.borrow(vcpu, registers, fault)).flatten() {
+            return borrowed;
+        }
+        let Cause::Line { .. } = fault.cause else { return Borrowed::Not };
+        expect_whole(page, true);
+        self.refused = Some(page);
+        Borrowed::Ready
+    }
+
+    fn unpin(&self) {
+        self.with_account(|books, table, post| books.borrower.unpin(table, post));
+    }
+
+    pub fn give_back_if_idle(&mut self, vcpu: &mut Vcpu) {
+        if self.account.is_some() && self.lines.parts.link.now() > self.last.0 + IDLE {
+            self.give_back(vcpu);
+        }
+    }
+
+    /// Before the thread leaves the node, or stands in for a forked child.
+    pub fn give_back(&mut self, vcpu: &mut Vcpu) {
+        let Some(account) = self.account else { return };
+        self.with_account(|books, table, post| books.borrower.revoke(USER_SPACE, table, post));
+        vcpu.set_lines(None);
+        self.listed.clear();
+        self.account = None;
+        self.lines.accounts.close(account);
+    }
+
+    fn borrow(
+        &mut self,
+        vcpu: &mut Vcpu,
+        registers: &mut Registers,
+        fault: PageFault,
+    ) -> Option<Borrowed> {
+        let Parts { link, memory, .. } = self.lines.parts;
+        self.wants_line(registers, fault).then_some(())?;
+        let touch = vcpu.lendable(memory.window, registers, fault)?;
+        if self.account.is_none() {
+            let account = self.account.insert(self.lines.accounts.open(link.plan.nodes)?);
+            vcpu.set_lines(Some(account.table.clone()));
+        }
+        let line = Line::of(touch.span.start);
+        let find = |listed: &[(Line, Access)]| listed.iter().find(|it| it.0 == line).map(|it| it.1);
+        let has_looked = find(&self.listed).is_none();
+        if has_looked {
+            self.look(vcpu, registers, fault);
+        }
+        let access = find(&self.listed).map_or(touch.access, |it| it.max(touch.access));
+        let progress = self.await_line(touch.span, access, has_looked);
+
+        let is_repeat = std::mem::replace(&mut self.last, (link.now(), *registers)).1 == *registers;
+        let is_contended = || self.with_account(|books, _, _| books.borrower.is_recalled());
+        let borrowed = match progress {
+            Ok(Progress::Pinned) => {
+                expect_whole(fault.addr.page(), false);
+                Some(match is_repeat || is_contended() {
+                    true => self.step(vcpu, registers),
+                    false => Borrowed::Ready,
+                })
+            }
+            Ok(_) => None,
+            Err(Interrupted) => Some(Borrowed::Ready),
+        };
+        self.unpin();
+        borrowed
+    }
+
+    fn step(&mut self, vcpu: &mut Vcpu, registers: &mut Registers) -> Borrowed {
+        let LentLines { parts, lease, .. } = self.lines;
+        match step_once(&self.mailbox, vcpu, parts.memory.window, registers, || lease.is_valid()) {
+            Trap::Fault(fault) => {
+                self.refused = Some(fault.addr.page());
+                Borrowed::Ready
+            }
+            trap => Borrowed::Ran(trap),
+        }
+    }
+
+    fn wants_line(&mut self, _: &Registers, fault: PageFault) -> bool {
+        let (Parts { link, memory, .. }, page) = (self.lines.parts, fault.addr.page());
+        let mode = link.plan.shortcuts.lines;
+        if mode == Lending::Never || !matches!(fault.cause, Cause::Absent | Cause::Line { .. }) {
+            return false;
+        }
+        let region = memory.cached_mappings.region(fault.addr);
+        let Some(region) = region.filter(|it| is_lendable(*it)) else { return false };
+        let is_here = || {
+            let (shard, extent) = (memory.shard(page.extent()), page.extent());
+            let here = shard.holdings(extent).meeting(fault.access.into());
+            (here - shard.protocol.lent(extent)).contains(page.slot())
+        };
+        match mode {
+            Lending::Random => rand::random_ratio(7, 8) && !is_here(),
+            _ => {
+                (link.plan.memory_budget_bytes..1 << 40).contains(&region.span.len())
+                    && fault.addr.offset_in_page() != 0
+                    && !is_here()
+            }
+        }
+    }
+
+    fn look(&mut self, _: &mut Vcpu, _: &Registers, fault: PageFault) {
+        self.listed.clear();
+        if self.lines.parts.link.plan.shortcuts.lines == Lending::Random {
+            self.listed.extend(guess_at_random(fault.addr));
+        }
+    }
+
+    /// Returns once the need is met or refused. Either way it must be unpinned.
+    fn await_line(
+        &self,
+        span: Span,
+        access: Access,
+        has_looked: bool,
+    ) -> Result<Progress, Interrupted> {
+        let Parts { link, memory, stats, meter, .. } = self.lines.parts;
+        let (ticket, began) = (self.mailbox.ticket(), link.now());
+        let advance = |books: &mut Books, table: &mut Table, post: &mut Post| {
+            let progress = match Rights(memory, None).cover(span.start) {
+                true => books.borrower.advance(table, post),
+                false => Progress::Refused,
+            };
+            books.waiter = (progress == Progress::Waiting).then_some(ticket);
+            progress
+        };
+        let mut progress = self.with_account(|books, table, post| {
+            books.borrower.need([span.start, span.end - 1].map(Line::of), access);
+            if has_looked {
+                books.borrower.retain(&self.listed, table, post);
+            }
+            let (progress, mut rights) = (advance(books, table, post), Rights(memory, None));
+            let guesses = self.listed.iter().filter(|it| has_looked && rights.cover(it.0.addr()));
+            guesses.for_each(|&(line, access)| books.borrower.guess(line, access, table, post));
+            progress
+        });
+        let status = &self.mailbox.status;
+        let _waiting = (status.stall(), status.show(Doing::Page, span.start));
+        while progress == Progress::Waiting {
+            self.mailbox.wait_with(Patience::UntilWanted)?;
+            progress = self.with_account(advance);
+        }
+        stats.line_misses.add(1);
+        meter.inspect(|meter| meter.on_repeat(link.now().since(began)));
+        Ok(progress)
+    }
+
+    fn with_account<T>(&self, work: impl FnOnce(&mut Books, &mut Table, &mut Post) -> T) -> T {
+        let account = self.account.expect("the thread borrows");
+        self.lines.with_outbox(|out| account.with(|books, table| work(books, table, &mut out.post)))
+    }
+}
+
+impl Rights {
+    fn cover(&mut self, addr: Addr) -> bool {
+        if !self.1.is_some_and(|region| region.span.contains(addr)) {
+            self.1 = self.0.cached_mappings.region(addr);
+        }
+        self.1.is_some_and(is_lendable)
+    }
+}
+
+/// For tests: some lines nearby, in the same page or at the same place in others.
+fn guess_at_random(near: Addr) -> impl Iterator<Item = (Line, Access)> {
+    let steps =
+        [-128, -64, -2, -1, 0, 1, 2, 64, 128].into_iter().filter(|_| rand::random_ratio(1, 4));
+    let access = || if rand::random() { Access::Read } else { Access::Write };
+    steps.map(move |step| (Line(Line::of(near).0.saturating_add_signed(step)), access()))
+}
