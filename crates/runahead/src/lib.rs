@@ -8,12 +8,14 @@
 //! - `tessellate-interpreter` carries the instructions out, against `memory`.
 //! - `path` chooses the way at a branch on an unknown value, and cuts loops short, by their `trends`.
 //! - [`Pages`] turns touches into misses, for a memory that comes in pages.
+//! - A [`scout`] is many times as fast, but knows nothing of unknowns. It lists the lines of a table.
 //!
 //! What it reports is only a guess, and nothing may depend on its being right.
 
 mod memory;
 mod pages;
 mod path;
+pub mod scout;
 mod trends;
 
 use std::io;

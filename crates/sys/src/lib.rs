@@ -4,7 +4,7 @@
 //! - [`Window`] is the guest's memory on this node, and [`SplitPages`] the pages that it has in parts.
 //! - [`Vcpu`] runs guest code on the calling thread, and returns when it traps.
 //! - A [`LineTable`] holds the lines that it has borrowed.
-//! - [`stubs`] run its single instructions for the interpreter.
+//! - [`stubs`] run its single instructions for the interpreter, and a [`sandbox`] whole blocks, without effects.
 //! - An [`interrupt`] borrows such a thread for messages and timers.
 //! - [`vdso`] lets it read the clock without trapping, and [`vsyscall`] makes the older way trap.
 //! - [`cpu`] finds what the CPUs of a cluster have in common, and [`memory`] what this machine can spare.
@@ -46,6 +46,7 @@ pub mod per_core;
 pub mod process;
 pub mod resolver;
 mod revalidate;
+pub mod sandbox;
 mod self_test;
 mod signals;
 mod slate;

@@ -9,7 +9,7 @@ use libc::{c_int, siginfo_t, ucontext_t};
 
 use crate::vcpu::switch;
 use crate::window::access;
-use crate::{checked, cpu, fault, stubs};
+use crate::{checked, cpu, fault, sandbox, stubs};
 
 /// Not a real-time signal, so that kicks merge and no queue can overflow.
 pub const KICK: c_int = libc::SIGURG;
@@ -86,6 +86,7 @@ pub extern "C" fn on_host_signal(signal: c_int, info: &siginfo_t, context: &mut 
     if matches!(signal, KICK | INTERRUPT | ARRIVAL)
         || access::recover(info, context)
         || stubs::recover(info, context)
+        || sandbox::recover(info, context)
         || cpu::answer_host(info, context)
     {
         return;

@@ -109,6 +109,11 @@ impl Cpu {
         all
     }
 
+    /// For whoever runs some instructions by other means.
+    pub fn bank(&mut self) -> &mut Bank {
+        &mut self.bank
+    }
+
     #[inline]
     pub fn scalars(&self) -> Scalars {
         let Bank { general, flags, mxcsr, .. } = self.bank;

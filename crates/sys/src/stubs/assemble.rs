@@ -41,12 +41,7 @@ pub struct Assembler {
 
 impl Assembler {
     pub fn new() -> Assembler {
-        let widest = match () {
-            () if is_x86_feature_detected!("avx512f") => 64,
-            () if is_x86_feature_detected!("avx") => 32,
-            () => 16,
-        };
-        Assembler { factory: InstructionInfoFactory::new(), widest }
+        Assembler { factory: InstructionInfoFactory::new(), widest: widest_vector() }
     }
 
     pub fn assemble(&mut self, original: &Instruction) -> Option<Vec<u8>> {
@@ -80,10 +75,9 @@ impl Assembler {
         used.retain(|it| Some(it.register()) != pointer);
         // To load the low part of a vector register clears the rest, so the widest use comes last.
         used.sort_by_key(|it| it.register().size());
-        let is_in_bank = |it: R| {
-            it.is_gpr() && it.full_register() != R::RSP || it.is_vector_register() || it.is_k()
-        };
-        if !used.iter().all(|it| is_in_bank(it.register()))
+        if !used
+            .iter()
+            .all(|it| is_in_bank(it.register()) && it.register().full_register() != R::RSP)
             || !info.used_memory().iter().all(|it| Some(it.base()) == pointer)
         {
             return None;
@@ -93,13 +87,25 @@ impl Assembler {
     }
 }
 
+pub fn widest_vector() -> usize {
+    match () {
+        () if is_x86_feature_detected!("avx512f") => 64,
+        () if is_x86_feature_detected!("avx") => 32,
+        () => 16,
+    }
+}
+
+pub fn is_in_bank(it: R) -> bool {
+    it.is_gpr() || it.is_vector_register() || it.is_k()
+}
+
 /// As the decoder's `RflagsBits`. It overlooks that a rotation through a whole turn may set overflow.
 pub fn flags_modified(it: &Instruction) -> u32 {
     let is_rotation = matches!(it.mnemonic(), M::Rcl | M::Rcr);
     it.rflags_modified() | if is_rotation { iced_x86::RflagsBits::OF } else { 0 }
 }
 
-fn only_computes(it: &Instruction) -> bool {
+pub fn only_computes(it: &Instruction) -> bool {
     let has_operand = it.op_kinds().any(|kind| kind == OpKind::Memory);
     it.cpuid_features().iter().all(|it| FEATURES.contains(it))
         && !EXCEPTIONS.contains(&it.mnemonic())
@@ -112,7 +118,7 @@ fn only_computes(it: &Instruction) -> bool {
         && (it.has_lock_prefix() || !it.has_rep_prefix() && !it.has_repne_prefix())
 }
 
-fn redirect(it: &mut Instruction, pointer: R) -> R {
+pub fn redirect(it: &mut Instruction, pointer: R) -> R {
     // These have room only for an absolute address.
     it.set_code(match it.code() {
         C::Mov_AL_moffs8 => C::Mov_r8_rm8,
@@ -138,7 +144,7 @@ fn redirect(it: &mut Instruction, pointer: R) -> R {
 }
 
 /// `to` is RSI or above.
-fn rename(it: &mut Instruction, from: R, to: R) {
+pub fn rename(it: &mut Instruction, from: R, to: R) {
     for n in 0..it.op_count() {
         let register = it.op_register(n);
         if it.op_kind(n) == OpKind::Register && register.full_register() == from {

@@ -4,7 +4,7 @@
 //! touches no memory but the bank, and leaves the stack pointer alone, so a signal can come at any time.
 //! If the instruction traps, nothing has been stored yet, and the handler makes the stub return.
 
-mod assemble;
+pub(crate) mod assemble;
 
 use std::arch::asm;
 use std::cell::Cell;
