@@ -16,6 +16,7 @@ pub mod scheduler;
 pub mod sections;
 pub mod spin;
 pub mod splitting;
+pub mod tables;
 pub mod visits;
 
 pub use eviction::{Lap, Urgency, Watermarks, Worth};

@@ -1,0 +1,216 @@
+//! Which misses are served by lines, and how far to look ahead of them.
+//!
+//! A node [`Finder`] samples each instruction's scattered misses. The area that they cover becomes a *table*
+//! if no node could copy it, or if it is written and keeps being missed. A look ahead must also show that most
+//! of the pages to come are absent and barely used, which is not so when threads append to bins.
+//!
+//! In a table, every instruction borrows lines unless its [`Gait`] shows that it streams.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessellate_types::{Addr, JobTime, Page, Span};
+
+/// Their ends then miss a table's by 1% of it.
+const SAMPLES: usize = 128;
+/// A smaller table's lines would be fought over, as its pages are.
+const SMALLEST: u64 = 16 << 20;
+/// A gap of so many times the median ends an area. One in 65,000 does so by chance.
+const WIDEST_GAP: u64 = 16;
+/// A written table that fits a node is far quicker gathered, so placement gets this long to do that.
+const GRACE: Duration = Duration::from_secs(2);
+/// A table is forgotten when no thread has borrowed from it for this long, and so is a sample.
+pub const LIFE: Duration = Duration::from_secs(3);
+/// No stream is fetched further ahead.
+const LONGEST_STRIDE: u64 = 8 << 20;
+/// A loop seldom has more instructions that miss.
+const GAITS: usize = 16;
+const MOST_CONVICTION: i8 = 3;
+/// A list has room for so many times as many lines as the thread has been using from one.
+const OPTIMISM: f32 = 6.;
+/// A thread whose lists have been useless still tries a longer one this often.
+const RETRY_EVERY: u32 = 32;
+const RETRY_LINES: usize = 8;
+
+#[derive(Default)]
+pub struct Finder(FxHashMap<Addr, Sample>);
+
+#[derive(Default)]
+struct Sample {
+    pages: Vec<u64>,
+    began: JobTime,
+    /// Since when each of its samples has covered an area.
+    since: Option<JobTime>,
+}
+
+/// An area that may be a table.
+#[derive(Clone, Copy, Debug)]
+pub struct Suspect {
+    pub span: Span,
+    age: Duration,
+}
+
+/// What a look ahead has found in a suspect.
+#[derive(Clone, Copy, Debug)]
+pub struct Outlook {
+    pub lines: usize,
+    pub pages: usize,
+    pub missing_pages: usize,
+    pub is_written: bool,
+}
+
+impl Finder {
+    /// For a miss that is far from the last of its instruction and thread.
+    pub fn on_leap(&mut self, instruction: Addr, page: Page, now: JobTime) -> Option<Suspect> {
+        let sample = self.0.entry(instruction).or_default();
+        if now > sample.began + LIFE {
+            *sample = Sample { began: now, ..Sample::default() };
+        }
+        if let Err(place) = sample.pages.binary_search(&page.0) {
+            sample.pages.insert(place, page.0);
+        }
+        if sample.pages.len() < SAMPLES {
+            return None;
+        }
+        let span = main_area(&std::mem::take(&mut sample.pages));
+        (sample.began, sample.since) = (now, span.map(|_| sample.since.unwrap_or(now)));
+        Some(Suspect { span: span?, age: now.since(sample.since?) })
+    }
+}
+
+/// The pages are in order.
+fn main_area(pages: &[u64]) -> Option<Span> {
+    let mut gaps = Vec::from_iter(pages.windows(2).map(|pair| pair[1] - pair[0]));
+    let widest = *gaps.select_nth_unstable(SAMPLES / 2).1 * WIDEST_GAP;
+    let area = pages.chunk_by(|a, b| b - a <= widest).max_by_key(|area| area.len())?;
+    let span = Span { start: Page(area[0]).addr(), end: Page(area.last()? + 1).addr() };
+    (area.len() >= SAMPLES / 4 && span.len() >= SMALLEST).then_some(span)
+}
+
+impl Suspect {
+    /// `room` is the most bytes that the node could copy.
+    pub fn is_worth_a_look(&self, room: u64) -> bool {
+        self.span.len() > room || self.age >= GRACE
+    }
+
+    pub fn is_table(&self, room: u64, outlook: Outlook) -> bool {
+        let Outlook { lines, pages, missing_pages, is_written } = outlook;
+        (self.span.len() > room || is_written && self.age >= GRACE)
+            && lines <= 4 * pages
+            && 4 * missing_pages > pages
+    }
+}
+
+/// How one thread's instructions move from miss to miss. The latest is first.
+#[derive(Default)]
+pub struct Gaits([Gait; GAITS]);
+
+#[derive(Clone, Copy, Default)]
+pub struct Gait {
+    instruction: Addr,
+    last: Addr,
+    /// Positive if it has mostly leapt, and negative if it has mostly gone on to a page nearby.
+    conviction: i8,
+    pub has_leapt: bool,
+}
+
+impl Gaits {
+    /// `table` is the one that the address is in.
+    pub fn on_miss(&mut self, instruction: Addr, addr: Addr, table: Option<Span>) -> Gait {
+        let known = self.0.iter().position(|it| it.instruction == instruction);
+        self.0[..=known.unwrap_or(GAITS - 1)].rotate_right(1);
+        let gait = &mut self.0[0];
+        if known.is_none() {
+            *gait = Gait { instruction, last: addr, ..Gait::default() };
+        }
+        let stride = table.map_or(LONGEST_STRIDE, |it| LONGEST_STRIDE.min(it.len() / 32));
+        gait.has_leapt = addr.0.abs_diff(gait.last.0) > stride;
+        if addr.page() != gait.last.page() {
+            let conviction = gait.conviction + if gait.has_leapt { 1 } else { -1 };
+            gait.conviction = conviction.clamp(-MOST_CONVICTION, MOST_CONVICTION);
+        }
+        gait.last = addr;
+        *gait
+    }
+}
+
+impl Gait {
+    /// `has_borrowed` says whether the instruction has, in any thread.
+    pub fn is_scattered(&self, has_borrowed: bool) -> bool {
+        self.conviction >= if has_borrowed { 0 } else { 1 }
+    }
+}
+
+/// How many lines one thread lists.
+pub struct Reach {
+    /// A moving average, without the line that was missed.
+    used: f32,
+    looks: u32,
+}
+
+impl Default for Reach {
+    fn default() -> Reach {
+        Reach { used: 4., looks: 0 }
+    }
+}
+
+impl Reach {
+    /// `used` counts the lines of the last list, but for its first, that the thread went on to use.
+    pub fn next(&mut self, used: usize, most: usize) -> usize {
+        self.used += (used as f32 - self.used) / 4.;
+        self.looks = self.looks.wrapping_add(1);
+        let least = if self.looks.is_multiple_of(RETRY_EVERY) { RETRY_LINES } else { 1 };
+        (1 + (self.used * OPTIMISM) as usize).clamp(least, most)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TABLE: Span = Span { start: Addr(1 << 40), end: Addr((1 << 40) + (1 << 30)) };
+    const SPARSE: Outlook = Outlook { lines: 64, pages: 64, missing_pages: 48, is_written: false };
+
+    fn scattered(nth: u64) -> Addr {
+        TABLE.start + (nth.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 34)
+    }
+
+    /// The last of those that a miss in each millisecond raises. One miss in eight is far from the table.
+    fn suspect_after(milliseconds: u64) -> Suspect {
+        let mut finder = Finder::default();
+        let suspects = (0..milliseconds).filter_map(|nth| {
+            let addr = if nth % 8 == 0 { Addr(nth << 20) } else { scattered(nth) };
+            finder.on_leap(Addr(1), addr.page(), JobTime(nth * 1_000_000))
+        });
+        *Vec::from_iter(suspects).last().unwrap()
+    }
+
+    #[test]
+    fn an_area_is_a_table_if_it_is_too_large_or_long_written_and_its_pages_are_of_little_use() {
+        let (young, old) = (suspect_after(300), suspect_after(3000));
+        assert!(TABLE.covers(young.span) && young.span.len() > TABLE.len() / 10 * 9);
+        let (small, large) = (TABLE.len() / 2, TABLE.len() * 2);
+        let written = Outlook { is_written: true, ..SPARSE };
+        assert!(young.is_table(small, SPARSE) && old.is_table(large, written));
+        assert!(!old.is_table(large, SPARSE) && !young.is_table(large, written));
+        assert!(!old.is_table(small, Outlook { missing_pages: 2, ..written }));
+        assert!(!old.is_table(small, Outlook { pages: 4, missing_pages: 4, ..written }));
+    }
+
+    #[test]
+    fn a_borrower_that_begins_to_stream_takes_pages_even_when_it_changes_slice() {
+        let mut gaits = Gaits::default();
+        let mut borrows = |addr| gaits.on_miss(Addr(1), addr, Some(TABLE)).is_scattered(true);
+        assert!((1..100).all(|nth| borrows(scattered(nth))));
+        let mut slice = |nth| (0..9).filter(|page| borrows(scattered(nth) + page * 4096)).count();
+        assert_eq!([slice(200), slice(201)], [4, 0]);
+    }
+
+    #[test]
+    fn lists_grow_while_they_are_used_and_all_but_end_in_a_walk() {
+        let mut reach = Reach::default();
+        assert_eq!((0..10).fold(1, |listed, _| reach.next(listed - 1, 512)), 512);
+        assert!((0..200).map(|_| reach.next(0, 512)).skip(100).sum::<usize>() < 130);
+        assert_eq!((0..50).fold(1, |listed, _| reach.next(listed - 1, 512)), 512);
+    }
+}
