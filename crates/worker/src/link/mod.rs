@@ -2,6 +2,7 @@
 //!
 //! The [`relay`] is its place in the launcher's tree, over which a [`query`] travels too.
 
+mod gauge;
 mod query;
 mod relay;
 

@@ -1,5 +1,6 @@
 //! This node's place in the launcher's tree: see [`tessellate_wire::tree`].
 
+use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -10,6 +11,8 @@ use tessellate_types::{NodeId, Usage};
 use tessellate_wire::tree::{Answer, Beat, Collector, Down, Order, Up};
 use tessellate_wire::{HEARTBEAT, ToLauncher};
 
+use super::fail;
+use super::gauge::Gauge;
 use crate::messages::Peer;
 
 /// How long a level of the tree waits for the one below: for heartbeats, and for answers.
@@ -55,15 +58,26 @@ impl Relay {
         }
     }
 
+    /// `usage` takes locks whose holders may queue for seconds in the kernel, while much memory is
+    /// freed. A heartbeat does not wait for that, or the node would be taken for lost.
+    pub fn keep_beating(&self, usage: impl Fn() -> Usage + Send) -> ! {
+        thread::scope(|scope| match Gauge::start(scope, usage) {
+            Ok(usage) => self.beat_with(usage),
+            Err(why) => {
+                fail(&self.mesh, format!("cannot start a thread: {why}: raise `ulimit -u`"))
+            }
+        })
+    }
+
     /// Children beat just before their parents, by the job clock, so a request for a lease is
     /// still fresh when it gets to the launcher.
-    pub fn keep_beating(&self, usage: impl Fn() -> Usage) -> ! {
+    fn beat_with(&self, mut usage: Gauge<Usage>) -> ! {
         let phase = STAGGER * self.mesh.tree().height(self.mesh.id());
         loop {
             let now = Duration::from_nanos(self.mesh.now().0) + HEARTBEAT - phase;
             let since = Duration::from_nanos((now.as_nanos() % HEARTBEAT.as_nanos()) as u64);
             self.hurry_answers_until(Instant::now() + (HEARTBEAT - since));
-            let beat = self.beat(usage());
+            let beat = self.beat(usage.read(STAGGER));
             let mut collector = self.collector.lock();
             let mut news = collector.take();
             news.beats.push(beat);
