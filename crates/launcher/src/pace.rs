@@ -11,6 +11,10 @@ const SHORTEST: Duration = Duration::from_secs(60);
 const PERIOD_PER_COST: u32 = 20;
 /// One slow checkpoint must not put a day's work at risk.
 const LONGEST: Duration = Duration::from_secs(3600);
+/// What a node's growth is expected to add to the cost of the next checkpoint.
+const BYTES_SAVED_PER_SECOND: f64 = 500e6;
+/// A guess puts no more work at risk than this.
+const LONGEST_FORESEEN: Duration = Duration::from_secs(600);
 /// A checkpoint of so much work is progress, however long the interval.
 const REAL_WORK: Duration = Duration::from_secs(10);
 /// Failures that are closer together than this are taken to have one cause.
@@ -40,13 +44,15 @@ pub struct Timing {
 /// What one launcher has seen of checkpoints and of failures, through all of its epochs.
 pub struct Experience {
     pub last_checkpoint: Timing,
+    /// What the fullest node held when that began.
+    pub fullest_bytes: u64,
     /// When the last few failures came, after the one before them or else the launcher's start.
     times: VecDeque<Instant>,
 }
 
 impl Experience {
     pub fn since(start: Instant) -> Experience {
-        Experience { last_checkpoint: Timing::default(), times: [start].into() }
+        Experience { last_checkpoint: Timing::default(), fullest_bytes: 0, times: [start].into() }
     }
 
     pub fn note_failure(&mut self, now: Instant) {
@@ -59,16 +65,19 @@ impl Experience {
     /// How much of the time since the last commit counts towards an epoch's first interval. However
     /// overdue it is, a checkpoint of the epoch's first moments would pass for progress.
     pub fn head_start(&self, pace: Pace, waited: Duration) -> Duration {
-        let interval = self.interval(pace, Instant::now());
+        let interval = self.interval(pace, self.fullest_bytes, Instant::now());
         waited.min(interval - (interval / 2).min(REAL_WORK))
     }
 
-    pub fn interval(&self, pace: Pace, now: Instant) -> Duration {
+    pub fn interval(&self, pace: Pace, fullest_bytes: u64, now: Instant) -> Duration {
         if let Pace::Fixed(interval) = pace {
             return interval;
         }
         let Timing { took, cost } = self.last_checkpoint;
-        let usual = (cost * PERIOD_PER_COST).saturating_sub(took).clamp(SHORTEST, LONGEST);
+        let growth = fullest_bytes.saturating_sub(self.fullest_bytes) as f64;
+        let foreseen = Duration::from_secs_f64(growth / BYTES_SAVED_PER_SECOND) * PERIOD_PER_COST;
+        let shortest = foreseen.clamp(SHORTEST, LONGEST_FORESEEN);
+        let usual = (cost * PERIOD_PER_COST).saturating_sub(took).clamp(shortest, LONGEST);
         let Some(between_failures) = (now - self.times[0]).checked_div(self.times.len() as u32 - 1)
         else {
             return usual;
@@ -91,7 +100,7 @@ mod tests {
         let mut experience = Experience::since(start);
         experience.last_checkpoint = Timing { took, cost };
         failures.iter().for_each(|&it| experience.note_failure(start + Duration::from_secs(it)));
-        experience.interval(pace, start + Duration::from_secs(now)).as_secs()
+        experience.interval(pace, 0, start + Duration::from_secs(now)).as_secs()
     }
 
     #[test]
@@ -102,6 +111,17 @@ mod tests {
         };
         assert_eq!(after(Pace::Automatic), [60, 190, 100, 60, 3600]);
         assert_eq!(after(Pace::Fixed(Duration::from_secs(5))), [5; 5]);
+    }
+
+    #[test]
+    fn a_node_that_has_grown_puts_off_an_automatic_checkpoint() {
+        let now = Instant::now();
+        let experience = Experience { fullest_bytes: 4_000_000_000, ..Experience::since(now) };
+        let after = |pace| {
+            [1, 5, 14, 200].map(|gb| experience.interval(pace, gb * 1_000_000_000, now).as_secs())
+        };
+        assert_eq!(after(Pace::Automatic), [60, 60, 400, 600]);
+        assert_eq!(after(Pace::Fixed(Duration::from_secs(5))), [5; 4]);
     }
 
     #[test]

@@ -335,7 +335,8 @@ impl Rounds {
         loop {
             self.rest(Duration::ZERO)?;
             let is_wanted = self.job.wants_checkpoint.load(Ordering::Relaxed);
-            let usual = self.board.experience.lock().interval(self.pace, Instant::now());
+            let fullest = self.fullest_bytes();
+            let usual = self.board.experience.lock().interval(self.pace, fullest, Instant::now());
             if since.elapsed() >= usual {
                 self.board.take_up_deferred();
             }
@@ -353,6 +354,10 @@ impl Rounds {
                 }
             }
         }
+    }
+
+    fn fullest_bytes(&self) -> u64 {
+        self.job.usage.lock().iter().map(|it| it.resident_bytes).max().unwrap_or(0)
     }
 
     fn rest(&self, time: Duration) -> Result<(), Over> {

@@ -48,7 +48,7 @@ impl Rounds {
             self.job.keeper.update(|_| ())?;
         }
         self.attempt.0 += 1;
-        let began = Instant::now();
+        let (began, fullest_bytes) = (Instant::now(), self.fullest_bytes());
         self.tell_all(Step::Begin);
         self.gather(|progress| matches!(progress, Progress::Begun).then_some(()))?;
         self.drain(began);
@@ -73,6 +73,7 @@ impl Rounds {
             let timing = Timing { took: began.elapsed(), cost: until_resumed + manifest.cost() };
             self.board.tally.lock().note_timing(&manifest, pause, timing);
             self.board.experience.lock().last_checkpoint = timing;
+            self.board.experience.lock().fullest_bytes = fullest_bytes;
             ensure!(!has_let_go, LetGo);
             self.check_room(wish, &manifest)
         });
