@@ -100,6 +100,7 @@ fn start(mesh: &Mesh, store: Home) -> Result<&'static Inbox, String> {
     window.split().obey_test_mode()?;
     let cores = sys::thread::allowed_cores().map_err(|error| format!("no cores: {error}"))?;
     sys::memory::limit_arenas(cores.len());
+    sys::stubs::build_tables();
     let report = NodeReport {
         worker_pid: process::id(),
         cores: cores.len() as u32,

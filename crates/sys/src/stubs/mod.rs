@@ -138,3 +138,9 @@ pub(crate) fn recover(info: &libc::siginfo_t, context: &mut libc::mcontext_t) ->
     registers[rcx] = 1;
     true
 }
+
+/// The first decoder and encoder build the tables of all, in over 10,000 allocations. No miss should pay for that.
+pub fn build_tables() {
+    let _ = iced_x86::Decoder::new(64, &[], iced_x86::DecoderOptions::NONE);
+    let _ = iced_x86::Encoder::new(64);
+}
