@@ -83,6 +83,7 @@ fn options(plan: &Plan, etcd: Option<&EtcdCluster>) -> Vec<String> {
     options.extend(plan.is_short_of_memory().then(|| "--memory-per-node=12M".into()));
     options.extend(plan.splits_at_random().then(|| "--split-at-random".into()));
     options.extend(plan.visits_at_random().then(|| "--visits=random".into()));
+    options.extend(plan.lends_at_random().then(|| "--lines=random".into()));
     options.extend(plan.resets_connections().then(|| ASKS_FOR_RESET.into()));
     options.extend(plan.tree.options().iter().map(|&option| option.into()));
     options.extend(etcd.map(|etcd| format!("--record={}", etcd.url("job"))));

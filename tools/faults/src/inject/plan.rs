@@ -148,6 +148,11 @@ impl Plan {
         self.workload.is_ledger() && self.seed % 5 == 3
     }
 
+    /// Then pages are kept, and their lines on loan, when a cut or a fault comes.
+    pub fn lends_at_random(&self) -> bool {
+        self.workload.is_ledger() && self.seed % 7 == 5
+    }
+
     /// Otherwise a rollback past traffic halts the job, and is resumed with that option.
     pub fn resets_connections(&self) -> bool {
         self.workload == Workload::TalkingLedger && self.seed % 4 == 1

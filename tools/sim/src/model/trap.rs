@@ -70,9 +70,10 @@ impl Step<'_> {
         let node = self.threads[id].node.index();
         for &Need { extent, goal, pages, .. } in fault.needs() {
             let (has, mut joined) = (self.nodes[node].pager.holdings(extent), None);
+            let withdrawn = self.nodes[node].pager.protocol.withdrawn(extent);
             if has.split.overlaps(pages) {
                 self.hold_pins(id);
-            } else if fault.shares_pin() && !has.meeting(goal).covers(pages) {
+            } else if fault.shares_pin() && !(has.meeting(goal) - withdrawn).covers(pages) {
                 self.driver.note(Mark::SharedPinLost);
                 self.release_pins(id);
             } else if extent.is_parts() && !has.resident.covers(pages) {
