@@ -11,6 +11,7 @@ use tessellate_types::{Access, Addr, JobTime, Page, Region, Registers, Span, USE
 use tessellate_wire::Lending;
 
 use super::account::{Account, Books, Table};
+use super::foresight::Foresight;
 use super::{LentLines, is_lendable};
 use crate::faults::{Parts, step_once};
 use crate::mailbox::{Mailbox, Patience};
@@ -33,8 +34,7 @@ pub struct Borrowing {
     lines: &'static LentLines,
     mailbox: Rc<Mailbox>,
     account: Option<&'static Account>,
-    /// What the last look ahead found.
-    listed: Vec<(Line, Access)>,
+    foresight: Foresight,
     /// The thread's next fault is for this page to serve, if it is there.
     refused: Option<Page>,
     /// When the thread last got a line, and its registers then.
@@ -46,8 +46,9 @@ struct Rights(&'static Memory, Option<Region>);
 
 impl Borrowing {
     pub fn new(lines: &'static LentLines, mailbox: Rc<Mailbox>) -> Borrowing {
-        let (account, listed, refused, last) = Default::default();
-        Borrowing { lines, mailbox, account, listed, refused, last }
+        let (account, refused, last) = Default::default();
+        let foresight = Foresight::new(&lines.parts, &lines.tables, mailbox.clone());
+        Borrowing { lines, mailbox, account, foresight, refused, last }
     }
 
     pub fn on_fault(
@@ -83,7 +84,7 @@ impl Borrowing {
         let Some(account) = self.account else { return };
         self.with_account(|books, table, post| books.borrower.revoke(USER_SPACE, table, post));
         vcpu.set_lines(None);
-        self.listed.clear();
+        self.foresight.listed.clear();
         self.account = None;
         self.lines.accounts.close(account);
     }
@@ -95,7 +96,7 @@ impl Borrowing {
         fault: PageFault,
     ) -> Option<Borrowed> {
         let Parts { link, memory, .. } = self.lines.parts;
-        self.wants_line(registers, fault).then_some(())?;
+        self.wants_line(vcpu, registers, fault).then_some(())?;
         let touch = vcpu.lendable(memory.window, registers, fault)?;
         if self.account.is_none() {
             let account = self.account.insert(self.lines.accounts.open(link.plan.nodes)?);
@@ -103,11 +104,11 @@ impl Borrowing {
         }
         let line = Line::of(touch.span.start);
         let find = |listed: &[(Line, Access)]| listed.iter().find(|it| it.0 == line).map(|it| it.1);
-        let has_looked = find(&self.listed).is_none();
+        let has_looked = find(&self.foresight.listed).is_none();
         if has_looked {
             self.look(vcpu, registers, fault);
         }
-        let access = find(&self.listed).map_or(touch.access, |it| it.max(touch.access));
+        let access = find(&self.foresight.listed).map_or(touch.access, |it| it.max(touch.access));
         let progress = self.await_line(touch.span, access, has_looked);
 
         let is_repeat = std::mem::replace(&mut self.last, (link.now(), *registers)).1 == *registers;
@@ -138,14 +139,15 @@ impl Borrowing {
         }
     }
 
-    fn wants_line(&mut self, _: &Registers, fault: PageFault) -> bool {
+    fn wants_line(&mut self, vcpu: &Vcpu, registers: &Registers, fault: PageFault) -> bool {
         let (Parts { link, memory, .. }, page) = (self.lines.parts, fault.addr.page());
         let mode = link.plan.shortcuts.lines;
         if mode == Lending::Never || !matches!(fault.cause, Cause::Absent | Cause::Line { .. }) {
             return false;
         }
-        let region = memory.cached_mappings.region(fault.addr);
-        let Some(region) = region.filter(|it| is_lendable(*it)) else { return false };
+        if !memory.cached_mappings.region(fault.addr).is_some_and(is_lendable) {
+            return false;
+        }
         let is_here = || {
             let (shard, extent) = (memory.shard(page.extent()), page.extent());
             let here = shard.holdings(extent).meeting(fault.access.into());
@@ -153,18 +155,18 @@ impl Borrowing {
         };
         match mode {
             Lending::Random => rand::random_ratio(7, 8) && !is_here(),
-            _ => {
-                (link.plan.memory_budget_bytes..1 << 40).contains(&region.span.len())
-                    && fault.addr.offset_in_page() != 0
-                    && !is_here()
-            }
+            _ => self.foresight.wants_line(vcpu, registers, fault.addr),
         }
     }
 
-    fn look(&mut self, _: &mut Vcpu, _: &Registers, fault: PageFault) {
-        self.listed.clear();
-        if self.lines.parts.link.plan.shortcuts.lines == Lending::Random {
-            self.listed.extend(guess_at_random(fault.addr));
+    fn look(&mut self, vcpu: &Vcpu, registers: &Registers, fault: PageFault) {
+        let held = &self.account.expect("the thread borrows").table;
+        match self.lines.parts.link.plan.shortcuts.lines {
+            Lending::Random if rand::random_ratio(1, 8) => {
+                self.foresight.look_in(fault.addr.page().extent().span(), vcpu, registers)
+            }
+            Lending::Random => self.foresight.listed = guess_at_random(fault.addr).collect(),
+            _ => self.foresight.look(vcpu, registers, held),
         }
     }
 
@@ -188,10 +190,11 @@ impl Borrowing {
         let mut progress = self.with_account(|books, table, post| {
             books.borrower.need([span.start, span.end - 1].map(Line::of), access);
             if has_looked {
-                books.borrower.retain(&self.listed, table, post);
+                books.borrower.retain(&self.foresight.listed, table, post);
             }
             let (progress, mut rights) = (advance(books, table, post), Rights(memory, None));
-            let guesses = self.listed.iter().filter(|it| has_looked && rights.cover(it.0.addr()));
+            let guesses =
+                self.foresight.listed.iter().filter(|it| has_looked && rights.cover(it.0.addr()));
             guesses.for_each(|&(line, access)| books.borrower.guess(line, access, table, post));
             progress
         });

@@ -1,6 +1,7 @@
 //! Lent lines, driven against the network and the node's pages: see [`tessellate_lines`].
 //!
 //! - A thread's [`borrowing`] turns its faults into needs and guesses. Its loans are in an [`account`].
+//! - Its [`foresight`] says which faults those are, and what to guess.
 //! - The keepers are with the node's memory. Threads of the runtime's [`fetch`] the pages that they wish for.
 //!
 //! No lock is held while records are delivered, since those for this node are handled on the spot.
@@ -8,12 +9,14 @@
 mod account;
 mod borrowing;
 mod fetch;
+mod foresight;
 
 use std::sync::Arc;
 
 use account::Accounts;
 pub use borrowing::{Borrowed, Borrowing};
 use fetch::Fetchers;
+use foresight::Tables;
 use tessellate_lines::{News, Post, Record};
 use tessellate_net::Lane;
 use tessellate_types::{Backing, Extent, NodeId, Prot, Region, Span};
@@ -30,6 +33,7 @@ pub struct LentLines {
     lease: Arc<Lease>,
     accounts: Accounts,
     fetchers: Fetchers,
+    tables: Tables,
 }
 
 /// What is left to do once keepers and borrowers are unlocked.
@@ -52,6 +56,7 @@ impl LentLines {
             lease,
             accounts: Accounts::default(),
             fetchers: Fetchers::default(),
+            tables: Tables::default(),
         }
     }
 

@@ -1,0 +1,246 @@
+//! Finding the node's tables, and the lines of them that a thread is about to use.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tessellate_lines::{Bytes, LINE_SIZE, Line, MOST_GUESSES};
+use tessellate_policy::tables::{Finder, Gaits, LIFE, Outlook, Reach};
+use tessellate_runahead::Paged;
+use tessellate_runahead::scout::{Scout, Sight, Terrain};
+use tessellate_sys::per_core::PerCore;
+use tessellate_sys::{LineTable, Vcpu};
+use tessellate_types::{Access, Addr, Extent, JobTime, PAGE_SIZE, Page, PageSet, Registers, Span};
+
+use crate::faults::Parts;
+use crate::mailbox::Mailbox;
+use crate::memory::Memory;
+
+/// How many lines a look at a suspected table lists.
+const TRIAL_LINES: usize = 64;
+/// A look ends after so many stretches that list nothing: about a round trip.
+const MOST_PATIENCE: usize = 16;
+/// However well it goes, the thread gets on with its work after about 3 ms.
+const MOST_STRETCHES: usize = 300;
+
+/// What all of a node's threads learn together.
+#[derive(Default)]
+pub struct Tables {
+    known: RwLock<Arc<Known>>,
+    finder: Mutex<Finder>,
+    scouts: PerCore<Mutex<Option<Scout>>>,
+}
+
+#[derive(Clone, Default)]
+struct Known {
+    /// Each with the time at which it was last borrowed from.
+    tables: Vec<(Span, Arc<AtomicU64>)>,
+    borrowers: FxHashSet<Addr>,
+}
+
+impl Known {
+    fn living(&self, now: JobTime) -> impl Iterator<Item = &(Span, Arc<AtomicU64>)> {
+        self.tables.iter().filter(move |it| now <= JobTime(it.1.load(Relaxed)) + LIFE)
+    }
+
+    /// Tables that overlap become one.
+    fn with(&self, instruction: Addr, span: Span, now: JobTime) -> Known {
+        let (met, mut tables): (Vec<_>, _) =
+            self.living(now).cloned().partition(|it| it.0.overlaps(span));
+        tables.push((met.iter().map(|it| it.0).fold(span, hull), Arc::new(now.0.into())));
+        Known { tables, borrowers: self.borrowers.iter().copied().chain([instruction]).collect() }
+    }
+}
+
+fn hull(a: Span, b: Span) -> Span {
+    Span { start: a.start.min(b.start), end: a.end.max(b.end) }
+}
+
+impl Tables {
+    fn add(&self, instruction: Addr, span: Span, now: JobTime) {
+        let mut known = self.known.write();
+        *known = Arc::new(known.with(instruction, span, now));
+    }
+}
+
+/// One thread's.
+pub struct Foresight {
+    parts: &'static Parts,
+    shared: &'static Tables,
+    mailbox: Rc<Mailbox>,
+    gaits: Gaits,
+    reach: Reach,
+    /// What the last look found, in order.
+    pub listed: Vec<(Line, Access)>,
+}
+
+impl Foresight {
+    pub fn new(parts: &'static Parts, shared: &'static Tables, mailbox: Rc<Mailbox>) -> Foresight {
+        let (gaits, reach, listed) = Default::default();
+        Foresight { parts, shared, mailbox, gaits, reach, listed }
+    }
+
+    /// For every miss in memory that could be lent.
+    pub fn wants_line(&mut self, vcpu: &Vcpu, registers: &Registers, addr: Addr) -> bool {
+        let (instruction, now) = (Addr(registers.rip), self.parts.link.now());
+        let known = self.shared.known.read();
+        // A sample falls short of its table's ends, which its borrowers then push out.
+        let has_borrowed = known.borrowers.contains(&instruction);
+        let is_near = |table: Span| {
+            let margin = if has_borrowed { table.len() / 8 } else { 0 };
+            hull(table, addr.page().span()).len() <= table.len() + margin
+        };
+        let table = known.living(now).find(|it| is_near(it.0));
+        let gait = self.gaits.on_miss(instruction, addr, table.map(|it| it.0));
+        let is_scattered = gait.is_scattered(has_borrowed) && !self.parts.directory.is_here();
+        let table = table.inspect(|it| _ = is_scattered.then(|| it.1.store(now.0, Relaxed)));
+        let table = table.map(|it| it.0);
+        drop(known);
+        let news = match table {
+            _ if !is_scattered => return false,
+            Some(span) if has_borrowed && span.contains(addr) => return true,
+            Some(span) => Some(hull(span, addr.page().span())),
+            None if gait.has_leapt => self.find_table(vcpu, registers, addr, now),
+            None => None,
+        };
+        news.inspect(|&span| self.shared.add(instruction, span, now))
+            .is_some_and(|span| span.contains(addr))
+    }
+
+    /// Makes a new list, as if `span` were a table.
+    pub fn look_in(&mut self, span: Span, vcpu: &Vcpu, registers: &Registers) {
+        let trial = Known::default().with(Addr(registers.rip), span, JobTime::default());
+        self.scout(vcpu, registers, &trial, None, TRIAL_LINES);
+    }
+
+    fn find_table(
+        &mut self,
+        vcpu: &Vcpu,
+        registers: &Registers,
+        addr: Addr,
+        now: JobTime,
+    ) -> Option<Span> {
+        let (instruction, memory) = (Addr(registers.rip), self.parts.memory);
+        let suspect = self.shared.finder.try_lock()?.on_leap(instruction, addr.page(), now)?;
+        let (marks, reserved) = (memory.frames.marks, memory.frames.reserved());
+        let room = PAGE_SIZE * if reserved < marks.low() { marks.tight() } else { marks.roomy() };
+        suspect.is_worth_a_look(room).then_some(())?;
+
+        self.look_in(suspect.span, vcpu, registers);
+        let lines = std::mem::take(&mut self.listed);
+        let pages = FxHashMap::from_iter(lines.iter().map(|&(line, access)| (line.page(), access)));
+        let is_missing = |&(page, &access): &(&Page, &Access)| {
+            !memory.holdings(page.extent()).meeting(access.into()).contains(page.slot())
+        };
+        let outlook = Outlook {
+            lines: lines.len(),
+            pages: pages.len(),
+            missing_pages: pages.iter().filter(is_missing).count(),
+            is_written: lines.iter().any(|it| it.1 == Access::Write),
+        };
+        suspect.is_table(room, outlook).then_some(suspect.span)
+    }
+
+    /// Makes a new list. `held` has the lines of the last.
+    pub fn look(&mut self, vcpu: &Vcpu, registers: &Registers, held: &LineTable) {
+        let mut lines = held.lock();
+        let used = self.listed.iter().skip(1).filter(|it| lines.take_use(it.0.addr())).count();
+        drop(lines);
+        let (most, known) = (self.reach.next(used, MOST_GUESSES), self.shared.known.read().clone());
+        self.scout(vcpu, registers, &known, Some(held), most);
+    }
+
+    fn scout(
+        &mut self,
+        vcpu: &Vcpu,
+        registers: &Registers,
+        known: &Known,
+        held: Option<&LineTable>,
+        most: usize,
+    ) {
+        self.listed.clear();
+        let mut slots = [self.shared.scouts.here()].into_iter().chain(self.shared.scouts.all());
+        let Some(mut slot) = slots.find_map(|slot| slot.try_lock()) else { return };
+        if slot.as_ref().is_none_or(Scout::is_full) {
+            *slot = Scout::new().ok();
+        }
+        let Some(scout) = &mut *slot else { return };
+        let mut ground = Ground {
+            memory: self.parts.memory,
+            mailbox: &self.mailbox,
+            known,
+            held,
+            readable: FxHashMap::default(),
+            patience: most.min(MOST_PATIENCE),
+            stretches: 0,
+            last_find: (0, 1),
+        };
+        scout.run(registers, &vcpu.vector_state(), most, &mut ground);
+        self.listed.extend(scout.listed().iter().map(|&(addr, access)| (Line::of(addr), access)));
+    }
+}
+
+/// What one look sees.
+struct Ground<'a> {
+    memory: &'static Memory,
+    mailbox: &'a Mailbox,
+    known: &'a Known,
+    held: Option<&'a LineTable>,
+    readable: FxHashMap<Extent, PageSet>,
+    patience: usize,
+    stretches: usize,
+    /// The stretch in which the list last grew, and its length then.
+    last_find: (usize, usize),
+}
+
+impl Ground<'_> {
+    fn is_readable(&mut self, page: Page) -> bool {
+        let (mut memory, extent) = (self.memory, page.extent());
+        let pages = self.readable.entry(extent).or_insert_with(|| memory.present(extent).readable);
+        pages.contains(page.slot())
+    }
+}
+
+impl Terrain for Ground<'_> {
+    fn sight(&mut self, instruction: Addr, page: Page) -> Sight {
+        let is_in_table = self.known.tables.iter().any(|it| it.0.contains(page.addr()));
+        match () {
+            () if is_in_table && self.known.borrowers.contains(&instruction) => Sight::Table,
+            () if self.is_readable(page) => Sight::Readable,
+            () if is_in_table => Sight::Table,
+            () => Sight::Absent,
+        }
+    }
+
+    fn read(&mut self, from: Addr, into: &mut [u8]) -> bool {
+        self.memory.window.try_read(from, into).is_ok()
+    }
+
+    fn line(&mut self, line: Addr, sight: Sight) -> Option<Bytes> {
+        let may_be_here = match (sight, self.held) {
+            (Sight::Table, Some(held)) => return held.lock().read(line, Access::Read),
+            (Sight::Table, None) => self.is_readable(line.page()),
+            _ => self.memory.window.split().contains(line.page()),
+        };
+        let mut bytes = [0; LINE_SIZE as usize];
+        // Of a split page, the node may have only some words.
+        for (nth, word) in (0..).zip(bytes.chunks_mut(8)).filter(|_| may_be_here) {
+            self.read(line + 8 * nth, word);
+        }
+        Some(bytes)
+    }
+
+    fn goes_on(&mut self, listed: usize) -> bool {
+        self.stretches += 1;
+        if listed > self.last_find.1 {
+            self.last_find = (self.stretches, listed);
+        }
+        // Other nodes' requests must not wait for the whole look.
+        self.mailbox.admission().take_interrupt();
+        self.stretches < MOST_STRETCHES.min(self.last_find.0 + self.patience)
+            && !self.mailbox.status.is_wanted()
+    }
+}
