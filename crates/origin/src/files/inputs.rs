@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use rustix::fs::{self, Mode, OFlags};
 use tessellate_hostfs::Location;
+use tessellate_identity::{Look, Usage, is_name_cache, links_along, possible_names, values_used};
 use tessellate_linux::Errno;
 use tessellate_sys::child::Settings;
 
@@ -16,7 +17,6 @@ use super::{Description, Files};
 use crate::Host;
 use crate::epoch::Rollback;
 use crate::given::Role;
-use crate::undo::{Look, Usage, is_name_cache, links_along, possible_names, values_used};
 
 /// The machine's own programs differ between machines, and the rest would mean the launcher's files.
 const NEVER_GUESSED: [&str; 6] = ["/bin", "/sbin", "/usr/bin", "/usr/sbin", "/dev/fd", "/proc"];

@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use rustix::fs::{self, Access, AtFlags, Mode, OFlags, StatxFlags, StatxTimestamp};
 use serde_bytes::ByteBuf;
 use tessellate_hostfs::{FileIdentity, Kind, examine_at};
+use tessellate_identity::Look;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{FileReply, Status, Subject, Timestamp};
 
@@ -13,7 +14,6 @@ use super::Description;
 use super::made_up::Node;
 use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::{Name, Target};
-use crate::undo::Look;
 
 impl Request<'_> {
     /// Whether it is there may decide the job's answer.

@@ -6,12 +6,12 @@ use std::path::{Component, Path};
 use std::sync::{Arc, mpsc};
 
 use tessellate_hostfs::{Inode, Location};
+use tessellate_identity::{Finding, Look, Usage, links_along};
 use tessellate_sys::child::{Observer, Sighting, Use};
 
 use super::inputs::{mark, named_places, note_input};
 use crate::epoch::Rollback;
 use crate::output::Disks;
-use crate::undo::{Finding, Look, Usage, links_along};
 use crate::{Job, start_thread};
 
 /// These differ between machines, or would mean the launcher's own files.

@@ -13,6 +13,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::pipe::{PipeFlags, pipe_with};
 use rustix::process::{Resource, getrlimit};
 use tessellate_hostfs::Kind;
+use tessellate_identity::Look;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Path};
 use tessellate_protocol::loan::Scope;
@@ -22,7 +23,6 @@ use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::Target;
 use super::table::Slot;
 use super::{Description, may_be_locked};
-use crate::undo::Look;
 
 /// `eventfd` and sockets use the same bit as `open`.
 const CLOSE_ON_EXEC: u32 = libc::O_CLOEXEC as u32;

@@ -13,11 +13,11 @@ use rustix::fs::{Access, AtFlags, CWD, Stat, accessat, fcntl_get_seals, fstat};
 use rustix::process::geteuid;
 use tessellate_hostfs::Location;
 use tessellate_hostfs::disk::may_be_remote;
+use tessellate_identity::{Doings, Inputs};
 use tessellate_types::{Block, Segment};
 
 use super::Tracker;
 use super::file::{EVERYTHING, Spool, Tracked};
-use super::inputs::{Doings, Inputs};
 use super::ledger::Ledger;
 use super::log::{self, Log};
 use super::restore::list_home;

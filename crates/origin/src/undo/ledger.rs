@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use anyhow::Result;
 use rustix::fs::{FileType, OFlags, Statx, fcntl_getfl, makedev, readlinkat, tell};
 use tessellate_hostfs::{Attributes, Inode, Location, Translation, examine, is_silly_name};
+use tessellate_identity::{Doings, Inputs};
 use tessellate_types::Segment;
 
 use super::absences::Absences;
@@ -14,7 +15,6 @@ use super::appends::Tail;
 use super::busy::Busy;
 use super::fence::Fence;
 use super::file::{Held, State, Tracked};
-use super::inputs::{Doings, Inputs};
 use super::kept::Kept;
 use super::log::{Deed, Log, Record};
 use super::saved::{Entry, Key, Mark};

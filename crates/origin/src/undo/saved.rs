@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::{Attributes, Location, Mounts, Time, Translation};
+use tessellate_identity::Inputs;
 use tessellate_types::Block;
 
 use super::absences::Absences;
-use super::inputs::Inputs;
 
 /// Names a cut, and the generation of changes that follows it. An epoch starts with cut 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{AtFlags, CWD, OFlags, SeekFrom, fcntl_getfl, fstat, linkat, seek};
 use rustix::stdio::{dup2_stderr, stderr};
 use tessellate_hostfs::{Inode, examine, magic_link, reopen};
+use tessellate_identity::PUT_BACK;
 
 use super::content::{Staged, Way, has_directory};
 use super::shorten::InUse;
@@ -15,7 +16,6 @@ use super::{Plan, Wanted};
 use crate::Events;
 use crate::given::Role;
 use crate::image::Source;
-use crate::undo::inputs::PUT_BACK;
 use crate::undo::kept::{self, Form};
 use crate::undo::saved::Key;
 

@@ -6,10 +6,10 @@ use std::io;
 
 use anyhow::{Result, ensure};
 use tessellate_hostfs::Location;
+use tessellate_identity::{Circumstances, Comparer, Occasion, PUT_BACK};
 
 use super::Plan;
 use super::survey::regular;
-use crate::undo::inputs::{Circumstances, Comparer, Occasion, PUT_BACK};
 use crate::undo::{SavedFiles, Tracker};
 
 impl Plan<'_> {

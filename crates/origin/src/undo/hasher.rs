@@ -9,13 +9,12 @@ use std::sync::Arc;
 use parking_lot::{Condvar, Mutex};
 use rustix::fs::{Stat, fstat};
 use tessellate_hostfs::{Inode, Kind, Location};
+use tessellate_identity::{Doings, Input, Inputs, Usage, regular_file_at};
 use tessellate_sys::descriptor::with_own_table;
 
-use super::file::Input;
-use super::{Doings, Inputs, Usage, regular_file_at};
+use super::busy::{Busy, InUse};
+use super::{Ledger, Tracker};
 use crate::start_thread;
-use crate::undo::busy::{Busy, InUse};
-use crate::undo::{Ledger, Tracker};
 
 #[derive(Default)]
 pub struct Hasher {
@@ -73,7 +72,7 @@ impl Tracker {
     }
 
     /// Gives a checkpoint's inputs their hashes. It returns early if the epoch ends.
-    pub(in crate::undo) fn await_hashes(self: &Arc<Self>, saved: &mut Inputs, all: Vec<Location>) {
+    pub(super) fn await_hashes(self: &Arc<Self>, saved: &mut Inputs, all: Vec<Location>) {
         let end = self.hash_later(all);
         let Hasher { queue, progress } = &self.hasher;
         progress.wait_while(&mut queue.lock(), |it| it.done < end && !it.is_closed);
@@ -101,7 +100,7 @@ impl Tracker {
         let Hasher { queue, progress } = &self.hasher;
         let mut next = queue.lock().names.front().cloned();
         while let Some(name) = next {
-            let input = self.ledger.lock().inputs.files.get(&name).copied();
+            let input = self.ledger.lock().inputs.get(&name);
             let status = input.and_then(|it| regular_file_at(&name).filter(|s| it.wants_hash(s)));
             status.inspect(|status| self.hash_by_name(&name, status));
             let mut queue = queue.lock();

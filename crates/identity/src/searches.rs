@@ -9,7 +9,7 @@ use rustix::fs::lstat;
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::{Kind, Location, SHORTCUT, is_left_by_restore};
 
-use super::file::{Complaint, Stamp};
+use crate::file::{Complaint, Stamp};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Searches {

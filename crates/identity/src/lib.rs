@@ -1,14 +1,18 @@
-//! Files that the job read and did not write. A checkpoint holds only enough to recognise them.
+//! What makes a job the same job: the files that it read and did not write. A checkpoint holds only
+//! enough to recognise them.
 //!
 //! What others do to an input while the job runs is past by the next checkpoint, and stops no
 //! recovery. But a command that is given again asks for the answer to its inputs as they are now. So
 //! we also keep how each was before others first changed it.
+//!
+//! - A `file` is known by its `hash`, and may be reached through a `link`.
+//! - `searches` has the names that the job looked for, and `words` those that its command may hold.
+//! - `check` compares all that with the present, and excuses what the job's `children` did.
 
 mod check;
 mod children;
 mod file;
 mod hash;
-mod hasher;
 mod link;
 mod searches;
 mod words;
@@ -17,20 +21,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::Path;
 
+pub use check::{Circumstances, Occasion, PUT_BACK};
+pub use file::{Comparer, Input, Usage};
+pub use link::links_along;
 use rustix::fs::{Stat, stat};
+pub use searches::{Finding, Look};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::{Inode, Kind, Location, Translation};
+pub use words::{possible_names, values_used};
 
-pub use self::check::{Circumstances, Occasion, PUT_BACK};
-use self::children::Children;
-pub use self::file::{Comparer, Usage};
-use self::file::{Input, Version};
-pub use self::hasher::Hasher;
-use self::link::Link;
-pub use self::link::links_along;
-use self::searches::Searches;
-pub use self::searches::{Finding, Look};
-pub use self::words::{possible_names, values_used};
+use crate::children::Children;
+use crate::file::Version;
+use crate::link::Link;
+use crate::searches::Searches;
 
 /// Each is in every checkpoint.
 const MOST_SEARCHES: usize = 200_000;
@@ -95,7 +98,11 @@ impl Inputs {
         is_new.then_some(*input)
     }
 
-    fn learn(&mut self, location: &Location, hashed: &Input) {
+    pub fn get(&self, location: &Location) -> Option<Input> {
+        self.files.get(location).copied()
+    }
+
+    pub fn learn(&mut self, location: &Location, hashed: &Input) {
         let Some(input) = self.files.get_mut(location) else { return };
         if let Some(former) = input.learn(hashed)
             && input.usage != Usage::Held
@@ -106,7 +113,7 @@ impl Inputs {
     }
 
     /// For a checkpoint's, which were copied from `live` at its cut.
-    fn learn_from(&mut self, live: &Inputs) {
+    pub fn learn_from(&mut self, live: &Inputs) {
         for (location, input) in &mut self.files {
             if let Some(now) = live.files.get(location).filter(|it| it.is_like(input)) {
                 input.version = now.version;
@@ -275,7 +282,7 @@ impl Inputs {
 }
 
 /// It follows no link, which might lead to one of the job's outputs.
-fn regular_file_at(location: &Location) -> Option<Stat> {
+pub fn regular_file_at(location: &Location) -> Option<Stat> {
     location.status().ok()?.filter(|status| matches!(Kind::of(status), Kind::Regular(_)))
 }
 

@@ -11,7 +11,7 @@ use rustix::fs::{Stat, fstat, stat};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::{Inode, Location, Time, is_settled};
 
-use super::hash::{Hash, PIECE, hash};
+use crate::hash::{Hash, PIECE, hash};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Input {

@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail, ensure};
 use tessellate_hostfs::Location;
 
-use super::children::is_within;
-use super::file::{Comparer, Complaint};
-use super::searches::Finding;
-use super::{Inputs, Usage, describes_machine, is_name_cache};
+use crate::children::is_within;
+use crate::file::{Comparer, Complaint};
+use crate::searches::Finding;
+use crate::{Inputs, Usage, describes_machine, is_name_cache};
 
 const MOST_NAMED: usize = 8;
 const REMEDY: &str = "`tessellate resume` goes on with what it read";

@@ -6,7 +6,7 @@ use std::path::{Component, Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::{Location, MOST_LINKS};
 
-use super::file::{Complaint, Usage};
+use crate::file::{Complaint, Usage};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Link {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::Location;
 
-use super::{Doings, Inputs};
+use crate::{Doings, Inputs};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Children {
