@@ -5,7 +5,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::Mutex;
 use tessellate_adopt::{Image, Original, Proxy, Snapshot};
-use tessellate_origin::{AdoptedFiles, AdoptedProcess, Host, Settings};
+use tessellate_origin::{AdoptedFiles, AdoptedProcess, Host};
+use tessellate_rollback::Settings;
 
 use crate::warn_user;
 

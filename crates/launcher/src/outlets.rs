@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use tessellate_origin::{Host, Settings, Trust, has_undo_log};
+use tessellate_origin::Host;
+use tessellate_rollback::{Settings, Trust, has_undo_log};
 use tessellate_types::OWN_FAILURE;
 
 use crate::board::Board;

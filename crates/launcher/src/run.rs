@@ -1,8 +1,8 @@
 //! Starts a new job, unless the same command has left one unfinished.
 
 use anyhow::{Result, ensure};
-use tessellate_origin::Originals;
 use tessellate_record::Version;
+use tessellate_rollback::Originals;
 use tessellate_sys::ours;
 use tessellate_types::{JobId, OWN_FAILURE};
 

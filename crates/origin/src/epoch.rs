@@ -13,13 +13,15 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use tessellate_linux::Cluster;
 use tessellate_protocol::loan::Scope;
+use tessellate_rollback::{
+    FilesCut, Observer, Plan, Sink, Source, Tracker, begin_log, discard_undone,
+};
 use tessellate_sys::Disk;
-use tessellate_types::{Epoch, JobTime, Tid};
+use tessellate_types::{Epoch, JobTime};
 
 use crate::files::{BorrowedRoom, FeedCut, Files, SavedDescriptors};
-use crate::image::{OriginImage, ProcessImage, Sink, Source};
+use crate::image::{OriginImage, ProcessImage};
 use crate::streams::{HeldOutput, SavedInput, Streams};
-use crate::undo::{self, FilesCut, Tracker};
 use crate::{Events, Host, Origin};
 
 /// Why no checkpoint can be taken just now, in words for the user.
@@ -74,7 +76,7 @@ impl Host {
     /// For a job with no checkpoint, before anything can fail. From then on a log that is missing
     /// has been lost.
     pub fn begin_log(&self, epoch: Epoch) -> Result<()> {
-        undo::begin_log(&self.raise_fence(epoch)?)
+        begin_log(&self.raise_fence(epoch)?)
     }
 
     /// Undoes all that a job with no checkpoint has done to files. No origin has had `epoch`.
@@ -82,15 +84,15 @@ impl Host {
     pub fn undo_files(&self, epoch: Epoch, warn: fn(&str)) -> Result<()> {
         let fence = Arc::new(self.raise_fence(epoch)?);
         self.mark(epoch).kill_all()?;
-        undo::Plan::undo_everything(self, &fence, Arc::new(NoProgram(warn)))
+        Plan::undo_everything(self, &fence, Arc::new(NoProgram(warn)))
     }
 
     /// The same, for a command that is run again, and with it whatever feeds its streams.
     pub fn start_afresh(&self, epoch: Epoch, warn: fn(&str)) -> Result<()> {
         self.undo_files(epoch, warn)?;
         let fence = Arc::new(self.raise_fence(epoch)?);
-        undo::Plan::check_traffic_since_start(self, &fence)?;
-        undo::discard_undone(&fence, None)?;
+        Plan::check_traffic_since_start(self, &fence)?;
+        discard_undone(&fence, None)?;
         Streams::forget(&fence, |number| !self.given.has_same_pipe(number))?;
         self.given.forget_originals();
         Ok(())
@@ -100,20 +102,18 @@ impl Host {
 /// With no program running, there is nothing to tell of but warnings.
 struct NoProgram(fn(&str));
 
-impl Events for NoProgram {
+impl Observer for NoProgram {
     fn now(&self) -> JobTime {
         JobTime::default()
     }
-
-    fn poke(&self, _: Tid) {}
-
-    fn thread_exited(&self, _: Tid) {}
 
     fn warn(&self, text: &str) {
         self.0(text);
     }
 
-    fn finished(&self, _: u8) {}
+    fn halt(&self, why: &str) {
+        self.0(why);
+    }
 }
 
 impl Origin {
@@ -137,6 +137,7 @@ impl Origin {
         events: Box<dyn Events>,
     ) -> Result<Origin> {
         let events: Arc<dyn Events> = events.into();
+        let observer: Arc<dyn Observer> = events.clone();
         let (image, mut source) = from.unzip();
 
         let fence = Arc::new(host.raise_fence(epoch)?);
@@ -145,12 +146,12 @@ impl Origin {
         let descriptors = image.map(|image| &image.process.descriptors);
         let sockets = descriptors.into_iter().flat_map(SavedDescriptors::endpoints);
         host.sockets.keep_only(sockets.clone());
-        let plan = undo::Plan::read(host, &fence, image.map(|image| &image.files))?;
+        let plan = Plan::read(host, &fence, image.map(|image| &image.files))?;
         plan.check_traffic(descriptors.is_some_and(|it| it.has_used_network))?;
         let resets = host.sockets.check(sockets, host.settings.reset_connections)?;
         image.map_or(&Default::default(), |it| &it.process.table.semaphores).reserve_keys()?;
         // A checkpoint that cannot be gone back to is refused before any file changes.
-        let attach = |source| host.attach_streams(&fence, &events, image, source);
+        let attach = |source| host.attach_streams(&fence, &observer, image, source);
         let pipes = image.map(|_| attach(source.as_deref_mut())).transpose()?;
         let mut feeds = BTreeMap::new();
         if let Some((image, source)) = image.zip(source.as_deref_mut()) {
@@ -158,12 +159,12 @@ impl Origin {
                 feeds.insert(number, saved.load(&fence, source)?);
             }
         }
-        let mut restored = plan.carry_out(source, events.clone())?;
+        let mut restored = plan.carry_out(source, observer.clone())?;
         let tracker = restored.tracker.clone();
         let origin = match image.zip(pipes) {
             None => {
                 host.given.conform(host.is_only_launcher()?, &|text| events.warn(text))?;
-                let pipes = host.attach_streams(&fence, &events, None, None)?;
+                let pipes = host.attach_streams(&fence, &observer, None, None)?;
                 let table = host.first_process(program);
                 let files = Files::first(table.job, host, &pipes, &tracker)?;
                 files.note_given_inputs();

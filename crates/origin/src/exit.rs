@@ -6,12 +6,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::disk;
+use tessellate_rollback::{Outputs, Sink, Source};
 use tessellate_types::{Epoch, Segment};
 
 use crate::epoch::Rollback;
-use crate::image::{Sink, Source};
 use crate::streams::{HeldOutput, SavedOutput};
-use crate::{Host, Origin, Outputs};
+use crate::{Host, Origin};
 
 const SYNCING: &str = "syncing the job's output";
 
@@ -62,7 +62,7 @@ impl Origin {
         }
         files.children_have_ended();
         let (mut outputs, names) = (Vec::new(), files.disks.names.lock().clone());
-        let is_wholesale = is_recorded || names.len() > disk::MOST_SYNCED_SINGLY;
+        let is_wholesale = is_recorded || names.count() > disk::MOST_SYNCED_SINGLY;
         if let Some(tracker) = files.tracker() {
             self.shut();
             outputs = tracker.sync_outputs()?;

@@ -1,27 +1,15 @@
 //! What a checkpoint holds of the origin.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::Location;
+use tessellate_rollback::{Names, SavedFiles};
 use tessellate_types::{Block, Segment, Usage};
 
 use crate::files::{SavedDescriptors, SavedFeed};
-use crate::output::Names;
 use crate::process::Table;
 use crate::streams::{SavedInput, SavedOutput};
-use crate::undo::SavedFiles;
-
-/// Where a [`Cut`](crate::Cut) puts its bulk.
-pub trait Sink {
-    fn append(&mut self, bytes: &[u8]) -> io::Result<Block>;
-}
-
-pub trait Source {
-    /// Exactly the bytes that were appended, or an error.
-    fn read(&mut self, block: &Block) -> io::Result<Vec<u8>>;
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct OriginImage {

@@ -14,15 +14,12 @@ mod cancel;
 mod epoch;
 mod exit;
 mod files;
-mod given;
 mod host;
 mod image;
-mod output;
 mod pool;
 mod process;
 mod program;
 mod streams;
-mod undo;
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -34,21 +31,19 @@ pub use adopted::{AdoptedFiles, AdoptedMapping, AdoptedProcess, NativeSet};
 pub use epoch::{Cut, NotNow};
 pub use exit::{SavedTail, Tail};
 pub use files::BorrowedRoom;
-pub use given::Originals;
-pub use host::{Host, Settings, Trust};
-pub use image::{OriginImage, Sink, Source};
-pub use output::Outputs;
-pub use output::copies::drop_copies;
+pub use host::Host;
+pub use image::OriginImage;
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use process::{Repeat, Stance, ignored_signals};
 pub use program::{CannotRun, resolve_program};
 pub use streams::Undelivered;
+use tessellate_hostfs::start_thread;
 use tessellate_linux::calls::{Call, Caller, FileCall, ProcessCall, Reply};
 use tessellate_linux::{Cluster, Interrupted};
 use tessellate_protocol::loan::{Descriptor, Scope, ToBorrower, ToLender};
+use tessellate_rollback::Observer;
 use tessellate_sys::child::{Mark, Process, Sent};
-use tessellate_types::{JobTime, NodeId, OWN_FAILURE, Tid, Usage};
-pub use undo::{OUTPUT_LIST, has_undo_log};
+use tessellate_types::{NodeId, Tid, Usage};
 
 use crate::cancel::Cancel;
 use crate::files::Files;
@@ -57,25 +52,16 @@ use crate::process::Table;
 
 /// What the origin needs from the launcher. These are called from any thread, at times with the
 /// origin's locks held, so they must not block for long or call back into the [`Origin`].
-pub trait Events: Send + Sync {
-    fn now(&self) -> JobTime;
+pub trait Events: Observer {
     /// A signal may be pending for this thread.
     fn poke(&self, thread: Tid);
     fn thread_exited(&self, thread: Tid);
-    fn warn(&self, text: &str);
     /// The program has ended, with its exit code or 128 plus its fatal signal. Called once.
     fn finished(&self, status: u8);
-    /// The last child process has ended. Until the next checkpoint, a rollback would repeat it.
-    fn wants_checkpoint(&self) {}
     /// A process outside the job has signalled a forked child. Nothing has been done about it.
     fn child_signalled(&self, _child: Tid, _sent: Sent) {}
     /// Returns when the signals that have come to the launcher so far have been passed on.
     fn await_signals(&self) {}
-    /// The job cannot go on, and nothing that it does from now on counts.
-    fn halt(&self, why: &str) {
-        self.warn(why);
-        self.finished(OWN_FAILURE);
-    }
 }
 
 /// Names a call in flight: the node that made it, and that node's number for it.
@@ -356,10 +342,4 @@ impl Job {
     pub fn program(&self) -> PathBuf {
         self.program.lock().clone()
     }
-}
-
-fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) {
-    let builder = std::thread::Builder::new().name(name.to_owned());
-    // In the standard library's words, which the launcher turns into advice.
-    builder.spawn(body).expect("failed to spawn thread");
 }

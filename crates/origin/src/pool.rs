@@ -38,7 +38,7 @@ impl Pool {
             self.has_work.notify_one();
         } else {
             let pool = self.clone();
-            crate::start_thread("origin-call", move || pool.work());
+            tessellate_hostfs::start_thread("origin-call", move || pool.work());
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::Result;
-use tessellate_origin::{Sink, Source};
+use tessellate_rollback::{Sink, Source};
 use tessellate_store::{Reader, Writer};
 use tessellate_types::{Author, Block, Checkpoint};
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
-use tessellate_origin::{Host, OUTPUT_LIST, Origin, Outputs, Tail, Undelivered};
+use tessellate_origin::{Host, Origin, Tail, Undelivered};
+use tessellate_rollback::{OUTPUT_LIST, Outputs};
 use tessellate_store::{Error, Inventory, Reader, Routine};
 use tessellate_sys::ours;
 use tessellate_types::{Checkpoint, JobId};
@@ -74,7 +75,7 @@ pub fn check_outputs(record: &JobRecord, job_dir: Option<&Path>, status: u8) -> 
 
 /// Call it last of all: until the caller has the status, it may go on with `resume DIR >out`.
 pub fn drop_copies(job_dir: Option<&Path>, job: JobId) {
-    undo_directory(job_dir, job).inspect(|it| tessellate_origin::drop_copies(it));
+    undo_directory(job_dir, job).inspect(|it| tessellate_rollback::drop_copies(it));
 }
 
 fn undo_directory(job_dir: Option<&Path>, job: JobId) -> Option<PathBuf> {

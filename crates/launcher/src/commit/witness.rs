@@ -13,7 +13,7 @@ use std::{io, thread};
 
 use anyhow::{Error, Result, anyhow};
 use parking_lot::Mutex;
-use tessellate_origin::Trust;
+use tessellate_rollback::Trust;
 use tessellate_store::{Client, Routine, seal};
 use tessellate_sys::ours;
 use tessellate_types::Epoch;

@@ -6,24 +6,23 @@ mod stamp;
 mod takeover;
 
 use std::collections::BTreeSet;
-use std::io::Write;
+use std::fs;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::path::Path;
-use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use tessellate_formats::{self as formats, Kind};
-use tessellate_origin::{Originals, Outputs};
-use tessellate_protocol::commit;
-use tessellate_record::{Directory, Etcd};
-use tessellate_sys::ours;
-use tessellate_types::{Block, CHECKPOINT_FORMAT, JobId};
-
 pub use holder::Holder;
 pub use keeper::{BEAT, Deposed, Keeper};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 pub use takeover::{Predecessor, await_vacancy, falls_silent, look, read};
+use tessellate_formats::{self as formats, Kind};
+use tessellate_protocol::commit;
+use tessellate_record::{Directory, Etcd};
+use tessellate_rollback::{Originals, Outputs};
+use tessellate_sys::ours;
+use tessellate_types::{Block, CHECKPOINT_FORMAT, JobId};
 
 use crate::control::check_job_dir;
 use crate::pool::Name;

@@ -8,13 +8,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fcntl_setfl, fstat};
 use tessellate_hostfs::Inode;
+use tessellate_rollback::is_same;
 use tessellate_types::{FileId, Tid};
 
 use super::mapped::Mapped;
 use super::sockets::Endpoint;
 use super::{Description, Files};
 use crate::adopted::{AdoptedFiles, AdoptedMapping};
-use crate::given::is_same;
 
 impl Files {
     pub(crate) fn adopt(&self, process: Tid, files: AdoptedFiles) -> Result<()> {

@@ -11,10 +11,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::fs::{fstat, fstatvfs};
 use tessellate_hostfs::disk::is_full;
+use tessellate_hostfs::start_thread;
 
 use super::Files;
 use super::observed::may_matter;
-use crate::{Job, start_thread};
+use crate::Job;
 
 /// A file system refuses writes a little before it says that it has no room.
 const SLACK: u64 = 1 << 20;

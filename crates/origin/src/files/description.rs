@@ -12,6 +12,7 @@ use rustix::fs::{FileType, makedev};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_hostfs::{Inode, Kind, MEMORY_DEVICES, magic_link};
+use tessellate_rollback::{Held, OpenFile};
 use tessellate_types::NodeId;
 
 use super::epoll::Disarmed;
@@ -21,7 +22,6 @@ use super::made_up::MadeUpFile;
 use super::named_pipes::OpenPipe;
 use super::sockets::{Endpoint, LateError, Options};
 use super::timer::Schedule;
-use crate::undo::Held;
 
 pub struct Description {
     pub kind: Kind,
@@ -124,12 +124,6 @@ impl Description {
         }
     }
 
-    /// The same, as the guest is told.
-    pub fn shown_path(&self) -> io::Result<Vec<u8>> {
-        let former = self.former.get().and_then(|former| former.path.as_ref());
-        former.map_or_else(|| self.path(), |path| Ok(path.to_vec()))
-    }
-
     pub fn shown_flags(&self) -> io::Result<u32> {
         const SETTABLE: u32 =
             (libc::O_APPEND | libc::O_NONBLOCK | libc::O_DIRECT | libc::O_NOATIME) as u32;
@@ -155,6 +149,17 @@ impl Description {
             Err(shared) => flushes.then(|| shared.real.try_clone().ok()).flatten(),
         };
         real.map_or(Ok(()), tessellate_sys::descriptor::close)
+    }
+}
+
+impl OpenFile for Description {
+    fn inode(&self) -> Inode {
+        self.inode
+    }
+
+    fn shown_path(&self) -> io::Result<Vec<u8>> {
+        let former = self.former.get().and_then(|former| former.path.as_ref());
+        former.map_or_else(|| self.path(), |path| Ok(path.to_vec()))
     }
 }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use rustix::fs::{self, Access, AtFlags, FileType, OFlags};
 use tessellate_hostfs::{Kind, Location, Translation, magic_link, reopen};
 use tessellate_linux::Errno;
+use tessellate_rollback::{EVERYTHING, Held, Ledger, Renaming, Role, Tail, Tracker};
 use tessellate_sys::descriptor::truncate_by_path;
 
 use super::look::locate;
@@ -17,8 +18,6 @@ use super::request::Outcome;
 use super::resolve::Name;
 use super::{Description, Files};
 use crate::epoch::Rollback;
-use crate::given::Role;
-use crate::undo::{EVERYTHING, Held, Ledger, Renaming, Tail, Tracker};
 
 /// What a call does with a name.
 #[derive(Clone, Copy, PartialEq)]

@@ -10,13 +10,13 @@ use rustix::fs::{self, Mode, OFlags};
 use tessellate_hostfs::Location;
 use tessellate_identity::{Look, Usage, is_name_cache, links_along, possible_names, values_used};
 use tessellate_linux::Errno;
+use tessellate_rollback::Role;
 use tessellate_sys::child::Settings;
 
 use super::resolve::Name;
 use super::{Description, Files};
 use crate::Host;
 use crate::epoch::Rollback;
-use crate::given::Role;
 
 /// The machine's own programs differ between machines, and the rest would mean the launcher's files.
 const NEVER_GUESSED: [&str; 6] = ["/bin", "/sbin", "/usr/bin", "/usr/sbin", "/dev/fd", "/proc"];

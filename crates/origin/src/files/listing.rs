@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use tessellate_hostfs::{Inode, Kind, Location, SHORTCUT, is_left_by_restore, reopen_as_owner};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Entry, Fd, FileReply};
+use tessellate_rollback::Tracker;
 
 use super::Description;
 use super::request::{Outcome, Request};
-use crate::undo::Tracker;
 
 const BUFFER_BYTES: usize = 64 << 10;
 

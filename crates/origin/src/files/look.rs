@@ -9,6 +9,7 @@ use tessellate_hostfs::{FileIdentity, Kind, examine_at};
 use tessellate_identity::Look;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{FileReply, Status, Subject, Timestamp};
+use tessellate_rollback::OpenFile;
 
 use super::Description;
 use super::made_up::Node;

@@ -56,6 +56,7 @@ pub(crate) use sockets::KeptSockets;
 use tessellate_hostfs::{Inode, Kind, disk};
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Image, Reply};
 use tessellate_linux::{Errno, Interrupted};
+use tessellate_rollback::Disks;
 use tessellate_types::Tid;
 
 use self::feeds::Feeds;
@@ -68,7 +69,6 @@ use self::sockets::Network;
 use self::table::Table;
 use crate::cancel::Cancel;
 use crate::epoch::Rollback;
-use crate::output::Disks;
 use crate::{Asker, Job, Served};
 
 /// The descriptor tables, working directories and umasks of the job's process and of the children

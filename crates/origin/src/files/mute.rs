@@ -14,14 +14,13 @@ use anyhow::{Context, Result};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::read;
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
-use tessellate_hostfs::magic_link;
+use tessellate_hostfs::{magic_link, start_thread};
 use tessellate_linux::Errno;
+use tessellate_rollback::Tracker;
 
 use super::resolve::Name;
 use super::{Description, Files};
 use crate::epoch::Rollback;
-use crate::start_thread;
-use crate::undo::Tracker;
 
 const PAUSE: Duration = Duration::from_millis(50);
 const REMEDY: &str = "go on with the job at a terminal, or pipe in what it is to read";

@@ -5,14 +5,14 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{Component, Path};
 use std::sync::{Arc, mpsc};
 
-use tessellate_hostfs::{Inode, Location};
+use tessellate_hostfs::{Inode, Location, start_thread};
 use tessellate_identity::{Finding, Look, Usage, links_along};
+use tessellate_rollback::Disks;
 use tessellate_sys::child::{Observer, Sighting, Use};
 
 use super::inputs::{mark, named_places, note_input};
+use crate::Job;
 use crate::epoch::Rollback;
-use crate::output::Disks;
-use crate::{Job, start_thread};
 
 /// These differ between machines, or would mean the launcher's own files.
 const OF_THE_MACHINE: &str = "/bin /dev /etc /lib /lib32 /lib64 /proc /run /sbin /sys /usr/bin /usr/lib \

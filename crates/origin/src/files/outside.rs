@@ -6,11 +6,11 @@ use rustix::termios::tcgetattr;
 use tessellate_hostfs::Kind;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Fd;
+use tessellate_rollback::lacks;
 use tessellate_types::Tid;
 
 use super::{Description, Files};
 use crate::epoch::Rollback;
-use crate::streams::lacks;
 
 /// The minor numbers of `/dev/null`, `/dev/zero`, `/dev/full`, `/dev/random`, `/dev/urandom` and `/dev/kmsg`.
 const HARMLESS_DEVICES: [u32; 6] = [3, 5, 7, 8, 9, 11];

@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use parking_lot::Mutex;
+use tessellate_hostfs::start_thread;
 use tessellate_sys::child::{self, Mark, Reaper};
 use tessellate_sys::process::Stat;
 use tessellate_types::OWN_FAILURE;
 
 use super::patience::{LOOK, Patience, Verdict, WAITING};
-use crate::{Job, start_thread};
+use crate::Job;
 
 const PAUSE: Duration = Duration::from_millis(100);
 

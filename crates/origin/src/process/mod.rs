@@ -96,7 +96,7 @@ pub(crate) fn serve(
         }
         ProcessCall::Spawn { command, blocked } => {
             if let Some(tracker) = job.files.tracker() {
-                tracker.await_save(cancel)?;
+                tracker.await_save(|| cancel.check())?;
             }
             let embargo = job.files.loans.embargo(Scope::Everything)?;
             reply(exec::spawn(job, caller, command, blocked, embargo))

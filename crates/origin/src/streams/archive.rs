@@ -10,13 +10,11 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use tessellate_hostfs::examine;
+use tessellate_hostfs::{boot_id, examine};
+use tessellate_rollback::{Fence, can_grow};
 
 use super::held::BLOCK;
 use super::spool::Spool;
-use crate::host::boot_id;
-use crate::output::copies::can_grow;
-use crate::undo::Fence;
 
 pub const PREFIX: &str = "piped-";
 

@@ -14,7 +14,8 @@ use rustix::io::ioctl_fionread;
 use rustix::pipe::{PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::terminal::tell;
-use tessellate_hostfs::{disk, reopen};
+use tessellate_hostfs::{disk, reopen, start_thread};
+use tessellate_rollback::{Fence, Sink, Source, lacks};
 use tessellate_types::Block;
 
 use super::archive::Archive;
@@ -22,9 +23,6 @@ use super::progress::Progress;
 use super::release::Release;
 use super::spool::Spool;
 use super::{Alarm, PAUSE, becomes_ready, events_now, stream_name};
-use crate::image::{Sink, Source};
-use crate::start_thread;
-use crate::undo::Fence;
 
 pub(super) const BLOCK: u64 = 1 << 20;
 const OPENING_LEN: usize = 64;
@@ -108,7 +106,7 @@ impl HeldOutput {
         spool: Spool,
         archive: Option<Archive>,
     ) -> Result<Arc<HeldOutput>> {
-        ensure!(real.is_some() || released == saved.end, super::lacks(number));
+        ensure!(real.is_some() || released == saved.end, lacks(number));
         let progress = Progress::create(fence, number)?;
         let state = State {
             spool,
@@ -186,7 +184,7 @@ impl HeldOutput {
             return Ok(0);
         }
         if self.real.is_none() {
-            bail!(super::lacks(self.number));
+            bail!(lacks(self.number));
         }
         let count = rustix::io::read(inlet, &mut bytes)?;
         state.spool.add(&bytes[..count]);

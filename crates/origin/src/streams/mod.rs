@@ -29,12 +29,11 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::fstat;
 pub use spool::Spool;
 use tessellate_hostfs::Inode;
+use tessellate_rollback::{Fence, Observer, Role, Source};
 
 use self::spool::Full;
-use crate::given::Role;
-use crate::image::{OriginImage, Source};
-use crate::undo::Fence;
-use crate::{Events, Host};
+use crate::Host;
+use crate::image::OriginImage;
 
 /// No wait is longer, so that a thread notices if it is no longer needed.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -55,23 +54,23 @@ pub struct Streams {
 
 /// The way to the epoch that a stream is attached to.
 #[derive(Clone, Default)]
-pub struct Alarm(Option<Weak<dyn Events>>);
+pub struct Alarm(Option<Weak<dyn Observer>>);
 
 impl Alarm {
-    fn events(&self) -> Option<Arc<dyn Events>> {
+    fn observer(&self) -> Option<Arc<dyn Observer>> {
         self.0.as_ref()?.upgrade()
     }
 
     fn halt(&self, error: &Error) {
-        self.events().inspect(|events| events.halt(&format!("{error:#}")));
+        self.observer().inspect(|observer| observer.halt(&format!("{error:#}")));
     }
 
     /// A checkpoint lets the spool forget what it holds.
     fn tell_of(&self, number: i32, Full { error, is_news }: Full) {
-        if let Some(events) = self.events().filter(|_| is_news) {
+        if let Some(observer) = self.observer().filter(|_| is_news) {
             let name = stream_name(number);
-            events.warn(&format!("{name} waits for room in the undo directory: {error}"));
-            events.wants_checkpoint();
+            observer.warn(&format!("{name} waits for room in the undo directory: {error}"));
+            observer.wants_checkpoint();
         }
     }
 }
@@ -153,7 +152,7 @@ impl Host {
     pub(crate) fn attach_streams(
         &self,
         fence: &Arc<Fence>,
-        events: &Arc<dyn Events>,
+        observer: &Arc<dyn Observer>,
         image: Option<&OriginImage>,
         mut source: Option<&mut (dyn Source + '_)>,
     ) -> Result<Pipes> {
@@ -161,7 +160,7 @@ impl Host {
             Some(image) => (image.outputs.clone(), image.inputs.clone()),
             None => (self.streams_at_start(Role::Held), self.streams_at_start(Role::Replayed)),
         };
-        let (mut pipes, alarm) = (Pipes::new(), Alarm(Some(Arc::downgrade(events))));
+        let (mut pipes, alarm) = (Pipes::new(), Alarm(Some(Arc::downgrade(observer))));
         for (number, saved) in inputs {
             let mut known = self.streams.inputs.lock();
             let input = match known.entry(number) {
@@ -230,13 +229,6 @@ fn stream_name(number: i32) -> String {
         libc::STDOUT_FILENO => "standard output".into(),
         _ => format!("descriptor {number}"),
     }
-}
-
-pub fn lacks(number: i32) -> String {
-    format!(
-        "the job needs descriptor {number}, which is not open as it was: go on with the job, and \
-         give it the redirections that it had at first"
-    )
 }
 
 /// Waits only briefly.

@@ -12,14 +12,13 @@ use std::os::unix::fs::FileExt;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_formats::Kind;
+use tessellate_hostfs::boot_id;
+use tessellate_rollback::{Fence, Settings, frame, unframe};
 
 use super::log::LogPlace;
 use super::spool::Spool;
 use super::transcript::Transcript;
 use super::{SavedOutput, stream_name};
-use crate::Settings;
-use crate::host::boot_id;
-use crate::undo::{Fence, frame, unframe};
 
 pub const PREFIX: &str = "released-";
 

@@ -16,12 +16,11 @@ use rustix::pipe::{
     PIPE_BUF, PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with, tee,
 };
 use tessellate_hostfs::terminal::{make_way, tell};
-use tessellate_hostfs::{disk, inode_of, reopen};
+use tessellate_hostfs::{disk, inode_of, reopen, start_thread};
+use tessellate_rollback::Fence;
 
 use super::held::{BLOCK, HeldOutput, State};
 use super::{PAUSE, becomes_ready, events_now, stream_name};
-use crate::start_thread;
-use crate::undo::Fence;
 
 /// How long a launcher that has been told to end waits for a reader that takes nothing.
 const PATIENCE: Duration = Duration::from_secs(5);

@@ -15,12 +15,12 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::pipe::{PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::start_thread;
+use tessellate_rollback::Fence;
 
 use super::spool::Spool;
 use super::tap::{PIECE, SHORTEST_PAUSE, Tap};
 use super::{Alarm, PAUSE, becomes_ready, stream_name};
-use crate::start_thread;
-use crate::undo::Fence;
 
 pub const WAS_TAKEN: &str = "taken-";
 /// So many brief waits give a writer 10 s to close an empty pipe, as `srun` does.

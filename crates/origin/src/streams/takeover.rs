@@ -10,14 +10,13 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use rustix::fs::fstat;
 use tessellate_hostfs::{Kind, is_out_of_reach};
+use tessellate_rollback::{Fence, Source};
 
 use super::archive::Archive;
 use super::progress::Progress;
 use super::transcript::Transcript;
 use super::{HeldOutput, SavedOutput, stream_name};
 use crate::Host;
-use crate::image::Source;
-use crate::undo::Fence;
 
 impl Host {
     pub(crate) fn take_output_over(

@@ -10,9 +10,9 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use tessellate_formats::Kind;
 use tessellate_hostfs::{disk, reopen};
+use tessellate_rollback::{Fence, frame, unframe};
 
 use super::log::read;
-use crate::undo::{Fence, frame, unframe};
 
 pub const PREFIX: &str = "logged-";
 /// The mark comes first. Each byte of the stream is this far beyond its position.

@@ -10,7 +10,8 @@ mod rollback;
 use std::fs::{File, OpenOptions};
 use std::io::Read;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use tessellate_linux::calls::{
 };
 use tessellate_linux::{Cluster, Errno, Interrupted};
 use tessellate_origin::{CallKey, Events, Origin};
+use tessellate_rollback::Observer;
 use tessellate_types::{CpuModel, JobTime, NodeId, Tid};
 
 const CPUS: u32 = 70;
@@ -27,13 +29,20 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 struct Ignored;
 
-impl Events for Ignored {
+impl Observer for Ignored {
     fn now(&self) -> JobTime {
         JobTime(0)
     }
+
+    fn warn(&self, _: &str) {}
+    fn halt(&self, why: &str) {
+        self.warn(why);
+    }
+}
+
+impl Events for Ignored {
     fn poke(&self, _: Tid) {}
     fn thread_exited(&self, _: Tid) {}
-    fn warn(&self, _: &str) {}
     fn finished(&self, _: u8) {}
 }
 

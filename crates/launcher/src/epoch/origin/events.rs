@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use anyhow::anyhow;
 use tessellate_net::Mesh;
 use tessellate_origin::Events;
+use tessellate_rollback::Observer;
 use tessellate_sys::child::Sent;
 use tessellate_types::{JobTime, Tid};
 use tessellate_wire::ToWorker;
@@ -32,11 +33,28 @@ impl OriginEvents {
     }
 }
 
-impl Events for OriginEvents {
+impl Observer for OriginEvents {
     fn now(&self) -> JobTime {
         self.mesh.now()
     }
 
+    fn warn(&self, text: &str) {
+        self.with_job(|job| job.warn(text));
+    }
+
+    fn wants_checkpoint(&self) {
+        self.with_job(|job| {
+            job.wants_checkpoint.store(true, Ordering::Relaxed);
+            job.nudge();
+        });
+    }
+
+    fn halt(&self, why: &str) {
+        self.with_job(|job| job.halt(anyhow!("{why}")));
+    }
+}
+
+impl Events for OriginEvents {
     fn poke(&self, thread: Tid) {
         self.with_job(|job| {
             let node = job.roster.lock().node_of(thread);
@@ -48,19 +66,8 @@ impl Events for OriginEvents {
         self.with_job(|job| job.roster.lock().exited(thread));
     }
 
-    fn warn(&self, text: &str) {
-        self.with_job(|job| job.warn(text));
-    }
-
     fn finished(&self, status: u8) {
         self.with_job(|job| job.report(Event::Ended(*job.exit_status.get_or_init(|| status))));
-    }
-
-    fn wants_checkpoint(&self) {
-        self.with_job(|job| {
-            job.wants_checkpoint.store(true, Ordering::Relaxed);
-            job.nudge();
-        });
     }
 
     fn await_signals(&self) {
@@ -72,9 +79,5 @@ impl Events for OriginEvents {
             .upgrade()
             .into_iter()
             .for_each(|board| signals::pass_to_child(board, child, sent));
-    }
-
-    fn halt(&self, why: &str) {
-        self.with_job(|job| job.halt(anyhow!("{why}")));
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{io, mem, thread};
 
 use parking_lot::Mutex;
-use tessellate_origin::Sink;
+use tessellate_rollback::Sink;
 use tessellate_types::Block;
 use tessellate_wire::{self as wire, Step};
 

@@ -6,7 +6,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Error, Result, ensure};
-use tessellate_origin::{Cut, NotNow, OriginImage, Sink};
+use tessellate_origin::{Cut, NotNow, OriginImage};
+use tessellate_rollback::Sink;
 use tessellate_types::{Checkpoint, JobTime, NodeId};
 use tessellate_wire::{
     Busy, DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, NodeImage, Progress, Step,

@@ -7,7 +7,8 @@
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -18,13 +19,11 @@ use rustix::io::{Errno, ioctl_fionread, read, write};
 use rustix::pipe::fcntl_getpipe_size;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessellate_hostfs::Inode;
+use tessellate_hostfs::{Inode, start_thread};
+use tessellate_rollback::{Fence, Sink, Source, Tracker};
 use tessellate_types::{Block, PAGE_SIZE};
 
-use crate::image::{Sink, Source};
-use crate::start_thread;
 use crate::streams::Spool;
-use crate::undo::{Fence, Tracker};
 
 const BLOCK: u64 = 1 << 20;
 const LEN_BYTES: u64 = size_of::<u32>() as u64;

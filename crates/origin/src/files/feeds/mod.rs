@@ -11,17 +11,19 @@ mod holders;
 use std::collections::BTreeMap;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
+pub use feed::{FeedCut, LoadedFeed, SavedFeed};
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl, fstatvfs};
 use rustix::pipe::{PipeFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with};
 use tessellate_hostfs::{Attributes, Inode, examine, reopen};
+use tessellate_rollback::OpenFile;
 use tessellate_sys::child::Mark;
 
 use self::feed::Feed;
-pub use self::feed::{FeedCut, LoadedFeed, SavedFeed};
 use super::description::Former;
 use super::{Description, Files};
 use crate::epoch::Rollback;

@@ -6,6 +6,7 @@ use rustix::fs::{major, minor};
 use rustix::process::{getegid, geteuid, getgid, getuid};
 use tessellate_linux::calls::Survey;
 use tessellate_linux::cores_in;
+use tessellate_rollback::OpenFile;
 use tessellate_types::{Backing, PAGE_SIZE, Prot, Region, Sharing, Span, Tid};
 
 use super::cpu;

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Access, AtFlags, CWD, FileType, OFlags, accessat, fcntl_getfl, fstat, tell};
 use rustix::process::geteuid;
 use tessellate_hostfs::{Attributes, Inode, Location, Translation, examine, magic_link};
+use tessellate_rollback::{OpenFile, OpenFiles, Role};
 
 use super::channels::{SavedPipe, SavedSocket};
 use super::kernel::Info;
@@ -17,8 +18,6 @@ use crate::epoch::Rollback;
 use crate::files::description::{Former, Made};
 use crate::files::sockets::SavedEndpoint;
 use crate::files::{Description, Files, Table};
-use crate::given::Role;
-use crate::undo::OpenFiles;
 
 /// Gives each description an index, however many descriptors share it.
 #[derive(Default)]

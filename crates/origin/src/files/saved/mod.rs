@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_hostfs::{Attributes, Location};
 use tessellate_linux::calls::{EpollEvent, Fd, Image};
+use tessellate_rollback::Key;
 use tessellate_types::{FileId, Tid};
 
 use self::channels::{SavedPipe, SavedSocket};
@@ -19,7 +20,6 @@ use super::description::Former;
 use super::mapped::{Baselines, Served};
 use super::sockets::SavedEndpoint;
 use super::timer::Schedule;
-use crate::undo::Key;
 
 /// A place in [`SavedDescriptors::descriptions`].
 type Index = usize;

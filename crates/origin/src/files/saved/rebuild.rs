@@ -11,6 +11,7 @@ use rustix::fs::{self, FlockOperation, Mode, OFlags, SeekFrom};
 use rustix::time::TimerfdFlags;
 use tessellate_hostfs::{Location, reopen, reopen_as_owner};
 use tessellate_linux::calls::Fd;
+use tessellate_rollback::{Key, Restored, Role, Tracker};
 use tessellate_sys::descriptor::lock_range;
 use tessellate_types::Tid;
 
@@ -21,19 +22,17 @@ use crate::files::description::Made;
 use crate::files::made_up::MadeUpFile;
 use crate::files::mapped::Mapped;
 use crate::files::{Description, Files, LoadedFeed, Table};
-use crate::given::Role;
 use crate::streams::Pipes;
-use crate::undo::{Key, Restored, Tracker};
 
 impl Files {
     /// For a job at its start.
     pub fn first(job: Tid, host: &Host, pipes: &Pipes, tracker: &Arc<Tracker>) -> Result<Files> {
-        let mut table = host.given.start.table();
+        let mut table = host.start.table();
         for (number, slot) in host.given.slots() {
             let file = match slot.role {
                 _ if slot.leader != number => table.get(Fd(slot.leader)).expect("it came first"),
                 Role::Held | Role::Replayed => Description::new(pipes[&number].try_clone()?)?,
-                Role::Passed | Role::Read | Role::Written => host.given.describe(number)?,
+                Role::Passed | Role::Read | Role::Written => describe_given(host, number)?,
             };
             host.given.update(number, |slot| slot.is_attached = true);
             if slot.role == Role::Written && slot.leader == number {
@@ -50,7 +49,7 @@ impl Files {
 
     fn resumed(job: Tid, table: Table, host: &Host, tracker: &Arc<Tracker>) -> Files {
         let rollback = Rollback { host: host.clone(), tracker: tracker.clone() };
-        Files::with(job, table, host.given.start.umask, Some(rollback))
+        Files::with(job, table, host.start.umask, Some(rollback))
     }
 }
 
@@ -140,7 +139,7 @@ impl Builder<'_> {
         let at_once = access | OFlags::NONBLOCK;
         let (real, made) = match saved.object {
             Object::Input(number, ref name) if self.can_serve(number, name, saved.offset)? => {
-                return self.host.given.describe(number);
+                return describe_given(self.host, number);
             }
             Object::Named(ref name) | Object::Input(_, ref name) => {
                 let how = OFlags::PATH | OFlags::CLOEXEC | flags & OFlags::NOFOLLOW;
@@ -155,7 +154,7 @@ impl Builder<'_> {
             }
             Object::Passed(number) => {
                 self.host.given.pass_again(number)?;
-                return self.host.given.describe(number);
+                return describe_given(self.host, number);
             }
             Object::Stream(number) => (reopen(&self.streams[&number], at_once)?, None),
             Object::Pipe(id) => (self.pipe_end(id, at_once)?, None),
@@ -208,11 +207,11 @@ impl Builder<'_> {
         let (file, found) = self.restored.find(key, name)?;
         let is_same = |&it: &i32| self.host.given.get(it).is_ok_and(|it| it.inode == file.inode);
         let description = match given.filter(is_same) {
-            Some(number) => self.host.given.describe(number)?,
+            Some(number) => describe_given(self.host, number)?,
             None => Description::new(reopen_as_owner(found, access)?)?,
         };
         let _ = description.held.set(file);
-        self.restored.was_opened(key, &description);
+        self.restored.was_opened(key, description.clone());
         Ok(description)
     }
 
@@ -258,7 +257,7 @@ impl SavedDescription {
         match self.object {
             Object::Passed(_) => return Ok(()),
             Object::Named(_) | Object::Input(..) | Object::Stream(_) => {
-                restored.reopened(file, &self.attributes)
+                restored.reopened(file.inode, &self.attributes)
             }
             Object::Endpoint(ref saved) => {
                 file.connect_again(saved);
@@ -326,4 +325,8 @@ impl Lock {
         };
         lock_range(file.as_fd(), command, &mut range)
     }
+}
+
+fn describe_given(host: &Host, number: i32) -> Result<Arc<Description>> {
+    Ok(Description::given(host.given.get(number)?.file.try_clone()?, number)?)
 }

@@ -15,12 +15,12 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::FileType;
 use rustix::net::sockopt::set_socket_linger;
 use serde::{Deserialize, Serialize};
+use tessellate_rollback::Fence;
 use tessellate_sys::socket as sys;
 
 use super::calls::bind_from;
 use super::{Address, Endpoint, Stage, Version};
 use crate::files::{Description, Files};
-use crate::undo::Fence;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SavedEndpoint {

@@ -18,7 +18,8 @@ use std::sync::Mutex;
 use std::{fs, io};
 
 use tessellate_linux::calls::{Change, ProcessCall, ProcessReply};
-use tessellate_origin::{Host, OriginImage, Settings, Sink, Source};
+use tessellate_origin::{Host, OriginImage};
+use tessellate_rollback::{Observer, Settings, Sink, Source};
 use tessellate_types::{Author, Block, Checkpoint, Epoch, JobId, Segment};
 
 use super::*;
@@ -63,19 +64,27 @@ impl Store {
 #[derive(Clone, Default)]
 struct Heard(Arc<Mutex<Vec<String>>>);
 
-impl Events for Heard {
+impl Observer for Heard {
     fn now(&self) -> JobTime {
         JobTime(0)
     }
-    fn poke(&self, _: Tid) {}
-    fn thread_exited(&self, _: Tid) {}
+
     fn warn(&self, text: &str) {
         self.0.lock().unwrap().push(text.into());
     }
-    fn finished(&self, _: u8) {}
+
     fn wants_checkpoint(&self) {
         self.warn("checkpoint wanted");
     }
+    fn halt(&self, why: &str) {
+        self.warn(why);
+    }
+}
+
+impl Events for Heard {
+    fn poke(&self, _: Tid) {}
+    fn thread_exited(&self, _: Tid) {}
+    fn finished(&self, _: u8) {}
 }
 
 impl Heard {

@@ -259,7 +259,7 @@ fn what_a_directory_from_the_past_has_forgotten_is_not_taken_for_others() {
         job.put(STDOUT, b"one ");
         job.checkpoint();
         forgotten_run.write_all(b"two").unwrap();
-        job.settings.trust = tessellate_origin::Trust::Vouched;
+        job.settings.trust = tessellate_rollback::Trust::Vouched;
         job.resume(redirected(&job, "out", true).1).unwrap();
         job.put(STDOUT, b"two");
         assert_eq!(job.content("out"), b"one two");

@@ -1,0 +1,146 @@
+//! One launcher's time with a job: what it was given, and its place in the undo directory.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Permissions};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tessellate_hostfs::boot_id;
+use tessellate_sys::child::Mark;
+use tessellate_sys::ours;
+use tessellate_types::Epoch;
+
+use crate::given::{Given, Settings};
+use crate::log::Fence;
+use crate::tracker::Tracker;
+
+/// A launcher has one for all its epochs.
+pub struct Launch {
+    pub settings: Settings,
+    pub given: Given,
+    directory: PathBuf,
+    /// Its name, and a lock that lasts as long as this launcher does.
+    sign_of_life: (PathBuf, File),
+    earlier_signs: Vec<PathBuf>,
+    /// What restores have had to say about our standard error, by the cut that it went back to.
+    pub(crate) late_warnings: Mutex<BTreeMap<(u32, u32), Vec<String>>>,
+    last_tracker: Mutex<Option<Arc<Tracker>>>,
+    _temporary: Option<TempDir>,
+}
+
+impl Launch {
+    pub fn new(settings: Settings, descriptors: Vec<(i32, OwnedFd)>) -> Result<Launch> {
+        let (directory, temporary) = match &settings.directory {
+            Some(directory) => (directory.clone(), None),
+            None => {
+                let private = Permissions::from_mode(0o700);
+                let temporary = tempfile::Builder::new()
+                    .prefix("tessellate-")
+                    .permissions(private)
+                    .tempdir()?;
+                (temporary.path().join("undo"), Some(temporary))
+            }
+        };
+        let made = ours::make_directory(&directory);
+        made.with_context(|| format!("making {}", directory.display()))?;
+        let directory = directory.canonicalize()?;
+        if temporary.is_none() {
+            // It may be new, and so may the job's directory and the one above that.
+            let mut parents = directory.ancestors().skip(1).take(3).flat_map(File::open);
+            parents
+                .try_for_each(tessellate_hostfs::disk::sync)
+                .context("syncing the job's directory")?;
+        }
+        let prefix = format!("launcher-{}-", boot_id());
+        let signs = fs::read_dir(&directory)?.flatten();
+        let signs = signs.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix));
+        let earlier_signs = signs.map(|it| it.path()).collect();
+        let (lock, name) =
+            tempfile::Builder::new().prefix(&prefix).tempfile_in(&directory)?.keep()?;
+        // Where there are no locks, a successor cannot take it either, and assumes that we live.
+        let _ = lock.try_lock();
+        Ok(Launch {
+            given: Given::new(descriptors, &settings)?,
+            settings,
+            directory,
+            sign_of_life: (name, lock),
+            earlier_signs,
+            late_warnings: Mutex::default(),
+            last_tracker: Mutex::default(),
+            _temporary: temporary,
+        })
+    }
+
+    /// For a launcher that will write nothing more.
+    pub fn remove_sign_of_life(&self) -> Result<()> {
+        Ok(fs::remove_file(&self.sign_of_life.0)?)
+    }
+
+    pub fn raise_fence(&self, epoch: Epoch) -> Result<Fence> {
+        let Settings { directory, spare_directory, .. } = &self.settings;
+        Fence::raise(&self.directory, epoch, directory.is_some(), spare_directory.clone())
+    }
+
+    /// A later launcher on this machine knows by it what an earlier one has left running.
+    pub fn mark(&self, epoch: Epoch) -> Mark {
+        let hash = blake3::hash(self.directory.as_os_str().as_encoded_bytes());
+        Mark::new(u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]), epoch.0.into())
+    }
+
+    pub(crate) fn is_on_way_to_undo(&self, path: &Path) -> bool {
+        self.directory.starts_with(path)
+    }
+
+    /// A job that walks its working directory comes across these, but they are no input.
+    pub fn is_launchers(&self, path: &Path) -> bool {
+        let both = self.settings.is_launchers.zip(self.directory.parent());
+        both.is_some_and(|(is_launchers, job_dir)| is_launchers(job_dir, path))
+            || self.is_schedulers_log(path)
+    }
+
+    pub fn is_schedulers_log(&self, path: &Path) -> bool {
+        self.settings.scheduler_logs.iter().any(|log| log == path)
+    }
+
+    pub fn remember(&self, tracker: Arc<Tracker>) {
+        *self.last_tracker.lock() = Some(tracker);
+    }
+
+    /// Only once, since a restore that fails leaves files other than as the tracker knew them.
+    pub(crate) fn take_last_tracker(&self) -> Option<Arc<Tracker>> {
+        self.last_tracker.lock().take()
+    }
+
+    /// Whether it is certain that no other launcher of this job can wake up inside a `write`.
+    pub fn is_only_launcher(&self) -> Result<bool> {
+        Ok(self.other_launchers()?.is_empty())
+    }
+
+    /// Those that launchers made before ours was.
+    pub(crate) fn earlier_signs_of_life(&self) -> &[PathBuf] {
+        &self.earlier_signs
+    }
+
+    /// For each that may be alive, whether it is on this machine.
+    pub(crate) fn other_launchers(&self) -> Result<Vec<bool>> {
+        let mut others = Vec::new();
+        let of_this_kernel = format!("launcher-{}-", boot_id());
+        // NFS locks only a file that is open for writing.
+        let open = |path: &Path| File::options().write(true).open(path);
+        let is_unlocked = |path: &Path| open(path).is_ok_and(|file| file.try_lock().is_ok());
+        for entry in fs::read_dir(&self.directory)? {
+            let path = entry?.path();
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let is_other = name.starts_with("launcher-") && path != self.sign_of_life.0;
+            if is_other && !(name.starts_with(&of_this_kernel) && is_unlocked(&path)) {
+                others.push(name.starts_with(&of_this_kernel));
+            }
+        }
+        Ok(others)
+    }
+}

@@ -1,0 +1,42 @@
+//! Makes the job's files return to a checkpoint along with its memory.
+//!
+//! Two things share the work. An *image* holds the content of every file that the job had written
+//! by its cut. The *undo log* is written ahead of each first change since a cut, and covers what no
+//! image can know: names and files that the job had not touched yet.
+//!
+//! Each module uses only those that come before it here, and a test checks that.
+//!
+//! - An [`observer`] is told of trouble, and [`bulk`] leads to the stores.
+//! - A file is read in [`blocks`], and [`saved`] describes it.
+//! - The [`log`] is in the undo directory, behind a fence that keeps earlier launchers out.
+//! - [`output`] makes sure of what no image holds. [`given`] has the launcher's descriptors and settings.
+//! - The [`file`]s that the job has touched are followed by the [`tracker`], which also takes each cut.
+//! - A [`launch`] outlasts the epochs, each of which starts with a [`restore`].
+
+mod blocks;
+mod bulk;
+mod file;
+mod given;
+mod launch;
+mod log;
+mod observer;
+mod output;
+mod restore;
+mod saved;
+mod tracker;
+
+pub use bulk::{Sink, Source};
+pub use file::{EVERYTHING, Held};
+pub use given::{Given, Originals, Role, Settings, Trust, is_same, lacks};
+pub use launch::Launch;
+pub use log::appends::Tail;
+pub use log::{Fence, OUTPUT_LIST, begin_log, discard_undone, frame, has_undo_log, unframe};
+pub use observer::Observer;
+pub use output::copies::{can_grow, drop_copies};
+pub use output::{Disks, Names, Outputs};
+pub use restore::{Plan, Restored};
+pub use saved::{Key, SavedFiles};
+pub use tracker::Tracker;
+pub use tracker::cut::{FilesCut, OpenFile, OpenFiles};
+pub use tracker::ledger::Ledger;
+pub use tracker::renaming::Renaming;

@@ -1,0 +1,14 @@
+//! Whom a rollback tells of what it meets.
+
+use tessellate_types::JobTime;
+
+/// These are called from any thread, at times with locks held, so they must not block for long or
+/// call back.
+pub trait Observer: Send + Sync {
+    fn now(&self) -> JobTime;
+    fn warn(&self, text: &str);
+    /// A checkpoint would now free some room, or spare a rollback something that it cannot repeat.
+    fn wants_checkpoint(&self) {}
+    /// The job cannot go on, and nothing that it does from now on counts.
+    fn halt(&self, why: &str);
+}

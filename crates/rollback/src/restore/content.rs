@@ -1,0 +1,381 @@
+//! Getting each file's content ready, before anything is destroyed.
+//!
+//! A file goes back in its own inode, and so keeps its owner, its other links and whoever has it
+//! open. It gets a new one only if that has gone, if an earlier launcher might still write to it,
+//! or if it cannot be cut while others may be appending.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fstat, memfd_create};
+use tessellate_hostfs::{Inode, Kind, Location, disk, reopen, reopen_as_owner};
+
+use super::patch::{Patch, sync_restored};
+use super::shorten::InUse;
+use super::survey::{Survivor, regular};
+use super::{Plan, Wanted};
+use crate::bulk::Source;
+use crate::log::kept::{self, Form};
+use crate::log::remove_if_there;
+use crate::observer::Observer;
+use crate::saved::{Key, SavedFile};
+
+/// The way to a file. There may be more files than we can have open.
+pub enum Way {
+    /// A temporary name, which its first real name replaces.
+    Draft(PathBuf),
+    Name(PathBuf),
+    Open(Arc<dyn AsFd + Send + Sync>),
+}
+
+pub struct Staged {
+    pub inode: Inode,
+    pub way: Way,
+    /// The launcher's descriptor that leads to it.
+    pub given: Option<i32>,
+    /// The file that is to have its names, if that is another.
+    pub twin: Option<Box<Staged>>,
+    /// Where it is, if that is none of the names that it is to have.
+    pub stray: Option<Location>,
+    /// What has yet to be written to it.
+    pub patch: Option<Patch>,
+}
+
+impl Staged {
+    pub fn new(way: Way) -> Result<Staged> {
+        let inode = Inode::of(&fstat(way.open()?)?);
+        Ok(Staged { inode, way, given: None, twin: None, stray: None, patch: None })
+    }
+
+    /// A file server may free a deleted file that is only marked.
+    pub fn held_open(file: File) -> Result<Staged> {
+        Staged::new(Way::Open(Arc::new(file)))
+    }
+}
+
+impl Way {
+    /// It only marks the file.
+    pub fn open(&self) -> rustix::io::Result<OwnedFd> {
+        match self {
+            Way::Draft(path) | Way::Name(path) => rustix::fs::open(
+                path,
+                OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC,
+                Mode::empty(),
+            ),
+            Way::Open(file) => reopen(file, OFlags::PATH),
+        }
+    }
+}
+
+impl Plan<'_> {
+    /// Leaves no draft behind if it fails.
+    pub(super) fn stage_all(
+        &self,
+        mut source: Option<&mut (dyn Source + '_)>,
+        observer: &dyn Observer,
+    ) -> Result<BTreeMap<Key, Staged>> {
+        let is_built = |key, wanted: &Wanted| {
+            !wanted.is_only_copy() && (!self.is_alone || !self.survivors.contains_key(key))
+        };
+        let built = self.files.iter().filter(|(key, wanted)| is_built(key, wanted));
+        self.scratch.will_make(built.filter_map(|(&key, wanted)| self.draft(key, wanted)))?;
+        let mut staged = BTreeMap::new();
+        let mut outcome = self.files.iter().try_for_each(|(&key, wanted)| {
+            let file = self.stage(key, wanted, source.as_deref_mut(), observer);
+            staged.extend(file.with_context(|| wanted.restoring())?.map(|it| (key, it)));
+            anyhow::Ok(())
+        });
+        // All that is needed can be read, so now old content may go.
+        outcome = outcome.and_then(|()| {
+            self.files.iter().try_for_each(|(key, wanted)| {
+                match self.complete(*key, staged.get(key), source.as_deref_mut(), observer) {
+                    Err(error) if error.is::<InUse>() => self
+                        .replace_file_in_use(*key, &staged[key], source.as_deref_mut(), observer)
+                        .map(|new| drop(staged.insert(*key, new))),
+                    done => done,
+                }
+                .with_context(|| wanted.restoring())
+            })
+        });
+        for (&key, wanted) in self.files.iter().filter(|_| outcome.is_err()) {
+            let _ = self.draft(key, wanted).map(|it| fs::remove_file(self.fence.through(&it)));
+        }
+        outcome.map(|()| staged)
+    }
+
+    pub(super) fn draft(&self, key: Key, wanted: &Wanted) -> Option<Location> {
+        wanted.names.first().map(|name| self.scratch.draft(name, key))
+    }
+
+    /// `None` if nothing needs the file.
+    fn stage(
+        &self,
+        key: Key,
+        wanted: &Wanted,
+        mut source: Option<&mut (dyn Source + '_)>,
+        observer: &dyn Observer,
+    ) -> Result<Option<Staged>> {
+        if wanted.is_new() {
+            return Ok(None);
+        }
+        if let Some(staged) = self.stage_given(key, wanted, source.as_deref_mut(), observer)? {
+            return Ok(Some(staged));
+        }
+        let has_no_use = wanted.names.is_empty() && wanted.saved.content.is_none();
+        if has_no_use && !wanted.needs_own_inode() {
+            return Ok(None);
+        }
+        let survivor = self.survivors.get(&key);
+        if wanted.is_only_copy() {
+            let survivor = survivor.context("it is missing")?;
+            let may_differ = self.child_ran || wanted.is_left_to_user;
+            ensure!(survivor.len == wanted.saved.len || may_differ, "it has changed");
+            return self.stage_survivor(key, wanted, survivor).map(Some);
+        }
+        // An `O_TMPFILE` that has had a name since could never be given one again.
+        let was_nameless = wanted.saved.links == 0 && wanted.names.is_empty();
+        if let Some(survivor) = survivor.filter(|_| !was_nameless) {
+            let staged = self.stage_survivor(key, wanted, survivor)?;
+            if let Some(staged) = self.in_place(key, staged, survivor, source.as_deref_mut())? {
+                return Ok(Some(staged));
+            }
+        }
+        let built = self.build(key, wanted, source.as_deref_mut(), observer);
+        if built.as_ref().err().and_then(errno).is_some_and(disk::is_full)
+            && self.make_room(key, wanted, source.as_deref_mut(), observer)?
+        {
+            return self.build(key, wanted, source, observer).map(Some);
+        }
+        built.map(Some)
+    }
+
+    /// Removes the old file first, if the checkpoint has all of it and that would free its room.
+    fn make_room(
+        &self,
+        key: Key,
+        wanted: &Wanted,
+        source: Option<&mut (dyn Source + '_)>,
+        observer: &dyn Observer,
+    ) -> Result<bool> {
+        let old =
+            self.survivors.get(&key).filter(|it| it.links == 1).and_then(|it| it.name.as_ref());
+        let (Some(old), Some(draft), Some(blocks), Some(source)) =
+            (old, self.draft(key, wanted), &wanted.saved.content, source)
+        else {
+            return Ok(false);
+        };
+        // One that is paused here would keep its room.
+        self.end_earlier_launchers(observer)?;
+        if self.launch.other_launchers()?.contains(&true) {
+            return Ok(false);
+        }
+        remove_if_there(&self.fence.through(&draft))?;
+        blocks.values().try_for_each(|block| source.read(block).map(drop))?;
+        self.complete(key, None, None, observer)?;
+        fs::remove_file(self.fence.through(old))?;
+        Ok(true)
+    }
+
+    fn stage_survivor(&self, key: Key, wanted: &Wanted, survivor: &Survivor) -> Result<Staged> {
+        let link = || kept::path(self.fence, key, Form::Link);
+        let way = Way::Name(survivor.name.as_ref().map_or_else(link, |it| it.to_path_buf()));
+        let stray = survivor.name.clone().filter(|name| !wanted.names.contains(name));
+        if stray.is_some() && wanted.names.is_empty() {
+            // Its name is about to go.
+            return Staged::held_open(reopen_as_owner(way.open()?, OFlags::RDONLY)?.into());
+        }
+        Ok(Staged { stray, ..Staged::new(way)? })
+    }
+
+    /// `None` if it needs a new inode after all.
+    fn in_place(
+        &self,
+        key: Key,
+        staged: Staged,
+        survivor: &Survivor,
+        source: Option<&mut (dyn Source + '_)>,
+    ) -> Result<Option<Staged>> {
+        let wanted = &self.files[&key];
+        // Our own last epoch has stopped for certain, so a file that it left alone is still right.
+        let is_untouched = self.is_recovery && !wanted.is_logged && !self.child_ran;
+        if is_untouched && survivor.len == wanted.saved.len {
+            return Ok(Some(staged));
+        }
+        let is_safe = self.is_alone || !wanted.was_ever_written();
+        let open = |access| staged.way.open().and_then(|it| reopen_as_owner(it, access));
+        let (true, Ok(file)) = (is_safe, open(OFlags::RDONLY)) else { return Ok(None) };
+        let file = File::from(file);
+        let patch = match self.compare(&file, key, wanted) {
+            // A failed write may have left blocks that cannot be read.
+            Err(error) if errno(&error) == Some(libc::EIO) => return Ok(None),
+            patch => patch?,
+        };
+        if patch.is_empty() {
+            // An attempt that was cut short may have written it.
+            sync_restored(&file)?;
+            return Ok(Some(staged));
+        } else if open(OFlags::RDWR).is_err() {
+            return Ok(None);
+        }
+        self.fetch(&patch, (key, wanted), source, |_, _| Ok(()))?;
+        Ok(Some(Staged { patch: Some(patch), ..staged }))
+    }
+
+    fn complete(
+        &self,
+        key: Key,
+        staged: Option<&Staged>,
+        source: Option<&mut (dyn Source + '_)>,
+        observer: &dyn Observer,
+    ) -> Result<()> {
+        let wanted = &self.files[&key];
+        if let Some(Staged { way, patch: Some(patch), .. }) = staged {
+            let mut file = reopen_as_owner(way.open()?, OFlags::RDWR)?.into();
+            wanted.saved.attributes.close_up(&file);
+            return self.apply(patch, &mut file, (key, wanted), source, observer);
+        }
+        if self.is_unwritten(wanted) {
+            return Ok(());
+        }
+        let survivor = self.survivors.get(&key).and_then(|it| it.name.as_ref());
+        let has_others = self.may_end_in_others_bytes(key, wanted)
+            || wanted.may_hold_others_writes() && !wanted.is_only_copy();
+        let Some(name) = survivor.or(wanted.names.first()).filter(|_| has_others) else {
+            return Ok(());
+        };
+        let Some(old) = regular(name)?.as_ref().map(Inode::of_statx) else { return Ok(()) };
+        let is_anothers = survivor.is_none() && wanted.is_logged;
+        if !is_anothers && staged.is_none_or(|staged| staged.inode != old) {
+            let old = name.find()?.context("it has just gone")?;
+            let old = File::from(reopen_as_owner(old, OFlags::RDONLY)?);
+            let may_be_rewritten =
+                wanted.is_appended && !wanted.is_new() || wanted.may_hold_others_writes();
+            let patch = match may_be_rewritten.then(|| self.compare(&old, key, wanted)) {
+                Some(Err(error)) if errno(&error) == Some(libc::EIO) => {
+                    return self.keep_unreadable(name, key, observer).context(error);
+                }
+                patch => patch.transpose()?,
+            };
+            if let Some(patch) = &patch {
+                self.spare_doubtful_bytes(&old, patch, (key, wanted), observer)?;
+            }
+            let len = old.metadata()?.len();
+            // Those on other machines show only by what they have appended.
+            let is_shared =
+                staged.is_some() && self.tails.get(&key).is_some_and(|it| it.is_shared(len));
+            self.spare_others_bytes(&old, patch.as_ref(), true, (key, wanted), observer)?;
+            let is_open = || wanted.saved.given.is_none() && self.has_other_writer(name);
+            if wanted.is_appended && (is_shared || is_open()) {
+                self.keep_for_others(name, key, observer)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Others' bytes cannot be copied out of it, so all of it stays.
+    fn keep_unreadable(&self, name: &Location, key: Key, observer: &dyn Observer) -> Result<()> {
+        let aside = self.scratch.aside(name, format!("{key}-old"));
+        fs::hard_link(self.fence.through(name), self.fence.through(&aside))?;
+        let (name, aside) = (name.display(), aside.display());
+        observer.warn(&format!(
+            "{name} cannot be read, so a new file takes its name, and it stays as {aside}"
+        ));
+        self.fence.check()
+    }
+
+    /// The old inode stays whole, for those who have it open.
+    pub(super) fn replace_file_in_use(
+        &self,
+        key: Key,
+        old: &Staged,
+        source: Option<&mut (dyn Source + '_)>,
+        observer: &dyn Observer,
+    ) -> Result<Staged> {
+        let new = self.build(key, &self.files[&key], source, observer).context(InUse)?;
+        if let Some(name) = self.survivors.get(&key).and_then(|it| it.name.as_ref()) {
+            let links = || anyhow::Ok(fstat(old.way.open()?)?.st_nlink);
+            let before = links()?;
+            self.keep_for_others(name, key, observer)?;
+            ensure!(links()? > before, InUse);
+        }
+        Ok(new)
+    }
+
+    /// A new inode, which no old writer has open.
+    pub(super) fn build(
+        &self,
+        key: Key,
+        wanted: &Wanted,
+        source: Option<&mut (dyn Source + '_)>,
+        observer: &dyn Observer,
+    ) -> Result<Staged> {
+        self.ensure_no_other_names(key, wanted)?;
+        let draft = self.draft(key, wanted);
+        self.scratch.will_make(draft.clone())?;
+        if let Some(name) = &draft
+            && !has_directory(name)?
+        {
+            bail!("{} is missing", name.parent().unwrap_or(name).display());
+        }
+        let draft = draft.map(|it| self.fence.through(&it));
+        let mut options = File::options();
+        let mut file = match &draft {
+            None => self.nameless(&wanted.saved)?,
+            Some(it) => options.read(true).write(true).create_new(true).mode(0o600).open(it)?,
+        };
+        self.fill(&mut file, key, wanted, source, observer)?;
+        if let Some(seals) = wanted.saved.seals.filter(|_| draft.is_none()) {
+            // A seal may fix the mode. Files on tmpfs have one already, and take no more.
+            wanted.saved.attributes.apply(&file)?;
+            let _ = fcntl_add_seals(&file, SealFlags::from_bits_retain(seals));
+        }
+        draft.map_or_else(|| Staged::held_open(file), |draft| Staged::new(Way::Draft(draft)))
+    }
+
+    /// They would go on leading to the old inode.
+    fn ensure_no_other_names(&self, key: Key, wanted: &Wanted) -> Result<()> {
+        let has_others = wanted.needs_own_inode()
+            && (wanted.names.is_empty() || self.survivors.get(&key).is_none_or(|it| it.links > 1));
+        let why = match self.is_alone {
+            true => "it cannot be put back where they lead; restore them, and start afresh",
+            false => {
+                "an earlier launcher may still write to it; once that has gone for certain, remove \
+                 launcher-* from the job's undo directory"
+            }
+        };
+        ensure!(!has_others, "it has other hard links, or a name that is too long, and {why}");
+        Ok(())
+    }
+
+    fn nameless(&self, saved: &SavedFile) -> Result<File> {
+        let last_name = saved.last_name.as_ref();
+        let text = last_name.map(|name| name.to_string_lossy()).unwrap_or_default();
+        if let Some(label) = text.strip_prefix("/memfd:") {
+            let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+            return Ok(memfd_create(label.trim_end_matches(" (deleted)"), flags)?.into());
+        }
+        // On the file system that it was on, if possible.
+        let mut directories = last_name.into_iter().flat_map(|name| name.ancestors().skip(1));
+        let mut flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+        flags.set(OFlags::EXCL, !saved.can_be_linked);
+        let made =
+            directories.find(|it| it.is_dir()).map(|it| rustix::fs::open(it, flags, Mode::RWXU));
+        Ok(made
+            .and_then(Result::ok)
+            .map_or_else(|| self.fence.scratch_file(), |it| Ok(it.into()))?)
+    }
+}
+
+fn errno(error: &anyhow::Error) -> Option<i32> {
+    error.downcast_ref().and_then(std::io::Error::raw_os_error)
+}
+
+pub fn has_directory(name: &Location) -> Result<bool> {
+    let Some(parent) = name.parent().map(Location::from) else { return Ok(false) };
+    Ok(parent.status()?.is_some_and(|it| Kind::of(&it) == Kind::Directory))
+}

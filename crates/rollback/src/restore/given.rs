@@ -1,0 +1,191 @@
+//! How output that the shell redirected finds its file again.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{AtFlags, CWD, OFlags, SeekFrom, fcntl_getfl, fstat, linkat, seek};
+use rustix::stdio::{dup2_stderr, stderr};
+use tessellate_hostfs::{Inode, examine, magic_link, reopen};
+use tessellate_identity::PUT_BACK;
+
+use super::content::{Staged, Way, has_directory};
+use super::shorten::InUse;
+use super::survey::regular;
+use super::{Plan, Wanted};
+use crate::bulk::Source;
+use crate::given::Role;
+use crate::log::kept::{self, Form};
+use crate::observer::Observer;
+use crate::saved::Key;
+
+impl Plan<'_> {
+    /// Whether the job was given this file open, and has done nothing to it since the cut. Others
+    /// may have it too, such as the other steps of a script, and what they have written must stay.
+    pub(super) fn is_left_alone(&self, wanted: &Wanted) -> bool {
+        wanted.saved.given.is_some() && !wanted.is_logged && self.knows_every_write(wanted)
+    }
+
+    /// Whoever gave us the descriptor holds its inode, so it is restored in place if that is safe.
+    pub(super) fn stage_given(
+        &self,
+        key: Key,
+        wanted: &Wanted,
+        mut source: Option<&mut (dyn Source + '_)>,
+        observer: &dyn Observer,
+    ) -> Result<Option<Staged>> {
+        let Some(number) = wanted.saved.given.filter(|_| !wanted.is_only_copy()) else {
+            return Ok(None);
+        };
+        let is_for_update =
+            number == libc::STDIN_FILENO || self.launch.given.was_for_update(number);
+        if !self.is_recovery && is_for_update && wanted.saved.was_read {
+            self.refuse_edited_input(key, wanted)?;
+        }
+        let slot = self.launch.given.get(number).ok().filter(|slot| slot.role == Role::Written);
+        let Some(slot) = slot.filter(|slot| slot.key.is_none_or(|own| own == key)) else {
+            match (self.image, wanted.names.first()) {
+                (None, _) => {}
+                (Some(_), None) => bail!("descriptor {number} must be a file, as it was before"),
+                (Some(_), Some(_)) if self.is_unwritten(wanted) => {}
+                (Some(_), Some(name)) => {
+                    observer.warn(&format!("the program's output goes on into {}", name.display()));
+                }
+            }
+            return self.stage_unwritten(wanted);
+        };
+        let status = examine(&slot.file)?;
+        let mut is_same =
+            wanted.names.is_empty() && wanted.sightings().any(|it| it.are_of(&status, false));
+        for name in &wanted.names {
+            is_same |= name.try_leads_to(slot.inode)?;
+        }
+        let is_new_to_us = slot.key.is_none();
+        if is_new_to_us && !is_same && self.image.is_none() {
+            return Ok(None);
+        }
+        // An earlier takeover gave the name to a new file, and whoever started us still had the old.
+        let had_name = is_new_to_us && wanted.names.iter().any(|name| name.once_led_to(&slot.file));
+        ensure!(
+            !is_new_to_us || is_same || had_name || status.stx_size == 0,
+            "descriptor {number} must be that same file, or an empty one"
+        );
+        let is_unwritten = self.is_unwritten(wanted);
+        let may_have_rival =
+            had_name || is_new_to_us && is_same && !self.launch.is_only_launcher()?;
+        let mut staged = if may_have_rival && !is_unwritten {
+            let Some(name) = wanted.names.first() else {
+                bail!(
+                    "an earlier launcher may still write to descriptor {number}: give an empty file"
+                );
+            };
+            observer.warn(&format!(
+                "an earlier launcher may still have {} open, so a new file takes its name",
+                name.display()
+            ));
+            self.build(key, wanted, source.as_deref_mut(), observer)?
+        } else {
+            self.launch.given.update(slot.leader, |slot| slot.key = Some(key));
+            let mut file = File::from(reopen(&slot.file, OFlags::RDWR)?);
+            if wanted.saved.can_be_linked && self.names.keys().any(|it| it.leads_to(slot.inode)) {
+                self.keep_linkable(key, &file).with_context(|| {
+                    format!(
+                        "descriptor {number} could not be given a name again; resume with an empty \
+                         file from O_TMPFILE there"
+                    )
+                })?;
+            }
+            // The shell's `>` has emptied it for us, and what a script first put there must come back.
+            let was_emptied = !is_for_update && status.stx_size == 0;
+            let stays = self.is_recovery && self.is_left_alone(wanted)
+                || is_unwritten && is_same && !was_emptied;
+            let fill = || self.fill(&mut file, key, wanted, source.as_deref_mut(), observer);
+            let filled = (!stays).then(fill).transpose();
+            let staged = Staged::held_open(file)?;
+            match filled {
+                Err(error) if error.is::<InUse>() => {
+                    // Whoever gave it to us would go on writing to the old inode.
+                    ensure!(
+                        wanted.names.first().is_some_and(|it| !self.is_written_by_parent(it)),
+                        "another process has it open, if only to read it, so its end cannot be taken \
+                         off safely: go on once that has closed it, and with `2>&1` in place of a \
+                         second `>>`"
+                    );
+                    self.replace_file_in_use(key, &staged, source.as_deref_mut(), observer)?
+                }
+                filled => filled.map(|_| staged)?,
+            }
+        };
+        if let Way::Draft(_) = staged.way {
+            let flags = fcntl_getfl(&slot.file)? & (OFlags::ACCMODE | OFlags::APPEND);
+            let file = Arc::new(reopen(staged.way.open()?, flags)?);
+            let inode = Inode::of(&fstat(&file)?);
+            // Or our own messages would go to a file that has no name.
+            let is_our_log = fstat(stderr()).is_ok_and(|it| Inode::of(&it) == slot.inode);
+            if is_our_log && flags.contains(OFlags::APPEND) {
+                dup2_stderr(&file)?;
+            }
+            self.launch.given.update(slot.leader, |it| (it.file, it.inode) = (file.clone(), inode));
+            self.launch.given.update(slot.leader, |slot| slot.key = Some(key));
+        } else if !is_same && !wanted.names.is_empty() && has_directory(&wanted.names[0])? {
+            let twin = self.stage_unwritten(wanted)?;
+            staged.twin =
+                Some(twin.map_or_else(|| self.build(key, wanted, source, observer), Ok)?.into());
+        }
+        Ok(Some(Staged { given: Some(slot.leader), ..staged }))
+    }
+
+    /// For a file that has just been cut. If the restore fails, whoever shares a descriptor with us
+    /// writes on from its offset, and would leave a hole.
+    pub(super) fn bring_offsets_within(&self, file: &File) -> Result<()> {
+        let status = fstat(file)?;
+        let (inode, len) = (Inode::of(&status), status.st_size as u64);
+        for slot in
+            self.launch.given.slots().values().filter(|it| it.inode == inode && it.is_past(len))
+        {
+            seek(&slot.file, SeekFrom::Start(len))?;
+        }
+        Ok(())
+    }
+
+    /// Whether it was given besides standard output, and the job has yet to write it.
+    pub(super) fn is_unwritten(&self, wanted: &Wanted) -> bool {
+        !matches!(wanted.saved.given, Some(libc::STDOUT_FILENO | libc::STDERR_FILENO))
+            && !wanted.saved.is_written
+            && self.is_left_alone(wanted)
+    }
+
+    /// One that the job was given and has never written is not restored: what has its name stays.
+    pub(super) fn stage_unwritten(&self, wanted: &Wanted) -> Result<Option<Staged>> {
+        match wanted.names.first().filter(|_| self.is_unwritten(wanted)) {
+            Some(name) if regular(name)?.is_some() => {
+                Staged::new(Way::Name(name.to_path_buf())).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// After `<>`, a file that the job has read and never written is its input.
+    fn refuse_edited_input(&self, key: Key, wanted: &Wanted) -> Result<()> {
+        let is_input = self.is_unwritten(wanted);
+        for name in wanted.names.iter().filter(|it| is_input && it.is_file()) {
+            let file = File::open(&**name)?;
+            ensure!(
+                file.metadata()?.len() == wanted.saved.len
+                    && self.compare(&file, key, wanted)?.is_empty(),
+                "the job's inputs are not as they were: {} has changed; {PUT_BACK}",
+                name.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// A file that has lost its last name can never have another, so it gets one of ours.
+    fn keep_linkable(&self, key: Key, file: &File) -> Result<()> {
+        let link = kept::path(self.fence, key, Form::Link);
+        if self.kept_link(key)?.is_none() {
+            linkat(CWD, magic_link(file), CWD, link, AtFlags::SYMLINK_FOLLOW)?;
+        }
+        Ok(())
+    }
+}

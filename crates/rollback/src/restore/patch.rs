@@ -1,0 +1,305 @@
+//! Making a file's bytes what they were, and sparing those that may be others'.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, fstat, statx};
+use tessellate_hostfs::{Inode, Location, disk, inode_of};
+
+use super::shorten::shorten_shared;
+use super::{Plan, Wanted};
+use crate::blocks::{BLOCK, block_len, each_block_with_data, read_block};
+use crate::bulk::Source;
+use crate::given::{Role, Trust};
+use crate::log::Deed;
+use crate::log::appends::Tail;
+use crate::log::kept::{self, Form, Hashes};
+use crate::observer::Observer;
+use crate::saved::Key;
+
+/// How a file differs from what it was.
+pub struct Patch {
+    len: u64,
+    /// Blocks to fetch, and blocks to zero.
+    missing: BTreeSet<u64>,
+    surplus: Vec<u64>,
+    pub changes_len: bool,
+}
+
+impl Patch {
+    fn first_change(&self) -> Option<u64> {
+        self.missing.first().into_iter().chain(self.surplus.first()).min().map(|it| it * BLOCK)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.missing.is_empty() && self.surplus.is_empty() && !self.changes_len
+    }
+}
+
+impl Plan<'_> {
+    pub(super) fn compare(&self, file: &File, key: Key, wanted: &Wanted) -> Result<Patch> {
+        let (len, hashes): (u64, Hashes) = match &wanted.saved.content {
+            Some(blocks) => {
+                (wanted.saved.len, blocks.iter().map(|(&index, it)| (index, it.blake3)).collect())
+            }
+            None => kept::open_copy(self.fence, key).map(|(_, len, hashes)| (len, hashes))?,
+        };
+        if disk::may_be_remote(file) {
+            // The server may have refused writes that are being undone. The error waits for the
+            // next sync, and the cache may hold what never arrived.
+            let _ = disk::sync(file);
+            fadvise(file, 0, None, Advice::DontNeed)?;
+            let _ =
+                statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE);
+        }
+        let old_len = file.metadata()?.len();
+        let (mut missing, mut surplus) = (BTreeSet::from_iter(hashes.keys().copied()), Vec::new());
+        each_block_with_data(file, old_len.min(len), |index, bytes| {
+            match hashes.get(&index) {
+                Some(hash) if blake3::hash(bytes) == *hash => drop(missing.remove(&index)),
+                Some(_) => {}
+                None => surplus.push(index),
+            }
+            Ok(())
+        })?;
+        // Not if it has been written over, as by a script that was started again with `>`.
+        let is_intact = missing.is_empty() && surplus.is_empty();
+        let keeps_rest = self.has_added_nothing(wanted) || is_intact && self.is_left_alone(wanted);
+        let changes_len = old_len < len || old_len > len && !keeps_rest;
+        Ok(Patch { len, missing, surplus, changes_len })
+    }
+
+    /// Then whatever follows is others', and can stay as if it had come just after the cut.
+    fn has_added_nothing(&self, wanted: &Wanted) -> bool {
+        let has_appended = wanted.deeds.contains(&Deed::Appended);
+        wanted.is_appended && !has_appended && self.knows_every_write(wanted)
+    }
+
+    pub(super) fn may_end_in_others_bytes(&self, key: Key, wanted: &Wanted) -> bool {
+        let has_grown = self.survivors.get(&key).is_some_and(|it| it.len > wanted.saved.len);
+        let is_not_our_doing = !wanted.is_logged && self.knows_every_write(wanted);
+        wanted.is_appended || wanted.is_shared() || has_grown && is_not_our_doing
+    }
+
+    /// Whether the log would show any write of the job's since the cut. A directory from the past
+    /// has forgotten some, unless the file went back with it.
+    pub(super) fn knows_every_write(&self, wanted: &Wanted) -> bool {
+        let device = wanted.saved.attributes.real.inode.device;
+        let is_up_to_date = match self.launch.settings.trust {
+            Trust::Witnessed => true,
+            Trust::Unwitnessed => self.fence.device().is_ok_and(|own| own == device),
+            Trust::Vouched => false,
+        };
+        self.has_log && !self.child_ran && (self.is_recovery || is_up_to_date)
+    }
+
+    /// Passes each block that the patch needs to `take`.
+    pub(super) fn fetch(
+        &self,
+        patch: &Patch,
+        (key, wanted): (Key, &Wanted),
+        source: Option<&mut (dyn Source + '_)>,
+        mut take: impl FnMut(u64, &[u8]) -> io::Result<()>,
+    ) -> Result<()> {
+        let mut read: Box<dyn FnMut(u64) -> io::Result<Vec<u8>>> = match &wanted.saved.content {
+            Some(blocks) => {
+                let source = source.expect("an image comes with its source");
+                Box::new(move |index| source.read(&blocks[&index]))
+            }
+            None => {
+                let copy = File::open(kept::path(self.fence, key, Form::Copy))?;
+                Box::new(move |index| read_block(&copy, index, patch.len))
+            }
+        };
+        for &index in &patch.missing {
+            let bytes = read(index)?;
+            ensure!(bytes.len() == block_len(index, patch.len), "a block has the wrong length");
+            take(index, &bytes)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply(
+        &self,
+        patch: &Patch,
+        file: &mut File,
+        (key, wanted): (Key, &Wanted),
+        source: Option<&mut (dyn Source + '_)>,
+        observer: &dyn Observer,
+    ) -> Result<()> {
+        self.spare_doubtful_bytes(file, patch, (key, wanted), observer)?;
+        let mut aside = None;
+        // Others may go on appending meanwhile.
+        let mut spare = |file: &File| {
+            match &mut aside {
+                Some(copy) => drop(io::copy(&mut &*file, copy)?),
+                None => {
+                    let loses_end = patch.changes_len;
+                    aside = self.spare_others_bytes(
+                        file,
+                        Some(patch),
+                        loses_end,
+                        (key, wanted),
+                        observer,
+                    )?
+                }
+            }
+            anyhow::Ok(())
+        };
+        if patch.changes_len && wanted.is_appended && file.metadata()?.len() > 0 {
+            let (inode, slots) = (Inode::of(&fstat(&*file)?), self.launch.given.slots());
+            let given = slots.values().find(|it| it.inode == inode && it.role == Role::Written);
+            shorten_shared(file, given.map(|it| &*it.file), patch.len, &mut spare)?;
+        } else {
+            spare(file)?;
+            if patch.changes_len {
+                // Once more, for what came during the copy's sync.
+                spare(file)?;
+                file.set_len(patch.len)?;
+            }
+        }
+        if patch.changes_len {
+            self.bring_offsets_within(file)?;
+        }
+        aside.map(disk::sync).transpose()?;
+        for &index in &patch.surplus {
+            file.write_all_at(&vec![0; block_len(index, patch.len)], index * BLOCK)?;
+        }
+        self.fetch(patch, (key, wanted), source, |at, bytes| file.write_all_at(bytes, at * BLOCK))?;
+        Ok(sync_restored(file)?)
+    }
+
+    /// Writes only the blocks that the file does not have already.
+    pub(super) fn fill(
+        &self,
+        file: &mut File,
+        key: Key,
+        wanted: &Wanted,
+        source: Option<&mut (dyn Source + '_)>,
+        observer: &dyn Observer,
+    ) -> Result<()> {
+        self.apply(&self.compare(file, key, wanted)?, file, (key, wanted), source, observer)
+    }
+
+    /// The file is about to lose whatever `patch` says differs, and maybe its end. Returns the
+    /// copy, if one was made. Then both are at their ends.
+    pub(super) fn spare_others_bytes(
+        &self,
+        file: &File,
+        patch: Option<&Patch>,
+        loses_end: bool,
+        (key, wanted): (Key, &Wanted),
+        observer: &dyn Observer,
+    ) -> Result<Option<File>> {
+        let (len, end) =
+            (file.metadata()?.len(), if wanted.is_new() { 0 } else { wanted.saved.len });
+        let tail = self.tails.get(&key).copied().unwrap_or(Tail::at(end));
+        let tail = match wanted.is_shared() {
+            true => tail.past_messages(len, |to, at| file.read_exact_at(to, at)),
+            false => tail,
+        };
+        // Others may have sorted it, or cut it in a rollback of their own and appended again.
+        let is_not_our_doing =
+            wanted.is_appended && tail != Tail::ALL_OURS && !wanted.deeds.contains(&Deed::Wrote);
+        let changed =
+            patch.and_then(Patch::first_change).filter(|&at| at < len && is_not_our_doing);
+        let start = changed.or((loses_end && tail.would_lose(len, end)).then_some(end));
+        let Some(start) = start.filter(|_| self.may_end_in_others_bytes(key, wanted)) else {
+            return Ok(None);
+        };
+        let Some(name) = Location::of(file) else { return Ok(None) };
+        let are_likely_ours = !self.has_log || self.child_ran && wanted.is_shared();
+        let copy_end = |mut copy: &File| {
+            (&*file).seek(SeekFrom::Start(start))?;
+            io::copy(&mut &*file, &mut copy).map(drop)
+        };
+        let (aside, open) = (self.copy_aside(&name, key, are_likely_ours, copy_end))
+            .context("others have appended to it, and that cannot be set aside")?;
+        let warning = format!(
+            "others may have appended to {}, so the end that it loses is kept in {}",
+            name.display(),
+            aside.display()
+        );
+        self.warn_about(file, warning, observer);
+        Ok(Some(open))
+    }
+
+    /// Keeps all that `patch` will overwrite or cut, at the same offsets. The end of a file that the
+    /// job adds to is left to [`Plan::spare_others_bytes`], which knows whose it is.
+    pub(super) fn spare_doubtful_bytes(
+        &self,
+        file: &File,
+        patch: &Patch,
+        (key, wanted): (Key, &Wanted),
+        observer: &dyn Observer,
+    ) -> Result<()> {
+        let len = file.metadata()?.len();
+        let mut blocks = BTreeSet::from_iter(patch.missing.iter().chain(&patch.surplus).copied());
+        if patch.changes_len && len > patch.len && !wanted.is_shared() {
+            blocks.extend(patch.len / BLOCK..len.div_ceil(BLOCK));
+        }
+        blocks.retain(|index| index * BLOCK < len);
+        let is_needed = wanted.may_hold_others_writes() && !blocks.is_empty();
+        let Some(name) = Location::of(file).filter(|_| is_needed) else { return Ok(()) };
+        let copy_blocks = |copy: &File| {
+            each_block_with_data(file, len, |index, bytes| match blocks.contains(&index) {
+                true => copy.write_all_at(bytes, index * BLOCK),
+                false => Ok(()),
+            })?;
+            copy.set_len(len)
+        };
+        let (aside, _) = (self.copy_aside(&name, format!("{key}-blocks"), true, copy_blocks))
+            .context("others may have written to it, and that cannot be set aside")?;
+        let warning = format!(
+            "others may have written to {}, so the blocks that go back are kept, at the same offsets, in {}",
+            name.display(),
+            aside.display()
+        );
+        self.warn_about(file, warning, observer);
+        Ok(())
+    }
+
+    fn warn_about(&self, file: &File, warning: String, observer: &dyn Observer) {
+        match inode_of(file) == inode_of(io::stderr()) {
+            true => self.late_warnings().push(warning),
+            false => observer.warn(&warning),
+        }
+    }
+
+    /// Bytes that are most likely the job's own do not belong among its results.
+    fn copy_aside(
+        &self,
+        name: &Location,
+        label: impl Display,
+        are_likely_ours: bool,
+        write: impl Fn(&File) -> io::Result<()>,
+    ) -> io::Result<(Location, File)> {
+        let beside = self.scratch.aside(name, &label);
+        // A temporary directory would take it along when it goes.
+        let in_job_dir = (self.fence.is_durable)
+            .then(|| self.scratch.aside(&self.fence.directory().into(), &label));
+        let (first, second) = match in_job_dir {
+            Some(it) if are_likely_ours => (it, Some(beside)),
+            other => (beside, other),
+        };
+        let keep = |aside: Location| {
+            let fenced = self.fence.through(&aside);
+            let copy = File::options().write(true).create_new(true).mode(0o600).open(&fenced)?;
+            let copied = write(&copy).and_then(|()| disk::sync(&copy));
+            copied.inspect_err(|_| drop(std::fs::remove_file(&fenced)))?;
+            self.fence
+                .sync_directories(&aside.parent().map(Location::from).into_iter().collect())?;
+            Ok((aside, copy))
+        };
+        keep(first).or_else(|error| second.map_or(Err(error), keep))
+    }
+}
+
+/// A write may be refused only now. It stays in the cache, where the next attempt must not find it.
+pub fn sync_restored(file: &File) -> io::Result<()> {
+    disk::sync(file).inspect_err(|_| _ = fadvise(file, 0, None, Advice::DontNeed))
+}

@@ -1,0 +1,211 @@
+//! Files for which a new inode would not do, since others have a way to the old one.
+//!
+//! Only an earlier launcher that may wake inside a `write` makes new inodes necessary. It has been
+//! replaced, and has nothing left to do but to exit. So if it is on this machine, we end it instead.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rustix::fs::StatxAttributes;
+use rustix::process::{Pid, Signal, geteuid, pidfd_send_signal};
+use tessellate_hostfs::{Inode, Location, is_left_by_restore};
+
+use super::survey::regular;
+use super::{Plan, Wanted};
+use crate::observer::Observer;
+use crate::saved::Key;
+use crate::tracker::cut::parents;
+
+/// For a launcher to die. One that is stuck in the kernel does not.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The descriptors of the other processes that we may look into, by the names of their files.
+pub struct Descriptors(BTreeMap<PathBuf, Vec<Descriptor>>);
+
+struct Descriptor {
+    /// As `/proc` numbers it, which may be of another PID namespace than ours.
+    process: Pid,
+    link: PathBuf,
+}
+
+impl Descriptors {
+    /// It follows no link, which could lead to a server that does not answer.
+    fn list() -> Descriptors {
+        let (mut all, own) = (BTreeMap::<_, Vec<_>>::new(), own_number());
+        for entry in fs::read_dir("/proc").into_iter().flatten().flatten() {
+            let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
+            let Some(process) = number.and_then(Pid::from_raw).filter(|it| Some(*it) != own) else {
+                continue;
+            };
+            // A launcher's first thread has none of its files. Threads are listed oldest first.
+            let threads = fs::read_dir(entry.path().join("task")).into_iter().flatten().flatten();
+            let links = threads.take(2).flat_map(|it| fs::read_dir(it.path().join("fd")));
+            let links = links.flatten().flatten();
+            for link in links.map(|it| it.path()) {
+                if let Ok(name) = fs::read_link(&link) {
+                    all.entry(name).or_default().push(Descriptor { process, link });
+                }
+            }
+        }
+        Descriptors(all)
+    }
+
+    /// Those that can write the file, and still could a moment ago.
+    fn writers(&self, name: &Location) -> impl Iterator<Item = &Descriptor> {
+        self.0.get(&**name).into_iter().flatten().filter(|it| it.writes(name))
+    }
+}
+
+impl Descriptor {
+    fn writes(&self, name: &Location) -> bool {
+        rustix::fs::lstat(&self.link).is_ok_and(|it| it.st_mode & libc::S_IWUSR != 0)
+            && rustix::fs::stat(&self.link).is_ok_and(|it| name.leads_to(Inode::of(&it)))
+    }
+
+    fn holds_lock(&self) -> bool {
+        let info = fs::read_to_string(self.link.to_string_lossy().replace("/fd/", "/fdinfo/"));
+        info.is_ok_and(|info| info.lines().any(|line| line.starts_with("lock:")))
+    }
+}
+
+fn parent_of(process: Pid) -> Option<Pid> {
+    let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+    let number = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
+    Pid::from_raw(number.trim().parse().ok()?)
+}
+
+fn own_number() -> Option<Pid> {
+    Pid::from_raw(fs::read_link("/proc/self").ok()?.to_str()?.parse().ok()?)
+}
+
+impl Plan<'_> {
+    /// Ends the earlier launchers, if that is possible and some file must keep its inode.
+    pub(super) fn clear_way_to_shared_files(&mut self, observer: &dyn Observer) -> Result<()> {
+        if self.is_alone {
+            return Ok(());
+        }
+        self.look_for_unknown_names()?;
+        let mut written = self.files.iter().filter(|(_, it)| it.was_ever_written());
+        if written.any(|(key, wanted)| self.must_keep_inode(*key, wanted)) {
+            self.is_alone = self.end_earlier_launchers(observer)?;
+        }
+        Ok(())
+    }
+
+    /// Others may have linked a file since the cut. Only its count of links tells.
+    fn look_for_unknown_names(&mut self) -> Result<()> {
+        let (mut linked, mut directories) = (BTreeMap::new(), BTreeSet::new());
+        for (&key, survivor) in self.survivors.iter().filter(|(_, it)| it.links > 1) {
+            let wanted = &self.files[&key];
+            if wanted.was_ever_written() && !wanted.is_new() && !wanted.names.is_empty() {
+                let is_kept = self.kept_link(key)?.is_some_and(|it| it.inode == survivor.inode);
+                linked.insert(survivor.inode, (key, survivor.links - u32::from(is_kept)));
+                directories.extend(parents(&survivor.name));
+            }
+        }
+        if linked.is_empty() {
+            return Ok(());
+        }
+        let beside = directories.iter().flat_map(|it| fs::read_dir(&**it)).flatten().flatten();
+        let left = beside.filter(|it| is_left_by_restore(it.file_name().as_encoded_bytes()));
+        let left = left.map(|it| it.path().into()).filter(|it| !self.names.contains_key(it));
+        for name in self.names.keys().cloned().chain(left) {
+            let file = regular(&name)?.and_then(|it| linked.get_mut(&Inode::of_statx(&it)));
+            file.into_iter().for_each(|(_, unknown)| *unknown = unknown.saturating_sub(1));
+        }
+        for (key, unknown) in linked.into_values() {
+            self.files.entry(key).and_modify(|it| it.has_unknown_name = unknown > 0);
+        }
+        Ok(())
+    }
+
+    fn must_keep_inode(&self, key: Key, wanted: &Wanted) -> bool {
+        let Some(survivor) = self.survivors.get(&key) else { return false };
+        let cannot_be_replaced = |name: &Location| {
+            regular(name).ok().flatten().is_some_and(|it| {
+                it.stx_uid != geteuid().as_raw() && !geteuid().is_root()
+                    || it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+            })
+        };
+        let is_shared = |name| wanted.is_appended && self.has_other_writer(name);
+        !wanted.is_new() && wanted.needs_own_inode()
+            || survivor.name.as_ref().is_some_and(|it| cannot_be_replaced(it) || is_shared(it))
+    }
+
+    /// Whether a process on this machine has it open to write, other than launchers and their nodes.
+    pub(super) fn has_other_writer(&self, name: &Location) -> bool {
+        let mut launchers = Vec::from_iter(self.earlier_launchers().map(|it| it.0.process));
+        launchers.extend(own_number());
+        let is_ours = |it: &Descriptor| {
+            launchers.contains(&it.process)
+                || parent_of(it.process).is_none_or(|it| launchers.contains(&it))
+        };
+        !self.descriptors.get_or_init(Descriptors::list).writers(name).all(is_ours)
+    }
+
+    /// As by a script that was itself started with `>>`.
+    pub(super) fn is_written_by_parent(&self, name: &Location) -> bool {
+        let parent = own_number().and_then(parent_of);
+        let mut writers = self.descriptors.get_or_init(Descriptors::list).writers(name);
+        parent.is_none() || writers.any(|it| Some(it.process) == parent)
+    }
+
+    /// Each by the descriptor that locks its sign of life.
+    fn earlier_launchers(&self) -> impl Iterator<Item = (&Descriptor, Location)> {
+        let all = self.descriptors.get_or_init(Descriptors::list);
+        self.launch.earlier_signs_of_life().iter().map(Location::from).flat_map(|sign| {
+            let holders = Vec::from_iter(all.writers(&sign).filter(|it| it.holds_lock()));
+            holders.into_iter().map(move |it| (it, sign.clone()))
+        })
+    }
+
+    /// Returns whether none is left.
+    pub(super) fn end_earlier_launchers(&self, observer: &dyn Observer) -> Result<bool> {
+        let mut struck = Vec::new();
+        for (descriptor, sign) in self.earlier_launchers() {
+            // Looked at once more, since its pid could have gone to another until we held it.
+            let held = File::open(format!("/proc/{}", descriptor.process)).ok();
+            let Some(held) = held.filter(|_| descriptor.writes(&sign)) else { continue };
+            self.fence.check()?;
+            if !struck.contains(&descriptor.process)
+                && pidfd_send_signal(held, Signal::KILL).is_ok()
+            {
+                struck.push(descriptor.process);
+                observer.warn(&format!(
+                    "ended process {}, an earlier launcher that could still write to the job's files",
+                    descriptor.process
+                ));
+            }
+        }
+        let began = Instant::now();
+        while !struck.is_empty()
+            && self.launch.other_launchers()?.contains(&true)
+            && began.elapsed() < PATIENCE
+        {
+            sleep(Duration::from_millis(10));
+        }
+        self.launch.is_only_launcher()
+    }
+
+    /// The file at the name is about to lose it. Whoever has it open will go on appending to it.
+    pub(super) fn keep_for_others(
+        &self,
+        name: &Location,
+        key: Key,
+        observer: &dyn Observer,
+    ) -> Result<()> {
+        let aside = self.scratch.aside(name, format!("{key}-old"));
+        if fs::hard_link(self.fence.through(name), self.fence.through(&aside)).is_ok() {
+            observer.warn(&format!(
+                "what others append to {} without opening it again will be in {}",
+                name.display(),
+                aside.display()
+            ));
+        }
+        self.fence.check()
+    }
+}

@@ -1,0 +1,56 @@
+//! Notices a job's directory that a snapshot has rolled back, when no witness outside it can.
+//!
+//! Such a directory has forgotten a run. But what that run wrote on other file systems is still
+//! there, and is dated from a time when, by the directory's account, the job was not running.
+
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use anyhow::Result;
+use rustix::fs::fstat;
+use tessellate_hostfs::{Kind, Location, Time};
+use tessellate_linux::Errno;
+
+use super::Tracker;
+use crate::log::Fence;
+use crate::saved::{Absences, SavedFiles};
+
+impl Absences {
+    /// The image's, and the one that has just ended. What a batch script of that age has written
+    /// before it started us is no forgotten run's.
+    pub fn until_now(image: &SavedFiles, fence: &Fence, script_age: Duration) -> Result<Absences> {
+        let now = fstat(fence.scratch_file()?)?;
+        let clock = Duration::new(now.st_ctime as u64, now.st_ctime_nsec as u32);
+        let time = |it: Duration| (it.as_secs() as i64, it.subsec_nanos().into());
+        let start = Some(time(clock.saturating_sub(script_age))).filter(|it| *it > image.cut_at);
+        let absence = (image.cut_at, start.unwrap_or(time(clock)));
+        Ok(Absences([&image.absences.0[..], &[absence]].concat()))
+    }
+
+    fn include(&self, time: Time) -> bool {
+        self.0.iter().any(|&(from, to)| from < time && time < to)
+    }
+}
+
+impl Tracker {
+    /// For a file that the job has opened to write, keeping what is in it.
+    pub fn will_build_on(&self, file: impl AsFd) -> Result<(), Errno> {
+        let Ok(status) = fstat(&file) else { return Ok(()) };
+        let ledger = self.ledger.lock();
+        let is_suspect = ledger.absences.include((status.st_mtime, status.st_mtime_nsec as i64))
+            && matches!(Kind::of(&status), Kind::Regular(_))
+            && status.st_size > 0
+            && self.fence.device().is_ok_and(|device| device != status.st_dev);
+        let Some(name) = is_suspect.then(|| Location::of(file)).flatten() else { return Ok(()) };
+        if name.is_kernels() || ledger.names.contains_key(&name) || ledger.touched.contains(&name) {
+            return Ok(());
+        }
+        drop(ledger);
+        Err(self.halt(format!(
+            "{} was written while the job's directory says that it was not running, as if that were \
+             from a snapshot: take out what the job wrote there, if anything, and add --trust-copy \
+             to `tessellate resume`",
+            name.display()
+        )))
+    }
+}

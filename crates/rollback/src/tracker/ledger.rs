@@ -1,0 +1,280 @@
+//! What the job has touched, and what must be recorded before it touches more.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::{Arc, Weak};
+
+use anyhow::Result;
+use rustix::fs::{FileType, OFlags, Statx, fcntl_getfl, makedev, readlinkat, tell};
+use tessellate_hostfs::{Attributes, Inode, Location, Translation, examine, is_silly_name};
+use tessellate_identity::{Doings, Inputs};
+use tessellate_types::Segment;
+
+use super::busy::Busy;
+use super::keeping::Kept;
+use crate::file::{Held, State, Tracked};
+use crate::log::appends::Tail;
+use crate::log::{Deed, Fence, Log, Record};
+use crate::saved::{Absences, Entry, Key, Mark};
+
+pub struct Ledger {
+    pub log: Log,
+    pub kept: Kept,
+    /// Every name that the job has touched and that existed at the last cut, as it was then.
+    pub names: BTreeMap<Location, Entry>,
+    /// Those in this generation's log.
+    pub touched: BTreeSet<Location>,
+    /// Directories with changes that a power failure could lose, and that no image would redo.
+    pub unsynced: BTreeSet<Location>,
+    /// The path by which the job first changed each directory. A bind mount gives it a second.
+    pub directories: BTreeMap<Inode, Location>,
+    /// Those that the job has renamed and not written, and when.
+    pub renamed: BTreeMap<Key, Mark>,
+    /// An entry may be stale: see [`Ledger::known`].
+    pub files: BTreeMap<Inode, Weak<Tracked>>,
+    /// Those that a name may lead to. The others last only while they are open or being saved.
+    pub named: BTreeMap<Key, Arc<Tracked>>,
+    /// Earlier epochs' records know these by their keys, which must last as long as the records.
+    pub restored: Vec<Arc<Tracked>>,
+    pub inputs: Inputs,
+    pub absences: Absences,
+    pub translation: Arc<Translation>,
+    pub child_ran: bool,
+    pub has_names_since_child: bool,
+    pub is_irreversible: bool,
+    pub is_unrepeatable: bool,
+    pub has_traffic: bool,
+    pub is_saving: bool,
+    pub busy: Arc<Busy>,
+    /// How many bytes each segment had in use at first, and those with under half of that left.
+    pub segments: BTreeMap<Segment, u64>,
+    pub sparse: BTreeSet<Segment>,
+    serial: u64,
+}
+
+/// A regular file that a name leads to, and a descriptor that marks it.
+pub type Found = (Arc<Tracked>, OwnedFd);
+
+impl Ledger {
+    pub fn new(fence: &Arc<Fence>) -> Ledger {
+        Ledger {
+            log: Log::new(fence.clone(), Mark { epoch: fence.epoch.0, cut: 0 }),
+            kept: Kept::new(fence.clone()),
+            names: BTreeMap::new(),
+            touched: BTreeSet::new(),
+            unsynced: BTreeSet::new(),
+            directories: BTreeMap::new(),
+            renamed: BTreeMap::new(),
+            files: BTreeMap::new(),
+            named: BTreeMap::new(),
+            restored: Vec::new(),
+            inputs: Inputs::default(),
+            absences: Absences::default(),
+            translation: Arc::default(),
+            child_ran: false,
+            has_names_since_child: false,
+            is_irreversible: false,
+            is_unrepeatable: false,
+            has_traffic: false,
+            is_saving: false,
+            busy: Arc::default(),
+            segments: BTreeMap::new(),
+            sparse: BTreeSet::new(),
+            serial: 0,
+        }
+    }
+
+    /// A file's number may have gone to another, if a child or another process has deleted it.
+    pub fn known(&self, inode: Inode, name: Option<&Location>) -> Option<Arc<Tracked>> {
+        let file = self.files.get(&inode)?.upgrade()?;
+        let state = file.state.lock();
+        let is_sure = state.is_held()
+            || state.is_open_for_saving()
+            || name.is_some_and(|name| state.names.contains(name));
+        drop(state);
+        (is_sure || self.kept.has_link(file.key) || file.find().is_some()).then_some(file)
+    }
+
+    /// Notes how the file is now, and that the name leads to it.
+    pub fn track(&mut self, file: impl AsFd, name: Option<&Location>) -> Result<Arc<Tracked>> {
+        self.track_examined(file.as_fd(), &examine(&file)?, name)
+    }
+
+    fn track_examined(
+        &mut self,
+        open: BorrowedFd,
+        status: &Statx,
+        name: Option<&Location>,
+    ) -> Result<Arc<Tracked>> {
+        let attributes = Attributes::of(status, &self.translation).with_acls(open)?;
+        let inode = Inode::of_statx(status);
+        let file = self.known(inode, name).unwrap_or_else(|| {
+            self.serial += 1;
+            let key = Key { epoch: self.log.mark.epoch, serial: self.serial };
+            // If one without a name was open at a cut, then that image has it under another key.
+            let mut state = State::default();
+            state.is_written = status.stx_nlink == 0;
+            if name.is_none() {
+                let shown = Location::shown(open).to_string_lossy().into_owned();
+                state.links = if shown.ends_with(" (deleted)") { 0 } else { status.stx_nlink };
+                // The kernel calls a file from `O_TMPFILE` by a number.
+                let number = shown.rsplit_once("/#").and_then(|it| it.1.strip_suffix(" (deleted)"));
+                state.can_be_linked = number.is_some_and(|it| it.parse::<u64>().is_ok());
+            }
+            self.insert(key, inode, state)
+        });
+        let links = status.stx_nlink.saturating_sub(self.kept.has_link(file.key).into());
+        let mut state = file.state.lock();
+        state.status = (status.stx_size, attributes);
+        state.can_be_linked &= links == 0;
+        // A file server may count a deleted file's hidden name, so we trust our own count too.
+        state.links = match name {
+            Some(_) => links,
+            None => state.links.min(links.saturating_sub(has_silly_name(open).into())),
+        };
+        drop(state);
+        name.inspect(|name| file.add_name(name));
+        Ok(file)
+    }
+
+    pub fn insert(&mut self, key: Key, inode: Inode, mut state: State) -> Arc<Tracked> {
+        state.generation = self.log.mark;
+        let file = Arc::new(Tracked { key, inode, state: state.into() });
+        self.files.insert(inode, Arc::downgrade(&file));
+        file
+    }
+
+    /// What the name leads to now.
+    pub fn look(&mut self, location: &Location) -> Result<(Entry, Option<Found>)> {
+        let Some(found) = location.find()? else { return Ok((Entry::Absent, None)) };
+        let status = examine(&found)?;
+        let attributes = Attributes::of(&status, &self.translation);
+        let entry = match attributes.file_type() {
+            FileType::RegularFile => {
+                let file = self.track_examined(found.as_fd(), &status, Some(location))?;
+                self.named.insert(file.key, file.clone());
+                return Ok((Entry::File(file.key), Some((file, found))));
+            }
+            FileType::Directory => Entry::Directory(attributes.with_acls(found)?),
+            FileType::Symlink => {
+                let target = readlinkat(found, "", Vec::new())?.into_bytes();
+                let target: std::ffi::OsString = std::os::unix::ffi::OsStringExt::from_vec(target);
+                Entry::Symlink(target.into(), attributes)
+            }
+            _ => Entry::Special(makedev(status.stx_rdev_major, status.stx_rdev_minor), attributes),
+        };
+        Ok((entry, None))
+    }
+
+    /// The name, or what it leads to, is about to change.
+    pub fn touch(&mut self, location: &Location) -> Result<Option<Found>> {
+        let (entry, found) = self.look(location)?;
+        found.as_ref().inspect(|(file, _)| self.touch_file(file));
+        // What others have done to it so far must not pass for the job's doing.
+        if !found.as_ref().is_some_and(|(file, _)| file.state.lock().is_written) {
+            let doings = Doings { touched: &self.touched, child_ran: self.child_ran };
+            self.inputs.look_again(location, doings);
+        }
+        if self.touched.insert(location.clone()) {
+            self.has_names_since_child = true;
+            if !matches!(entry, Entry::Absent | Entry::File(_))
+                && !self.names.contains_key(location)
+            {
+                self.log.want_spare(None);
+            }
+            self.log.add(Record::Name(location.clone(), entry));
+        }
+        Ok(found)
+    }
+
+    /// It must have just been looked at.
+    pub fn touch_file(&mut self, file: &Tracked) {
+        let mut state = file.state.lock();
+        if !std::mem::replace(&mut state.is_logged, true) {
+            self.log.add(Record::File(file.key, state.describe()));
+        }
+    }
+
+    pub fn will_do(&mut self, file: &Tracked, deed: Deed) {
+        let mut state = file.state.lock();
+        if state.deeds.contains(&deed) {
+            return;
+        }
+        if matches!(deed, Deed::Appended | Deed::Wrote) {
+            state.deeds.retain(|it| !matches!(it, Deed::Appended | Deed::Wrote));
+        }
+        if deed == Deed::Appended && state.is_written {
+            // Even one that the job has just made must be found, in case others append to it too.
+            self.log.add(Record::File(file.key, state.describe()));
+        }
+        state.deeds.push(deed);
+        self.log.add(Record::Did(file.key, deed));
+    }
+
+    pub fn keep_copy(&mut self, file: &Tracked, open: BorrowedFd) -> Result<()> {
+        let copies = self.kept.copy(file, open, self.log.mark)?;
+        copies.into_iter().for_each(|copy| self.log.want_spare(Some(copy)));
+        self.will_do(file, Deed::Copied);
+        Ok(())
+    }
+
+    /// The job has just made the file at this name, so no earlier cut needs anything of it.
+    pub fn was_born(&mut self, location: &Location) -> Result<()> {
+        location.status()?.map(|status| self.files.remove(&Inode::of(&status)));
+        if let (_, Some((file, _))) = self.look(location)? {
+            let mut state = file.state.lock();
+            (state.is_written, state.is_logged, state.deeds) = (true, true, vec![Deed::Wrote]);
+        }
+        Ok(())
+    }
+
+    /// The file, which was opened by that name, is about to be written.
+    pub fn will_write(&mut self, open: BorrowedFd, name: Option<Location>) -> Result<Held> {
+        let name = name.map(|name| self.by_usual_path(name)).transpose()?;
+        let file = Held::new(self.track(open, name.as_ref())?);
+        if name.is_none() && file.find().is_none() && file.state.lock().links > 0 {
+            // It has names that we do not know, so a restore has no other way to it.
+            self.kept.link(&file, open, self.log.mark)?;
+        }
+        let appends = fcntl_getfl(open)?.contains(OFlags::APPEND);
+        let mut state = file.state.lock();
+        let (is_first, len) = (!state.is_written, state.status.0);
+        if is_first && !appends && len > 0 && tell(open) == Ok(len) {
+            // So programs append under a lock.
+            state.shared_tail.get_or_insert(Tail::at(len));
+        }
+        drop(state);
+        if let Some(name) = name.filter(|name| is_first || !self.names.contains_key(name)) {
+            self.touch(&name)?;
+        }
+        self.touch_file(&file);
+        if is_first {
+            self.keep_copy(&file, open)?;
+        }
+        let mut state = file.state.lock();
+        let start = (is_first || state.status.0 == 0).then(|| Tail::at(state.status.0));
+        let has_been_emptied = !is_first && state.tail.is_none() && start.is_some();
+        state.tail = state.tail.or(start).filter(|_| appends);
+        let deed = if state.tail.is_some() { Deed::Appended } else { Deed::Wrote };
+        drop(state);
+        if has_been_emptied {
+            self.will_do(&file, Deed::Wrote);
+        }
+        self.will_do(&file, deed);
+        self.log.flush()?;
+        let mut state = file.state.lock();
+        (state.is_written, state.is_writable) = (true, true);
+        drop(state);
+        Ok(file)
+    }
+
+    pub fn irreversible(&mut self, what: String) {
+        if !std::mem::replace(&mut self.is_irreversible, true) {
+            self.log.add(Record::Irreversible(what));
+        }
+    }
+}
+
+fn has_silly_name(file: BorrowedFd) -> bool {
+    Location::shown(file).file_name().is_some_and(is_silly_name)
+}

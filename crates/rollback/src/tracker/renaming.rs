@@ -1,0 +1,313 @@
+//! What must be recorded before a file loses a name, and noted afterwards.
+//!
+//! A file that only moves is not kept: a restore finds it where it went.
+
+use std::fs;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rustix::fs::{Access, AtFlags, CWD, FileType, Statx, accessat, fstatfs};
+use tessellate_hostfs::{Inode, Kind, Location, disk, examine, examine_at, is_silly_name, time};
+
+use super::Tracker;
+use super::ledger::{Found, Ledger};
+use crate::file::{State, Tracked};
+use crate::log::kept::Form;
+use crate::log::{Deed, Record};
+use crate::saved::Entry;
+
+/// What a call will have done to names, if it succeeds.
+#[derive(Default)]
+pub struct Renaming {
+    gained: Vec<(Arc<Tracked>, Location)>,
+    /// The file that it unlinks.
+    loser: Option<Arc<Tracked>>,
+    /// The file that it moves or alters, and where that will be.
+    subject: Option<(Arc<Tracked>, Location)>,
+    /// The name that it makes, if that has just been logged as absent.
+    new_name: Option<Location>,
+}
+
+impl Tracker {
+    /// Only a checkpoint ends the time in which a failure would halt the job.
+    pub fn hasten_checkpoint(&self) {
+        self.observer.wants_checkpoint();
+    }
+}
+
+impl Ledger {
+    /// Records go by path, so a name must not be known by two.
+    pub fn by_usual_path(&mut self, name: Location) -> Result<Location> {
+        let Some(parent) = name.parent().map(Location::from) else { return Ok(name) };
+        let Some(inode) = parent.status()?.as_ref().map(Inode::of) else { return Ok(name) };
+        match self.directories.get(&inode) {
+            Some(usual) if *usual == parent => {}
+            Some(usual) if usual.leads_to(inode) => return Ok(name.moved(&parent, usual)),
+            // A mount that is read-only would be no way back.
+            _ if accessat(CWD, &*parent, Access::WRITE_OK, AtFlags::EACCESS).is_err() => {}
+            _ => drop(self.directories.insert(inode, parent)),
+        }
+        Ok(name)
+    }
+
+    /// Something is about to get this name.
+    pub fn will_make(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
+        let is_first = !self.touched.contains(name);
+        // A network file system remembers that a name was absent, until it looks at the directory.
+        name.parent().filter(|_| is_first).inspect(|it| tessellate_sys::revalidate(it));
+        if name.find()?.is_none() && self.touch(name)?.is_none() && is_first {
+            renaming.new_name = Some(name.clone());
+        }
+        Ok(())
+    }
+
+    /// What has this name is the job's own.
+    pub fn has_made(&mut self, name: &Location) -> Result<()> {
+        self.was_born(name)?;
+        let Some(status) = name.examine()? else { return Ok(()) };
+        let inode = Inode::of_statx(&status);
+        match FileType::from_raw_mode(status.stx_mode.into()) {
+            FileType::Directory | FileType::Symlink => {}
+            FileType::RegularFile => {
+                self.known(inode, Some(name)).inspect(|it| it.state.lock().is_own = true);
+            }
+            _ => drop(self.kept.own_nodes.insert(inode, time(status.stx_btime))),
+        }
+        Ok(())
+    }
+
+    pub fn will_alter(
+        &mut self,
+        name: &Location,
+        is_link: bool,
+        renaming: &mut Renaming,
+    ) -> Result<()> {
+        renaming.subject = self.touch(name)?.map(|(file, _)| (file, name.clone()));
+        if !is_link && renaming.subject.as_ref().is_some_and(|it| !it.0.state.lock().is_written) {
+            self.log.want_spare(None);
+        }
+        Ok(())
+    }
+
+    pub fn has_emptied(&mut self, file: &Tracked) -> Result<()> {
+        if !std::mem::replace(&mut file.state.lock().is_own, true) {
+            self.will_do(file, Deed::Emptied);
+            self.log.flush()?;
+        }
+        Ok(())
+    }
+
+    pub fn will_unlink(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
+        let Some((file, found)) = self.will_lose(name)? else { return self.keep_node(name) };
+        let state = file.state.lock();
+        let is_known = |it: &&Location| self.touched.contains(it) || self.names.contains_key(it);
+        let known = state.names.iter().filter(is_known).filter(|it| it.leads_to(file.inode));
+        let has_unknown_names = state.links > 1 && state.links as usize > known.count();
+        let is_written = state.is_written;
+        drop(state);
+        // A restore must reach what those lead to.
+        let needs_link = has_unknown_names || !is_written && !self.kept.has_copy(file.key);
+        let is_linked = needs_link && self.kept.link(&file, found.as_fd(), self.log.mark)?;
+        if !is_written && (!is_linked || self.kept.has_copy(file.key)) {
+            self.keep_copy(&file, found.as_fd())?;
+        } else if !is_written {
+            self.log.want_spare(Some(self.kept.path(file.key, Form::Link)));
+        }
+        if disk::may_be_remote(&found) {
+            self.busy.await_close(file.inode);
+            file.state.lock().let_go(found);
+        } else {
+            file.state.lock().do_without_names(found);
+        }
+        renaming.loser = Some(file);
+        Ok(())
+    }
+
+    /// Another like it would not do if it has other names, or if a process serves it.
+    fn keep_node(&mut self, name: &Location) -> Result<()> {
+        let Some(found) = name.find()? else { return Ok(()) };
+        let status = examine(&found)?;
+        let (inode, file_type) =
+            (Inode::of_statx(&status), FileType::from_raw_mode(status.stx_mode.into()));
+        if !file_type.is_dir() && (status.stx_nlink > 1 || !file_type.is_symlink()) {
+            self.kept.link_node(inode, found.as_fd(), self.log.mark)?;
+            if !self.kept.has_node(inode) && self.is_irreplaceable(&status) {
+                self.irreversible(format!(
+                    "removed the special file or link {} from a file system on which it cannot be kept",
+                    name.display()
+                ));
+            }
+        }
+        if status.stx_nlink == 1 {
+            self.kept.own_nodes.remove(&inode);
+        }
+        Ok(())
+    }
+
+    /// Nobody serves a symbolic link, so that can be made anew if all of its names are known.
+    fn is_irreplaceable(&self, status: &Statx) -> bool {
+        let inode = Inode::of_statx(status);
+        if !FileType::from_raw_mode(status.stx_mode.into()).is_symlink() {
+            return self.kept.own_nodes.get(&inode) != Some(&time(status.stx_btime));
+        }
+        let older = self.names.iter().filter(|(name, entry)| {
+            matches!(entry, Entry::Symlink(..)) && !self.touched.contains(name)
+        });
+        let known = self.touched.iter().chain(older.map(|it| it.0)).filter(|it| it.leads_to(inode));
+        let links = status.stx_nlink as usize - usize::from(self.kept.has_node(inode));
+        self.is_irreversible || known.take(links).count() < links
+    }
+
+    pub fn will_rename(
+        &mut self,
+        [from, to]: [&Location; 2],
+        is_exchange: bool,
+        renaming: &mut Renaming,
+    ) -> Result<()> {
+        self.will_make(to, renaming)?;
+        renaming.subject = self.will_move(from, to, renaming)?.map(|it| (it, to.clone()));
+        let mark = self.log.mark;
+        let moved = renaming.gained.iter().filter(|(file, _)| !file.state.lock().is_written);
+        self.renamed.extend(moved.map(|(file, _)| (file.key, mark)));
+        match is_exchange {
+            true => self.will_move(to, from, renaming).map(drop),
+            false => self.will_unlink(to, renaming),
+        }
+    }
+
+    /// The name is about to stop leading to what it does.
+    fn will_lose(&mut self, name: &Location) -> Result<Option<Found>> {
+        let Some((file, found)) = self.touch(name)? else { return Ok(None) };
+        if file.state.lock().given.is_some() {
+            let name = name.display();
+            self.irreversible(format!("moved or removed {name}, which it was given open"));
+        }
+        if !file.state.lock().is_written {
+            // Its lower layer's links part when one changes, and no restore can make such links.
+            if file.state.lock().links > 1 && fstatfs(&found)?.f_type == libc::OVERLAYFS_SUPER_MAGIC
+            {
+                let name = name.display();
+                self.irreversible(format!("moved or removed {name}, a hard link on overlayfs"));
+            }
+            self.log.want_spare(None);
+            self.will_do(&file, Deed::Moved);
+        }
+        Ok(Some((file, found)))
+    }
+
+    /// Records hold whole paths, so moving a directory moves every name under it.
+    fn will_move(
+        &mut self,
+        from: &Location,
+        to: &Location,
+        renaming: &mut Renaming,
+    ) -> Result<Option<Arc<Tracked>>> {
+        let is_directory = from.status()?.is_some_and(|it| Kind::of(&it) == Kind::Directory);
+        if is_directory && !self.is_closed_book(from) {
+            for entry in fs::read_dir(&**from)? {
+                let name = entry?.file_name();
+                // A deleted file's name goes when its last user does, and must not return.
+                if !is_silly_name(&name) {
+                    self.will_move(&from.join(&name).into(), &to.join(&name).into(), renaming)?;
+                }
+            }
+        }
+        self.touch(to)?;
+        let moved = self.will_lose(from)?.map(|(file, _)| file);
+        renaming.gained.extend(moved.clone().map(|file| (file, to.clone())));
+        Ok(moved)
+    }
+
+    /// Whether we can neither look into the directory, nor need to. It is moved back as it is.
+    fn is_closed_book(&self, directory: &Location) -> bool {
+        let rights = Access::READ_OK | Access::EXEC_OK;
+        self.names.range(directory.below()).next().is_none()
+            && self.touched.range(directory.below()).next().is_none()
+            && accessat(CWD, &**directory, rights, AtFlags::EACCESS).is_err()
+    }
+
+    pub fn has_renamed(&mut self, renaming: Renaming) -> Result<()> {
+        let Renaming { gained, loser, subject, .. } = renaming;
+        for (file, name) in gained.into_iter().filter(|(file, name)| name.leads_to(file.inode)) {
+            // Only to forget the name that it had.
+            file.find();
+            file.add_name(&name);
+        }
+        if let Some(file) = loser {
+            let mut state = file.state.lock();
+            state.links = state.links.saturating_sub(1);
+            drop(state);
+            if file.find().is_none() {
+                self.named.remove(&file.key);
+            }
+        }
+        subject.map_or(Ok(()), |(file, name)| self.follow_copy_up(&file, &name))
+    }
+
+    /// On overlayfs, the first change to a file may give it another inode.
+    pub fn follow_copy_up(&mut self, file: &Tracked, name: &Location) -> Result<()> {
+        let Some(status) = name.examine()? else { return Ok(()) };
+        let (inode, mut old) = (Inode::of_statx(&status), file.state.lock());
+        let is_file = FileType::from_raw_mode(status.stx_mode.into()).is_file();
+        let born = time(status.stx_btime);
+        if old.is_written || !is_file || (file.inode, old.status.1.real.born) == (inode, born) {
+            return Ok(());
+        }
+        let mut state = State::default();
+        (state.names, state.deeds) = (vec![name.clone()], old.deeds.clone());
+        old.is_logged = false;
+        drop(old);
+        let _same_key = (inode != file.inode).then(|| self.insert(file.key, inode, state));
+        self.touch(name)?;
+        self.log.flush()
+    }
+
+    /// The name may be somebody else's after all, and then a rollback must not remove it.
+    pub fn has_failed(&mut self, renaming: Renaming) -> Result<()> {
+        if let Some(name) = renaming.new_name {
+            self.touched.remove(&name);
+            self.log.add(Record::NotMade(name));
+        }
+        self.log.flush()
+    }
+
+    /// A child would count our links, and may delete a file that the job has only moved.
+    pub fn prepare_for_child(&mut self, may_run_again: bool) -> Result<Vec<Arc<Tracked>>> {
+        if self.kept.has_nodes() {
+            for link in self.kept.node_links()? {
+                let status = examine_at(CWD, &link, AtFlags::SYMLINK_NOFOLLOW)?;
+                if status.stx_nlink > 1 && self.is_irreplaceable(&status) {
+                    self.irreversible(
+                        "removed one name of a special file or link, and then ran a command".into(),
+                    );
+                }
+            }
+            self.log.flush()?;
+            self.kept.unlink_nodes(|_, links| links > 1)?;
+        }
+        let mut needless = Vec::new();
+        for file in self.kept.linked() {
+            let name = file.find().and_then(Location::of);
+            if let Some(name) = name {
+                self.touch(&name)?;
+                needless.push(file);
+            }
+        }
+        let renamed = self.renamed.keys().filter_map(|key| self.named.get(key).cloned());
+        let renamed = Vec::from_iter(renamed);
+        // The user may yet say that it can run again, but must not pay for that with a full disk.
+        let is_in_case = !may_run_again && !renamed.is_empty();
+        let mut allowance = if is_in_case { self.kept.free_room() / 2 } else { u64::MAX };
+        for file in renamed {
+            let Some(rest) = allowance.checked_sub(file.state.lock().status.0) else { continue };
+            allowance = rest;
+            let is_safe = self.kept.has_copy(file.key) || file.state.lock().is_written;
+            if let Some(found) = (!is_safe).then(|| file.find()).flatten() {
+                // Without room for it, the job is no worse off than if it had not moved the file.
+                let _ = self.keep_copy(&file, found.as_fd());
+            }
+        }
+        Ok(needless)
+    }
+}
