@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, ensure};
-use tessellate_origin::{Host, Origin, Undelivered};
+use tessellate_origin::{Host, Origin};
 use tessellate_report::{EventKind, counted};
+use tessellate_streams::Undelivered;
 
 use crate::board::{Board, Joiner, Order, Wish};
 use crate::clock::JobClock;

@@ -16,12 +16,12 @@ use tessellate_protocol::loan::Scope;
 use tessellate_rollback::{
     FilesCut, Observer, Plan, Sink, Source, Tracker, begin_log, discard_undone,
 };
+use tessellate_streams::{FeedCut, HeldOutput, SavedInput, SavedStreams, Streams};
 use tessellate_sys::Disk;
 use tessellate_types::{Epoch, JobTime};
 
-use crate::files::{BorrowedRoom, FeedCut, Files, SavedDescriptors};
+use crate::files::{BorrowedRoom, Files, SavedDescriptors};
 use crate::image::{OriginImage, ProcessImage};
-use crate::streams::{HeldOutput, SavedInput, Streams};
 use crate::{Events, Host, Origin};
 
 /// Why no checkpoint can be taken just now, in words for the user.
@@ -151,7 +151,10 @@ impl Origin {
         let resets = host.sockets.check(sockets, host.settings.reset_connections)?;
         image.map_or(&Default::default(), |it| &it.process.table.semaphores).reserve_keys()?;
         // A checkpoint that cannot be gone back to is refused before any file changes.
-        let attach = |source| host.attach_streams(&fence, &observer, image, source);
+        let is_open = &|number| descriptors.is_some_and(|it| it.uses_stream(number));
+        let streams =
+            image.map(|it| SavedStreams { outputs: &it.outputs, inputs: &it.inputs, is_open });
+        let attach = |source| host.streams.attach(host, &fence, &observer, streams, source);
         let pipes = image.map(|_| attach(source.as_deref_mut())).transpose()?;
         let mut feeds = BTreeMap::new();
         if let Some((image, source)) = image.zip(source.as_deref_mut()) {
@@ -164,7 +167,7 @@ impl Origin {
         let origin = match image.zip(pipes) {
             None => {
                 host.given.conform(host.is_only_launcher()?, &|text| events.warn(text))?;
-                let pipes = host.attach_streams(&fence, &observer, None, None)?;
+                let pipes = host.streams.attach(host, &fence, &observer, None, None)?;
                 let table = host.first_process(program);
                 let files = Files::first(table.job, host, &pipes, &tracker)?;
                 files.note_given_inputs();
@@ -223,7 +226,7 @@ impl Origin {
         }
         job.files.children_have_ended();
         job.files.disks.names.lock().prune();
-        let (outputs, inputs) = host.cut_streams()?;
+        let (outputs, inputs) = host.streams.cut()?;
         let feeds = job.files.feeds.cut()?;
         let (descriptors, open) = job.files.capture()?;
         let program = job.program().into();
@@ -276,7 +279,7 @@ impl Origin {
         if let Err(error) = tracker.committed(&image.files, image.blocks()) {
             self.0.events.warn(&format!("cannot discard old undo records: {error:#}"));
         }
-        host.commit_streams(image);
+        host.streams.commit(&image.outputs, &image.inputs);
         self.0.files.feeds.committed(&image.feeds);
         self.0.files.room.note_commit();
     }

@@ -7,10 +7,10 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::disk;
 use tessellate_rollback::{Outputs, Sink, Source};
+use tessellate_streams::{HeldOutput, SavedOutput, take_output_over};
 use tessellate_types::{Epoch, Segment};
 
 use crate::epoch::Rollback;
-use crate::streams::{HeldOutput, SavedOutput};
 use crate::{Host, Origin};
 
 const SYNCING: &str = "syncing the job's output";
@@ -94,7 +94,7 @@ impl Origin {
         };
         self.shut();
         tracker.check()?;
-        Ok(Tail { outputs: host.cut_streams()?.0, host: Some(host.clone()) })
+        Ok(Tail { outputs: host.streams.cut()?.0, host: Some(host.clone()) })
     }
 }
 
@@ -130,7 +130,7 @@ impl SavedTail {
         let fence = Arc::new(host.raise_fence(epoch)?);
         let mut tail = Tail { outputs: BTreeMap::new(), host: Some(host.clone()) };
         for (&number, saved) in &self.0 {
-            let output = host.take_output_over(number, &fence, saved, Some(source))?;
+            let output = take_output_over(host, number, &fence, saved, Some(source))?;
             tail.outputs.insert(number, (output, saved.end));
         }
         tail.release()

@@ -9,12 +9,12 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tessellate_rollback::{Launch, Originals, Settings};
+use tessellate_streams::{Streams, Undelivered};
 use tessellate_types::Tid;
 
 use crate::AdoptedProcess;
 use crate::files::{KeptSockets, Start};
 use crate::process::{self, Table};
-use crate::streams::{Streams, Undelivered};
 
 /// A launcher has one for all its epochs. A handle; clones share it.
 #[derive(Clone)]

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::Location;
 use tessellate_rollback::{Names, SavedFiles};
+use tessellate_streams::{SavedFeed, SavedInput, SavedOutput};
 use tessellate_types::{Block, Segment, Usage};
 
-use crate::files::{SavedDescriptors, SavedFeed};
+use crate::files::SavedDescriptors;
 use crate::process::Table;
-use crate::streams::{SavedInput, SavedOutput};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct OriginImage {

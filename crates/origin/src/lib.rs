@@ -4,10 +4,9 @@
 //! where a call came from.
 //!
 //! - `process` has the threads, signals, timers and children, and `files` the descriptors and sockets.
-//! - `undo` returns files to a checkpoint. `streams` holds back or replays what cannot be returned.
 //! - An `epoch` starts from the `program`, from a checkpoint's `image`, or from an `adopted` process.
-//! - `disk` has the syncs. The `output` is what an `exit` leaves.
-//! - The `host` is what outlasts epochs, with the descriptors that the launcher was `given`.
+//!   It has [`tessellate_rollback`] return the files, and [`tessellate_streams`] the pipes.
+//! - The `host` is what outlasts epochs, and `exit` makes the output count.
 
 mod adopted;
 mod cancel;
@@ -19,7 +18,6 @@ mod image;
 mod pool;
 mod process;
 mod program;
-mod streams;
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -36,7 +34,6 @@ pub use image::OriginImage;
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use process::{Repeat, Stance, ignored_signals};
 pub use program::{CannotRun, resolve_program};
-pub use streams::Undelivered;
 use tessellate_hostfs::start_thread;
 use tessellate_linux::calls::{Call, Caller, FileCall, ProcessCall, Reply};
 use tessellate_linux::{Cluster, Interrupted};

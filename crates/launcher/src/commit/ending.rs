@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
-use tessellate_origin::{Host, Origin, Tail, Undelivered};
+use tessellate_origin::{Host, Origin, Tail};
 use tessellate_rollback::{OUTPUT_LIST, Outputs};
 use tessellate_store::{Error, Inventory, Reader, Routine};
+use tessellate_streams::Undelivered;
 use tessellate_sys::ours;
 use tessellate_types::{Checkpoint, JobId};
 

@@ -45,7 +45,6 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::Context;
 pub(crate) use description::Description;
-pub(crate) use feeds::{FeedCut, LoadedFeed, SavedFeed};
 pub(crate) use loans::Embargo;
 use parking_lot::{Mutex, RwLock};
 pub use room::BorrowedRoom;

@@ -5,7 +5,6 @@
 //! between the two. Then checkpoints hold what the guest has yet to read. To both ends it is as if
 //! the pipe were very large.
 
-mod feed;
 mod holders;
 
 use std::collections::BTreeMap;
@@ -15,15 +14,14 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
-pub use feed::{FeedCut, LoadedFeed, SavedFeed};
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl, fstatvfs};
 use rustix::pipe::{PipeFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with};
 use tessellate_hostfs::{Attributes, Inode, examine, reopen};
 use tessellate_rollback::OpenFile;
+use tessellate_streams::{Feed, FeedCut, LoadedFeed, SavedFeed, size_to_hold};
 use tessellate_sys::child::Mark;
 
-use self::feed::Feed;
 use super::description::Former;
 use super::{Description, Files};
 use crate::epoch::Rollback;
@@ -126,7 +124,7 @@ impl Files {
         let Rollback { tracker, .. } = self.rollback.as_ref().expect("checkpoints are on");
         let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
         // One read must get all that the old pipe could hold. If it cannot, checkpoints have to wait.
-        if fcntl_setpipe_size(&reader, feed::size_to_hold(fcntl_getpipe_size(old)?)).is_err() {
+        if fcntl_setpipe_size(&reader, size_to_hold(fcntl_getpipe_size(old)?)).is_err() {
             return Ok(());
         }
         let spool = tracker.fence.scratch_file()?;

@@ -12,6 +12,7 @@ use rustix::time::TimerfdFlags;
 use tessellate_hostfs::{Location, reopen, reopen_as_owner};
 use tessellate_linux::calls::Fd;
 use tessellate_rollback::{Key, Restored, Role, Tracker};
+use tessellate_streams::{LoadedFeed, Pipes};
 use tessellate_sys::descriptor::lock_range;
 use tessellate_types::Tid;
 
@@ -21,8 +22,7 @@ use crate::epoch::Rollback;
 use crate::files::description::Made;
 use crate::files::made_up::MadeUpFile;
 use crate::files::mapped::Mapped;
-use crate::files::{Description, Files, LoadedFeed, Table};
-use crate::streams::Pipes;
+use crate::files::{Description, Files, Table};
 
 impl Files {
     /// For a job at its start.

@@ -13,8 +13,8 @@ use anyhow::{Result, ensure};
 use tessellate_hostfs::{boot_id, examine};
 use tessellate_rollback::{Fence, can_grow};
 
-use super::held::BLOCK;
-use super::spool::Spool;
+use crate::held::BLOCK;
+use crate::spool::Spool;
 
 pub const PREFIX: &str = "piped-";
 

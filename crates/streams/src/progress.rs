@@ -15,10 +15,10 @@ use tessellate_formats::Kind;
 use tessellate_hostfs::boot_id;
 use tessellate_rollback::{Fence, Settings, frame, unframe};
 
-use super::log::LogPlace;
-use super::spool::Spool;
-use super::transcript::Transcript;
-use super::{SavedOutput, stream_name};
+use crate::log::LogPlace;
+use crate::spool::Spool;
+use crate::transcript::Transcript;
+use crate::{SavedOutput, stream_name};
 
 pub const PREFIX: &str = "released-";
 

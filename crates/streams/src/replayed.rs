@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 use tessellate_hostfs::start_thread;
 use tessellate_rollback::Fence;
 
-use super::spool::Spool;
-use super::tap::{PIECE, SHORTEST_PAUSE, Tap};
-use super::{Alarm, PAUSE, becomes_ready, stream_name};
+use crate::spool::Spool;
+use crate::tap::{PIECE, SHORTEST_PAUSE, Tap};
+use crate::{Alarm, PAUSE, becomes_ready, stream_name};
 
 pub const WAS_TAKEN: &str = "taken-";
 /// So many brief waits give a writer 10 s to close an empty pipe, as `srun` does.

@@ -12,7 +12,7 @@ use tessellate_formats::Kind;
 use tessellate_hostfs::{disk, reopen};
 use tessellate_rollback::{Fence, frame, unframe};
 
-use super::log::read;
+use crate::log::read;
 
 pub const PREFIX: &str = "logged-";
 /// The mark comes first. Each byte of the stream is this far beyond its position.

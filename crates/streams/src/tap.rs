@@ -14,7 +14,7 @@ use rustix::net::sockopt::socket_type;
 use rustix::net::{RecvFlags, SocketType, recv};
 use rustix::pipe::{PipeFlags, SpliceFlags, pipe_with, splice, tee};
 
-use super::events_now;
+use crate::events_now;
 
 /// What a pipe holds.
 pub const PIECE: u64 = 64 << 10;

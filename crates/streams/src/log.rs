@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_hostfs::Location;
 use tessellate_types::PAGE_SIZE;
 
-use super::spool::Spool;
+use crate::spool::Spool;
 
 /// A file is given so much in each write.
 const PIECE: u64 = PIPE_BUF as u64;

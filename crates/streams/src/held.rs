@@ -18,11 +18,11 @@ use tessellate_hostfs::{disk, reopen, start_thread};
 use tessellate_rollback::{Fence, Sink, Source, lacks};
 use tessellate_types::Block;
 
-use super::archive::Archive;
-use super::progress::Progress;
-use super::release::Release;
-use super::spool::Spool;
-use super::{Alarm, PAUSE, becomes_ready, events_now, stream_name};
+use crate::archive::Archive;
+use crate::progress::Progress;
+use crate::release::Release;
+use crate::spool::Spool;
+use crate::{Alarm, PAUSE, becomes_ready, events_now, stream_name};
 
 pub(super) const BLOCK: u64 = 1 << 20;
 const OPENING_LEN: usize = 64;

@@ -19,8 +19,8 @@ use tessellate_hostfs::terminal::{make_way, tell};
 use tessellate_hostfs::{disk, inode_of, reopen, start_thread};
 use tessellate_rollback::Fence;
 
-use super::held::{BLOCK, HeldOutput, State};
-use super::{PAUSE, becomes_ready, events_now, stream_name};
+use crate::held::{BLOCK, HeldOutput, State};
+use crate::{PAUSE, becomes_ready, events_now, stream_name};
 
 /// How long a launcher that has been told to end waits for a reader that takes nothing.
 const PATIENCE: Duration = Duration::from_secs(5);

@@ -23,7 +23,7 @@ use tessellate_hostfs::{Inode, start_thread};
 use tessellate_rollback::{Fence, Sink, Source, Tracker};
 use tessellate_types::{Block, PAGE_SIZE};
 
-use crate::streams::Spool;
+use crate::Spool;
 
 const BLOCK: u64 = 1 << 20;
 const LEN_BYTES: u64 = size_of::<u32>() as u64;
@@ -110,7 +110,7 @@ impl LoadedFeed {
         self.saved.pipe
     }
 
-    pub(super) fn start(self, pipe: Inode, writer: OwnedFd, tracker: &Arc<Tracker>) -> Arc<Feed> {
+    pub fn start(self, pipe: Inode, writer: OwnedFd, tracker: &Arc<Tracker>) -> Arc<Feed> {
         let LoadedFeed { source, most_bytes, spool, saved } = self;
         let SavedFeed { piece, taken, .. } = saved;
         let state =

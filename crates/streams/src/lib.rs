@@ -2,8 +2,14 @@
 //!
 //! The guest gets a pipe of ours in place of each. Whatever it does with that (reopens it as
 //! `/dev/stdout`, polls it, hands it to a child), the bytes pass through here.
+//!
+//! - Output is `held` in a `spool` until a commit, and its `release` is noted as `progress`.
+//! - After a `takeover`, a new reader is served from the `archive`, and an emptied `log` from the `transcript`.
+//! - Input is looked at through a `tap`, and `replayed` after a rollback.
+//! - A `feed` spools what a child writes to the guest, so that the child can finish before a checkpoint.
 
 mod archive;
+mod feed;
 mod held;
 mod log;
 mod progress;
@@ -21,6 +27,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Error, Result, ensure};
+pub use feed::{Feed, FeedCut, LoadedFeed, SavedFeed, size_to_hold};
 pub use held::{HeldOutput, SavedOutput};
 use parking_lot::Mutex;
 pub use release::Undelivered;
@@ -28,12 +35,11 @@ pub use replayed::{ReplayedInput, SavedInput};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::fstat;
 pub use spool::Spool;
+pub use takeover::take_output_over;
 use tessellate_hostfs::Inode;
-use tessellate_rollback::{Fence, Observer, Role, Source};
+use tessellate_rollback::{Fence, Launch, Observer, Role, Source};
 
-use self::spool::Full;
-use crate::Host;
-use crate::image::OriginImage;
+use crate::spool::Full;
 
 /// No wait is longer, so that a thread notices if it is no longer needed.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -41,6 +47,15 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// Our end of the guest's pipe for each stream, by the launcher's number for the stream.
 pub type Pipes = BTreeMap<i32, OwnedFd>;
 type Cuts = (BTreeMap<i32, (Arc<HeldOutput>, u64)>, BTreeMap<i32, SavedInput>);
+
+/// What a checkpoint holds of them.
+#[derive(Clone, Copy)]
+pub struct SavedStreams<'a> {
+    pub outputs: &'a BTreeMap<i32, SavedOutput>,
+    pub inputs: &'a BTreeMap<i32, SavedInput>,
+    /// Whether the guest still had a descriptor for that one.
+    pub is_open: &'a dyn Fn(i32) -> bool,
+}
 
 #[derive(Default)]
 pub struct Streams {
@@ -145,80 +160,74 @@ impl Streams {
         }
         Ok(())
     }
-}
 
-impl Host {
     /// Returns each stream to where the image has it, and makes the guest's pipes.
-    pub(crate) fn attach_streams(
+    pub fn attach(
         &self,
+        launch: &Launch,
         fence: &Arc<Fence>,
         observer: &Arc<dyn Observer>,
-        image: Option<&OriginImage>,
+        image: Option<SavedStreams>,
         mut source: Option<&mut (dyn Source + '_)>,
     ) -> Result<Pipes> {
         let (outputs, inputs) = match image {
             Some(image) => (image.outputs.clone(), image.inputs.clone()),
-            None => (self.streams_at_start(Role::Held), self.streams_at_start(Role::Replayed)),
+            None => (at_start(launch, Role::Held), at_start(launch, Role::Replayed)),
         };
         let (mut pipes, alarm) = (Pipes::new(), Alarm(Some(Arc::downgrade(observer))));
         for (number, saved) in inputs {
-            let mut known = self.streams.inputs.lock();
+            let mut known = self.inputs.lock();
             let input = match known.entry(number) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
                     // A standby has not started again whatever wrote to the pipe.
-                    let real = self.given.input(number).filter(|_| !self.settings.is_standby);
+                    let real = launch.given.input(number).filter(|_| !launch.settings.is_standby);
                     ensure!(
-                        !self.settings.is_rerun || saved.is_true_of(real.as_deref()),
+                        !launch.settings.is_rerun || saved.is_true_of(real.as_deref()),
                         "{} was a pipe, and may not be the same now: if it is, go on with \
                          `tessellate resume`",
                         stream_name(number)
                     );
-                    let is_open = image.is_none_or(|it| it.process.descriptors.uses_stream(number));
+                    let is_open = image.is_none_or(|it| (it.is_open)(number));
                     entry.insert(ReplayedInput::new(number, real, fence, saved, is_open)?)
                 }
             };
             pipes.insert(number, input.attach(alarm.clone(), saved.position)?);
         }
         for (number, saved) in outputs {
-            let mut known = self.streams.outputs.lock();
+            let mut known = self.outputs.lock();
             let output = match known.entry(number) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
                     let output =
-                        self.take_output_over(number, fence, &saved, source.as_deref_mut())?;
+                        take_output_over(launch, number, fence, &saved, source.as_deref_mut())?;
                     entry.insert(output)
                 }
             };
             pipes.insert(number, output.attach(fence, alarm.clone(), saved.end)?);
         }
         let inodes = pipes.iter().map(|(&number, pipe)| Ok((Inode::of(&fstat(pipe)?), number)));
-        *self.streams.numbers.lock() = inodes.collect::<Result<_>>()?;
+        *self.numbers.lock() = inodes.collect::<Result<_>>()?;
         Ok(pipes)
     }
 
-    fn streams_at_start<T: Default>(&self, role: Role) -> BTreeMap<i32, T> {
-        let slots = self.given.slots().into_values().filter(|slot| slot.role == role);
-        slots.map(|slot| (slot.leader, T::default())).collect()
-    }
-
-    pub(crate) fn cut_streams(&self) -> Result<Cuts> {
+    pub fn cut(&self) -> Result<Cuts> {
         let mut cuts = Cuts::default();
-        for (&number, output) in self.streams.outputs.lock().iter() {
+        for (&number, output) in self.outputs.lock().iter() {
             cuts.0.insert(number, (output.clone(), output.cut()?));
         }
-        for (&number, input) in self.streams.inputs.lock().iter() {
+        for (&number, input) in self.inputs.lock().iter() {
             cuts.1.insert(number, input.cut()?);
         }
         Ok(cuts)
     }
 
-    pub(crate) fn commit_streams(&self, image: &OriginImage) {
-        for (number, output) in self.streams.outputs.lock().iter() {
-            output.commit(image.outputs[number].end);
+    pub fn commit(&self, outputs: &BTreeMap<i32, SavedOutput>, inputs: &BTreeMap<i32, SavedInput>) {
+        for (number, output) in self.outputs.lock().iter() {
+            output.commit(outputs[number].end);
         }
-        for (number, input) in self.streams.inputs.lock().iter() {
-            input.commit(image.inputs[number].position);
+        for (number, input) in self.inputs.lock().iter() {
+            input.commit(inputs[number].position);
         }
     }
 }
@@ -240,4 +249,9 @@ fn events_now(file: impl AsFd, wanted: PollFlags) -> PollFlags {
     let mut watched = [PollFd::new(&file, wanted)];
     let _ = poll(&mut watched, Some(&Default::default()));
     watched[0].revents()
+}
+
+fn at_start<T: Default>(launch: &Launch, role: Role) -> BTreeMap<i32, T> {
+    let slots = launch.given.slots().into_values().filter(|slot| slot.role == role);
+    slots.map(|slot| (slot.leader, T::default())).collect()
 }
