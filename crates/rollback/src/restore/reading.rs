@@ -1,0 +1,144 @@
+//! Makes the plan, from the image and the undo log.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+
+use super::scratch::Scratch;
+use super::wanted::Wanted;
+use super::{Plan, adrift};
+use crate::launch::Launch;
+use crate::log::{self, Fence, Record, appends};
+use crate::saved::{Entry, Mark, SavedFiles};
+
+impl<'a> Plan<'a> {
+    /// Changes none of the job's files, and fails if the job has done something that cannot be undone.
+    pub fn read(
+        launch: &'a Launch,
+        fence: &'a Arc<Fence>,
+        image: Option<&'a SavedFiles>,
+    ) -> Result<Plan<'a>> {
+        let mark = image.map_or(Mark::default(), |image| image.mark);
+        let mut records = Vec::new();
+        if image.is_some() && log::floor(fence)?.is_none() {
+            records = fence.spare.lock().bring_back(fence, mark)?;
+        }
+        records.extend(log::seal_since(fence, mark)?);
+        Plan::of_records(launch, fence, image, records)
+    }
+
+    pub(super) fn of_records(
+        launch: &'a Launch,
+        fence: &'a Arc<Fence>,
+        image: Option<&'a SavedFiles>,
+        records: Vec<Record>,
+    ) -> Result<Plan<'a>> {
+        let mark = image.map_or(Mark::default(), |image| image.mark);
+        let floor = log::floor(fence)?;
+        ensure!(floor <= Some(mark), "the job's files have been committed at a later checkpoint");
+        let mut names = image.map(|image| image.names.clone()).unwrap_or_default();
+        let saved = image.into_iter().flat_map(|image| image.files.clone());
+        let mut files: BTreeMap<_, _> =
+            saved.map(|(key, saved)| (key, Wanted::new(saved))).collect();
+        let (mut child_ran, mut retimed) = (false, BTreeSet::new());
+        let mut offsets = BTreeMap::new();
+        let mut changed_by_children = BTreeSet::new();
+        let mut last_new = BTreeSet::new();
+        let mut visits = adrift::Visits::default();
+        for record in records {
+            visits.note(&record);
+            if let Record::Name(name, Entry::File(key)) = &record
+                && let Some(file) = files.get_mut(key).filter(|it| !it.was_named)
+            {
+                (file.was_named, file.may_be_childs) = (true, visits.may_have_made(name));
+            }
+            match record {
+                Record::Name(location, _) if names.contains_key(&location) => {
+                    last_new.remove(&location);
+                }
+                Record::Name(location, entry) => {
+                    last_new.extend((entry == Entry::Absent).then(|| location.clone()));
+                    names.insert(location, entry);
+                }
+                Record::NotMade(location) => {
+                    last_new.take(&location).and_then(|location| names.remove(&location));
+                }
+                Record::File(key, saved) => {
+                    let attributes = saved.attributes.clone();
+                    let file = files.entry(key).or_insert(Wanted::new(saved));
+                    if file.sightings().all(|it| it.real != attributes.real) {
+                        file.later.push(attributes);
+                    }
+                    file.is_logged = true;
+                }
+                Record::Offset(number, offset) => _ = offsets.entry(number).or_insert(offset),
+                Record::Did(key, deed) => drop(files.entry(key).and_modify(|it| it.note(deed))),
+                Record::Times(key) => drop(retimed.insert(key)),
+                Record::ChildChanged(name) => drop(changed_by_children.insert(name)),
+                Record::Child(_) if launch.settings.rerun_children => child_ran = true,
+                Record::Child(program) => bail!(
+                    "since its last checkpoint the job has run {program}, whose effects cannot be \
+                     undone; if it is safe to run again, say so with --rerun-children"
+                ),
+                Record::Traffic(_) if launch.settings.reset_connections => {}
+                Record::Traffic(what) => bail!(
+                    "since its last checkpoint the job {what}, which cannot be undone; if the \
+                     program can connect and send again, say so with --reset-connections"
+                ),
+                Record::Irreversible(what) | Record::Unrepeatable(what) => {
+                    bail!("since its last checkpoint the job {what}, which cannot be undone")
+                }
+            }
+        }
+        files.retain(|_, it| !it.is_new() || it.is_appended);
+        for entry in names.values_mut() {
+            if matches!(entry, Entry::File(key) if files.get(key).is_none_or(Wanted::is_new)) {
+                *entry = Entry::Absent;
+            }
+        }
+        let adrift = adrift::take(&mut names);
+        for (location, entry) in &names {
+            if let Entry::File(key) = entry {
+                files.entry(*key).and_modify(|file| file.names.push(location.clone()));
+            }
+        }
+        Ok(Plan {
+            launch,
+            fence,
+            image,
+            names,
+            files,
+            adrift,
+            retimed,
+            offsets,
+            child_ran,
+            changed_by_children,
+            has_log: floor.is_some() || image.is_none(),
+            tails: appends::read(fence)?,
+            scratch: Scratch::new(fence),
+            is_recovery: false,
+            is_alone: false,
+            survivors: BTreeMap::new(),
+            descriptors: OnceCell::new(),
+        })
+    }
+
+    /// A command that is given again feeds its streams afresh, but a peer has not forgotten.
+    pub fn check_traffic_since_start(launch: &Launch, fence: &Arc<Fence>) -> Result<()> {
+        let mut records = log::seal_since(fence, Mark::default())?;
+        records.retain(|it| matches!(it, Record::Traffic(_)));
+        Plan::of_records(launch, fence, None, records).map(drop)
+    }
+
+    /// Without the log, a job that had used the network may have done so again since the cut.
+    pub fn check_traffic(&self, had_used_network: bool) -> Result<()> {
+        ensure!(
+            self.has_log || !had_used_network || self.launch.settings.reset_connections,
+            "the undo log is gone, so the job may have sent something since its last checkpoint; \
+             if the program can connect and send again, say so with --reset-connections"
+        );
+        Ok(())
+    }
+}

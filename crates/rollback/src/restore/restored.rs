@@ -1,0 +1,181 @@
+//! Hands the files that are back to a new tracker, and last of all gives them their attributes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tessellate_hostfs::{Attributes, Inode, Location, Translation, examine};
+
+use super::Plan;
+use super::content::{Staged, Way};
+use super::wanted::Wanted;
+use crate::file::{Held, State, Tracked};
+use crate::log::appends::Tail;
+use crate::observer::Observer;
+use crate::saved::{Entry, Key};
+use crate::tracker::Tracker;
+use crate::tracker::ledger::Ledger;
+
+/// Modes are not set yet: the guest may have a file open in a directory that it has since locked.
+pub struct Restored {
+    pub tracker: Arc<Tracker>,
+    pub(super) files: BTreeMap<Key, (Arc<Tracked>, Way, Attributes)>,
+    others: Vec<(Location, Attributes)>,
+    /// `None` at the job's start, when the guest knows no file yet.
+    pub(super) translation: Option<Translation>,
+    /// The launcher's descriptors whose offsets the job has moved since the cut, if that is known.
+    moved: Option<BTreeSet<i32>>,
+    /// Files that it was given and has not written since, with the lengths that they had.
+    left_alone: BTreeMap<Key, u64>,
+    /// About the file that is our standard error. Given sooner, they would go back with it.
+    late_warnings: Vec<String>,
+}
+
+impl Plan<'_> {
+    /// Each file keeps its key, so that the records of the epochs before stay true.
+    pub(super) fn track(
+        &self,
+        staged: BTreeMap<Key, Staged>,
+        observer: Arc<dyn Observer>,
+    ) -> Result<Restored> {
+        let (mut ledger, mut files) = (Ledger::new(self.fence), BTreeMap::new());
+        for (key, Staged { inode, way, given, .. }) in staged {
+            let Wanted { saved, names, .. } = &self.files[&key];
+            let mut state = State::default();
+            state.is_written = saved.content.is_some() && !self.is_unwritten(&self.files[&key]);
+            (state.given, state.is_own, state.was_read) = (given, saved.is_own, saved.was_read);
+            (state.names, state.status) = (names.clone(), (saved.len, saved.attributes.clone()));
+            (state.links, state.tail) =
+                (saved.links, saved.is_appended.then(|| Tail::at(saved.len)));
+            state.shared_tail = self.files[&key].is_shared().then(|| Tail::at(saved.len));
+            state.can_be_linked = saved.can_be_linked;
+            let file = ledger.insert(key, inode, state);
+            ledger.named.insert(key, file.clone());
+            ledger.restored.extend(saved.content.is_none().then(|| file.clone()));
+            let mut attributes = saved.attributes.clone();
+            let wanted = &self.files[&key];
+            if self.is_left_alone(wanted) && self.is_recovery || self.is_unwritten(wanted) {
+                attributes = Attributes::of(&examine(way.open()?)?, &Translation::default())
+                    .with_acls(way.open()?)?;
+                attributes.identity = saved.attributes.identity;
+            }
+            files.insert(key, (file, way, attributes));
+        }
+        for (&key, wanted) in &self.files {
+            let link = wanted.may_have_link().then(|| self.kept_link(key)).transpose()?.flatten();
+            let linked = link.as_ref().and_then(|link| {
+                ledger.named.get(&key).filter(|file| file.inode == link.inode).cloned()
+            });
+            if link.is_some() && linked.is_none() {
+                ledger.kept.unlink(key)?;
+            }
+            if linked.is_some() || wanted.has_copy() {
+                ledger.kept.adopt(key, linked, wanted.has_copy(), ledger.log.mark);
+            }
+        }
+        if let Some(image) = self.image {
+            (ledger.names, ledger.inputs) = (image.names.clone(), image.inputs.clone());
+            // A file that went to one of the launcher's descriptors may have a new name.
+            for (file, way, _) in files.values().filter(|it| it.0.state.lock().given.is_some()) {
+                ledger.names.retain(|_, entry| *entry != Entry::File(file.key));
+                if let Some(name) = Location::of(way.open()?) {
+                    file.add_name(&name);
+                    ledger.names.insert(name, Entry::File(file.key));
+                }
+            }
+        }
+        ledger.unsynced =
+            self.names.keys().filter_map(|it| it.parent()).map(Location::from).collect();
+        let others = self.names.iter().filter_map(|(location, entry)| match entry {
+            Entry::Absent | Entry::File(_) => None,
+            Entry::Directory(it) | Entry::Symlink(_, it) | Entry::Special(_, it) => {
+                Some((location.clone(), it.clone()))
+            }
+        });
+        let has_past = self.image.is_some() || self.launch.settings.was_adopted;
+        let tracker = Tracker::new(self.fence, ledger, has_past, observer);
+        let moved = self.has_log.then(|| self.offsets.keys().copied().collect());
+        let left_alone = self.files.iter().filter(|(_, it)| self.is_left_alone(it));
+        let left_alone = left_alone.map(|(&key, it)| (key, it.saved.len)).collect();
+        let (others, late_warnings) = (others.collect(), self.late_warnings().clone());
+        Ok(Restored { tracker, files, others, translation: None, moved, left_alone, late_warnings })
+    }
+}
+
+impl Restored {
+    /// Marks the file, by `name` if that leads to it.
+    pub fn find(&self, key: Key, name: Option<&Location>) -> Result<(Held, OwnedFd)> {
+        let (file, way, _) = &self.files[&key];
+        let by_name = match name {
+            Some(name) if name.try_leads_to(file.inode)? => name.find()?,
+            _ => None,
+        };
+        let found = by_name.map_or_else(|| way.open(), Ok)?;
+        Ok((Held::new(file.clone()), found))
+    }
+
+    pub fn has_moved(&self, number: i32) -> bool {
+        self.moved.as_ref().is_none_or(|moved| moved.contains(&number))
+    }
+
+    /// Its length at the cut, if the job was given it and has not written it since.
+    pub fn left_alone(&self, key: Key) -> Option<u64> {
+        self.left_alone.get(&key).copied()
+    }
+
+    /// We then need no descriptor of our own for it.
+    pub fn was_opened(&mut self, key: Key, description: Arc<dyn AsFd + Send + Sync>) {
+        if let Some((_, Way::Open(own), _)) = self.files.get_mut(&key) {
+            *own = description;
+        }
+    }
+
+    /// Lets the guest know something that was opened again as it knew it before.
+    pub fn reopened(&mut self, inode: Inode, known: &Attributes) {
+        if let Some(translation) = &mut self.translation {
+            translation.assign_inode(inode, known.identity.inode);
+        }
+    }
+
+    /// The same, for something that was made again.
+    pub fn remade(&mut self, file: impl AsFd, known: &Attributes) -> Result<()> {
+        if !known.apply(&file)?
+            && let Some(name) = Location::of(&file)
+        {
+            self.tracker.observer.warn(&format!(
+                "{} could not be given its owner, group or ACL again, so some may have lost access",
+                name.display()
+            ));
+        }
+        self.translation.as_mut().map(|it| it.assign(file, known.identity)).transpose()?;
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        self.give_late_warnings();
+        self.tracker.fence.check()?;
+        for (_, way, attributes) in std::mem::take(&mut self.files).into_values() {
+            let found = way.open()?;
+            let name = || format!("{}", Location::shown(&found).display());
+            self.remade(&found, &attributes).with_context(name)?;
+        }
+        for (location, attributes) in std::mem::take(&mut self.others).iter().rev() {
+            let applied = location.find()?.map(|found| self.remade(found, attributes)).transpose();
+            applied.with_context(|| format!("restoring the mode of {}", location.display()))?;
+        }
+        self.tracker.ledger.lock().translation = self.translation.take().unwrap_or_default().into();
+        Ok(())
+    }
+
+    fn give_late_warnings(&mut self) {
+        self.late_warnings.drain(..).for_each(|text| self.tracker.observer.warn(&text));
+    }
+}
+
+/// A restore that is refused must still say where the end of the log has been put.
+impl Drop for Restored {
+    fn drop(&mut self) {
+        self.give_late_warnings();
+    }
+}
