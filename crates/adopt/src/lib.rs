@@ -36,7 +36,8 @@ pub use pages::{Content, Pages};
 pub use process::Command;
 use procfs::process::Process;
 pub use proxy::{Proxy, serve_as_proxy};
-use tessellate_origin::{AdoptedFiles, AdoptedProcess};
+use tessellate_origin::AdoptedFiles;
+use tessellate_tasks::AdoptedProcess;
 use tessellate_types::{CpuModel, Region, Span};
 use tessellate_wire::ThreadImage;
 

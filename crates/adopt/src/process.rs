@@ -12,7 +12,7 @@ use procfs::Current;
 use procfs::process::{Process, Stat, Status};
 use rustix::time::{ClockId, clock_gettime};
 use tessellate_linux::calls::{CpuTimes, Image, LAST_SIGNAL, TimerSetting};
-use tessellate_origin::{AdoptedProcess, NativeSet};
+use tessellate_tasks::{AdoptedProcess, NativeSet};
 use tessellate_types::{Addr, Span, Tid};
 
 use crate::{Obstacles, Original};

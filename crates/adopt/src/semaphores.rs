@@ -3,8 +3,8 @@
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use tessellate_origin::NativeSet;
 use tessellate_sys::frozen::last_user_of_semaphore;
+use tessellate_tasks::NativeSet;
 
 use crate::{Obstacles, Original};
 

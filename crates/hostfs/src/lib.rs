@@ -4,6 +4,7 @@
 //! - A `translation` lets a new inode pass for the one whose place it took.
 //! - `unreadable` opens a file whatever its mode, and `settled` says when its times can be trusted.
 //! - [`disk`] has the syncs, and [`terminal`] shares standard error.
+//! - `machine` names this kernel, and starts the threads that wait for it.
 
 mod attributes;
 pub mod disk;

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::Mutex;
 use tessellate_adopt::{Image, Original, Proxy, Snapshot};
-use tessellate_origin::{AdoptedFiles, AdoptedProcess, Host};
+use tessellate_origin::{AdoptedFiles, Host};
 use tessellate_rollback::Settings;
+use tessellate_tasks::AdoptedProcess;
 
 use crate::warn_user;
 

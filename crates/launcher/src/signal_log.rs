@@ -4,8 +4,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use tessellate_origin::{Origin, Repeat, Stance};
+use tessellate_origin::Origin;
 use tessellate_sys::child::Sent;
+use tessellate_tasks::{Repeat, Stance};
 use tessellate_types::{Checkpoint, Tid};
 
 /// Repeats are as far apart as they first were, up to this.

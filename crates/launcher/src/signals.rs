@@ -8,9 +8,9 @@ use std::{fmt, process, thread};
 use anyhow::Result;
 use libc::{SIGCHLD, SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM, SIGXFSZ};
 use parking_lot::Mutex;
-use tessellate_origin::ignored_signals;
 use tessellate_sys::child::Sent;
 use tessellate_sys::inbox::{Inbox, act_by_default};
+use tessellate_tasks::ignored_signals;
 use tessellate_types::{Checkpoint, OWN_FAILURE, Tid};
 
 use crate::board::{Board, SIGNAL_SPREAD, Wish};

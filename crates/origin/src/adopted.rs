@@ -1,38 +1,11 @@
-//! What an origin takes over from a process that was started natively.
+//! The files that an origin takes over from a process that was started natively.
 
 use std::os::fd::OwnedFd;
 
 use anyhow::Result;
-use serde::{Deserialize, Serialize};
-use tessellate_linux::calls::{CpuTimes, Fd, Image, Limit, SigAction, SigInfo, TimerSetting};
-use tessellate_types::Tid;
+use tessellate_linux::calls::{Fd, Image};
 
 use crate::Origin;
-
-/// For [`Host::adopting`](crate::Host::adopting).
-pub struct AdoptedProcess {
-    pub pid: Tid,
-    pub group: Tid,
-    pub session: Tid,
-    /// Each with its name.
-    pub threads: Vec<(Tid, Vec<u8>)>,
-    /// By signal, from the first.
-    pub actions: Vec<SigAction>,
-    /// On `CLOCK_MONOTONIC`, which the job clock starts from.
-    pub alarm: TimerSetting,
-    /// Each for one thread, or for any.
-    pub pending: Vec<(Option<Tid>, SigInfo)>,
-    pub semaphores: Vec<NativeSet>,
-    pub limits: Vec<Limit>,
-    pub children_cpu: CpuTimes,
-}
-
-/// A set of System V semaphores that its machine had, and that it may know of.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct NativeSet {
-    pub key: i32,
-    pub id: i32,
-}
 
 pub struct AdoptedFiles {
     /// Those that the job can open or make again by itself, and its connections. The host has the others.

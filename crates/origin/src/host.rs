@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tessellate_rollback::{Launch, Originals, Settings};
 use tessellate_streams::{Streams, Undelivered};
+use tessellate_tasks::{AdoptedProcess, Table, adopted_table, first_table};
 use tessellate_types::Tid;
 
-use crate::AdoptedProcess;
 use crate::files::{KeptSockets, Start};
-use crate::process::{self, Table};
+use crate::process;
 
 /// A launcher has one for all its epochs. A handle; clones share it.
 #[derive(Clone)]
@@ -54,7 +54,7 @@ impl Host {
     }
 
     pub fn with_descriptors(settings: Settings, descriptors: Vec<(i32, OwnedFd)>) -> Result<Host> {
-        let first_process = process::first_table(Tid(std::process::id() as i32), "".as_ref());
+        let first_process = first_table(Tid(std::process::id() as i32), "".as_ref());
         Host::with(settings, descriptors, first_process)
     }
 
@@ -64,7 +64,7 @@ impl Host {
         descriptors: Vec<(i32, OwnedFd)>,
         process: AdoptedProcess,
     ) -> Result<Host> {
-        Host::with(settings, descriptors, process::adopted_table(process))
+        Host::with(settings, descriptors, adopted_table(process))
     }
 
     fn with(

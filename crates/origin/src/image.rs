@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use tessellate_hostfs::Location;
 use tessellate_rollback::{Names, SavedFiles};
 use tessellate_streams::{SavedFeed, SavedInput, SavedOutput};
+use tessellate_tasks::Table;
 use tessellate_types::{Block, Segment, Usage};
 
 use crate::files::SavedDescriptors;
-use crate::process::Table;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct OriginImage {

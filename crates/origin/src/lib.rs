@@ -3,7 +3,8 @@
 //! The launcher feeds it [`Call`]s and passes on its [`Events`]. To it, a node is only
 //! where a call came from.
 //!
-//! - `process` has the threads, signals, timers and children, and `files` the descriptors and sockets.
+//! - `files` has the descriptors and sockets. `process` serves calls from the table of
+//!   [`tessellate_tasks`], and starts real children.
 //! - An `epoch` starts from the `program`, from a checkpoint's `image`, or from an `adopted` process.
 //!   It has [`tessellate_rollback`] return the files, and [`tessellate_streams`] the pipes.
 //! - The `host` is what outlasts epochs, and `exit` makes the output count.
@@ -25,14 +26,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-pub use adopted::{AdoptedFiles, AdoptedMapping, AdoptedProcess, NativeSet};
+pub use adopted::{AdoptedFiles, AdoptedMapping};
 pub use epoch::{Cut, NotNow};
 pub use exit::{SavedTail, Tail};
 pub use files::BorrowedRoom;
 pub use host::Host;
 pub use image::OriginImage;
 use parking_lot::{Condvar, Mutex, RwLock};
-pub use process::{Repeat, Stance, ignored_signals};
 pub use program::{CannotRun, resolve_program};
 use tessellate_hostfs::start_thread;
 use tessellate_linux::calls::{Call, Caller, FileCall, ProcessCall, Reply};
@@ -40,12 +40,13 @@ use tessellate_linux::{Cluster, Interrupted};
 use tessellate_protocol::loan::{Descriptor, Scope, ToBorrower, ToLender};
 use tessellate_rollback::Observer;
 use tessellate_sys::child::{Mark, Process, Sent};
+pub use tessellate_tasks::ignored_signals;
+use tessellate_tasks::{Table, first_table};
 use tessellate_types::{NodeId, Tid, Usage};
 
 use crate::cancel::Cancel;
 use crate::files::Files;
 use crate::pool::Pool;
-use crate::process::Table;
 
 /// What the origin needs from the launcher. These are called from any thread, at times with the
 /// origin's locks held, so they must not block for long or call back into the [`Origin`].
@@ -99,7 +100,7 @@ impl Origin {
     /// For a job without checkpoints: nothing is held or tracked. Others use [`Origin::restore`].
     pub fn new(cluster: Cluster, program: &Path, events: Box<dyn Events>) -> Origin {
         let pid = Tid(std::process::id() as i32);
-        let table = process::first_table(pid, program);
+        let table = first_table(pid, program);
         let mark = Mark::new(RandomState::new().hash_one(pid), 0);
         Origin::start(cluster, program, events.into(), table, Files::new(pid), mark)
     }

@@ -14,9 +14,9 @@ use tessellate_hostfs::Kind;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, RangeLock};
 use tessellate_sys::descriptor::{IOCTL_ROOM, lock_range, plain_ioctl};
+use tessellate_tasks::process_group;
 
 use super::request::{Outcome, Request, done};
-use crate::process::process_group;
 
 impl Request<'_> {
     pub fn control(&self, fd: Fd, command: i32, argument: u32) -> Outcome {

@@ -11,11 +11,10 @@ use tessellate_linux::calls::{Caller, Command, SigSet, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
 use tessellate_sys::child::{Failure, Recipe, Settings};
+use tessellate_tasks::{Table, longest_play};
 use tessellate_types::Tid;
 
 use super::placeholder::Placeholder;
-use super::separate::longest_play;
-use super::table::Table;
 use crate::Job;
 use crate::cancel::Cancel;
 use crate::files::{Description, Embargo};

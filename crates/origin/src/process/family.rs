@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use tessellate_hostfs::start_thread;
 use tessellate_sys::child::{self, Mark, Reaper};
 use tessellate_sys::process::Stat;
+use tessellate_tasks::{Descendants, LOOK, Patience, Verdict, WAITING};
 use tessellate_types::OWN_FAILURE;
 
-use super::patience::{LOOK, Patience, Verdict, WAITING};
 use crate::Job;
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -49,16 +49,22 @@ impl Family {
         Ok(())
     }
 
-    /// That of those that live, with all that they have waited for.
-    pub fn cpu_time(&self) -> Duration {
-        let living = self.mark.living().unwrap_or_default();
-        living.into_iter().filter_map(Stat::of).flat_map(|it| it.cpu_times()).sum()
-    }
-
     /// For when a child has ended, before the table hears of it. Until then the table answers for it.
     pub fn note_end(&self) {
         let mut state = self.state.lock();
         (state.may_live, state.last_ended) = (true, Some(Instant::now()));
+    }
+}
+
+impl Descendants for Family {
+    /// That of those that live, with all that they have waited for.
+    fn cpu_time(&self) -> Duration {
+        let living = self.mark.living().unwrap_or_default();
+        living.into_iter().filter_map(Stat::of).flat_map(|it| it.cpu_times()).sum()
+    }
+
+    fn is_known_empty(&self) -> bool {
+        self.mark.living().is_ok_and(|it| it.is_empty())
     }
 }
 

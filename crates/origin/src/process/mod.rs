@@ -4,40 +4,23 @@
 //! descriptor tables' included, is called while it is held, bar the launcher's [`crate::Events`]
 //! and the winding up of loans.
 
-mod affinity;
-mod children;
 mod exec;
 mod family;
-mod host;
-mod names;
 mod orphans;
 mod outside;
-mod patience;
 mod placeholder;
-mod semaphores;
-mod send;
 mod separate;
-mod signals;
-mod stopping;
-mod table;
-#[cfg(test)]
-mod tests;
-mod timers;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use family::Family;
-pub use host::ignored_signals;
-pub(crate) use host::{adopted_table, first_table, process_group};
 pub(crate) use outside::Sender;
-pub use outside::{Repeat, Stance};
 pub(crate) use placeholder::Placeholder;
-pub(crate) use table::Table;
-use table::{Fate, Notice};
 use tessellate_linux::calls::{Caller, ProcessCall, ProcessReply, SemaphoreCall, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
+use tessellate_tasks::{Fate, Notice, Table, describe, effective_ids, random, send};
 use tessellate_types::Tid;
 
 use crate::Job;
@@ -73,7 +56,7 @@ pub(crate) fn serve(
 ) -> Result<ProcessReply, Interrupted> {
     let own = caller.process;
     Ok(match call {
-        ProcessCall::Random(len) => reply(host::random(len)),
+        ProcessCall::Random(len) => reply(random(len)),
         ProcessCall::SwapLimit { resource, new } => {
             let old = job.update(|table| table.swap_limit(caller, resource, new));
             if let (Ok(_), libc::RLIMIT_NOFILE, Some([soft, _])) = (old, resource, new) {
@@ -120,8 +103,8 @@ pub(crate) fn serve(
             job.update(|table| table.separate(caller, layout, job.events.now())).into()
         }
         ProcessCall::Send(target, message) => reply(
-            send::log_if_outside(job, caller, target, message)
-                .and_then(|()| job.update(|table| send::send(table, caller, target, message))),
+            outside::log_if_outside(job, caller, target, message)
+                .and_then(|()| job.update(|table| send(table, caller, target, message))),
         ),
         ProcessCall::Semaphores(call) => serve_semaphores(job, caller, call, cancel)?,
         ProcessCall::ProcessGone(_) if own == job.pid => {
@@ -170,7 +153,7 @@ fn serve_from_table(
             table.end_turn(caller.thread);
             DONE
         }
-        Describe => host::describe(table, caller, job.usage()).into(),
+        Describe => describe(table, caller, job.usage()).into(),
         SwapName(new) => table.process(own).swap_name(caller.thread, new.as_deref()).into(),
         SwapAffinity(target, new) => table.swap_affinity(caller, target, new).into(),
         SwapSetting(setting, new) => table.process(own).swap_setting(setting, new).into(),
@@ -230,7 +213,7 @@ fn serve_semaphores(
     let semaphores = &mut table.semaphores;
     let answer = match call {
         SemaphoreCall::Get { key, count, flags } => {
-            match semaphores.get_reserved((key, count, flags), host::effective_ids(), now) {
+            match semaphores.get_reserved((key, count, flags), effective_ids(), now) {
                 Ok(set) => reply(set),
                 Err(why) => return halt(table, &why.to_string()),
             }
@@ -348,5 +331,13 @@ impl Job {
         let table = self.table.lock();
         let Some(process) = table.processes.get(&id) else { return Vec::new() };
         process.threads.keys().map(|&it| if it == process.main { id } else { it }).collect()
+    }
+
+    /// Takes the ids that the guest knows. `None` if there is no such thread.
+    pub fn swap_name(&self, id: Tid, thread: Tid, new: Option<&[u8]>) -> Option<Vec<u8>> {
+        let mut table = self.table.lock();
+        let process = table.processes.get_mut(&id)?;
+        let thread = if thread == id { process.main } else { process.find_thread(id, thread)? };
+        Some(process.swap_name(thread, new))
     }
 }

@@ -1,46 +1,18 @@
-//! Signals that real processes send to the job's.
-//!
-//! A rollback undoes what the program did about one that came from outside the job, so that is
-//! repeated. But the program is then at an earlier point, where it may have no handler yet, and two
-//! that are posted together would merge. So a repeat waits until it can be taken as it was before.
+//! Signals between the job and real processes: who has sent one, and which cannot be unsent.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
-use tessellate_linux::calls::{Ending, FIRST_REALTIME_SIGNAL, LAST_SIGNAL, SigInfo, SigSet};
-use tessellate_sys::child::Sent;
-use tessellate_types::{JobTime, Tid};
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{Caller, Message, Target};
+use tessellate_sys::child::{Sent, kill};
+use tessellate_tasks::{Repeat, Stance, is_known};
+use tessellate_types::Tid;
 
-use super::signals::Pending;
-use super::table::{Fate, Process, Table};
-use crate::Origin;
+use crate::{Job, Origin};
 
 /// A signal may be heard this long after its sender has ended.
 const LATEST_NEWS: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Repeat {
-    pub sent: Sent,
-    /// How long after the one before it is due.
-    pub gap: Duration,
-    /// The process had got to where this signal does not kill it.
-    pub is_withstood: bool,
-}
-
-/// How a process stood to signals when its epoch ended.
-#[derive(Clone, Copy, Default)]
-pub struct Stance {
-    withstood: SigSet,
-    /// Posted, but not yet looked at.
-    unseen: SigSet,
-}
-
-impl Stance {
-    pub fn withstands(self, signal: i32, was_posted: bool) -> bool {
-        self.withstood.contains(signal) || was_posted && !self.unseen.contains(signal)
-    }
-}
 
 /// A started program, which the guest may know by another id.
 #[derive(Clone, Copy)]
@@ -54,79 +26,6 @@ impl Sender {
     /// Otherwise its pid may be another's.
     fn is_recent(&self) -> bool {
         self.ended.is_none_or(|ended| ended.elapsed() < LATEST_NEWS)
-    }
-}
-
-fn pending(Sent { signal, code, sender, uid, value }: Sent) -> Pending {
-    Pending::new(SigInfo::from_process(signal, code, Tid(sender), uid).with_value(value), None)
-}
-
-impl Process {
-    fn withstands(&self, signal: i32) -> bool {
-        self.awaited.contains(signal) || !self.actions.get(signal).is_fatal(signal)
-    }
-
-    fn would_merge(&self, signal: i32) -> bool {
-        signal < FIRST_REALTIME_SIGNAL && self.pending.signals(true).contains(signal)
-    }
-
-    /// The first that waits for nothing but its time.
-    fn next_repeat(&self) -> Option<usize> {
-        let mut held = SigSet::EMPTY;
-        self.repeats.iter().position(
-            |&Repeat { sent: Sent { signal, .. }, is_withstood, .. }| {
-                if self.would_merge(signal) || is_withstood && !self.withstands(signal) {
-                    held |= SigSet::of(&[signal]);
-                }
-                !held.contains(signal)
-            },
-        )
-    }
-}
-
-impl Table {
-    /// Returns whether it made a difference.
-    pub fn post_from_outside(&mut self, id: Tid, sent: Sent) -> bool {
-        if !self.is_guest(id) {
-            return false;
-        }
-        // Whoever wants the job to end need not know that only orphans are left of it.
-        if id == self.job && self.vigil.is_some() {
-            let is_ending =
-                [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM].contains(&sent.signal);
-            if is_ending && !self.process(id).actions.get(sent.signal).is_sig_ign() {
-                self.process(id).fate = Some(Fate::Ends(Ending::Killed(sent.signal)));
-                self.finish_saved();
-                return true;
-            }
-            return self.is_finished;
-        }
-        let process = self.process(id);
-        if let Some(&earlier) = process.repeats.iter().rfind(|it| it.sent.signal == sent.signal) {
-            process.repeats.push_back(Repeat { sent, ..earlier });
-            return true;
-        }
-        let is_new = !process.would_merge(sent.signal);
-        // A full queue loses it, as on Linux.
-        self.post(id, None, pending(sent)).is_ok() && is_new
-    }
-
-    /// Posts those that are due, and returns when the next is.
-    pub fn post_repeats(&mut self, now: JobTime) -> Option<JobTime> {
-        let owed = self.processes.iter().filter(|(_, it)| !it.repeats.is_empty());
-        let owed = Vec::from_iter(owed.map(|(&id, _)| id));
-        let post_due = |id| loop {
-            let process = self.process(id);
-            let index = process.next_repeat()?;
-            let due = process.last_repeat + process.repeats[index].gap;
-            if due > now {
-                return Some(due);
-            }
-            process.last_repeat = now;
-            let repeat = process.repeats.remove(index).expect("it was found");
-            let _ = self.post(id, None, pending(repeat.sent));
-        };
-        owed.into_iter().filter_map(post_due).min()
     }
 }
 
@@ -148,14 +47,7 @@ impl Origin {
 
     /// Of each forked child that lives, and as `None` of the program.
     pub fn stances(&self) -> BTreeMap<Option<Tid>, Stance> {
-        let table = self.0.table.lock();
-        let stance = |process: &Process| Stance {
-            withstood: (1..=LAST_SIGNAL).filter(|&signal| process.withstands(signal)).collect(),
-            unseen: process.repeats.iter().map(|it| it.sent.signal).collect::<SigSet>()
-                | process.pending.unseen(),
-        };
-        let living = table.processes.iter().filter(|(_, it)| it.fate.is_none());
-        living.map(|(&id, it)| (Some(id).filter(|&id| id != table.job), stance(it))).collect()
+        self.0.table.lock().stances()
     }
 
     /// Takes a signal that came to the launcher, if a program that the job started has sent it.
@@ -165,7 +57,7 @@ impl Origin {
     }
 }
 
-impl crate::Job {
+impl Job {
     pub(super) fn note_sender(&self, sender: Sender) {
         let mut senders = self.senders.lock();
         senders.retain(|it| it.pid != sender.pid && it.is_recent());
@@ -203,4 +95,20 @@ impl crate::Job {
         });
         true
     }
+}
+
+/// A signal for a process outside the job cannot be unsent, any more than a socket's traffic.
+pub fn log_if_outside(job: &Job, from: Caller, to: Target, message: Message) -> Result<(), Errno> {
+    let (Some(tracker), Target::Process(id), Message::Plain { signal: signal @ 1.., .. }) =
+        (job.files.tracker(), to, message)
+    else {
+        return Ok(());
+    };
+    let is_known = is_known(&job.table.lock(), from, id);
+    let is_gone = || kill(id.0, 0).is_err_and(|it| Errno::from(it) == Errno::ESRCH);
+    // A rollback kills a command's descendants, and a group's leader stands for its members.
+    if is_known || job.family.mark.is_on(id.0.saturating_abs()) || is_gone() {
+        return Ok(());
+    }
+    tracker.used_network(|| format!("has sent signal {signal} to process {}", id.0))
 }

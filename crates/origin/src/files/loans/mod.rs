@@ -9,14 +9,14 @@ mod serve;
 use std::sync::{Arc, OnceLock};
 
 pub use habit::Habit;
-use habit::RecentWrites;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tessellate_hostfs::Kind;
+use tessellate_hostfs::{Kind, start_thread};
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, ProcessCall, Subject};
 use tessellate_protocol::loan::{Descriptor, EmbargoId, Lender, Scope, Terms, ToBorrower};
 use tessellate_types::{NodeId, Tid};
 
+use self::habit::RecentWrites;
 use super::request::{Outcome, Request, Stop};
 use super::{Description, Files};
 
@@ -84,7 +84,7 @@ impl Loans {
             return then();
         }
         let loans = self.clone();
-        crate::start_thread("origin-recall", move || {
+        start_thread("origin-recall", move || {
             if loans.embargo(Scope::Everything).is_ok() {
                 then();
             }

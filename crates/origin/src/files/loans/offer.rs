@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 use rustix::fs::{OFlags, Stat, fcntl_getfl, fstat, fstatvfs, tell};
 use rustix::process::{Resource, getrlimit};
-use tessellate_hostfs::{Kind, is_settled};
+use tessellate_hostfs::{Kind, is_settled, start_thread};
 use tessellate_linux::calls::{CHUNK, Fd, FileCall, FileReply, Position};
 use tessellate_protocol::loan::{Descriptor, Loan, Pledge, Scope, Terms};
 use tessellate_types::{NodeId, Tid};
@@ -207,7 +207,7 @@ impl Lending<'_> {
         loans.flush(&mut state);
         if !std::mem::replace(&mut state.is_watched, true) {
             let loans = loans.clone();
-            crate::start_thread("origin-loans", move || loans.watch());
+            start_thread("origin-loans", move || loans.watch());
         }
         has_room.then_some(())
     }

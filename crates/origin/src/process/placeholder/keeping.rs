@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tessellate_linux::calls::Ending;
 use tessellate_sys::child::Sent;
+use tessellate_tasks::{Table, process_group};
 use tessellate_types::Tid;
 
 use super::Placeholder;
-use crate::process::{Table, process_group};
 use crate::{Host, Job};
 
 impl Job {

@@ -13,7 +13,7 @@ use tessellate_linux::calls::{
 };
 use tessellate_types::Tid;
 
-use super::table::{Fate, Notice, Process, Role, Table};
+use crate::table::{Fate, Notice, Process, Role, Table};
 
 /// For each queue. Beyond it a sender gets `EAGAIN`.
 const MAX_QUEUED: usize = 1 << 16;

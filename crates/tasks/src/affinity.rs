@@ -3,7 +3,7 @@
 use tessellate_linux::calls::{Caller, Errand};
 use tessellate_types::Tid;
 
-use super::table::{Notice, Process, Table};
+use crate::table::{Notice, Process, Table};
 
 impl Table {
     /// `target` is an id that the guest knows, or zero. Real processes are left alone.

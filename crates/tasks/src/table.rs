@@ -13,12 +13,12 @@ use tessellate_linux::calls::{
 };
 use tessellate_types::{Addr, JobTime, Tid};
 
-use super::children::Child;
-use super::orphans::Vigil;
-use super::outside::Repeat;
-use super::semaphores::Semaphores;
-use super::signals::{Actions, Queue};
-use super::timers::Timer;
+use crate::children::Child;
+use crate::orphans::Vigil;
+use crate::outside::Repeat;
+use crate::semaphores::Semaphores;
+use crate::signals::{Actions, Queue};
+use crate::timers::Timer;
 
 /// Above every real pid, and small enough for a futex's owner field and for a CPU clock's id.
 const OWN_IDS: Range<i32> = (1 << 22) + 1..1 << 28;

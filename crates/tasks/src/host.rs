@@ -10,10 +10,10 @@ use tessellate_linux::calls::{Caller, Description, SigSet, TimerId};
 use tessellate_sys::process::Stat;
 use tessellate_types::{Tid, Usage};
 
-use super::signals::Pending;
-use super::table::Table;
-use super::timers::Timer;
-use crate::AdoptedProcess;
+use crate::adopted::AdoptedProcess;
+use crate::signals::Pending;
+use crate::table::Table;
+use crate::timers::Timer;
 
 pub fn first_table(job: Tid, program: &Path) -> Table {
     let limits = tessellate_sys::child::limits(0);

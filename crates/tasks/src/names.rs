@@ -6,8 +6,7 @@ use std::path::Path;
 use tessellate_linux::calls::MAX_NAME_BYTES;
 use tessellate_types::Tid;
 
-use super::table::Process;
-use crate::Job;
+use crate::table::Process;
 
 fn clip(text: &[u8]) -> Vec<u8> {
     text.iter().copied().take_while(|&byte| byte != 0).take(MAX_NAME_BYTES).collect()
@@ -23,15 +22,5 @@ impl Process {
     /// As `execve` does.
     pub fn name_after(&mut self, program: &Path) {
         self.swap_name(self.main, program.file_name().map(OsStrExt::as_bytes));
-    }
-}
-
-impl Job {
-    /// Takes the ids that the guest knows. `None` if there is no such thread.
-    pub fn swap_name(&self, id: Tid, thread: Tid, new: Option<&[u8]>) -> Option<Vec<u8>> {
-        let mut table = self.table.lock();
-        let process = table.processes.get_mut(&id)?;
-        let thread = if thread == id { process.main } else { process.find_thread(id, thread)? };
-        Some(process.swap_name(thread, new))
     }
 }

@@ -9,8 +9,8 @@ use tessellate_linux::calls::{
 use tessellate_linux::{Cluster, Errno};
 use tessellate_types::{CpuModel, JobTime, Tid};
 
-use super::signals::Pending;
-use super::table::{Notice, Table};
+use crate::signals::Pending;
+use crate::table::{Notice, Table};
 
 const JOB: Tid = Tid(100);
 const MAIN: Caller = Caller { process: JOB, thread: JOB };

@@ -3,7 +3,7 @@
 use tessellate_linux::calls::{Caller, ChildEvent, Errand};
 use tessellate_types::Tid;
 
-use super::table::{Process, Table};
+use crate::table::{Process, Table};
 
 impl Process {
     /// Whether the thread runs though the process is stopped, or the other way round.

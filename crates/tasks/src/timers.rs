@@ -13,8 +13,8 @@ use tessellate_linux::calls::{
 use tessellate_linux::{Cluster, Errno};
 use tessellate_types::{JobTime, Tid};
 
-use super::signals::Pending;
-use super::table::{Notice, Table};
+use crate::signals::Pending;
+use crate::table::{Notice, Table};
 
 /// CPU clocks are read no more often than Linux's usual tick.
 const CPU_TICK: Duration = Duration::from_millis(4);

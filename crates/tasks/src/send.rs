@@ -5,34 +5,9 @@ use tessellate_linux::calls::{Caller, Message, SigInfo, Target};
 use tessellate_sys::child::kill;
 use tessellate_types::Tid;
 
-use super::children::Child;
-use super::signals::Pending;
-use super::table::{Fate, Notice, Table};
-use crate::Job;
-
-/// A signal for a process outside the job cannot be unsent, any more than a socket's traffic.
-pub fn log_if_outside(job: &Job, from: Caller, to: Target, message: Message) -> Result<(), Errno> {
-    let (Some(tracker), Target::Process(id), Message::Plain { signal: signal @ 1.., .. }) =
-        (job.files.tracker(), to, message)
-    else {
-        return Ok(());
-    };
-    let table = job.table.lock();
-    let is_known = match id.0 {
-        1.. => id == table.job || table.is_guest(id) || table.children.contains_key(&id),
-        _ => {
-            let group = group_named(&table, from, id.0);
-            is_refused(&table, group) || table.children.values().any(|child| child.group == group)
-        }
-    };
-    drop(table);
-    let is_gone = || kill(id.0, 0).is_err_and(|it| Errno::from(it) == Errno::ESRCH);
-    // A rollback kills a command's descendants, and a group's leader stands for its members.
-    if is_known || job.family.mark.is_on(id.0.saturating_abs()) || is_gone() {
-        return Ok(());
-    }
-    tracker.used_network(|| format!("has sent signal {signal} to process {}", id.0))
-}
+use crate::children::Child;
+use crate::signals::Pending;
+use crate::table::{Fate, Notice, Table};
 
 pub fn send(table: &mut Table, from: Caller, to: Target, message: Message) -> Result<(), Errno> {
     let (process, thread) = match to {
@@ -54,6 +29,17 @@ pub fn send(table: &mut Table, from: Caller, to: Target, message: Message) -> Re
         table.outbox.retain(|notice| !matches!(notice, Notice::Poke(id) if *id == from.thread));
     }
     Ok(())
+}
+
+/// Whether `send` deals with that target by itself, and passes nothing to a stranger.
+pub fn is_known(table: &Table, from: Caller, id: Tid) -> bool {
+    match id.0 {
+        1.. => id == table.job || table.is_guest(id) || table.children.contains_key(&id),
+        _ => {
+            let group = group_named(table, from, id.0);
+            is_refused(table, group) || table.children.values().any(|child| child.group == group)
+        }
+    }
 }
 
 fn post(
@@ -101,7 +87,7 @@ fn group_named(table: &Table, from: Caller, id: i32) -> Tid {
 
 /// These would reach the launcher, and local nodes, as well as the program.
 fn is_refused(table: &Table, group: Tid) -> bool {
-    [Tid(1), table.group, super::host::process_group()].contains(&group)
+    [Tid(1), table.group, crate::host::process_group()].contains(&group)
 }
 
 /// The table is locked meanwhile, so a child's pid cannot be freed and reused.

@@ -9,8 +9,8 @@ use tessellate_linux::calls::{
 };
 use tessellate_types::{JobTime, Tid};
 
-use super::signals::{Actions, Pending};
-use super::table::{Fate, Notice, Process, Role, Table};
+use crate::signals::{Actions, Pending};
+use crate::table::{Fate, Notice, Process, Role, Table};
 
 /// To close a lower descriptor than this shows nothing: any child tidies up its pipes.
 const SWEEP_START: i32 = 32;

@@ -15,7 +15,7 @@ use tessellate_linux::calls::{
 use tessellate_sys::process::semaphore_keys;
 use tessellate_types::{JobTime, Tid};
 
-use crate::NativeSet;
+use crate::adopted::NativeSet;
 
 /// `SEMMSL`, and `SEMMNI` too.
 const MOST: usize = 32000;
