@@ -19,9 +19,10 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, ensure};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::Pid;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tessellate_sys::process::Handle;
 use tessellate_sys::{ours, outsiders};
 
 use crate::crew::{Answers, Terms, Tethers};
@@ -76,8 +77,7 @@ pub fn serve_agent(launcher: u32, detaches: bool) -> Result<Infallible> {
         agent_command(launcher).stderr(Stdio::null()).spawn()?;
         process::exit(0);
     }
-    let launcher =
-        pidfd_open(Pid::from_raw(launcher as i32).context("no launcher")?, PidfdFlags::empty())?;
+    let launcher = Handle::open(Pid::from_raw(launcher as i32).context("no launcher")?)?;
     thread::spawn(move || {
         while poll(&mut [PollFd::new(&launcher, PollFlags::IN)], None).is_err() {}
         // The kernel kills each `srun` and `ssh`.

@@ -3,7 +3,6 @@
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::net::TcpListener;
-use std::os::fd::OwnedFd;
 use std::process::{self, Child};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,12 +13,10 @@ use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
-use rustix::process::{
-    Pid, PidfdFlags, Resource, Rlimit, Signal, getrlimit, pidfd_open, pidfd_send_signal, setrlimit,
-};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use tessellate_net::{Credentials, Gate, Hatch, Purpose, Seat, Session};
 use tessellate_store::Store;
-use tessellate_sys::process::pid_space;
+use tessellate_sys::process::{Handle, pid_space};
 
 use crate::tenancy::{Claim, Ending, GRACE, Processes, SILENCE_LIMIT, Started};
 use crate::wards::Wards;
@@ -43,7 +40,7 @@ struct Tenant {
     seat: Seat,
     token: u64,
     pid: u32,
-    pidfd: OwnedFd,
+    pidfd: Handle,
     process: Mutex<Child>,
     hatch: Hatch,
     wards: Wards,
@@ -137,7 +134,7 @@ impl Daemon {
             |old: &&Arc<Tenant>| old.seat.job == seat.job && old.seat.epoch < seat.epoch;
         let outdated: Vec<_> = self.workers.lock().values().filter(is_outdated).cloned().collect();
         for tenant in outdated {
-            let _ = pidfd_send_signal(&tenant.pidfd, Signal::KILL);
+            let _ = tenant.pidfd.kill();
             let _ = poll(&mut [PollFd::new(&tenant.pidfd, PollFlags::IN)], Some(&EXIT_PATIENCE));
         }
     }
@@ -165,7 +162,7 @@ impl Daemon {
         let store = self.store.as_ref().map(|store| store.path().as_os_str());
         let (mut worker, hatch) =
             child::spawn(command, &(assignment, &self.credentials, store), None)?;
-        let pidfd = pidfd_open(Pid::from_child(&worker), PidfdFlags::empty())
+        let pidfd = Handle::open(Pid::from_child(&worker))
             .inspect_err(|_| drop(child::end(&mut worker)))?;
         let (pid, process) = (worker.id(), Mutex::new(worker));
         let (connections, seconds_alone) = Default::default();

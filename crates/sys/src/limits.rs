@@ -13,6 +13,14 @@ const MAPPINGS_PER_THREAD: u64 = 6;
 /// For the runtime's code, its heaps and its own threads.
 const OTHER_MAPPINGS: u64 = 2048;
 
+pub const LIFT_ADDRESS_LIMIT: &str = "raise it, by `h_vmem` under Grid Engine, `pvmem` under PBS, \
+                                      `bsub -v` under LSF or `--mem` under Slurm";
+
+/// Whether `ulimit -v` is set.
+pub fn has_address_limit() -> bool {
+    crate::child::limits(0)[libc::RLIMIT_AS as usize][0] != libc::RLIM_INFINITY
+}
+
 /// How many guest threads fit here. A quarter of each limit is left for the runtime's own threads
 /// and for the user's other processes, which count against it too.
 pub fn guest_threads() -> u32 {
@@ -51,7 +59,7 @@ fn most_mappings() -> u64 {
 }
 
 /// Whether so many addresses can be made writable, though they will hardly be used. Neither
-/// `ulimit -d` nor strict overcommit allows that.
+/// `ulimit -d`, `ulimit -v` nor strict overcommit allows that.
 pub fn can_reserve(bytes: u64) -> bool {
     Mapped::new(bytes, libc::PROT_READ | libc::PROT_WRITE).is_ok()
 }

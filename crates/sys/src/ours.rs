@@ -19,7 +19,6 @@ use std::sync::LazyLock;
 use libc::{S_ISVTX, S_IWGRP, S_IWOTH, S_IXOTH};
 use rustix::fs::{CWD, Mode, OFlags, getxattr, openat, readlinkat};
 use rustix::io::Errno;
-use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 
 const MOST_LINKS: usize = 40;
@@ -34,7 +33,19 @@ static ANYONE: LazyLock<Option<u32>> = LazyLock::new(|| {
 
 /// Whether the other end of a Unix socket is surely our user's.
 pub fn is_peer(socket: impl AsFd) -> bool {
-    socket_peercred(socket).is_ok_and(|it| it.uid == geteuid() && Some(it.uid.as_raw()) != *ANYONE)
+    peer_user(socket).is_some_and(|it| it == geteuid().as_raw() && Some(it) != *ANYONE)
+}
+
+/// Not by `rustix`, which has no room for the pid 0 of a peer outside our namespace.
+pub fn peer_user(socket: impl AsFd) -> Option<u32> {
+    let (mut peer, mut len) =
+        (libc::ucred { pid: 0, uid: 0, gid: 0 }, size_of::<libc::ucred>() as u32);
+    let (socket, place) =
+        (std::os::fd::AsRawFd::as_raw_fd(&socket.as_fd()), (&raw mut peer).cast());
+    // SAFETY: the structure is as long as we say.
+    let failed =
+        unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERCRED, place, &mut len) };
+    (failed == 0).then_some(peer.uid)
 }
 
 /// Makes a private directory, with any that are missing above it, or accepts one that passes

@@ -1,9 +1,16 @@
 //! Tries each kernel feature that the promises rest on, since write-protection has had real bugs.
 
+use std::io;
+use std::sync::LazyLock;
+
 use tessellate_types::{Access, CpuModel, PAGE_SIZE, Prot, Registers};
 
 use crate::cpu::host;
-use crate::{Cause, PageFault, Trap, Vcpu, Window};
+use crate::{Cause, PageFault, Trap, Vcpu, Window, checked, vdso};
+
+/// Outside the window, but where a filter takes code for the guest's.
+const TRIAL_CODE: u64 = vdso::GATE - 2 * PAGE_SIZE;
+const SYSCALL_THEN_UD2: [u8; 4] = [0x0f, 0x05, 0x0f, 0x0b];
 
 /// Says in one line what this machine lacks, if anything. It leaves the window alone.
 pub fn self_test() -> Result<(), String> {
@@ -13,6 +20,7 @@ pub fn self_test() -> Result<(), String> {
     // The caller's thread may have a `Vcpu` of its own.
     let thread = std::thread::Builder::new().spawn(|| {
         test_pages()?;
+        test_calls()?;
         test_traps(host::has_fsgsbase())
     });
     let thread = thread.map_err(|error| format!("cannot start a thread: {error}"))?;
@@ -42,14 +50,29 @@ fn test_pages() -> Result<(), String> {
     require(window.try_load_u32(word) == absent(Access::Read), "a dropped page can be read")
 }
 
-fn test_traps(use_fsgsbase: bool) -> Result<(), String> {
-    #[unsafe(naked)]
-    extern "C" fn guest() {
-        std::arch::naked_asm!("syscall", "ud2")
-    }
+/// A vendor's kernel may have write-protection without them.
+fn test_calls() -> Result<(), String> {
+    let calls = [
+        ("close_range", libc::SYS_close_range),
+        ("openat2", libc::SYS_openat2),
+        ("pidfd_send_signal", libc::SYS_pidfd_send_signal),
+    ];
+    let is_missing = |&(_, number): &(&str, i64)| {
+        // SAFETY: each of them refuses these arguments.
+        let answer = checked(unsafe { libc::syscall(number, -1, 0_usize, 0_usize, 0_usize) });
+        answer.is_err_and(|it| it.raw_os_error() == Some(libc::ENOSYS))
+    };
+    calls.into_iter().find(is_missing).map_or(Ok(()), |(name, _)| {
+        Err(format!("this kernel has no {name}: use Linux 5.10, RHEL 8.9 or a later one"))
+    })
+}
 
+fn test_traps(use_fsgsbase: bool) -> Result<(), String> {
+    static GUEST: LazyLock<io::Result<()>> =
+        LazyLock::new(|| vdso::map_code(TRIAL_CODE, &SYSCALL_THEN_UD2));
+    GUEST.as_ref().map_err(|error| format!("cannot map memory: {error}"))?;
     let mut vcpu = Vcpu::try_new(&CpuModel::default(), use_fsgsbase)?;
-    let (rip, rax) = (guest as *const () as u64, libc::SYS_getpid as u64);
+    let (rip, rax) = (TRIAL_CODE, libc::SYS_getpid as u64);
     let mut registers = Registers { rip, rax, fs_base: 8, gs_base: 16, ..Registers::default() };
     vcpu.kicker().kick();
     require(vcpu.run(&mut registers) == Trap::Kicked, "a pending signal is not delivered")?;

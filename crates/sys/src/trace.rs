@@ -151,10 +151,31 @@ impl Tracee {
         // The kind and the architecture, two pointers, the number and the arguments.
         let mut info = [0_u64; 10];
         // SAFETY: the kernel writes no more than the size that it is told.
-        unsafe { libc::ptrace(GET_SYSCALL_INFO, self.0, size_of_val(&info), info.as_mut_ptr()) };
+        if unsafe { libc::ptrace(GET_SYSCALL_INFO, self.0, size_of_val(&info), info.as_mut_ptr()) }
+            < 0
+        {
+            return self.call_from_registers();
+        }
         let [head, _, _, number, arguments @ ..] = info;
         let call = Call::Native(number as i64, arguments);
         (head as u8 == AT_ENTRY).then_some(if head >> 32 == X86_64 { call } else { Call::Foreign })
+    }
+
+    /// For kernels before 5.3, such as RHEL 8's. A call that fails with `ENOSYS` is seen twice.
+    fn call_from_registers(self) -> Option<Call> {
+        const LONG_MODE: u64 = 0x33;
+        let mut registers = std::mem::MaybeUninit::<libc::user_regs_struct>::uninit();
+        // SAFETY: the kernel fills in the whole structure, unless it fails.
+        let it = unsafe {
+            checked(libc::ptrace(libc::PTRACE_GETREGS, self.0, 0_usize, registers.as_mut_ptr()))
+                .ok()?;
+            registers.assume_init()
+        };
+        // Only `syscall` leaves its return address in `rcx`.
+        let is_native = it.cs == LONG_MODE && it.rcx == it.rip;
+        let call = Call::Native(it.orig_rax as i64, [it.rdi, it.rsi, it.rdx, it.r10, it.r8, it.r9]);
+        let is_at_entry = it.rax as i64 == -i64::from(libc::ENOSYS);
+        is_at_entry.then_some(if is_native { call } else { Call::Foreign })
     }
 
     /// For one that is about to make a call, which then does nothing but return this.

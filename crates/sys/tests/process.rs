@@ -45,7 +45,7 @@ fn a_crash_of_the_runtime_is_loud() {
 
 #[test]
 fn a_limit_on_address_space_is_named() {
-    let output = in_child("ulimit -v 8000000", |_| {}, || _ = window());
+    let output = in_child("ulimit -v 800000", |_| {}, || _ = window());
     assert!(String::from_utf8_lossy(&output.stderr).contains("ulimit -v"));
 }
 

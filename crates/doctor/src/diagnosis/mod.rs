@@ -16,7 +16,7 @@ const SLOW_ROUND_TRIP: Duration = Duration::from_millis(2);
 const SLOW_LINK: u64 = 50_000_000;
 /// Two copies, of the last checkpoint and of the next.
 const COPIES: u64 = 4;
-const OLDEST_TESTED_KERNEL: [u32; 2] = [6, 1];
+const OLDEST_TESTED_KERNEL: [u32; 2] = [5, 10];
 /// From the first of each pair until the second, a core can miss a flush of its TLB (CVE-2025-37964).
 /// The first fixes of the long-term series did not work. Which 6.1 has one that does, we do not know.
 const STALE_TLB_KERNELS: [[[u32; 3]; 2]; 4] = [
@@ -101,7 +101,7 @@ impl Diagnosis {
             self.at(name, Warning, format!("{text}: {cure}"));
         }
         if *version < OLDEST_TESTED_KERNEL[..] {
-            let text = "its kernel passes the trial, but none before Linux 6.1 has been tested";
+            let text = "its kernel passes the trial, but none before Linux 5.10 has been tested";
             self.at(name, Warning, format!("{text}: check an answer against a native run"));
         }
         let missing = [

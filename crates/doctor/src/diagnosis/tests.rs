@@ -89,7 +89,8 @@ fn each_disk_must_hold_a_full_node_unless_the_heap_is_smaller() {
 #[test]
 fn an_untested_kernel_is_a_warning() {
     let on = |release: &str| findings(heap(1), |machine| machine.release = release.into());
-    assert!(on("5.14.0-427.el9.x86_64").starts_with("warning: n2: its kernel"));
+    assert!(on("4.18.0-513.el8.x86_64").starts_with("warning: n2: its kernel"));
+    assert!(on("5.14.0-427.el9.x86_64").starts_with("note"));
     assert!(on("6.1.0-61-amd64").starts_with("note"));
 }
 

@@ -20,9 +20,10 @@ use anyhow::{Context, Result, ensure};
 use libc::{SIGCONT, SIGSTOP, SIGTERM};
 use procfs::process::{FDPermissions, FDTarget, Process, Stat, all_processes};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::Pid;
 use rustix::stdio::{dup2_stderr, dup2_stdout};
 use tessellate_sys::child::kill;
+use tessellate_sys::process::Handle;
 use tessellate_sys::trace::Tracee;
 use tessellate_sys::{descriptor, ours, outsiders};
 
@@ -164,7 +165,7 @@ fn has_called(listener: &UnixListener) -> bool {
 /// Waits until the launcher has called, or has ended.
 fn is_dismissed(listener: &UnixListener, launcher: i32) -> Result<bool> {
     listener.set_nonblocking(true)?;
-    let launcher = Pid::from_raw(launcher).and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
+    let launcher = Pid::from_raw(launcher).and_then(|it| Handle::open(it).ok());
     loop {
         let has_ended = launcher.as_ref().is_none_or(|launcher| {
             let mut both = [launcher.as_fd(), listener.as_fd()]

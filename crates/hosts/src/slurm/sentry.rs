@@ -13,7 +13,8 @@ use std::{env, thread};
 
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::Pid;
+use tessellate_sys::process::Handle;
 use tessellate_sys::{descriptor, outsiders};
 
 use super::{Ending, allocation, command, has_several_nodes, line_to_script};
@@ -91,7 +92,7 @@ pub fn serve_sentry(wrapper: Option<i32>) -> Result<()> {
 }
 
 fn feed(wrapper: Pid) -> Result<()> {
-    let wrapper = pidfd_open(wrapper, PidfdFlags::empty())?;
+    let wrapper = Handle::open(wrapper)?;
     let mut hosts = allocation()?.context("no allocation")?.hosts;
     let own = env::var("SLURMD_NODENAME")?;
     hosts.retain(|host| host.name != own);

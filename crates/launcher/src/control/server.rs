@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use rustix::fs::{Access, Mode, access, fchmod};
-use rustix::net::sockopt::socket_peercred;
 use rustix::net::{
     AddressFamily, SocketAddrUnix, SocketFlags, SocketType, bind, listen, socket_with,
 };
@@ -284,7 +283,7 @@ fn listen_in_private(path: &Path) -> io::Result<UnixListener> {
 
 /// Some file systems keep no modes.
 fn may_give_orders(client: &UnixStream) -> bool {
-    socket_peercred(client).is_ok_and(|it| it.uid == geteuid() || it.uid.is_root())
+    ours::peer_user(client).is_some_and(|it| [0, geteuid().as_raw()].contains(&it))
 }
 
 fn send(mut client: UnixStream, answer: &impl serde::Serialize) -> Result<()> {

@@ -75,6 +75,7 @@ impl Executable {
         let call = ProcessCall::SwapLimit { resource: libc::RLIMIT_STACK, new: None };
         let [stack_limit, _]: Limit = query(machine, caller, call)?;
         stack::check_size(args.iter().chain(&env), stack_limit)?;
+        let stack_limit = layout::stack_allowance(machine, caller, stack_limit)?;
         Ok(Executable { path: path.to_vec(), args, env, program, interpreter, stack_limit })
     }
 

@@ -2,7 +2,9 @@
 
 use tessellate_types::{Addr, Mapping, Prot, Span};
 
-use crate::{Machine, Place};
+use crate::calls::{Caller, Limit, ProcessCall};
+use crate::context::query;
+use crate::{Errno, Machine, Place};
 
 /// Where a position-independent program goes, with its `brk` heap after it. No program that picks
 /// an address for itself would think of this one.
@@ -22,6 +24,14 @@ pub fn stack(limit: u64) -> Span {
     // The least holds any arguments that Linux would accept with so small a limit.
     let len = limit.clamp(256 << 10, 64 << 30);
     Span { start: (STACK_AREA.end - len).page_ceil(), end: STACK_AREA.end }
+}
+
+/// What a stack `limit` comes to. Under `ulimit -v` the mapping is not free, and must leave room for the heap.
+pub fn stack_allowance(machine: &mut dyn Machine, caller: Caller, limit: u64) -> Result<u64, Errno> {
+    const USUAL: u64 = 8 << 20;
+    let call = ProcessCall::SwapLimit { resource: libc::RLIMIT_AS, new: None };
+    let [addresses, _]: Limit = query(machine, caller, call)?;
+    Ok(limit.min(USUAL.max(addresses / 16)))
 }
 
 /// Lets the first thread use a stack limit that has been raised while it runs.

@@ -69,6 +69,8 @@ pub fn prlimit(
     let new = cx.machine.read_optional(new)?;
     let previous: Limit = cx.query(ProcessCall::SwapLimit { resource, new })?;
     if let Some([limit, _]) = new.filter(|_| resource == libc::RLIMIT_STACK) {
+        let caller = cx.caller();
+        let limit = crate::memory::layout::stack_allowance(cx.machine, caller, limit)?;
         crate::memory::layout::extend_stack(cx.machine, limit);
     }
     if new.is_some_and(|[limit, _]| limit < previous[0])

@@ -4,19 +4,20 @@ use std::ffi::CString;
 use std::io::{self, IoSlice, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::Pid;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::line::{Bell, Line, Process, Question};
 use super::{Event, Exit, Sent, await_event, await_input, fork_helper, placeholder};
+use crate::process::Handle;
 
 pub(super) const ONE_DESCRIPTOR: usize = rustix::cmsg_space!(ScmRights(1));
 
@@ -73,8 +74,8 @@ pub struct Reserved {
 /// A reserved process that has got its program.
 pub struct Started {
     process: Arc<Process>,
-    /// A pidfd, if the launcher cannot wait for it.
-    end: Option<OwnedFd>,
+    /// Only if the launcher cannot wait for it.
+    end: Option<Handle>,
 }
 
 impl Reserved {
@@ -111,9 +112,9 @@ impl Reserved {
         }
     }
 
-    fn open_end(&self) -> io::Result<Option<OwnedFd>> {
+    fn open_end(&self) -> io::Result<Option<Handle>> {
         let pid = Pid::from_raw(self.pid()).filter(|_| self.process.parent.is_some());
-        match pid.map(|pid| pidfd_open(pid, PidfdFlags::empty())).transpose() {
+        match pid.map(Handle::open).transpose() {
             Err(Errno::SRCH) => Ok(None),
             end => Ok(end?),
         }

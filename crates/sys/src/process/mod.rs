@@ -1,6 +1,7 @@
 //! What `/proc` says of a process, and whether it has ended, to whoever shares its kernel.
 
 pub mod first_thread;
+mod handle;
 pub mod semaphore_keys;
 
 use std::fmt::Display;
@@ -9,6 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io, process};
 
+pub use handle::Handle;
 use rustix::process::getuid;
 
 /// The fields of a process's `stat` that follow its name, which may hold any bytes.
@@ -17,7 +19,10 @@ pub struct Stat(String);
 impl Stat {
     /// `process` is a pid, or "self".
     pub fn of(process: impl Display) -> Option<Stat> {
-        let bytes = fs::read(format!("/proc/{process}/stat")).ok()?;
+        Stat::parse(&fs::read(format!("/proc/{process}/stat")).ok()?)
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Stat> {
         Some(Stat(String::from_utf8_lossy(bytes.rsplit(|&it| it == b')').next()?).into()))
     }
 

@@ -210,7 +210,7 @@ impl Vcpu {
         match signal {
             signals::KICK => Trap::Kicked,
             signals::INTERRUPT | signals::ARRIVAL => Trap::Interrupted,
-            libc::SIGSYS if code == vsyscall::TRAPPED => {
+            libc::SIGSYS if vsyscall::is_vsyscall(info) => {
                 // The kernel has returned from the call. It is put back, as if it had faulted.
                 (registers.rip, registers.rsp) = (fault::address_in(info).0, registers.rsp - 8);
                 Trap::Exception(refusal(libc::SIGSEGV))

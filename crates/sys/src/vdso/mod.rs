@@ -78,17 +78,21 @@ pub fn open_gate(offset_ns: Arc<AtomicI64>, realtime_at_zero: Duration) -> io::R
     page.resize(HOST_CLOCK as usize, 0);
     let words = [host_clock, offset_ns.as_ptr() as u64, realtime_at_zero.as_nanos() as u64];
     page.extend(words.into_iter().flat_map(u64::to_le_bytes));
+    map_code(GATE, &page)?;
+    assert!(OPENED.set(Gate { offset_ns, host_vdso }).is_ok(), "the page was vacant");
+    Ok(())
+}
 
+/// It stays for as long as the process.
+pub(crate) fn map_code(address: u64, page: &[u8]) -> io::Result<()> {
     let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE;
     // SAFETY: the mapping replaces nothing, and is as long as `page`.
     unsafe {
-        let at = libc::mmap(GATE as _, page.len(), libc::PROT_WRITE, flags, -1, 0);
+        let at = libc::mmap(address as _, page.len(), libc::PROT_WRITE, flags, -1, 0);
         checked(at as i64)?;
         ptr::copy_nonoverlapping(page.as_ptr(), at.cast(), page.len());
-        checked(libc::mprotect(at, page.len(), libc::PROT_READ | libc::PROT_EXEC))?;
+        checked(libc::mprotect(at, page.len(), libc::PROT_READ | libc::PROT_EXEC)).map(drop)
     }
-    assert!(OPENED.set(Gate { offset_ns, host_vdso }).is_ok(), "the page was vacant");
-    Ok(())
 }
 
 /// The host's `clock_gettime`, and all the code that it might run. The kernel builds that without

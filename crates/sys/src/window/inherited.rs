@@ -51,6 +51,10 @@ pub(super) fn reservations() -> &'static [Reservation] {
     RESERVED.get().map_or(&[], Vec::as_slice)
 }
 
+pub fn has_inherited() -> bool {
+    !reservations().is_empty()
+}
+
 /// The guest's addresses around `addr`, or else [`WINDOW`].
 pub fn guest_span_at(addr: Addr) -> Span {
     reservations().iter().map(Reservation::span).find(|span| span.contains(addr)).unwrap_or(WINDOW)

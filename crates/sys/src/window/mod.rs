@@ -11,6 +11,8 @@ mod huge;
 mod inherited;
 mod read_only;
 mod reservation;
+mod second_step;
+mod sparse;
 mod userfault;
 
 use std::fs::File;
@@ -18,18 +20,25 @@ use std::os::unix::fs::FileExt;
 use std::panic::panic_any;
 use std::{fmt, io, iter};
 
-use tessellate_types::{Addr, Extent, PAGE_SIZE, Prot, Span, WINDOW};
+use parking_lot::RwLock;
+use tessellate_types::{Addr, Extent, PAGE_SIZE, Prot, Span, USER_SPACE, WINDOW};
 
-use crate::{Cause, PartialCopy, SplitPages, signals};
+use crate::limits::LIFT_ADDRESS_LIMIT;
+use crate::{Cause, PartialCopy, SplitPages, limits, signals};
 pub use frame_pool::HugeFrame;
 use frame_pool::HugeFramePool;
 pub use huge::HUGE_PAGE_SIZE;
 use huge::Huge;
-pub use inherited::{guest_span_at, is_guests, pass_on_inherited, reserve_inherited};
+pub use inherited::{
+    guest_span_at, has_inherited, is_guests, pass_on_inherited, reserve_inherited,
+};
 use read_only::Siding;
 use reservation::Reservation;
 pub use reservation::leave_room_for_window;
 use userfault::Userfault;
+
+/// A worker with fewer addresses left could hardly start its own threads.
+const LEAST_ROOM: u64 = 1 << 30;
 
 /// All of [`WINDOW`] and what [`reserve_inherited`] has added, at first inaccessible and absent.
 /// A process can have only one.
@@ -40,6 +49,7 @@ pub struct Window {
     reservation: Reservation,
     inherited: &'static [Reservation],
     userfault: Userfault,
+    second_step: Option<RwLock<()>>,
     /// Reads pages whatever their protection.
     own_memory: File,
     zeroes: Box<[u8]>,
@@ -64,18 +74,23 @@ impl std::error::Error for OutOfMappings {}
 
 impl Window {
     pub fn reserve() -> Result<Window, String> {
-        Window::over(
-            Reservation::new(Some(WINDOW.start), WINDOW.len()).map_err(|error| {
+        let reservation = match Reservation::new(Some(WINDOW.start), WINDOW.len()) {
+            Err(error) if error.kind() == io::ErrorKind::OutOfMemory => Reservation::sparse(WINDOW),
+            whole => whole.map_err(|error| {
                 let hint = match error.raw_os_error() {
                     Some(libc::EEXIST) => "something is there already; is `ulimit -s` unlimited?",
-                    Some(libc::ENOMEM) => "is `ulimit -v` set?",
                     Some(libc::EPERM | libc::EACCES) => "is vm.mmap_min_addr above 65536?",
-                    _ => "is the kernel older than Linux 5.11?",
+                    _ => "is the kernel older than Linux 4.17?",
                 };
                 format!("cannot reserve addresses {WINDOW:?} for the program: {error}: {hint}")
             })?,
-            inherited::reservations(),
-        )
+        };
+        if reservation.sparse.is_some() && !limits::can_reserve(LEAST_ROOM) {
+            return Err(format!(
+                "`ulimit -v` leaves no room for the program: {LIFT_ADDRESS_LIMIT}"
+            ));
+        }
+        Window::over(reservation, inherited::reservations())
     }
 
     /// A small window somewhere else, to try the kernel on. Returns its start too.
@@ -90,11 +105,11 @@ impl Window {
         signals::install_handlers();
         let all = || iter::once(&reservation).chain(inherited);
         // SAFETY: a reservation holds no Rust object, and these last as long as the result.
-        let userfault = unsafe { Userfault::register(all().map(Reservation::span)) }?;
+        let userfault = unsafe { Userfault::register(all().flat_map(|it| it.pieces(it.span()))) }?;
         let own_memory = File::open("/proc/self/mem")
             .map_err(|error| format!("cannot open /proc/self/mem: {error}"))?;
         let zeroes = vec![0; Extent::SIZE as usize].into();
-        let huge = Huge::if_usable();
+        let huge = Huge::if_usable().filter(|_| reservation.sparse.is_none());
         let frame_pool =
             HugeFramePool::new().ok().filter(|_| huge.as_ref().is_some_and(Huge::can_move));
         let split = SplitPages::default();
@@ -102,6 +117,7 @@ impl Window {
             reservation,
             inherited,
             userfault,
+            second_step: second_step::lock_if_needed(),
             own_memory,
             zeroes,
             huge,
@@ -116,7 +132,7 @@ impl Window {
 
         // Ranges that got their first page separately can never be merged again. Touching the
         // window while it is still one range gives all its future parts a common ancestor.
-        for reservation in window.reservations() {
+        for reservation in window.reservations().filter(|it| it.sparse.is_none()) {
             let first_page = reservation.span().start.page().span();
             window.install_zeroes(first_page, false);
             window.drop_pages(first_page);
@@ -136,10 +152,20 @@ impl Window {
         self.reservation_at(addr).span()
     }
 
-    /// The parts of `span` that are the guest's.
+    /// The parts of `span` that are the guest's, and are mapped.
     fn pieces(&self, span: Span) -> impl Iterator<Item = (&Reservation, Span)> {
-        let touched = self.reservations().filter(move |it| it.span().overlaps(span));
-        touched.map(move |it| (it, it.span().intersect(span)))
+        self.reservations().flat_map(move |it| it.pieces(span).map(move |piece| (it, piece)))
+    }
+
+    /// Sees that `span` is mapped, as far as it is in the window.
+    fn cover(&self, span: Span) -> io::Result<()> {
+        let Some(sparse) = &self.reservation.sparse else { return Ok(()) };
+        sparse.cover(span, self.reservation.span(), |gap| {
+            let part = Reservation::new(Some(gap.start), gap.len())?;
+            let _ = part.advise(gap, libc::MADV_NOHUGEPAGE);
+            // SAFETY: it becomes a part of our own reservation.
+            unsafe { self.userfault.watch(gap) }.map(|()| part.merge())
+        })
     }
 
     pub fn split(&self) -> &SplitPages {
@@ -150,9 +176,14 @@ impl Window {
     pub fn set_prot(&self, span: Span, prot: Prot) -> Result<(), OutOfMappings> {
         // With protection keys, the kernel would make `EXEC` alone unreadable on some nodes only.
         let bits = if prot == Prot::NONE { prot.0 } else { prot.0 | Prot::READ.0 };
+        if prot != Prot::NONE {
+            self.cover(span).or(Err(OutOfMappings))?;
+        }
         // Translations must be gone before their code can be written.
         self.split.set_prot(span, prot);
+        let no_install = self.second_step.as_ref().map(RwLock::write);
         let result = self.pieces(span).try_for_each(|(it, piece)| it.protect(piece, bits.into()));
+        drop(no_install);
         match result.inspect_err(|_| self.split.set_prot(span, Prot::NONE)) {
             Err(error) if error.raw_os_error() == Some(libc::ENOMEM) => return Err(OutOfMappings),
             result => must("protect", span, result),
@@ -162,7 +193,13 @@ impl Window {
 
     /// Fills absent pages. Each appears whole, and write-protected from the first if asked.
     pub fn install(&self, at: Addr, bytes: &[u8], writable: bool) {
-        must("install", Span::at(at, bytes.len() as u64), self.userfault.copy(at, bytes, writable));
+        let span = Span::at(at, bytes.len() as u64);
+        must("map", span, self.cover(span));
+        let second_step = self.second_step.as_ref().filter(|_| !writable).map(RwLock::read);
+        must("install", span, self.userfault.copy(at, bytes, writable));
+        if second_step.is_some() {
+            self.write_protect(span);
+        }
     }
 
     /// The pages take real memory: the kernel's shared zero page cannot arrive write-protected.
@@ -191,7 +228,9 @@ impl Window {
 
     /// As `drop_pages`, but on a recent kernel the other cores are interrupted only once.
     pub fn drop_many(&self, spans: &[Span]) {
-        if spans.iter().all(|&span| self.reservation.span().covers(span)) {
+        if self.reservation.sparse.is_none()
+            && spans.iter().all(|&span| self.reservation.span().covers(span))
+        {
             must("drop", spans, self.reservation.drop_pages(spans));
         } else {
             let mut pieces = spans.iter().flat_map(|&span| self.pieces(span));
@@ -206,7 +245,7 @@ impl Window {
 
     /// Or the kernel might make some of its own accord. Only one without them refuses.
     pub fn forbid_huge_pages(&self) {
-        self.reservations().for_each(|it| _ = it.advise(it.span(), libc::MADV_NOHUGEPAGE));
+        self.pieces(USER_SPACE).for_each(|(it, piece)| _ = it.advise(piece, libc::MADV_NOHUGEPAGE));
     }
 
     pub fn has_huge_pages(&self) -> bool {

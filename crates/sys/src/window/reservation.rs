@@ -8,12 +8,15 @@ use std::process::Command;
 use libc::c_void;
 use tessellate_types::{Addr, Span};
 
+use super::sparse::Sparse;
 use crate::checked;
 
 pub struct Reservation {
     span: Span,
     /// This process, if the kernel can drop many spans in one call (Linux 6.13).
     batch: Option<OwnedFd>,
+    /// Set if only parts of it are mapped.
+    pub sparse: Option<Sparse>,
 }
 
 impl Reservation {
@@ -25,7 +28,7 @@ impl Reservation {
         // SAFETY: without `MAP_FIXED` it replaces nothing.
         let at = unsafe { libc::mmap(wanted, len as usize, libc::PROT_NONE, flags, -1, 0) };
         let span = Span::at(Addr(checked(at as i64)? as u64), len);
-        let mut reservation = Reservation { span, batch: None };
+        let mut reservation = Reservation { span, batch: None, sparse: None };
         if start.is_some_and(|start| start != span.start) {
             return Err(io::ErrorKind::Unsupported.into());
         }
@@ -39,6 +42,24 @@ impl Reservation {
         let first_page = [span.start.page().span()];
         reservation.batch = this_process().filter(|fd| reservation.drop_at_once(fd, &first_page));
         Ok(reservation)
+    }
+
+    /// With nothing mapped yet.
+    pub fn sparse(span: Span) -> Reservation {
+        Reservation { span, batch: None, sparse: Some(Sparse::default()) }
+    }
+
+    /// It stays mapped, as a part of a sparse one.
+    pub fn merge(mut self) {
+        self.batch = None;
+        std::mem::forget(self);
+    }
+
+    /// The parts of `span` that it has mapped.
+    pub fn pieces(&self, span: Span) -> impl Iterator<Item = Span> {
+        let is_whole = self.sparse.is_none() && self.span.overlaps(span);
+        let parts = self.sparse.iter().flat_map(move |it| it.within(span));
+        is_whole.then(|| self.span.intersect(span)).into_iter().chain(parts)
     }
 
     pub fn span(&self) -> Span {
@@ -94,9 +115,10 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let range = self.range(self.span);
-        // SAFETY: we mapped it, and no reference into it was ever made.
-        unsafe { libc::munmap(range.iov_base, range.iov_len) };
+        for range in self.pieces(self.span).map(|piece| self.range(piece)) {
+            // SAFETY: we mapped it, and no reference into it was ever made.
+            unsafe { libc::munmap(range.iov_base, range.iov_len) };
+        }
     }
 }
 

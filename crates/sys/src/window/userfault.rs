@@ -23,10 +23,19 @@ impl Userfault {
     /// # Safety
     /// No Rust object may live in `spans` for as long as the result exists.
     pub unsafe fn register(mut spans: impl Iterator<Item = Span>) -> Result<Userfault, String> {
-        let flags = libc::O_CLOEXEC | abi::UFFD_USER_MODE_ONLY as i32;
         // SAFETY: the call takes only flags.
-        let fd = checked(unsafe { libc::syscall(libc::SYS_userfaultfd, flags) }).map_err(|error| {
-            format!("userfaultfd is not available (it needs Linux 5.11 or later, and no seccomp rule against it): {error}")
+        let open = |flags: i32| checked(unsafe { libc::syscall(libc::SYS_userfaultfd, flags) });
+        let opened = match open(libc::O_CLOEXEC | abi::UFFD_USER_MODE_ONLY as i32) {
+            // Before Linux 5.11 there is no such flag. The kernel's own accesses fail all the same.
+            Err(error) if error.raw_os_error() == Some(libc::EINVAL) => open(libc::O_CLOEXEC),
+            opened => opened,
+        };
+        let fd = opened.map_err(|error| {
+            format!(
+                "userfaultfd is not available ({error}): give a container the seccomp profile in \
+                 examples/containers/seccomp.json, and before Linux 5.11 have \
+                 vm.unprivileged_userfaultfd set to 1"
+            )
         })?;
         // SAFETY: the descriptor is new, so nothing else owns it.
         let userfault = Userfault(unsafe { OwnedFd::from_raw_fd(fd as i32) });

@@ -67,8 +67,13 @@ fn this_host_is_fit_and_is_left_as_it_was() {
 fn each_fault_is_laid_at_its_own_host() {
     let key = KeyFile::generate();
     let after = |line| daemon_after(line, &key, TempDir::new().unwrap());
-    let [sound, cramped, stingy, diskless] =
-        ["true", "ulimit -v 16000000", "ulimit -n 300", "trap '' XFSZ; ulimit -f 100"].map(after);
+    let [sound, cramped, stingy, diskless] = [
+        "true",
+        "export MALLOC_ARENA_MAX=1; ulimit -v 1000000",
+        "ulimit -n 300",
+        "trap '' XFSZ; ulimit -f 100",
+    ]
+    .map(after);
     let stranger = Daemon::start(&KeyFile::generate());
     let hosts = [&sound, &cramped, &stingy, &diskless, &stranger].map(|daemon| &*daemon.address);
     let outcome = doctor(&key, &[&hosts[..], &["127.0.0.1:1"]].concat(), &["--heap", "900T"]);

@@ -44,3 +44,25 @@ fn too_few_descriptors_are_named() {
         assert_refused(&outcome, 125, &["raise `ulimit -Hn`"]);
     }
 }
+
+#[test]
+fn a_heap_runs_under_a_limit_on_addresses_that_it_fits_in() {
+    let fill = |bytes: u64| {
+        let program = format!("perl -e '$_ = q(ab) x ($ARGV[0] / 2); print tr/b//' {bytes}");
+        let job = format!("{TESSELLATE} run --nodes 2 --cores-per-node 1 --migrate-every 20ms");
+        let script = format!("ulimit -v {}; {job} -- {program}", 16 << 20);
+        Run::native("bash").args(["-c", &script]).finish().unwrap()
+    };
+    let (small, large) = (fill(40_000_000), fill(20 << 30));
+    assert_eq!(small.stdout, "20000000", "{small}");
+    assert!(!large.succeeded() && large.stderr.contains("ulimit -v"), "{large}");
+}
+
+#[test]
+fn calls_are_trapped_without_syscall_user_dispatch() {
+    // Only a trapped call shows the cores of all nodes. The pipeline has children of a child.
+    let job = [TESSELLATE, "run", "--nodes", "3", "--cores-per-node", "1", "--", "sh", "-c"];
+    let run = Run::native(guest("as_on_rhel_8")).args(job).args(["(echo a | cat); exec nproc"]);
+    let outcome = run.finish().unwrap();
+    assert_eq!(outcome.stdout, "a\n3\n", "{outcome}");
+}

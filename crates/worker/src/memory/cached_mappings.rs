@@ -143,11 +143,11 @@ impl CachedMappings {
             return true;
         }
         if state.regions.count() == 0 && prot != Prot::NONE {
-            self.link.fail(format!(
-                "cannot map {} MiB for the program: raise `ulimit -d` or vm.max_map_count, \
-                 or set vm.overcommit_memory to 0",
-                span.len() >> 20
-            ));
+            let cure = match limits::has_address_limit() {
+                true => &format!("`ulimit -v` is too low: {}", limits::LIFT_ADDRESS_LIMIT),
+                false => "raise `ulimit -d` or vm.max_map_count, or set vm.overcommit_memory to 0",
+            };
+            self.link.fail(format!("cannot map {} MiB for the program: {cure}", span.len() >> 20));
         }
         self.forget_all(state);
         false

@@ -12,6 +12,6 @@ rm file; resume --keep-new-files
 
 rm -rf "$dir/job" file
 command=("$ts" run --nodes 2 --job-dir "$dir/job" -- "$dir/steps" 'append file line')
-(ulimit -v 8000000; "${command[@]}") && unsure "its workers started without room for their addresses"
+(ulimit -v 1000000; MALLOC_ARENA_MAX=1 "${command[@]}") && unsure "its workers started without room for their addresses"
 "${command[@]}" && [ "$(xargs <file)" = line ] || bug "a job that had never started did not go on"
 holds "it halted, and went on when told to"
