@@ -9,7 +9,8 @@ process ASSEMBLE {
     executor 'slurm'
     clusterOptions '--nodes=4 --exclusive --mem=0 --no-kill'
     time '12h'
-    errorStrategy { task.exitStatus == 143 ? 'retry' : 'terminate' }
+    // Nextflow has its own wrapper warned of the time limit with SIGUSR2, which ends the task with 140.
+    errorStrategy { task.exitStatus in [140, 143] ? 'retry' : 'terminate' }
     maxRetries 5
     publishDir 'contigs', mode: 'copy'
 

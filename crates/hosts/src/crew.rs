@@ -3,6 +3,7 @@
 use std::env;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -11,6 +12,7 @@ use tempfile::NamedTempFile;
 use tessellate_net::Credentials;
 
 use crate::agent::Agent;
+use crate::callback::Callback;
 use crate::munge::Munge;
 use crate::orders::{Daemon, Orders, Shelf};
 use crate::proof::Proof;
@@ -99,12 +101,15 @@ impl Tethers {
         });
         let probe = shared.map(locked_probe).transpose()?;
         let is_slurm = matches!(self.terms.access, Access::Srun);
-        let (proof, _files) = match is_slurm.then(Munge::of_slurm) {
-            None => (Proof::Needless, Vec::new()),
-            Some(Some(munge)) => (Proof::Munge(munge), Vec::new()),
-            Some(None) => Proof::by_secret(&self.terms.places)?,
+        let is_ssh = matches!(self.terms.access, Access::Ssh(_));
+        let (proof, _files) = match is_slurm.then(Munge::of_slurm).flatten() {
+            _ if is_ssh || matches!(self.terms.access, Access::Here) => {
+                (Proof::Needless, Vec::new())
+            }
+            Some(munge) => (Proof::Munge(munge), Vec::new()),
+            None => Proof::by_secret(&self.terms.places)?,
         };
-        let at_once = if is_slurm { usize::MAX } else { SSH_AT_ONCE };
+        let at_once = if is_ssh { SSH_AT_ONCE } else { usize::MAX };
         let mut answers = Vec::new();
         for some in posts.chunks(at_once) {
             let (probe, deadline) =
@@ -129,9 +134,16 @@ impl Tethers {
         proof: &Proof,
     ) -> Result<Greeting> {
         let executable = env::current_exe()?;
+        let mut callback = None;
         let command = match &self.terms.access {
             Access::Srun => slurm::command("tessellate", host, &executable),
             Access::Ssh(ssh) => ssh::command(ssh, host, &executable)?,
+            // On our own machine the script may have taken the only slot for a task.
+            Access::Batch(scheduler) if !host.is_this_machine() => {
+                callback = Some(Callback::open(host)?);
+                scheduler.command(host, &executable)
+            }
+            Access::Batch(_) | Access::Here => Command::new(&executable),
         };
         let orders = Orders {
             host: host.clone(),
@@ -140,7 +152,8 @@ impl Tethers {
             signals: self.terms.signals.clone(),
         };
         let credentials = self.terms.credentials.clone();
-        let (tether, greeting) = Tether::start(command, &orders, credentials, proof.clone())?;
+        let (tether, greeting) =
+            Tether::start(command, &orders, credentials, proof.clone(), callback)?;
         self.tethers.push(tether);
         Ok(greeting)
     }
@@ -166,6 +179,9 @@ impl Failure {
             "log in there once by hand, to check its key"
         } else if has(&["Could not resolve"]) {
             "check its name in the host file"
+        } else if has(&["didn't accept task"]) {
+            "ask for a parallel environment that has `control_slaves TRUE`, or use ssh, with \
+             --hostfile $PE_HOSTFILE"
         } else {
             return Failure::Absent(said);
         };

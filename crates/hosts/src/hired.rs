@@ -18,7 +18,7 @@ use tessellate_sys::{ours, outsiders, thread as cores};
 
 use crate::orders::{Daemon, Orders, Report, Shelf};
 use crate::proof::{Proof, Vouched};
-use crate::{Host, Interface, mirror, slurm};
+use crate::{Host, Interface, callback, mirror, slurm};
 
 /// Only by writing does sshd find out that the launcher's machine is gone.
 pub(crate) const SIGN_OF_LIFE: Duration = Duration::from_secs(2);
@@ -31,10 +31,17 @@ const USE_OWN_DISKS: &str = "put --job-dir on a file system that all nodes share
                              checkpoints on their own disks with --store DIR";
 
 /// For `tessellate hired-node`.
-pub fn serve_hired(munge: Option<&Path>, secrets: &[PathBuf]) -> Result<Infallible> {
+pub fn serve_hired(
+    munge: Option<&Path>,
+    secrets: &[PathBuf],
+    launcher: Option<&str>,
+) -> Result<Infallible> {
     // Slurm signals every process of a job, and the last checkpoint comes after that.
     outsiders::ignore(&outsiders::SIGNALS);
-    let prepared = Proof::from_arguments(munge, secrets).and_then(|proof| prepare(&proof));
+    let prepared = Proof::from_arguments(munge, secrets).and_then(|proof| {
+        launcher.map(|address| callback::call(address, &proof)).transpose()?;
+        prepare(&proof)
+    });
     let (orders, credentials, listener, store) = prepared.inspect_err(|error| {
         tell(Report::Refused(format!("{error:#}")));
     })?;

@@ -2,17 +2,21 @@
 //!
 //! ```text
 //! launcher --pipes--> srun or ssh --> `tessellate hired-node`
+//! launcher --> pbs_tmrsh, blaunch or qrsh --> `tessellate hired-node`, which calls back
 //! ```
 //!
-//! - [`slurm`] reads an allocation, and `ssh` a host file. A [`Search`] of either gives a [`Venue`].
+//! - [`slurm`] and `batch` read an allocation, and `hostfile` a list. A [`Search`] of any gives a [`Venue`].
 //! - A [`Crew`] is the daemons that a launcher has started there, and [`serve_hired`] is each of them.
 //! - A launcher inside a container has both done by an agent outside.
 //!
 //! Once a daemon has told its address, it is like any other. This crate knows nothing of epochs.
 
 mod agent;
+mod batch;
+mod callback;
 mod crew;
 mod hired;
+mod hostfile;
 mod hostlist;
 mod interface;
 mod mirror;
@@ -24,20 +28,45 @@ mod ssh;
 mod tether;
 
 use std::ffi::OsString;
+use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 pub use agent::{serve_agent, start_agent, use_agent};
+pub use batch::Scheduler;
 pub use crew::{Crew, Failure};
 pub use hired::serve_hired;
 pub use interface::Interface;
 pub use orders::{Daemon, Shelf};
 
+/// Whether this process is in a job of any scheduler that we know.
+pub fn is_in_allocation() -> bool {
+    slurm::is_in_allocation() || Scheduler::current().is_some()
+}
+
+pub fn allocation_has_several_nodes() -> bool {
+    slurm::has_several_nodes() || batch::allocation().is_ok_and(|it| it.is_some())
+}
+
+/// The scheduler's name for the job that this process is in.
+pub fn job_id() -> Option<String> {
+    std::env::var("SLURM_JOB_ID").ok().or_else(|| Scheduler::current()?.job_id())
+}
+
+/// The files that the scheduler opened for that job's output.
+pub fn scheduler_logs() -> Vec<PathBuf> {
+    [slurm::logs(), Scheduler::current().map(Scheduler::logs).unwrap_or_default()].concat()
+}
+
+fn own_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into()
+}
+
 /// Where to look for machines.
 #[derive(Serialize, Deserialize)]
 pub enum Search {
-    Slurm,
+    Allocation,
     /// `ssh` is a command, as a shell would read it.
     Hostfile {
         path: OsString,
@@ -56,7 +85,8 @@ impl Search {
 
     fn here(self) -> Result<Option<Venue>> {
         match self {
-            Search::Slurm => slurm::allocation(),
+            Search::Allocation if slurm::is_in_allocation() => slurm::allocation(),
+            Search::Allocation => batch::allocation(),
             Search::Hostfile { path, ssh } => ssh::venue(path.as_ref(), &ssh).map(Some),
         }
     }
@@ -109,20 +139,20 @@ impl Venue {
     pub fn newcomer(&self, line: &str) -> Result<Host> {
         ensure!(
             matches!(self.access, Access::Ssh(_)),
-            "{line} is not in the allocation, and Slurm adds no node to one: stop the job with \
+            "{line} is not in the allocation, and a scheduler adds no node to one: stop the job with \
              SIGTERM, and run it again on more nodes"
         );
-        let Ok([host]) = <[Host; 1]>::try_from(ssh::parse_line(line)?) else {
+        let Ok([host]) = <[Host; 1]>::try_from(hostfile::parse_line(line)?) else {
             bail!("name one host")
         };
         let interface = self.hosts.iter().find_map(|it| it.interface.clone());
         Ok(Host { interface: interface.filter(|_| host.address.is_none()), ..host })
     }
 
-    /// An address that the user wrote in the host file stands. One that Slurm gave does not.
+    /// An address that the user wrote in the host file stands. One that a scheduler gave does not.
     pub fn choose_network(&mut self, interface: &Interface) {
-        let is_slurm = matches!(self.access, Access::Srun);
-        for host in self.hosts.iter_mut().filter(|host| is_slurm || host.address.is_none()) {
+        let is_given = !matches!(self.access, Access::Ssh(_));
+        for host in self.hosts.iter_mut().filter(|host| is_given || host.address.is_none()) {
             host.interface = Some(interface.clone());
         }
     }
@@ -133,6 +163,9 @@ pub enum Access {
     Srun,
     /// The program and its first arguments.
     Ssh(Vec<String>),
+    Batch(Scheduler),
+    /// The one host is whichever machine the launcher is on.
+    Here,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,8 +177,18 @@ pub struct Host {
     /// Takes the place of `address`.
     pub interface: Option<Interface>,
     pub cores: Option<usize>,
+    /// What its scheduler allows the job there.
+    pub memory_bytes: Option<u64>,
     /// What it counts as, for the two copies of a checkpoint. By default, its kernel.
     pub machine: Option<String>,
     /// Such as its rack. The two copies go to different ones. By default, its switch in Slurm's topology.
     pub domain: Option<String>,
+}
+
+impl Host {
+    fn is_this_machine(&self) -> bool {
+        let is_short_for = |short: &str, long: &str| long.split('.').next() == Some(short);
+        let own = own_name();
+        own == self.name || is_short_for(&own, &self.name) || is_short_for(&self.name, &own)
+    }
 }

@@ -88,7 +88,7 @@ impl Proof {
             Proof::Secret(secret, _) => blake3::Hash::from_hex(&step.proof)
                 .is_ok_and(|it| it == blake3::keyed_hash(secret, digest.as_bytes())),
         };
-        ensure!(is_sound, "Slurm's connection has been tampered with");
+        ensure!(is_sound, "its connection has been tampered with");
         Ok(())
     }
 }

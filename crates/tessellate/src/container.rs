@@ -6,14 +6,14 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use tessellate_hosts::slurm;
+use tessellate_hosts::scheduler_logs;
 
 use crate::cli::Launching;
 
 impl Launching {
     /// Inside an image, Slurm cannot be asked.
     pub fn slurm_logs(&self) -> Vec<PathBuf> {
-        if self.agent.is_some() { self.slurm_log.clone() } else { slurm::logs() }
+        if self.agent.is_some() { self.slurm_log.clone() } else { scheduler_logs() }
     }
 
     /// Returns only once this process is where the program's files are.
@@ -29,8 +29,9 @@ impl Launching {
         let mut own = env::args_os().skip(1);
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]).arg(env::current_exe()?).args(own.next());
-        command
-            .args(slurm::logs().iter().flat_map(|log| ["--slurm-log".as_ref(), log.as_os_str()]));
+        command.args(
+            scheduler_logs().iter().flat_map(|log| ["--slurm-log".as_ref(), log.as_os_str()]),
+        );
         command.args(self.guard.iter().flat_map(|name| ["--guard", name]));
         let error = command.args(["--agent", &tessellate_hosts::start_agent()?]).args(own).exec();
         Err(error).with_context(|| format!("cannot run {} (put it on the PATH)", words[0]))

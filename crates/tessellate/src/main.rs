@@ -120,8 +120,8 @@ fn execute(command: Command) -> Result<u8> {
         Command::TryKernel => tessellate_doctor::try_kernel()?,
         Command::Keygen { file } => key_file::create(&file)?,
         Command::LocalNode => match tessellate_node::serve_local()? {},
-        Command::HiredNode { munge, secret } => {
-            match tessellate_hosts::serve_hired(munge.as_deref(), &secret)? {}
+        Command::HiredNode { munge, secret, call } => {
+            match tessellate_hosts::serve_hired(munge.as_deref(), &secret, call.as_deref())? {}
         }
         Command::Agent { launcher, detach } => {
             match tessellate_hosts::serve_agent(launcher, detach)? {}

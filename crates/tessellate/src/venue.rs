@@ -24,13 +24,13 @@ use crate::cli::{Launching, Stopping};
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Launching {
-    /// Those of the host file, or else of the Slurm allocation. `named` is from the other options.
+    /// Those of the host file, or else of the allocation. `named` is from the other options.
     pub fn nodes(&self, named: Option<Nodes>) -> Result<Option<Nodes>> {
         let venue = match &self.hostfile {
             Some(hostfile) => {
                 Search::Hostfile { path: hostfile.into(), ssh: self.ssh.clone() }.run()?
             }
-            None if named.is_none() => Search::Slurm.run()?,
+            None if named.is_none() => Search::Allocation.run()?,
             None => None,
         };
         let Some(mut venue) = venue else {
@@ -44,7 +44,9 @@ impl Launching {
                     "warning: --interface is not used: the addresses in --hosts choose the network",
                 );
             }
-            if matches!(named, Some(Nodes::Local { .. })) && slurm::has_several_nodes() {
+            if matches!(named, Some(Nodes::Local { .. }))
+                && tessellate_hosts::allocation_has_several_nodes()
+            {
                 tell_user(
                     "warning: --nodes uses only this machine: leave it out to use the allocation",
                 );
@@ -80,8 +82,9 @@ impl Stopping {
         }
         // Under `nohup`, or in a script's background, the job is meant to outlast these.
         let terminals = [SIGHUP, SIGINT].into_iter().filter(|&it| !ignored_signals().contains(it));
-        // Slurm's `--signal` warns of the time limit, usually with one of the user's signals.
-        let warnings = [SIGUSR1, SIGUSR2].into_iter().filter(|_| slurm::is_in_allocation());
+        // A scheduler warns of the time limit, usually with one of the user's signals.
+        let warnings =
+            [SIGUSR1, SIGUSR2].into_iter().filter(|_| tessellate_hosts::is_in_allocation());
         terminals.chain(warnings).chain([SIGTERM]).collect()
     }
 

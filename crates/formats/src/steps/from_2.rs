@@ -14,6 +14,7 @@ pub const STEPS: &[Step] = &[
     Add("Venue", "spares", || Zero),
     Edit("Index", index),
     Add("Host", "domain", || Zero),
+    Add("Host", "memory_bytes", || Zero),
     // The origin.
     Remove("SavedFeed", &["acted_at"]),
     Add("SavedFile", "is_own", || Bool(false)),

@@ -1,5 +1,6 @@
 //! The Slurm allocation that this process is in.
 
+mod components;
 mod pipeline;
 mod script;
 mod sentry;
@@ -30,8 +31,7 @@ pub fn is_in_allocation() -> bool {
 }
 
 pub fn has_several_nodes() -> bool {
-    let names = env::var("SLURM_JOB_NODELIST").ok().and_then(|list| hostlist::expand(&list));
-    is_in_allocation() && names.is_some_and(|names| names.len() > 1)
+    is_in_allocation() && components::nodes().concat().len() > 1
 }
 
 /// This process and its ancestors, up to the batch script. `None` if that is not among them.
@@ -109,13 +109,21 @@ fn fits(pattern: &[u8], name: &[u8], variable: &dyn Fn(&str) -> Option<String>) 
 
 /// What Slurm says of this job, in one line.
 fn own_job() -> Option<String> {
+    own_components()?.into_iter().next()
+}
+
+/// That line, and then one for each other component if the job is heterogeneous.
+fn own_components() -> Option<Vec<String>> {
     let id = env::var_os("SLURM_JOB_ID").filter(|_| is_in_allocation())?;
     let mut scontrol = Command::new("scontrol");
     scontrol.args(["--oneliner", "show", "job"]).arg(&id).env("SLURM_TIME_FORMAT", "%s");
     let listing = scontrol.stdin(Stdio::null()).output().ok()?.stdout;
     // The last task of an array has the array's own number, which lists them all.
-    let own = format!("JobId={} ", id.display());
-    String::from_utf8_lossy(&listing).lines().find(|line| line.starts_with(&own)).map(Into::into)
+    let listing = String::from_utf8_lossy(&listing);
+    let has_id = |line: &str, name| field(line, name) == id.to_str();
+    let own = listing.lines().find(|line| has_id(line, "JobId"))?;
+    let others = listing.lines().filter(|&line| line != own && has_id(line, "HetJobId"));
+    Some([own].into_iter().chain(others).map(Into::into).collect())
 }
 
 fn field<'a>(job: &'a str, name: &str) -> Option<&'a str> {
@@ -157,7 +165,8 @@ impl Ending {
 
 /// The nodes that the allocation still has. Slurm never gives back one that it has taken away.
 pub fn nodes_left() -> Option<Vec<String>> {
-    hostlist::expand(field(&own_job()?, "NodeList")?)
+    let nodes = |component: &String| hostlist::expand(field(component, "NodeList")?);
+    Some(own_components()?.iter().map(nodes).collect::<Option<Vec<_>>>()?.concat())
 }
 
 fn ending_without_script(job: &str, first_nodes: &str) -> Option<Vec<String>> {
@@ -194,8 +203,16 @@ pub(crate) fn allocation() -> Result<Option<Venue>> {
     if !is_in_allocation() {
         return Ok(None);
     }
-    let mut venue = describe(|name| env::var(name).ok())?;
-    let mut addresses = addresses(&env::var("SLURM_JOB_NODELIST")?);
+    let mut venue = Venue::new(Access::Srun, Vec::new(), None);
+    for component in components::all() {
+        let mut part = describe(|name| component.variable(name))?;
+        // A step has the cores of one component only.
+        part.hosts.retain(|new| venue.hosts.iter().all(|host| host.name != new.name));
+        venue.hosts.extend(part.hosts);
+        venue.memory_bytes = venue.memory_bytes.into_iter().chain(part.memory_bytes).min();
+    }
+    let names = Vec::from_iter(venue.hosts.iter().map(|host| &*host.name));
+    let mut addresses = addresses(&names.join(","));
     for host in &mut venue.hosts {
         host.address = addresses.remove(&host.name).or(Some(host.name.clone()));
     }
@@ -223,6 +240,7 @@ fn describe(variable: impl Fn(&str) -> Option<String>) -> Result<Venue> {
         machine: Some(name.clone()),
         name,
         cores: Some(cores),
+        memory_bytes,
         ..Host::default()
     };
     let hosts = names.into_iter().zip(cores).map(host).collect();

@@ -36,6 +36,7 @@ const IGNORES_SIGNALS_FROM: (u32, u32) = (26, 5);
 pub(crate) fn command(step: &str, host: &Host, executable: &Path) -> Command {
     let mut srun = Command::new("srun");
     srun.args(["--nodes=1", "--ntasks=1", "--nodelist", &host.name]);
+    srun.args(super::components::option_for(&host.name));
     srun.args(host.cores.map(|cores| format!("--cpus-per-task={cores}")));
     srun.args(["--overlap", "--mem=0", "--no-kill", "--kill-on-bad-exit=0", "--mpi=none"]);
     srun.args(can_ignore_signals().then_some("--ignore-signals=HUP,INT,QUIT,TERM,USR1,USR2"));

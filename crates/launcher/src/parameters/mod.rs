@@ -21,6 +21,14 @@ const OF_THE_OCCASION: &str = "_ BROWSER COLORTERM COLUMNS DBUS_* DISPLAY EDITOR
     PRTE_* PS1 PS2 PWD REMOTEHOST SBATCH_* SESSION_MANAGER SGE_* SHLVL SLURM* SRUN_* SSH_* STY \
     SYSTEMD_EXEC_PID TERM TERMCAP TERM_PROGRAM* TERM_SESSION_ID TESSELLATE_* TMOUT TMP TMPDIR \
     TMUX* VISUAL VSCODE_* WAYLAND_DISPLAY WINDOWID XAUTHORITY XDG_*";
+/// The same, in a job that has the first of each pair.
+const OF_A_SCHEDULER: [(&str, &str); 2] = [
+    (
+        "SGE_JOB_SPOOL_DIR",
+        "ARC JOB_NAME JOB_SCRIPT NHOSTS NQUEUES NSLOTS PE PE_HOSTFILE QUEUE REQNAME REQUEST RESTARTED",
+    ),
+    ("LSB_JOBID", "BSUB_* EGO_* HOSTTYPE LSF* LS_* SBD_* __LSF_*"),
+];
 /// These follow the allocation, unless a loop sets them.
 const OF_THE_ALLOCATION: &str = "*_CORES *CPUS *THREADS CORES NCORES NUMCORES *_VISIBLE_DEVICES \
     GPU_DEVICE_ORDINAL ZE_AFFINITY_MASK JOBID *_TMPDIR LOCAL_SCRATCH SCRATCH SCRATCHDIR SCRATCH_DIR \
@@ -40,7 +48,9 @@ pub fn may_be_parameter(env: &[(OsString, OsString)], name: &OsStr) -> bool {
         b"WINDOW" => text("STY".as_ref()).is_some(),
         _ => is_among(name, OF_THE_OCCASION),
     };
-    !is_of_the_occasion
+    let is_its =
+        |&(sign, names): &(&str, &str)| text(sign.as_ref()).is_some() && is_among(name, names);
+    !is_of_the_occasion && !OF_A_SCHEDULER.iter().any(is_its)
 }
 
 fn is_among(name: &OsStr, patterns: &str) -> bool {

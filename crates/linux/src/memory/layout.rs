@@ -27,7 +27,11 @@ pub fn stack(limit: u64) -> Span {
 }
 
 /// What a stack `limit` comes to. Under `ulimit -v` the mapping is not free, and must leave room for the heap.
-pub fn stack_allowance(machine: &mut dyn Machine, caller: Caller, limit: u64) -> Result<u64, Errno> {
+pub fn stack_allowance(
+    machine: &mut dyn Machine,
+    caller: Caller,
+    limit: u64,
+) -> Result<u64, Errno> {
     const USUAL: u64 = 8 << 20;
     let call = ProcessCall::SwapLimit { resource: libc::RLIMIT_AS, new: None };
     let [addresses, _]: Limit = query(machine, caller, call)?;

@@ -72,7 +72,7 @@ pub struct RunArguments {
     pub inside: Vec<OsString>,
     /// Try it on N nodes of this one machine
     ///
-    /// Each behaves as a machine of its own. Without this or --hostfile, a job uses all the nodes of its Slurm allocation, or else this machine as one node.
+    /// Each behaves as a machine of its own. Without this or --hostfile, a job uses all the nodes that Slurm, PBS, LSF or Grid Engine has given it, or else this machine as one node.
     #[arg(long, short, value_name = "N", conflicts_with_all = ["hosts", "hostfile"])]
     #[arg(help_heading = "Machines")]
     pub nodes: Option<NonZeroU16>,
@@ -116,7 +116,7 @@ pub struct RunArguments {
     pub consistency: Consistency,
     /// Keep the job here, so that it can go on later
     ///
-    /// Under Slurm or ssh, the default is a directory in ./.tessellate.
+    /// Under a scheduler or ssh, the default is a directory in ./.tessellate.
     #[arg(long, value_name = "DIR")]
     #[arg(help_heading = "Checkpoints")]
     pub job_dir: Option<PathBuf>,
@@ -196,7 +196,7 @@ pub struct RunArguments {
 pub struct ResumeArguments {
     #[arg(value_name = "JOB", help = super::ANY_JOB)]
     pub job_dir: Option<PathBuf>,
-    /// Go on with N nodes on this host [default: the Slurm allocation's nodes, or the job's last]
+    /// Go on with N nodes on this host [default: the allocation's nodes, or the job's last]
     #[arg(long, short, value_name = "N", conflicts_with_all = ["hosts", "hostfile"])]
     pub nodes: Option<NonZeroU16>,
     /// Pin each of them to C cores of its own
@@ -293,25 +293,25 @@ pub struct Launching {
     pub slurm_log: Vec<PathBuf>,
     /// Use this network, such as ib0 or 10.1.0.0/16
     ///
-    /// This is for Slurm and ssh. By default the nodes reach each other as those reach them.
+    /// This is for a scheduler and ssh. By default the nodes reach each other as those reach them.
     #[arg(long, value_name = "NAME|SUBNET", env = "TESSELLATE_INTERFACE")]
     pub interface: Option<Interface>,
     /// Keep checkpoints here, on each node's own disk
     ///
-    /// This is for Slurm and ssh. By default they stay where they were, or one copy goes in the job's
+    /// This is for a scheduler and ssh. By default they stay where they were, or one copy goes in the job's
     /// directory and the other in /var/tmp or /tmp on the nodes.
     #[arg(long, value_name = "DIR")]
     pub store: Option<PathBuf>,
     /// The job's directory is kept on two machines already
     ///
-    /// This is for Slurm and ssh. Both copies of a checkpoint then go there, and the nodes need no disks.
+    /// This is for a scheduler and ssh. Both copies of a checkpoint then go there, and the nodes need no disks.
     #[arg(long, conflicts_with = "store")]
     pub job_dir_is_replicated: bool,
 }
 
 #[derive(Args)]
 pub struct Stopping {
-    /// Take a checkpoint and exit on these signals, or "none" [default: TERM,HUP,INT; under Slurm also USR1,USR2]
+    /// Take a checkpoint and exit on these signals, or "none" [default: TERM,HUP,INT; under a scheduler also USR1,USR2]
     #[arg(long, value_name = "SIGNAL,...", env = "TESSELLATE_STOP_ON", value_parser = values::signals)]
     pub stop_on: Option<values::Signals>,
     /// Halt after waiting this long for nodes that the job cannot do without [default: no limit]

@@ -136,6 +136,9 @@ Its output goes where it did, and whoever is waiting for it gets the job's exit 
         /// Or else a private file, of which they need to share one
         #[arg(long)]
         secret: Vec<PathBuf>,
+        /// Speak to the launcher at this address, and not over the standard streams
+        #[arg(long, requires = "secret")]
+        call: Option<String>,
     },
     #[command(hide = true)]
     Sweep { doomed: PathBuf, status: u8 },

@@ -1,5 +1,6 @@
 //! Nodes that the launcher starts elsewhere, jobs that stop and go on, and scripts around binaries.
 
+mod batch;
 mod container;
 mod files;
 mod networks;

@@ -225,3 +225,16 @@ fn the_doctor_examines_the_allocation() {
     assert!(out.contains("fault: the nodes' memory holds a heap of 200 MiB"), "{out}");
     desk.await_no_process();
 }
+
+#[test]
+fn a_heterogeneous_job_uses_every_component() {
+    if SlurmCluster::is_missing() {
+        return;
+    }
+    let (slurm, desk) = (SlurmCluster::start(3), Desk::new());
+    submit(&slurm, &desk, "--nodelist=n1 : --nodelist=n[2-3]");
+    desk.await_progress(3);
+    desk.checkpoint();
+    desk.close_accounts();
+    await_statuses(&desk, &["0"]);
+}
