@@ -66,7 +66,7 @@ pub fn advice(run: &Run, machines: Machines) -> Vec<String> {
     if run.timeline.is_empty() || run.children.outweigh(run.cpu_s).is_some() {
         return Vec::new();
     }
-    let rules = [trust, parallelism, fights, fetches, locks, calls, checkpoints];
+    let rules = [trust, serial_walk, parallelism, fights, fetches, locks, calls, checkpoints];
     let first = Outlook::of(run, machines).sentences(machines).chain(lately(run, machines));
     first.chain(rules.iter().filter_map(|rule| rule(run))).chain(threads(run, machines)).collect()
 }
@@ -105,6 +105,26 @@ fn trust(run: &Run) -> Option<String> {
             "Threads got only {} of the cores that they seemed to have, so the host was busy or \
              nodes shared cores. Waits look longer here than they would be.",
             percent(run.share_of_host(), 1.0)
+        )
+    })
+}
+
+/// A thread that is alone at work mostly waits, and each miss brings it no more than it needs at once.
+fn serial_walk(run: &Run) -> Option<String> {
+    let is_walk = |slice: &&Totals| {
+        let (busy, waiting) = (slice.seconds(&BUSY), slice.seconds(&[Doing::Page]));
+        // A full node sends a page away for each that it gets.
+        busy < 2.0 * run.slice_s
+            && waiting > 0.5 * busy.max(run.slice_s)
+            && slice.pages_sent <= 3 * slice.remote_faults
+    };
+    let seconds = run.timeline.iter().filter(is_walk).count() as f64 * run.slice_s;
+    (seconds >= f64::max(1.0, NOTABLE * run.wall_s)).then(|| {
+        format!(
+            "For {} the program was in a serial walk: one thread went from place to place in other \
+             nodes' memory, and waited a round trip for each. More machines cannot shorten that. It \
+             needs one machine that holds the data, or a program that walks in many threads.",
+            time(seconds)
         )
     })
 }

@@ -327,6 +327,18 @@ mod tests {
     }
 
     #[test]
+    fn a_serial_walk_is_named_but_neither_a_scan_nor_a_walk_by_many_threads() {
+        let is_named = |threads, pages_sent| {
+            let mut totals = second(&[(Doing::Page, threads)], 4000, 0);
+            totals.pages_sent = pages_sent;
+            crate::advice::advice(&Run { slice_s: 1.0, ..trial(&[totals; 8]) }, MACHINES)
+                .concat()
+                .contains("serial walk")
+        };
+        assert_eq!([is_named(1, 0), is_named(1, 256_000), is_named(32, 0)], [true, false, false]);
+    }
+
+    #[test]
     fn a_lone_threads_misses_count_as_sharing_and_not_as_serial_work() {
         let mut totals = second(&[(Doing::Computing, 1)], 1000, 0);
         (totals[Doing::Computing], totals[Doing::Page]) = (250_000, 750_000);
