@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
-use tessellate_translate::{LINE_BITS, LINE_ENTRIES, LineEntry};
+use tessellate_translate::{LINE_BITS, LINE_ENTRIES, LineEntry, Touch};
 use tessellate_types::{Access, Addr, Page, Span};
 
 use crate::mapped::Mapped;
@@ -169,9 +169,21 @@ impl LockedLines<'_> {
         self.loan(line, access).map(|loan| self.table.load(loan.copy))
     }
 
-    /// For the table's own thread, which must have the line for writing.
-    pub fn write(&mut self, line: Addr, bytes: &Bytes) {
-        self.table.store(self.loan(line, Access::Write).expect("it may be written").copy, bytes);
+    /// The bytes come first in the result.
+    pub(crate) fn read_span(&self, Touch { span, access }: Touch) -> Option<Bytes> {
+        let lines = [self.read(span.start, access)?, self.read(span.end - 1, access)?];
+        lines.as_flattened()[span.start.0 as usize % LINE_SIZE..].first_chunk().copied()
+    }
+
+    /// The bytes lie in two lines. It does nothing unless both may be written.
+    pub(crate) fn write_span(&mut self, start: Addr, bytes: &[u8]) -> Option<()> {
+        let copy = |line| self.loan(line, Access::Write).map(|loan| loan.copy);
+        let copies = [copy(start)?, copy(start + LINE_SIZE as u64)?];
+        let mut lines = copies.map(|it| self.table.load(it));
+        let skew = start.0 as usize % LINE_SIZE;
+        lines.as_flattened_mut()[skew..][..bytes.len()].copy_from_slice(bytes);
+        copies.into_iter().zip(&lines).for_each(|(copy, line)| self.table.store(copy, line));
+        Some(())
     }
 
     /// Whether translated code has used the line since this was last asked.

@@ -1,8 +1,8 @@
 //! Sorts instructions by how they are translated, and finds what memory they touch.
 
 use iced_x86::{
-    Code, Decoder, DecoderError, DecoderOptions, FlowControl, Instruction, InstructionInfoFactory,
-    MemoryOperand, Mnemonic, OpAccess, OpKind, Register,
+    Code, Decoder, DecoderError, DecoderOptions, EncodingKind, FlowControl, Instruction,
+    InstructionInfoFactory, MemoryOperand, Mnemonic, OpAccess, OpKind, Register,
 };
 use tessellate_types::{Access, Addr, Registers, Span};
 
@@ -198,14 +198,27 @@ pub fn remedy(code: &[u8], registers: &Registers) -> Remedy {
     }
 }
 
-/// What the instruction at the start of `code` touches, if it has one plain operand in memory.
-pub fn sole_operand(code: &[u8], registers: &Registers) -> Option<Touch> {
+/// What the instruction at the start of `code` touches, and where the next one is, if it has one plain
+/// operand in memory for which a copy would do.
+pub fn sole_operand(code: &[u8], registers: &Registers) -> Option<(Touch, u64)> {
     let (instruction, mut info) =
         (decoder(code, registers.rip).decode(), InstructionInfoFactory::new());
     let Form::Operand { len, access } = Form::of(&instruction, &mut info) else { return None };
     let used = info.info(&instruction).used_memory()[0];
     let start = used.virtual_address(0, |register, _, _| address_part(registers, register))?;
-    Some(Touch { span: Span::at(Addr(start), len), access })
+    let touch = Touch { span: Span::at(Addr(start), len), access };
+    // The copy of an operand that straddles is aligned, which would hide the exception.
+    (touch.is_in_one_line() || len < 16 || allows_any_alignment(&instruction))
+        .then(|| (touch, instruction.next_ip()))
+}
+
+fn allows_any_alignment(instruction: &Instruction) -> bool {
+    use Mnemonic::*;
+    match instruction.mnemonic() {
+        Movups | Movupd | Movdqu | Lddqu => true,
+        Vmovaps | Vmovapd | Vmovdqa | Vmovdqa32 | Vmovdqa64 | Vmovntdqa => false,
+        _ => instruction.encoding() != EncodingKind::Legacy,
+    }
 }
 
 /// A copy touches the bytes that a mask would spare. It is also loaded and stored in two steps, so

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use tessellate_translate::{Entrance, Touch};
-use tessellate_types::{Addr, Registers, Span};
+use tessellate_types::{Addr, Registers};
 
+use super::Vcpu;
 use super::translated::Next;
-use super::{Trap, Vcpu};
 use crate::{Cause, LineTable, PageFault, Window};
 
 impl Vcpu {
@@ -15,41 +15,50 @@ impl Vcpu {
         self.lines = lines;
     }
 
-    /// What the instruction that has faulted touches, if that is in one line and it could use a copy.
+    /// What the instruction that has faulted touches, if it could use a copy. That may lie in two lines.
     pub fn lendable(
         &self,
         window: &Window,
         registers: &Registers,
         fault: PageFault,
     ) -> Option<Touch> {
-        if let Cause::Line { len } = fault.cause {
-            let touch = Touch { span: Span::at(fault.addr, len.into()), access: fault.access };
-            return touch.is_in_one_line().then_some(touch);
-        }
+        self.operand(window, registers, fault).map(|(touch, _)| touch)
+    }
+
+    /// With the address of the next instruction.
+    fn operand(
+        &self,
+        window: &Window,
+        registers: &Registers,
+        fault: PageFault,
+    ) -> Option<(Touch, u64)> {
         if fault.fetch || !self.can_translate(registers) || !window.split().can_translate() {
             return None;
         }
         let mut code = [0; 15];
         let (len, _) = window.split().fetch_instruction(Addr(registers.rip), &mut code);
         tessellate_translate::sole_operand(&code[..len], registers)
-            .filter(|touch| touch.is_in_one_line() && touch.span.contains(fault.addr))
+            .filter(|(touch, _)| touch.span.contains(fault.addr))
     }
 
-    /// As [`run_with`](Vcpu::run_with), but the next instruction borrows lines from now on, in all threads.
-    pub fn run_borrowing(&mut self, window: &Window, registers: &mut Registers) -> Trap {
-        self.go_on(window, registers, Next::Enter(Entrance::Lent(registers.rip)), None)
-    }
-
-    /// Whether the fault was only for want of a check, or of an entry in the table, which it now has.
-    pub(super) fn has_line(
-        &self,
+    /// `None` unless the thread has the lines, and so lacked only a check, or an entry in its table.
+    pub(super) fn use_lines(
+        &mut self,
         window: &Window,
-        registers: &Registers,
+        registers: &mut Registers,
         fault: PageFault,
-    ) -> bool {
-        let Some(lines) = &self.lines else { return false };
-        matches!(fault.cause, Cause::Absent | Cause::Line { .. })
-            && lines.lock().refill(fault.addr, fault.access)
-            && self.lendable(window, registers, fault).is_some_and(|it| it.access == fault.access)
+    ) -> Option<Next> {
+        let lines = self.lines.clone()?;
+        let may_have = matches!(fault.cause, Cause::Absent | Cause::Line { .. })
+            && lines.lock().refill(fault.addr, fault.access);
+        let (touch, next_rip) = may_have.then(|| self.operand(window, registers, fault))??;
+        let old = lines.lock().read_span(touch)?;
+        if touch.is_in_one_line() {
+            return Some(Next::Enter(Entrance::Lent(registers.rip)));
+        }
+        // Only this thread adds lines, so if it still has both, nobody has changed them meanwhile.
+        let store = |new: &[u8]| lines.lock().write_span(touch.span.start, new).ok_or(fault);
+        let outcome = self.run_on_copy(window, registers, (touch, next_rip), old, store);
+        Some(outcome.map_or_else(Next::Report, |()| Next::Enter(Entrance::Plain(registers.rip))))
     }
 }

@@ -32,6 +32,21 @@ impl Vcpu {
                 .try_read(touch.span.start, &mut copy[..len])
                 .map_err(|it| Trap::Fault(PageFault { access: touch.access, ..it.fault }))?;
         }
+        self.run_on_copy(window, registers, (touch, next_rip), copy, |bytes| {
+            let straddles = Err(PageFault { cause: Cause::Straddles, ..whole });
+            window.split().write_whole(touch.span.start, bytes).unwrap_or(straddles)
+        })
+    }
+
+    /// If the instruction writes its operand and `store` then fails, it is undone.
+    pub(super) fn run_on_copy(
+        &mut self,
+        window: &Window,
+        registers: &mut Registers,
+        (touch, next_rip): (Touch, u64),
+        mut copy: [u8; LONGEST_ACCESS as usize],
+        store: impl FnOnce(&[u8]) -> Result<(), PageFault>,
+    ) -> Result<(), Trap> {
         for (slot, word) in self.frame.runner().slots.bounce.iter().zip(copy.as_chunks().0) {
             slot.store(u64::from_le_bytes(*word), Relaxed);
         }
@@ -48,9 +63,7 @@ impl Vcpu {
         for (slot, word) in self.frame.runner().slots.bounce.iter().zip(copy.as_chunks_mut().0) {
             *word = slot.load(Relaxed).to_le_bytes();
         }
-        let straddles = Err(PageFault { cause: Cause::Straddles, ..whole });
-        let stored =
-            window.split().write_whole(touch.span.start, &copy[..len]).unwrap_or(straddles);
+        let stored = store(&copy[..touch.span.len() as usize]);
         if stored.is_err() {
             *registers = before.0;
             self.set_vector_state(&before.1).expect("it was this CPU's");

@@ -111,10 +111,12 @@ impl Vcpu {
 
     fn use_parts(&mut self, window: &Window, registers: &mut Registers, trap: Trap) -> Next {
         let split = window.split();
+        if let Trap::Fault(fault) = trap
+            && let Some(next) = self.use_lines(window, registers, fault)
+        {
+            return next;
+        }
         let fault = match trap {
-            Trap::Fault(it) if self.has_line(window, registers, it) => {
-                return Next::Enter(Entrance::Lent(registers.rip));
-            }
             Trap::Fault(it) if it.cause == Cause::Absent && split.contains(it.addr.page()) => it,
             _ => return Next::Report(trap),
         };

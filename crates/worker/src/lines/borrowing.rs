@@ -102,7 +102,7 @@ impl Borrowing {
             let account = self.account.insert(self.lines.accounts.open(link.plan.nodes)?);
             vcpu.set_lines(Some(account.table.clone()));
         }
-        let line = Line::of(touch.span.start);
+        let line = Line::of(touch.span.end - 1);
         let find = |listed: &[(Line, Access)]| listed.iter().find(|it| it.0 == line).map(|it| it.1);
         let has_looked = find(&self.foresight.listed).is_none();
         if has_looked {
@@ -180,7 +180,8 @@ impl Borrowing {
         let Parts { link, memory, stats, meter, .. } = self.lines.parts;
         let (ticket, began) = (self.mailbox.ticket(), link.now());
         let advance = |books: &mut Books, table: &mut Table, post: &mut Post| {
-            let progress = match Rights(memory, None).cover(span.start) {
+            let mut rights = Rights(memory, None);
+            let progress = match rights.cover(span.start) && rights.cover(span.end - 1) {
                 true => books.borrower.advance(table, post),
                 false => Progress::Refused,
             };
@@ -205,6 +206,7 @@ impl Borrowing {
             progress = self.with_account(advance);
         }
         stats.line_misses.add(1);
+        stats.remote_fault(link.now().since(began));
         meter.inspect(|meter| meter.on_repeat(link.now().since(began)));
         Ok(progress)
     }

@@ -21,7 +21,7 @@ use tessellate_types::{Prot, Registers, Span};
 use super::pace::{BURST, Pace};
 use super::translated::Next;
 use super::{RESUME_FLAG, Trap, Vcpu};
-use crate::{Cause, PageFault, Window, cpu, expect_whole};
+use crate::{Cause, PageFault, Touch, Window, cpu, expect_whole};
 use case::{ARENAS, Case};
 use memory::Data;
 
@@ -137,8 +137,12 @@ fn try_case(
                 outcome = "joined";
             }
             Cause::Absent | Cause::Line { .. } if data.is_kept(fault.addr.page()) => {
-                if let Some(touch) = vcpu.lendable(window, &registers, fault) {
-                    assert!(data.lend(touch.span.start, touch.access), "a false miss");
+                let touch = vcpu.lendable(window, &registers, fault);
+                if let Some(Touch { span, access }) = touch
+                    && let ends = [span.start, span.end - 1]
+                    && ends.iter().all(|end| data.is_kept(end.page()))
+                {
+                    assert!(ends.map(|end| data.lend(end, access)).contains(&true), "a false miss");
                     outcome = "missed";
                 } else {
                     data.make_whole(fault.addr.page());
