@@ -11,6 +11,7 @@
 //! - [`child`] starts the real processes that a guest asks for.
 //! - [`trace`] follows a script that runs natively, and [`outsiders`] shields our other processes from signals.
 //! - [`socket`] makes a guest's calls on real sockets, from the plain bytes that it gave.
+//! - [`sparse`] leaves the zero bytes out of pages.
 //! - [`frozen`] reads the threads of a process that is to be adopted.
 //! - [`ours`] says whether a directory or a peer is our user's, and [`capabilities`] gives up privileges.
 //!
@@ -51,6 +52,7 @@ mod self_test;
 mod signals;
 mod slate;
 pub mod socket;
+pub mod sparse;
 mod split;
 pub mod stubs;
 pub mod thread;

@@ -88,6 +88,14 @@ impl<C> Message<C> {
         }
     }
 
+    pub fn content_of_pages(&mut self) -> Option<&mut C> {
+        match &mut self.body {
+            _ if self.extent.is_parts() => None,
+            Body::Response(Response { content: Some((_, content)), .. }) => Some(content),
+            _ => None,
+        }
+    }
+
     /// How many pages' content it carries.
     pub fn content_pages(&self) -> u32 {
         match &self.body {

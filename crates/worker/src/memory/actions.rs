@@ -32,7 +32,8 @@ impl Actions {
                 Action::Close(extent, pages) => {
                     link.tell(link.id, Peer::Lines(LinesMessage::Close(extent, pages)))
                 }
-                Action::Send(to, message) => {
+                Action::Send(to, mut message) => {
+                    message.content_of_pages().into_iter().for_each(Content::pack);
                     let message = Peer::Coherence(message);
                     link.mesh.queue(to, link.lane(to, &message), &message);
                 }

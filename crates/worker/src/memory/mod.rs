@@ -249,8 +249,14 @@ impl Memory {
         self.bulk.offer(from, message).into_iter().for_each(|it| self.bulk.push(from, it));
     }
 
-    pub fn handle(&'static self, actions: &mut Actions, from: NodeId, message: Message<Content>) {
+    pub fn handle(
+        &'static self,
+        actions: &mut Actions,
+        from: NodeId,
+        mut message: Message<Content>,
+    ) {
         let _span = tracing::handling(from, &message);
+        message.content_of_pages().into_iter().for_each(Content::unpack);
         self.protection.before_handling(self, &message);
         self.shard(message.extent).enter(actions, |pager, cx| pager.on_message(cx, from, message));
     }

@@ -2,32 +2,42 @@ use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tessellate_sys::{SplitPages, Window};
+use tessellate_sys::{SplitPages, Window, sparse};
 use tessellate_types::{Access, Extent, PAGE_SIZE, PART_EXTENTS, PART_SIZE, Page, PageSet};
 
 use super::buffer::Buffer;
 
 const PAGE: usize = PAGE_SIZE as usize;
 const PART: usize = PART_SIZE as usize;
+/// Packing is tried on this much, from the middle.
+const SAMPLE_BYTES: usize = 512;
+/// And is worthwhile if it saves one part in this many.
+const LEAST_GAIN: usize = 8;
 
 /// The bytes of some pages or parts of one extent. Pages of zeroes take no room.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Content {
     stored: PageSet,
     bytes: Buffer,
+    /// Only on its way between nodes.
+    is_packed: bool,
 }
 
 impl Content {
+    fn new(stored: PageSet, bytes: impl Into<Buffer>) -> Content {
+        Content { stored, bytes: bytes.into(), is_packed: false }
+    }
+
     /// The last page is padded with zeroes.
     pub fn starting_at(slot: u32, mut bytes: Vec<u8>) -> Content {
         let pages = bytes.len().div_ceil(PAGE);
         bytes.resize(pages * PAGE, 0);
-        Content { stored: PageSet::run(slot..slot + pages as u32), bytes: bytes.into() }
+        Content::new(PageSet::run(slot..slot + pages as u32), bytes)
     }
 
     pub fn from_parts(stored: PageSet, bytes: Vec<u8>) -> Content {
         assert_eq!(bytes.len(), stored.count() as usize * PAGE);
-        Content { stored, bytes: bytes.into() }
+        Content::new(stored, bytes)
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -65,7 +75,28 @@ impl Content {
             }
         }
         bytes.truncate(stored.count() as usize * PAGE);
-        Content { stored, bytes }
+        Content::new(stored, bytes)
+    }
+
+    /// Leaves out the zero bytes, if there are many. That takes less time than to seal and send them.
+    pub fn pack(&mut self) {
+        let (len, most) = (self.bytes.len(), |len: usize| len - len / LEAST_GAIN);
+        let Some(sample) = self.bytes[len / 2..].get(..SAMPLE_BYTES) else { return };
+        if sparse::pack(sample, &mut [0; SAMPLE_BYTES][..most(SAMPLE_BYTES)]).is_some() {
+            let mut packed = Buffer::of_len(most(len));
+            if let Some(len) = sparse::pack(&self.bytes, &mut packed) {
+                packed.truncate(len);
+                (self.bytes, self.is_packed) = (packed, true);
+            }
+        }
+    }
+
+    pub fn unpack(&mut self) {
+        if std::mem::take(&mut self.is_packed) {
+            let mut bytes = Buffer::of_len(self.stored.count() as usize * PAGE);
+            sparse::unpack(&self.bytes, &mut bytes).expect("the same build packed it");
+            self.bytes = bytes;
+        }
     }
 
     pub fn install(&self, window: &Window, extent: Extent, pages: PageSet, access: Access) {
@@ -85,7 +116,7 @@ impl Content {
             bytes.resize(start + span.len() as usize, 0);
             split.read(span.start, &mut bytes[start..]);
         }
-        Content { stored: parts, bytes: bytes.into() }
+        Content::new(parts, bytes)
     }
 
     pub fn install_parts(&self, split: &SplitPages, extent: Extent, parts: PageSet) {
@@ -99,10 +130,7 @@ impl Content {
     pub fn to_parts(&self, extent: Extent) -> Content {
         let len = PAGE / PART_EXTENTS;
         let bytes = self.bytes.chunks(len).nth(extent.0 as usize % PART_EXTENTS);
-        Content {
-            stored: PageSet::ALL,
-            bytes: bytes.map_or_else(|| vec![0; len], <[u8]>::to_vec).into(),
-        }
+        Content::new(PageSet::ALL, bytes.map_or_else(|| vec![0; len], <[u8]>::to_vec))
     }
 
     pub fn joined(page: Page, parts: Vec<Content>) -> Content {
