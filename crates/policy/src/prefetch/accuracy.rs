@@ -7,6 +7,8 @@
 //! That alone would trust any guess about a page that nodes are fighting over. So the misses that
 //! come although the page was fetched are counted too, and taken off.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use tessellate_types::{Addr, JobTime, Page};
 
@@ -18,6 +20,8 @@ const AVERAGED: f32 = 16.0;
 const SAMPLE: u32 = 32;
 /// Pages that can be watched at once, and instructions that are remembered: about 300 KB in all.
 const CAPACITY: usize = 4096;
+/// A page that was found may be hundreds of misses ahead, for a thread that shares the link with many.
+const LONGEST_LEAD: Duration = Duration::from_secs(4);
 
 /// What is guessed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -32,6 +36,8 @@ pub enum Kind {
     Stream,
     /// Other pages of the extent will be used.
     Table,
+    /// Another thread is waiting for the very page that this instruction misses.
+    InStep,
     /// Running ahead of this instruction will find something.
     Runahead,
     /// This instruction will make the access that running ahead found.
@@ -59,11 +65,12 @@ struct Watch {
     action: Action,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// None displaces the watch of an earlier one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Action {
-    Distrusted,
     /// No later guess may spoil this test.
     HeldBack,
+    Distrusted,
     Fetched,
 }
 
@@ -142,6 +149,11 @@ impl Accuracy {
             _ if is_accurate => Action::HeldBack,
             _ => Action::Distrusted,
         };
+        // Thousands of pages may be fetched before a test's miss comes.
+        let is_test = |it: Watch| it.page != page && it.action < action && it.is_of(it.page, now);
+        if self.watch(page).is_some_and(is_test) {
+            return action == Action::Fetched;
+        }
         let displaced = self.watch(page).replace(Watch { source, page, began: now, action });
         // The miss that would have confirmed another guess will not come now.
         if let (Some(other), Some(Action::Distrusted), Action::Fetched) =
@@ -186,7 +198,9 @@ impl Accuracy {
 
 impl Watch {
     fn is_of(&self, page: Page, now: JobTime) -> bool {
-        self.page == page && now.since(self.began) < RECENT
+        let is_far_ahead = (self.source.1, self.action) == (Kind::Found, Action::HeldBack);
+        self.page == page
+            && now.since(self.began) < if is_far_ahead { LONGEST_LEAD } else { RECENT }
     }
 }
 

@@ -36,6 +36,8 @@ const TO_READ: f32 = 0.25;
 const TO_WRITE: f32 = 0.5;
 /// And on a full link. A guess as good as this mostly moves what would have had to move anyway.
 const WHEN_FULL: f32 = 0.8;
+/// More of an instruction's misses than chance would bring to a page that another thread waits for.
+const IN_STEP: f32 = 0.1;
 
 /// What a wasted page costs: nothing on an idle link, and 1 or more on a full one.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -127,6 +129,11 @@ impl Predictor {
         self.accuracy.on_fault(page, is_here, now);
     }
 
+    /// `is_awaited` if another thread is waiting for the same page.
+    pub fn on_miss(&mut self, instruction: Addr, is_awaited: bool) {
+        self.accuracy.record((instruction, Kind::InStep), is_awaited);
+    }
+
     pub fn widen(
         &mut self,
         history: &mut History,
@@ -143,6 +150,7 @@ impl Predictor {
                 let share = (1.0 - pressure.load).max(TO_READ / 2.0);
                 (((come as f32 * share).ceil() as u64).min(pressure.window / 2), false)
             }
+            None if self.is_swept(fault.instruction) => (1, false),
             None if self.is_table(fault, visit, pressure) => (1, true),
             None => (self.slice(fault, pressure, now), false),
         };
@@ -153,14 +161,18 @@ impl Predictor {
 
     /// Whether it is a load that follows no order, from memory that nobody seems to be writing.
     pub fn is_lookup(&mut self, touch: Touch, visit: Visit) -> bool {
-        touch.access == Access::Read && visit != Visit::Disturbed && !self.scans(touch.instruction)
+        touch.access == Access::Read
+            && visit != Visit::Disturbed
+            && !self.scans(touch.instruction)
+            && !self.is_swept(touch.instruction)
     }
 
     /// Whether it is worth running ahead of a thread that waits at this instruction.
     pub fn runs_ahead(&mut self, instruction: Addr, is_core_wanted: bool) -> bool {
         // As with ownership, being wrong then costs somebody else.
         let required = if is_core_wanted { TO_WRITE } else { TO_READ };
-        self.accuracy.tries((instruction, Kind::Runahead), required)
+        // One run serves all the threads that are in step.
+        self.accuracy.tries((instruction, Kind::Runahead), required) || self.is_in_step(instruction)
     }
 
     /// Running ahead of this instruction has saved a miss. One good run makes up for many poor ones.
@@ -182,7 +194,9 @@ impl Predictor {
             ((found.instruction, Kind::Found), pressure.required(found.access));
         let is_trusted = self.accuracy.trusts_page(source, found.page, required, now);
         is_trusted.then(|| {
-            if self.is_table(found, visit, pressure) { Amount::Extent } else { Amount::AsFound }
+            let is_table =
+                !self.is_swept(found.instruction) && self.is_table(found, visit, pressure);
+            if is_table { Amount::Extent } else { Amount::AsFound }
         })
     }
 
@@ -224,6 +238,16 @@ impl Predictor {
         };
         let longest = EXTENT_PAGES.ilog2() as u8;
         1 << (0..longest).find(is_doubtful).unwrap_or(longest)
+    }
+
+    /// Threads go in step through pages that running ahead finds, so those that they skip are other nodes'.
+    fn is_swept(&mut self, instruction: Addr) -> bool {
+        self.is_in_step(instruction)
+            && (self.accuracy.of((instruction, Kind::Found)) >= TO_READ || self.scans(instruction))
+    }
+
+    fn is_in_step(&mut self, instruction: Addr) -> bool {
+        self.accuracy.of((instruction, Kind::InStep)) >= IN_STEP
     }
 
     fn scans(&mut self, instruction: Addr) -> bool {

@@ -83,7 +83,7 @@ pub use migration::{CENTRAL, HomeEntries, towards};
 pub use pins::PinSet;
 use spares::Spares;
 pub use split::conversion_needs;
-use tessellate_types::{Extent, FanOut, NodeId, PageSet};
+use tessellate_types::{Extent, FanOut, NodeId, Page, PageSet};
 pub use withdrawn::Afterwards;
 
 use crate::Ticket;
@@ -329,6 +329,12 @@ impl<C> Shard<C> {
     /// The pages that are on their way here.
     pub fn asked(&self, extent: Extent) -> PageSet {
         self.active.get(&extent).map_or(PageSet::EMPTY, |state| state.asked())
+    }
+
+    /// Whether somebody on this node is waiting for the page.
+    pub fn is_awaited(&self, page: Page) -> bool {
+        let mut waiting = self.active.get(&page.extent()).into_iter().flat_map(|it| &it.waiting);
+        waiting.any(|(_, need)| need.pages.contains(page.slot()))
     }
 
     /// Of whole pages and markers.

@@ -48,6 +48,8 @@ pub struct FaultPlan {
     registers: Option<Registers>,
     /// Whether other nodes are likely to be waiting for the page too.
     is_hot: bool,
+    /// Whether another thread here is.
+    pub is_in_step: bool,
     /// If it is a look-up: when it began, and whether it is the first to ask for its page.
     lookup: Option<(JobTime, bool)>,
 }
@@ -121,6 +123,7 @@ impl Prefetcher {
         let (heat, is_on_its_way) =
             (shard.policy.extents.heat(extent), shard.protocol.asked(extent).contains(page.slot()));
         let (has, tables_fit) = (shard.holdings(extent), shard.has_room_for_whole_extents(access));
+        let is_in_step = shard.protocol.is_awaited(page) && !hot.contains(page.slot());
         drop(shard);
 
         let pressure = pressure_on(self.memory).with_memory(is_squeezed);
@@ -134,6 +137,9 @@ impl Prefetcher {
         let touch = Touch { instruction, page, access };
         let mut predictor = self.shared.predictor.lock();
         predictor.on_fault(page, is_here || is_on_its_way, now);
+        if !is_here {
+            predictor.on_miss(instruction, is_in_step);
+        }
         let guess = predictor.widen(&mut self.history, touch, visit, pressure, now);
         drop(predictor);
         let lookup = (guess.is_lookup && !is_here && !hot.contains(page.slot()))
@@ -166,7 +172,7 @@ impl Prefetcher {
         }
         // If the page has been asked for already, so has whatever lies just beyond it.
         let registers = (!is_on_its_way).then_some(*registers);
-        FaultPlan { registers, is_hot, lookup, ..plan }
+        FaultPlan { registers, is_hot, is_in_step, lookup, ..plan }
     }
 
     /// Returns whether a table is being copied. See [`Copier::take_turn`].
@@ -252,6 +258,7 @@ impl Prefetcher {
             claims,
             registers: None,
             is_hot: false,
+            is_in_step: false,
             lookup: None,
         }
     }
