@@ -4,6 +4,7 @@
 //! A bad guess costs time and nothing else. The protocols take these choices as plain arguments,
 //! and are simulated with random ones.
 
+pub mod cohorts;
 pub mod contention;
 mod eviction;
 mod heat;

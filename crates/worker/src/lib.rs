@@ -11,7 +11,7 @@
 //! - [`threads`] lists and stops the guest threads, whose [`usage`] is summed.
 //! - [`sections`] knows which of them holds a shared mutex, and [`origin`] gets their system calls answered.
 //! - The [`sampler`] finds out what they are doing, and [`placement`] moves them.
-//! - Each thread guesses what to [`prefetch`], serves its own [`faults`], borrows [`lines`], [`visits`] locks and makes its own [`futex`] calls.
+//! - Each thread guesses what to [`prefetch`], joins [`cohorts`], serves its own [`faults`], borrows [`lines`], [`visits`] locks and makes its own [`futex`] calls.
 //! - [`guest`] is its trap loop, and [`checkpoint`] saves and restores all that.
 //! - [`node`] puts the parts together, and [`dispatch`] hands each message to one of them.
 //!
@@ -22,6 +22,7 @@
 //! mailboxes, the scheduler.
 
 mod checkpoint;
+mod cohorts;
 mod cores;
 mod directory;
 mod discard;

@@ -9,6 +9,7 @@ use tessellate_sys::Window;
 use tessellate_types::NodeId;
 use tessellate_wire::{Plan, Step};
 
+use crate::cohorts::Cohorts;
 use crate::cores::Cores;
 use crate::directory::Directory;
 use crate::discard::Discarder;
@@ -110,6 +111,7 @@ impl Node {
             huge,
             splitter,
             lulls,
+            cohorts: forever(Cohorts::new(link, memory)),
             sections,
             mappings,
             origin,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 /// Each may use only those before it.
 const LAYERS: &str = "messages stats tracing cores link mailbox lease lulls memory directory discard eviction \
-    huge splitter mappings threads usage sections origin sampler placement prefetch faults lines visits futex guest checkpoint \
+    huge splitter mappings threads usage sections origin sampler placement prefetch cohorts faults lines visits futex guest checkpoint \
     node dispatch fuzz lib";
 
 /// Each file's path below `src`, and its code without comments.

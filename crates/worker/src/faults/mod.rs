@@ -38,11 +38,13 @@ use tessellate_policy::spin::has_pause;
 use tessellate_policy::splitting::{
     LOCK_APPROACH, Purpose, Strides, Sweep, jumps_through_slot, leads_to_lock,
 };
+use tessellate_policy::visits::approaches_lock;
 use tessellate_protocol::coherence::{Goal, PinSet};
 use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
 use tessellate_types::{Access, Addr, Backing, FileId, Prot, Region, Registers, Sharing, Span};
 use undo::UndoLog;
 
+use crate::cohorts::{Cohorts, Member};
 use crate::directory::Directory;
 use crate::discard::Discarder;
 use crate::huge::HugeFrames;
@@ -72,6 +74,7 @@ pub struct Parts {
     pub huge: &'static HugeFrames,
     pub splitter: &'static Splitter,
     pub lulls: &'static Lulls,
+    pub cohorts: &'static Cohorts,
     pub sections: &'static Sections,
     pub mappings: &'static Mappings,
     pub origin: &'static Origin,
@@ -89,6 +92,7 @@ pub struct Faults {
     mailbox: Rc<Mailbox>,
     pinner: Pinner,
     pub prefetcher: Prefetcher,
+    member: Member,
     stall: Stall,
     strides: Strides,
     sweep: Sweep,
@@ -116,6 +120,7 @@ impl Faults {
                 mappings,
                 mailbox.clone(),
             ),
+            member: Member::new(parts.cohorts, mailbox.clone(), caller.thread),
             mailbox,
             stall: Stall::default(),
             strides: Strides::default(),
@@ -171,8 +176,12 @@ impl Faults {
         }
         let access = access_of(&plan);
         let pins = self.fault_in(fault, region, &plan, wait)?;
-        let (has_waited, is_fought) = (!pins.waited.is_zero(), pins.are_fought);
+        let (waited, is_fought) = (pins.waited, pins.are_fought);
+        let has_waited = !waited.is_zero();
         pins.resume(&[(fault.addr.page(), access)]);
+        if has_waited && !is_fought {
+            self.member.on_miss(Addr(registers.rip), waited, plan.is_in_step);
+        }
         if has_waited && !plan.is_scan() && self.parts.link.plan.shortcuts.read_ahead {
             let targets = self.leaps.on_miss(Addr(registers.rip), fault.addr);
             leaps::fetch(self.parts.memory, targets, plan.need.goal);
@@ -355,6 +364,24 @@ impl Faults {
                 || self.parts.sections.held_by(self.pinner.caller.thread).is_some()
         };
         self.parts.lulls.sit_out(&self.mailbox, is_exempt)
+    }
+
+    /// A thread that has missed at a lock may wait for others of its node to take it too.
+    pub fn await_cohort(
+        &mut self,
+        registers: &Registers,
+        fault: PageFault,
+    ) -> Result<(), Interrupted> {
+        let (Parts { memory, sections, .. }, rip) = (self.parts, Addr(registers.rip));
+        let mut code = [0; LOCK_APPROACH];
+        // The next page may be absent, which would cost a signal.
+        let code = &mut code[..LOCK_APPROACH.min((rip.page().span().end - rip) as usize)];
+        let stops = self.member.may_stop()
+            && !fault.fetch
+            && memory.window.try_read(rip, code).is_ok()
+            && approaches_lock(code)
+            && sections.held_by(self.pinner.caller.thread).is_none();
+        if stops { self.member.stop(fault.addr) } else { Ok(()) }
     }
 
     pub fn check_readable(&self, addr: Addr) -> Result<(), Errno> {

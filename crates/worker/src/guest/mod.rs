@@ -278,7 +278,10 @@ impl Guest {
                     }
                 }
                 let Guest { faults, traveller, host, .. } = self;
-                let served = match faults.sit_out_lull() {
+                let turn = faults
+                    .sit_out_lull()
+                    .and_then(|()| faults.await_cohort(&thread.registers, fault));
+                let served = match turn {
                     Err(interrupted) => Err(interrupted.into()),
                     Ok(()) if faults.is_producer() => faults.on_fault(&mut thread.registers, fault),
                     Ok(()) => traveller.on_fault(faults, &mut host.vcpu, thread, fault),
