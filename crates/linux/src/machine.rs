@@ -93,6 +93,8 @@ pub trait Machine {
     // `EFAULT`, and may have been done in part.
 
     fn read(&mut self, from: Addr, into: &mut [u8]) -> Result<(), Errno>;
+    /// Only a hint. They need not be mapped.
+    fn expect_reads(&mut self, _spans: &[Span]) {}
     fn write(&mut self, to: Addr, bytes: &[u8]) -> Result<(), Errno>;
     /// Atomic. Returns the value that it found.
     fn compare_exchange(&mut self, word: Addr, expected: u32, new: u32) -> Result<u32, Errno>;

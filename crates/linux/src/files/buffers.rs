@@ -7,6 +7,10 @@ use crate::{Errno, Machine};
 /// Linux moves no more than this in one call.
 pub const MOST_BYTES: u64 = 0x7fff_f000;
 const MOST_VECTORS: usize = 1024;
+/// Buffers may lie on many nodes, so they are asked for this far ahead,
+const AHEAD_BYTES: u64 = 4 << 20;
+/// unless there are as few as a C library's streams write.
+const FEW_VECTORS: usize = 2;
 
 pub struct Buffers(Vec<Span>);
 
@@ -35,6 +39,14 @@ impl Buffers {
 
     /// Up to `len` bytes, after the first `skip`. Short if it meets a page that cannot be read.
     pub fn gather(&self, machine: &mut dyn Machine, skip: u64, len: u64) -> Vec<u8> {
+        if self.0.len() > FEW_VECTORS || self.len() > len {
+            let (start, mut spans) = (if skip == 0 { 0 } else { skip + AHEAD_BYTES }, Vec::new());
+            self.copy(start, skip + len + AHEAD_BYTES - start, |span, _| {
+                spans.push(span);
+                Ok(())
+            });
+            machine.expect_reads(&spans);
+        }
         let mut bytes = vec![0; len as usize];
         let read = self.copy(skip, len, |span, at| {
             machine.read(span.start, &mut bytes[at..at + span.len() as usize])

@@ -54,6 +54,10 @@ impl Machine for Guest {
         copy_in(&mut self.faults, from, into)
     }
 
+    fn expect_reads(&mut self, spans: &[Span]) {
+        self.faults.prefetcher.expect_reads(spans);
+    }
+
     fn write(&mut self, to: Addr, bytes: &[u8]) -> Result<(), Errno> {
         copy_to(&mut self.faults, to, bytes)
     }

@@ -263,6 +263,26 @@ impl Prefetcher {
         }
     }
 
+    /// A system call is going to read these.
+    pub fn expect_reads(&self, spans: &[Span]) {
+        let Prefetcher { link, memory, .. } = *self;
+        let has_room = || memory.frames.reserved() < memory.frames.marks.high();
+        let spans =
+            spans.iter().filter(|&&it| link.plan.shortcuts.read_ahead && USER_SPACE.covers(it));
+        memory.with_actions(|actions| {
+            for span in spans.take_while(|_| has_room()).map(|it| it.page_aligned()) {
+                match memory.cached_mappings.region(span.start) {
+                    None => self.mappings.send_for_rights(span.start),
+                    Some(region) if region.mapping.backing != Backing::Zeroes => continue,
+                    Some(_) => {}
+                }
+                for extent in Extent::covering(span).take_while(|_| has_room()) {
+                    memory.prefetch_with(actions, extent, Goal::Read, extent.pages_in(span));
+                }
+            }
+        });
+    }
+
     /// The fault's own request has gone, and has not been answered.
     pub fn while_waiting(&self, plan: &FaultPlan) {
         self.fetch_stream(plan);
