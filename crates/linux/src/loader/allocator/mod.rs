@@ -26,6 +26,9 @@ const DT_AUXILIARY: u64 = 0x7fff_fffd;
 const SONAME: &[u8] = b"tessellate-allocator.so\0";
 /// The first version without the hooks. The assertion was mended before it.
 const WITHOUT_HOOKS: &[u8] = b"\0GLIBC_2.34\0";
+const USUAL_STACK_CACHE: u64 = 40 << 20;
+/// Of addresses, for 8,192 stacks. glibc discards all but a few pages of each.
+const STACK_CACHE: u64 = 65 << 30;
 
 // The note is a word and then the allocator's path. The word is one of these, or where a tag is to be withdrawn.
 const DONE: u64 = 0;
@@ -77,8 +80,20 @@ fn add_tag(machine: &mut dyn Machine, data: Span, file: FileId) -> Option<u64> {
     let strings = glibc::read(machine, library, strings_at, dynamic.value(abi::DT_STRSZ))?;
     let path = PATH.0.wrapping_sub((library.start + strings_at).0);
     machine.write_value(spare.start, &[DT_AUXILIARY, path]).ok()?;
+    widen_stack_cache(machine, Span { start: section.end, ..data });
     let is_new = strings.windows(WITHOUT_HOOKS.len()).any(|it| it == WITHOUT_HOOKS);
     Some(if is_new { DONE } else { spare.start.0 })
+}
+
+/// glibc keeps the stacks of five threads for reuse. For every other it makes three calls and takes a
+/// first touch, which here is half of what a thread costs. Its limit is a variable from 2.34 on, which
+/// otherwise only the environment can set. That has no symbol, so it is known by its value.
+fn widen_stack_cache(machine: &mut dyn Machine, variables: Span) -> Option<()> {
+    let bytes = machine.read_bytes(variables.start, variables.len() as usize).ok()?;
+    let words = (0..).zip(bytes.as_chunks().0);
+    let mut found = words.filter(|it| u64::from_le_bytes(*it.1) == USUAL_STACK_CACHE);
+    let (index, _) = found.next().filter(|_| found.next().is_none())?;
+    machine.write_value(variables.start + index * WORD, &STACK_CACHE).ok()
 }
 
 /// The library that `data` is part of, as far as the end of that, if it has this name.
