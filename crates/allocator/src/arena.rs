@@ -5,11 +5,14 @@ use core::cell::Cell;
 use crate::classes::{CLASSES, Class, LARGEST_SMALL};
 use crate::layout::{Entry, HeapId, Label, Link, Run, Segment, Tier, Use};
 use crate::runs::Runs;
-use crate::{PAGE, limits, mixed, system};
+use crate::spans::Spans;
+use crate::{Advice, PAGE, limits, mixed, system};
 
 /// Room in earlier threads' slabs, and in those of other sizes, is left unused until slabs have this
 /// much room, and an eighth of their size.
 const TOLERATED_ROOM: usize = 2 << 20;
+/// In pages.
+const LARGEST_LEGACY: usize = 1024;
 
 /// Slabs with room.
 struct Lists {
@@ -52,6 +55,26 @@ impl Arena {
             limits::measure_machine();
         }
         self.runs.most_kept_pages.set(limits::kept_pages(id));
+    }
+
+    /// Tells the runtime of the slabs that the present thread has opened, and of the start of each
+    /// larger block, unless there is so much that it is hardly for one other thread.
+    pub fn bequeath(&'static self) {
+        let (mut spans, mut total) = (Spans::new(), 0);
+        for run in self.runs.in_first_segments(self.id.get()).take(4 * LARGEST_LEGACY) {
+            let is_own = || run.segment().entry(run.first()).generation == self.generation.get();
+            let pages = match run.usage.get() {
+                Use::Slab if is_own() => run.pages(),
+                Use::Block => 1,
+                _ => continue,
+            };
+            total += pages;
+            if total > LARGEST_LEGACY {
+                return;
+            }
+            spans.add([run.start(), pages * PAGE]);
+        }
+        system::hint(Advice::Leave, spans.drain());
     }
 
     /// Returns the next thread's generation.

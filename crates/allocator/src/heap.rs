@@ -7,6 +7,7 @@ use core::sync::atomic::AtomicU32;
 
 use crate::arena::{Arena, invalid};
 use crate::classes::{CLASSES, Class, MOST_CACHED};
+use crate::collector::send_all;
 use crate::inbox::{Inbox, Posted};
 use crate::layout::{self, HeapId, Label, Segment};
 use crate::limits;
@@ -50,7 +51,7 @@ impl HeapId {
         unsafe { &*((self.start() + layout::HEAP_AT) as *const Heap) }
     }
 
-    fn inbox(self) -> &'static Inbox {
+    pub fn inbox(self) -> &'static Inbox {
         // SAFETY: as above.
         unsafe { &*((self.start() + layout::INBOX_AT) as *const Inbox) }
     }
@@ -80,6 +81,11 @@ impl Heap {
             }
             result
         })
+    }
+
+    /// The start and length of its arena.
+    pub fn records(&self) -> [usize; 2] {
+        [&raw const self.arena as usize, size_of_val(&self.arena)]
     }
 
     pub fn take_small(&'static self, class: Class, into: &[Cell<usize>]) -> usize {
@@ -112,22 +118,24 @@ pub fn collect(arena: &'static Arena) {
 }
 
 /// Returns blocks to their owner. If its inbox is full, one thread at a time does the owner's work.
-pub fn send(Label { owner, tier }: Label, blocks: &[usize]) {
-    if !owner.is_usable() {
-        return;
+pub fn send(label @ Label { owner, .. }: Label, blocks: &[usize]) {
+    if owner.is_usable() && post(label, blocks) {
+        // Twice, for what was left meanwhile. Any more could keep this thread for ever.
+        (0..2).for_each(|_| owner.heap().with_arena(collect));
+        owner.inbox().end_help();
     }
-    match owner.inbox().post(tier, blocks) {
-        Posted::Done => {}
-        Posted::NeedsHelp => {
-            // Twice, for what was left meanwhile. Any more could keep this thread for ever.
-            (0..2).for_each(|_| owner.heap().with_arena(collect));
-            owner.inbox().end_help();
-        }
-        Posted::Refused => owner.heap().with_arena(|arena| {
+}
+
+/// Returns whether the caller must empty the inbox, and then call [`Inbox::end_help`].
+pub fn post(Label { owner, tier }: Label, blocks: &[usize]) -> bool {
+    let posted = owner.inbox().post(tier, blocks);
+    if let Posted::Refused = posted {
+        owner.heap().with_arena(|arena| {
             collect(arena);
             blocks.iter().for_each(|&block| _ = arena.free(block));
-        }),
+        });
     }
+    matches!(posted, Posted::NeedsHelp)
 }
 
 /// What only the heap's own thread may do.
@@ -147,15 +155,22 @@ impl Heap {
             let kept = if is_one_of_few { limits::kept_by_stage(node_pages) } else { 0 };
             // The first measures the machine as it begins.
             heap.with_arena(|arena| arena.runs.most_kept_pages.update(|most| most.max(kept)));
+            if is_one_of_few || id == HeapId::FIRST {
+                heap.outbox.collected_bytes.set(limits::collected_bytes(node_pages));
+            }
         }
         Some(heap)
     }
 
     /// It goes back to the pool that it came from, so that no pool outgrows its node's threads.
     pub fn retire(&'static self, node: usize) {
-        self.outbox.flush_over(LEFT_IN_OUTBOX, send);
+        self.outbox.flush_over(LEFT_IN_OUTBOX, send_all);
         self.empty_caches();
         self.credits.withdraw();
+        // The threads that collect results stay on the first node.
+        if node != 0 {
+            self.with_arena(Arena::bequeath);
+        }
         self.generation.set(self.with_arena(Arena::on_exit));
         if node != self.node.get() {
             // The next thread would fetch these pages only to overwrite them.
@@ -211,7 +226,7 @@ impl Heap {
 
     #[inline]
     pub fn free_remote(&self, label: Label, block: usize) {
-        self.outbox.add(label, block, send);
+        self.outbox.add(label, block, send_all);
     }
 
     fn empty_caches(&'static self) {

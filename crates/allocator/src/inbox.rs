@@ -8,9 +8,9 @@ use core::sync::atomic::AtomicUsize;
 use core::sync::atomic::Ordering::Relaxed;
 
 use crate::layout::Tier;
-use crate::limits;
 use crate::lock::Lock;
 use crate::system::{self, Commit};
+use crate::{PAGE, limits};
 
 /// If an inbox stands for more memory than so many batches, its owner may be asleep or gone.
 const BATCHES: usize = 2;
@@ -91,6 +91,12 @@ impl Inbox {
                 Posted::Done
             }
         })
+    }
+
+    /// The pages that any posting writes to.
+    pub fn heads(&self) -> [[usize; 2]; 2] {
+        let first = &raw const *self as usize;
+        [[first, PAGE], [first + size_of::<Tray>() / PAGE * PAGE, PAGE]]
     }
 
     pub fn end_help(&'static self) {

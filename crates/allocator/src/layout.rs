@@ -61,6 +61,12 @@ pub fn is_given_out(start: u64, end: u64, mut read: impl FnMut(u64) -> u16) -> b
     })
 }
 
+/// Whether any blocks at `addr` are known to be small.
+pub fn has_small_blocks(addr: u64) -> bool {
+    let at = addr.wrapping_sub(HEAPS_START) as usize;
+    at < HALF && Tier((at / SEGMENT % TIERS) as u8).largest() <= LARGEST_SMALL
+}
+
 /// Blocks of very different sizes never share a segment. So a freed address tells roughly how much
 /// memory is at stake, and small blocks that live long do not break up the room for large ones.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -235,6 +241,11 @@ impl Segment {
             // SAFETY: it is mapped, and was written before any of the segment's blocks were given out.
             _ => unsafe { *(self.0 as *const Label) },
         }
+    }
+
+    /// The start and length of its page table and first descriptors.
+    pub fn records(self) -> [usize; 2] {
+        [self.0 + TABLE_AT, DESCRIPTORS_AT - TABLE_AT + 4 * PAGE]
     }
 
     fn table(self) -> &'static [AtomicU32; SEGMENT_PAGES] {

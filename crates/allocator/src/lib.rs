@@ -5,7 +5,7 @@
 //!   of two heaps, and a block's address says whose it is ([`layout`]).
 //! - All records are out of line, so neither `malloc` nor `free` touches a block's page.
 //! - A thread that frees another's blocks notes them in its own pages, and hands them over in
-//!   batches ([`remote`]) to the owner's [`inbox`].
+//!   batches ([`remote`]) to the owner's [`inbox`]. A [`collector`] deals with many owners at once.
 //! - Small blocks are cut from slabs ([`arena`]). A new thread is not given the spare room in an old one's slabs.
 //! - Once much room is unused, sparse slabs take blocks of other sizes ([`mixed`]).
 //! - What a parent makes for its workers gets a page for each block ([`sites`]).
@@ -21,6 +21,7 @@
 mod arena;
 mod blocks;
 mod classes;
+mod collector;
 mod heap;
 mod huge;
 mod inbox;
@@ -33,6 +34,7 @@ mod pool;
 mod remote;
 mod runs;
 mod sites;
+mod spans;
 mod system;
 mod thread;
 
@@ -47,6 +49,24 @@ pub const PATH: &str = "/proc/tessellate-allocator.so";
 /// on set to zero whenever the caller makes a thread. It returns the caller's node, plus [`ONE_OF_FEW`].
 pub const PR_WATCH_THREAD: i32 = 0x5445_5353;
 
+/// Another. Its arguments are an [`Advice`], an array of starts and lengths in the heaps, and their number.
+pub const PR_ADVISE_SPANS: i32 = 0x5445_5354;
+pub const MOST_SPANS: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Advice {
+    /// The caller is about to write to them.
+    Fetch = 0,
+    /// The caller is exiting, and they hold blocks that it has left for others.
+    Leave = 1,
+    /// As `MADV_DONTNEED`.
+    Discard = 2,
+}
+
+impl Advice {
+    pub const ALL: [Advice; 3] = [Advice::Fetch, Advice::Leave, Advice::Discard];
+}
+
 /// The process had few threads when the caller was made. So it is more likely a stage of a pipeline,
 /// which will make workers, than a worker.
 pub const ONE_OF_FEW: u64 = 1 << 16;
@@ -57,6 +77,6 @@ pub const FEW_THREADS: usize = 4;
 
 /// The size of the mapping that holds the heaps.
 pub const HEAPS_BYTES: u64 = 8 << 40;
-pub use layout::{HEAPS_START, is_given_out};
+pub use layout::{HEAPS_START, has_small_blocks, is_given_out};
 
 const PAGE: usize = 4096;

@@ -43,6 +43,12 @@ pub fn kept_by_stage(node_pages: usize) -> usize {
     node_pages / 16 / crate::FEW_THREADS
 }
 
+/// How much memory in large blocks a stage may have freed and not yet sent back to its workers, in each
+/// tier. Each counts as the largest that it could be.
+pub fn collected_bytes(node_pages: usize) -> usize {
+    node_pages / 16 * PAGE
+}
+
 pub const MOST_WAITING_BYTES: usize = 8 << 20;
 
 /// How much of other heaps' memory a thread may have freed and not yet sent back, in each tier.

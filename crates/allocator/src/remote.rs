@@ -13,18 +13,20 @@ use crate::layout::{self, HeapId, Label, Segment, TIERS, Tier};
 use crate::limits::{self, MOST_WAITING_BYTES};
 use crate::lock::Lock;
 
-/// By tier, how many blocks make a batch if they have few owners. The last tier's do not wait.
-const USUAL_BATCH: [usize; TIERS - 1] = [2048, 128, 8];
+/// By tier, how many blocks make a batch if they have few owners.
+const USUAL_BATCH: [usize; TIERS] = [2048, 128, 8, 1];
 /// Batches grow with the number of owners, so that each still gets many blocks, up to these.
-const BATCH: [usize; TIERS - 1] =
-    [MOST_WAITING_BYTES >> 10, MOST_WAITING_BYTES / LARGEST_SMALL, MOST_WAITING_BYTES >> 20];
+const BATCH: [usize; TIERS] =
+    [MOST_WAITING_BYTES >> 10, MOST_WAITING_BYTES / LARGEST_SMALL, 256, 32];
+/// With fewer heaps, a thread that collects from all of them loses little by doing so in turn.
+const MANY_HEAPS: u16 = 64;
 /// For each tier. With a thousand owners, both steps then have as many destinations.
 const RELAYS: usize = 32;
 /// The most blocks that a relay holds.
 const RELAYED: usize = 4096;
 
-/// Is given blocks that all have one label.
-type Send = fn(Label, &[usize]);
+/// Is given blocks of one tier, each owner's in a row.
+type Send = fn(&[usize]);
 
 struct Batch<Blocks: ?Sized> {
     len: usize,
@@ -36,6 +38,9 @@ struct Batch<Blocks: ?Sized> {
 
 #[repr(C)]
 pub struct Outbox {
+    /// See [`limits::collected_bytes`]. It is zero for a worker.
+    pub collected_bytes: Cell<usize>,
+    largest: RefCell<Batch<[usize; BATCH[3]]>>,
     large: RefCell<Batch<[usize; BATCH[2]]>>,
     medium: RefCell<Batch<[usize; BATCH[1]]>>,
     small: RefCell<Batch<[usize; BATCH[0]]>>,
@@ -43,12 +48,7 @@ pub struct Outbox {
     relayed: RefCell<[usize; RELAYED]>,
 }
 
-/// A block's size is in its owner's records, so each counts as the largest of its tier.
-fn batch_blocks(tier: Tier, owners: usize) -> usize {
-    (USUAL_BATCH[tier.index()] * (owners / 4).max(1)).min(limits::waiting_bytes() / tier.largest())
-}
-
-fn label(block: usize) -> Label {
+pub fn label(block: usize) -> Label {
     Segment::of(block).expect("it had a label").label()
 }
 
@@ -56,26 +56,33 @@ fn group(block: usize) -> usize {
     usize::from(label(block).owner.0) % RELAYS
 }
 
-fn by_owner(blocks: &[usize]) -> impl Iterator<Item = &[usize]> {
+pub fn by_owner(blocks: &[usize]) -> impl Iterator<Item = &[usize]> {
     blocks.chunk_by(|&a, &b| label(a) == label(b))
 }
 
 impl Outbox {
-    fn batch(&self, tier: Tier) -> Option<&RefCell<Batch<[usize]>>> {
+    fn batch(&self, tier: Tier) -> &RefCell<Batch<[usize]>> {
         match tier.index() {
-            0 => Some(&self.small),
-            1 => Some(&self.medium),
-            2 => Some(&self.large),
-            _ => None,
+            0 => &self.small,
+            1 => &self.medium,
+            2 => &self.large,
+            _ => &self.largest,
         }
+    }
+
+    /// A block's size is in its owner's records, so each counts as the largest of its tier.
+    fn batch_blocks(&self, tier: Tier, owners: usize) -> usize {
+        let usual = USUAL_BATCH[tier.index()] * (owners / 4).max(1);
+        let is_collecting = tier.largest() > LARGEST_SMALL && HeapId::next().0 > MANY_HEAPS;
+        let collected = if is_collecting { self.collected_bytes.get() / tier.largest() } else { 0 };
+        usual.min(limits::waiting_bytes() / tier.largest()).max(collected).min(BATCH[tier.index()])
     }
 
     #[inline]
     pub fn add(&self, label: Label, block: usize, send: Send) {
-        let Some(batch) = self.batch(label.tier) else { return send(label, &[block]) };
-        let batch = &mut *batch.borrow_mut();
+        let batch = &mut *self.batch(label.tier).borrow_mut();
         if batch.len == 0 {
-            batch.most = batch_blocks(label.tier, batch.owners_last_time);
+            batch.most = self.batch_blocks(label.tier, batch.owners_last_time);
         }
         batch.blocks[batch.len] = block;
         batch.len += 1;
@@ -86,7 +93,7 @@ impl Outbox {
 
     /// Sends any batch that could stand for more than `bytes`.
     pub fn flush_over(&self, bytes: usize, send: Send) {
-        for (tier, batch) in Tier::all().filter_map(|tier| Some((tier, self.batch(tier)?))) {
+        for (tier, batch) in Tier::all().map(|tier| (tier, self.batch(tier))) {
             if batch.borrow().len * tier.largest() > bytes {
                 self.flush(&mut batch.borrow_mut(), tier, send);
             }
@@ -98,17 +105,20 @@ impl Outbox {
         let blocks = &mut batch.blocks[..core::mem::take(&mut batch.len)];
         blocks.sort_unstable_by_key(|&block| (group(block), label(block).owner));
         batch.owners_last_time = by_owner(blocks).count();
-        let is_scattered = batch.owners_last_time > 2 * RELAYS && !layout::is_forked_child();
+        let is_scattered = batch.owners_last_time > 2 * RELAYS && tier.largest() <= LARGEST_SMALL;
+        if !is_scattered || layout::is_forked_child() {
+            return send(blocks);
+        }
         // What waits in the relays is then no more than what may wait in the owners' own outboxes.
         let most = RELAYED.min(batch.most * usize::from(HeapId::next().0) / RELAYS);
         let relayed = &mut *self.relayed.borrow_mut();
         for blocks in blocks.chunk_by(|&a, &b| group(a) == group(b)) {
-            if is_scattered && blocks.len() <= most / 4 {
+            if blocks.len() <= most / 4 {
                 let full = Relay::of(tier, group(blocks[0])).add(blocks, most, relayed);
                 full.sort_unstable_by_key(|&block| label(block).owner);
-                by_owner(full).for_each(|blocks| send(label(blocks[0]), blocks));
+                send(full);
             } else {
-                by_owner(blocks).for_each(|blocks| send(label(blocks[0]), blocks));
+                send(blocks);
             }
         }
     }

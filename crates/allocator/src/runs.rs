@@ -144,24 +144,52 @@ impl Runs {
 
     /// Discards the longest dirty runs, until only `kept_pages` are left or the rest are short.
     pub fn discard_down_to(&'static self, kept_pages: usize) {
-        while self.dirty_pages.get() > kept_pages
-            && let Some(run) =
-                self.tiers.iter().filter_map(|it| it.dirty.largest()).max_by_key(|run| run.pages())
-            && run.pages() >= LEAST_DISCARDED_PAGES
+        while let Some(run) = self.detach_longest(kept_pages) {
             // SAFETY: the run is free.
-            && unsafe { system::discard(run.start(), run.pages() * PAGE) }
-        {
-            let tier = run.segment().label().tier;
-            self.discarded_pages.update(|pages| pages + run.pages());
-            self.remove(tier, run);
-            let run = self.insert(tier, run, Use::Clean);
-            // Or the addresses would have to last for the sum of all heaps' peaks.
-            if run.pages() == SEGMENT_PAGES - FIRST_PAGE && run.segment().is_further() {
-                self.remove(tier, run);
-                forget(run);
-                run.segment().give_back();
+            let is_clean = unsafe { system::discard(run.start(), run.pages() * PAGE) };
+            self.attach(run, is_clean);
+            if !is_clean {
+                return;
             }
         }
+    }
+
+    /// The next run to discard. It is neither free nor in use until it is [attached](Runs::attach).
+    pub fn detach_longest(&'static self, kept_pages: usize) -> Option<&'static Run> {
+        if self.dirty_pages.get() <= kept_pages {
+            return None;
+        }
+        let longest =
+            self.tiers.iter().filter_map(|it| it.dirty.largest()).max_by_key(|run| run.pages());
+        let run = longest.filter(|run| run.pages() >= LEAST_DISCARDED_PAGES)?;
+        self.remove(run.segment().label().tier, run);
+        run.usage.set(Use::Block);
+        Some(run)
+    }
+
+    pub fn attach(&'static self, run: &'static Run, is_clean: bool) {
+        let tier = run.segment().label().tier;
+        if !is_clean {
+            self.insert(tier, run, Use::Dirty);
+            return;
+        }
+        self.discarded_pages.update(|pages| pages + run.pages());
+        let run = self.insert(tier, run, Use::Clean);
+        // Or the addresses would have to last for the sum of all heaps' peaks.
+        if run.pages() == SEGMENT_PAGES - FIRST_PAGE && run.segment().is_further() {
+            self.remove(tier, run);
+            forget(run);
+            run.segment().give_back();
+        }
+    }
+
+    /// All the runs of the heap's first segments, in ascending order.
+    pub fn in_first_segments(&self, heap: HeapId) -> impl Iterator<Item = &'static Run> {
+        let tiers = Tier::all().filter(|tier| self.tiers[tier.index()].has_segment.get());
+        tiers.map(move |tier| heap.segment(tier)).flat_map(|segment| {
+            let first = segment.descriptor(segment.entry(FIRST_PAGE).descriptor);
+            successors(Some(first), |run| after(run))
+        })
     }
 
     /// Puts the start of a free run to use.

@@ -5,7 +5,7 @@ use core::arch::asm;
 use core::arch::x86_64::{__m128i, _mm_setzero_si128};
 use core::sync::atomic::AtomicU32;
 
-use crate::{ONE_OF_FEW, PR_WATCH_THREAD};
+use crate::{Advice, ONE_OF_FEW, PR_ADVISE_SPANS, PR_WATCH_THREAD};
 
 mod number {
     pub const WRITE: usize = 1;
@@ -74,6 +74,29 @@ pub unsafe fn discard(start: usize, len: usize) -> bool {
     const DONT_NEED: usize = 4;
     // SAFETY: the caller's promise.
     unsafe { call(number::MADVISE, [start, len, DONT_NEED, 0]).is_some() }
+}
+
+/// The same for several spans.
+///
+/// # Safety
+/// As for [`discard`].
+pub unsafe fn discard_all(spans: &[[usize; 2]]) -> bool {
+    // SAFETY: the caller's promise.
+    unsafe { advise(Advice::Discard, spans) || spans.iter().all(|&[at, len]| discard(at, len)) }
+}
+
+pub fn hint(advice: Advice, spans: &[[usize; 2]]) {
+    assert!(advice != Advice::Discard);
+    // SAFETY: no other advice changes memory.
+    unsafe { advise(advice, spans) };
+}
+
+/// See [`PR_ADVISE_SPANS`]. Linux itself refuses it.
+unsafe fn advise(advice: Advice, spans: &[[usize; 2]]) -> bool {
+    let arguments =
+        [PR_ADVISE_SPANS as usize, advice as usize, spans.as_ptr() as usize, spans.len()];
+    // SAFETY: the caller's promise.
+    spans.is_empty() || unsafe { call(number::PRCTL, arguments).is_some() }
 }
 
 pub fn wait(word: &AtomicU32, expected: u32) {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tessellate_allocator::Advice;
 use tessellate_types::{
     Addr, CpuModel, Extent, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState,
     WINDOW,
@@ -112,7 +113,11 @@ pub trait Machine {
     fn protect(&mut self, span: Span, prot: Prot) -> Result<(), Errno>;
     /// Returns the pages to their backing's content, as `MADV_DONTNEED` does.
     fn discard(&mut self, span: Span);
-    /// The same, for those pages of a private mapping of a file that are known to hold no stores.
+    /// What our allocator says of whole pages of its heaps.
+    fn advise_heap(&mut self, advice: Advice, spans: &[Span]) {
+        spans.iter().filter(|_| advice == Advice::Discard).for_each(|&span| self.discard(span));
+    }
+    /// As [`Machine::discard`], for those pages of a private mapping of a file that are known to hold no stores.
     fn discard_unchanged(&mut self, _span: Span) {}
     /// Only a hint, which lasts until something else is mapped there.
     fn want_huge_pages(&mut self, _span: Span, _are_wanted: bool) {}

@@ -117,6 +117,7 @@ impl Node {
             origin,
             predictors,
             meter,
+            legacies: &placer.legacies,
         };
         let visits = forever(Visits::new(faults, mailboxes, placer, lease.clone()));
         let lines = forever(LentLines::new(faults, mailboxes, lease.clone()));

@@ -15,6 +15,7 @@ mod remap;
 mod shared_files;
 
 pub use children::{own_regions, unmap_abandoned, unmap_program};
+pub use heaps::advise_heaps;
 pub use shared_files::{
     around_lock, insist, read_changed_files, read_files_afresh, save_shared_files,
     share_small_files,

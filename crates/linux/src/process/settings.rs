@@ -1,10 +1,10 @@
 //! `personality`, `arch_prctl` and `prctl`.
 
-use tessellate_types::Addr;
+use tessellate_types::{Addr, Registers};
 
-use crate::Errno;
 use crate::calls::{LAST_SIGNAL, MAX_NAME_BYTES, ProcessCall, Setting};
 use crate::context::{Context, SysResult};
+use crate::{Errno, memory};
 
 const ARCH_SET_GS: i32 = 0x1001;
 const ARCH_SET_FS: i32 = 0x1002;
@@ -60,6 +60,10 @@ pub fn prctl(cx: &mut Context, option: i32, value: Addr) -> SysResult {
             let pages = cx.machine.node_memory_bytes() / tessellate_types::PAGE_SIZE;
             let size = pages << tessellate_allocator::NODE_PAGES_SHIFT;
             return Ok(u64::from(cx.machine.current_node().0) | few | size);
+        }
+        tessellate_allocator::PR_ADVISE_SPANS => {
+            let Registers { rdx, r10, .. } = cx.thread.registers;
+            memory::advise_heaps(cx.machine, value.0, Addr(rdx), r10)?;
         }
         libc::PR_GET_DUMPABLE => return Ok(swap(cx, Setting::Dumpable, None)? as u64),
         libc::PR_SET_DUMPABLE if value.0 > 1 => return Err(Errno::EINVAL.into()),

@@ -5,10 +5,12 @@ use tessellate_types::{Capacity, NodeId};
 use super::outlay::Outlay;
 use super::phases::{Phase, Start, recognise};
 use super::room::{PAGING_SPEED, Room, bytes_to_fetch};
+use super::scouts::{Scouts, scouts_for};
 use super::search::Search;
 use super::shortfall::Shortfall;
 use super::sites::{Record, Site, Sites};
 use super::speed::{Gauge, WORTHWHILE};
+use super::turnover::Turnover;
 use super::{Layout, Reading, Sample, Spot, WINDOW};
 
 /// What a first trial may lose, times the root of what it might gain. Good phases warm up in that.
@@ -30,6 +32,11 @@ const RECENT: f64 = 1.0;
 const FEW_NODES: usize = 4;
 /// A team that gained or lost less than this says nothing about the next.
 const TELLING: f64 = 0.1;
+/// Scouts may misjudge a phase. Each party stakes more than the last, and after so many all threads go.
+const MOST_SCOUTINGS: i32 = 4;
+const BETWEEN_TEAMS: f64 = 3.0;
+/// A new team goes to the heap if that would take longer than this to come to it.
+const LONG_WAY: f64 = 5.0;
 
 #[derive(Default)]
 pub struct Controller {
@@ -41,6 +48,12 @@ pub struct Controller {
     has_needed_all: bool,
     sites: Sites,
     search: Search,
+    scouts: Option<Scouts>,
+    turnover: Turnover,
+    /// Their number falls slowly, since a team that is ending may be followed by another.
+    threads: f64,
+    /// The heap, and how much it has lately grown in a second.
+    heap: (u64, f64),
     /// How long it would take to bring the heap to the first node, if it fits there.
     way_home: Option<f64>,
     window: Window,
@@ -71,13 +84,27 @@ impl Controller {
     }
 
     pub fn on_tick(&mut self, now: &Reading) -> Option<Layout> {
-        let room = Room::of(now.all.owned_bytes, &self.nodes, self.has_needed_all);
+        let (bytes, (before, growth)) = (now.all.owned_bytes, self.heap);
+        self.heap =
+            (bytes, growth + (bytes as f64 - before as f64 - growth * now.seconds) / RECENT);
+        let room = Room::of(bytes, self.heap.1, &self.nodes, self.has_needed_all);
         self.has_needed_all |= room.narrowest == self.nodes.len() && !room.may_page;
+        // The pages of such a table stay at their homes, which are on all nodes.
+        self.has_needed_all |= now.all.is_borrowing && !room.fits_one();
+        self.threads =
+            (self.threads * (1.0 - now.seconds / BETWEEN_TEAMS)).max(now.all.movable.into());
         self.outlay.on_tick(now);
         self.keep_score(now, room);
         self.way_home = room.fits_one().then(|| self.fetch_time(now, 1));
+        self.turnover.on_tick(now, self.shortfall.is_behind());
+        if self.scouts.is_some() {
+            let (width, reason) = self.hear_scouts(now, room)?;
+            self.scouts = None;
+            return Some(self.lay_out(width, reason));
+        }
         if let Some((width, reason)) = self.decide(now, room).filter(|it| it.0 != self.width) {
-            return self.change_to(width, reason);
+            self.search.abandon();
+            return Some(self.lay_out(width, reason));
         }
         let cores = |width| cores(&self.nodes[..width]);
         let (width, reason) = self.search.on_tick(now, [self.width, room.narrowest], cores)?;
@@ -87,8 +114,13 @@ impl Controller {
     /// A team is being made. It starts where the last one from that site should have, since its
     /// threads cost nothing to move yet.
     pub fn on_team(&mut self, site: Site) -> Option<Layout> {
-        let Record { gain, width, phase } = self.sites.begin(site)?;
-        let way_home = self.way_home?;
+        self.turnover.on_team();
+        let (record, way_home) = (self.sites.begin(site), self.way_home?);
+        let Some(Record { gain, width, phase }) = record else {
+            let reason = format!("a new team's heap would take {way_home:.0} s to come to it");
+            let goes = self.width == 1 && way_home > LONG_WAY && !self.has_brief_teams();
+            return goes.then(|| self.lay_out(self.nodes.len(), reason));
+        };
         if gain > TELLING && self.width < width {
             self.begin_trial(phase);
             self.change_to(width, format!("this team gained {gain:.2} s when it was last spread"))
@@ -125,7 +157,7 @@ impl Controller {
     }
 
     fn change_to(&mut self, width: usize, reason: String) -> Option<Layout> {
-        if width == self.width {
+        if self.scouts.take().is_none() && width == self.width {
             return None;
         }
         self.search.abandon();
@@ -134,7 +166,7 @@ impl Controller {
 
     fn lay_out(&mut self, width: usize, reason: String) -> Layout {
         (self.width, self.window) = (width, Window::default());
-        Layout { width: width as u16, reason }
+        Layout { width: width as u16, scouts: self.scouts.as_ref().map(|it| it.threads), reason }
     }
 
     /// Where the job would be gathered, and the speed that is expected there.
@@ -168,6 +200,8 @@ impl Controller {
             // First misses say nothing if the heap does not fit: fewer nodes would have them too.
             _ => seconds * (speed.warm - expected).min(speed.now),
         };
+        let taken = self.scouts.as_mut().map_or(0, |it| it.on_tick(now));
+        let gain = gain - self.outlay.transfer_time(taken);
         if self.width > 1 {
             let warm_loss = seconds * (1.0 - speed.warm / expected);
             let invested = self.outlay.invest(-gain, now, self.urgency(self.width));
@@ -180,7 +214,7 @@ impl Controller {
             let is_over = self.phases[phase].start == Start::FewNodes && !is_measured;
             let gain = if is_over { 0.0 } else { gain };
             self.phases[phase].gain += gain;
-            if self.width > 1 {
+            if self.width > 1 && self.scouts.is_none() {
                 self.sites.book(Record { gain, width: self.width, phase });
             }
             self.debt = (self.debt - gain - seconds * STAKED_SHARE).max(0.0);
@@ -204,13 +238,44 @@ impl Controller {
         self.gather_if_behind(now, room).or_else(|| self.spread_if_crowded(&now.all, room))
     }
 
+    /// The layout that should follow theirs, once that is known.
+    fn hear_scouts(&mut self, now: &Reading, room: Room) -> Option<(usize, String)> {
+        let is_behind = self.shortfall.exceeds(self.stake(&now.all));
+        let scouts = self.scouts.as_ref()?;
+        let cores = [1, scouts.width].map(|width| self.cores(width));
+        let call = match room.fits_one() {
+            true => scouts.call(now, cores, self.outlay.link_rate(), is_behind),
+            false => Some("the heap has outgrown the first node".into()),
+        };
+        if let Some(reason) = call {
+            (self.shortfall, self.phases[self.tried?].scoutings) = Default::default();
+            return Some((scouts.width.max(room.narrowest), reason));
+        }
+        let reason = match now.all.busy < 2 * scouts.threads {
+            true => "the crowd that sent the scouts has gone".into(),
+            false => is_behind.then(|| scouts.excuse())?,
+        };
+        self.end_trial();
+        Some((1, reason))
+    }
+
+    /// Whether large teams of brief threads have lately come and gone.
+    fn has_brief_teams(&self) -> bool {
+        scouts_for(self.turnover.recent_exits(), &self.nodes).is_some()
+    }
+
     fn stake(&self, all: &Sample) -> f64 {
         let (age, gain) =
             self.tried.map_or((0.0, 0.0), |it| (self.phases[it].age, self.phases[it].gain));
         // Not even thrashing is given up before it has cost what moving the threads would.
-        let moves = LASTING_WEIGHT * MOVE * f64::from(all.busy);
+        // A large pool's idle threads would be moved too.
+        let threads = self.threads as u32;
+        let crowd = scouts_for(threads, &self.nodes).map_or(all.busy, |_| threads);
+        let away = self.scouts.as_ref().map_or(crowd, |it| it.threads);
+        let moves = LASTING_WEIGHT * MOVE * f64::from(away);
+        let failures = self.tried.map_or(0, |it| self.phases[it].scoutings - 1).max(0);
         let first_stake = FIRST_STAKE * (self.cores(self.width) / self.cores(1)).sqrt() + moves;
-        first_stake.max(STAKED_SHARE * (age + gain.max(0.0)))
+        (first_stake * f64::from(1 + failures)).max(STAKED_SHARE * (age + gain.max(0.0)))
     }
 
     fn gather_if_behind(&mut self, now: &Reading, room: Room) -> Option<(usize, String)> {
@@ -219,11 +284,16 @@ impl Controller {
             true => LASTING_WEIGHT * self.fetch_time(now, width),
             false => 0.0,
         };
-        if self.width == 1 || !self.shortfall.exceeds(self.stake(all).max(fetching)) {
-            return None;
-        }
+        let is_large = |&threads: &u32| scouts_for(threads, &self.nodes).is_some();
+        let state = match self.turnover.losing_team().filter(is_large) {
+            _ if self.width == 1 => return None,
+            Some(threads) if room.fits_one() => format!("teams of {threads} brief threads"),
+            _ if self.shortfall.exceeds(self.stake(all).max(fetching)) => {
+                format!("{:.1} cores useful and {} threads stalled", all.useful, all.stalled)
+            }
+            _ => return None,
+        };
         let gain = self.end_trial();
-        let state = format!("{:.1} cores useful and {} threads stalled", all.useful, all.stalled);
         let verb = if gain > 0.0 { "gained" } else { "lost" };
         Some((width, format!("{state}; in all, spreading {verb} {:.2} s", gain.abs())))
     }
@@ -244,6 +314,7 @@ impl Controller {
         let is_enough = |&width: &usize| self.cores(width) + 1.0 >= threads.max(all.busy.into());
         let filled = (self.width + 1..self.nodes.len()).find(is_enough).unwrap_or(self.nodes.len());
         let (width, start) = match (self.width, room.narrowest) {
+            (1, 1) if self.has_brief_teams() => return None,
             (1, 1) => (filled, Some(Start::OneNode)),
             (1, few) => (few, Some(Start::Paging)),
             (width, few @ 2..) if (width + 1..=self.nodes.len()).contains(&(2 * few)) => {
@@ -252,7 +323,11 @@ impl Controller {
             _ => (filled, None),
         };
         let may_go = start.is_none_or(|start| self.begin_trial_if_due(&window, width, all, start));
-        may_go.then(|| (width, format!("{threads:.0} threads want {cores} cores")))
+        let reason = format!("{threads:.0} threads want {cores} cores");
+        may_go.then(|| match &self.scouts {
+            Some(scouts) => (2, format!("{reason}, so {} go ahead as scouts", scouts.threads)),
+            None => (width, reason),
+        })
     }
 
     fn begin_trial_if_due(
@@ -266,23 +341,30 @@ impl Controller {
         let wanted = (crowded.demand / crowded.seconds / self.cores(1)).ceil() as usize;
         let hoped = if start == Start::OneNode { width.min(wanted.max(FEW_NODES)) } else { width };
         let urgency = self.urgency(hoped) / self.urgency(self.width);
-        let Some(index) = recognise(&mut self.phases, &crowded.spots, start) else {
+        // A large team must not pay for the failure of another that shares some of its code.
+        let site = scouts_for(all.busy, &self.nodes).and(self.sites.latest());
+        let Some(index) = recognise(&mut self.phases, &crowded.spots, start, site) else {
             return false;
         };
         let was_tried = |phase: &Phase| phase.start == Start::Paging && phase.tried_at.is_some();
         let is_first_overflow = start == Start::Paging && !self.phases.iter().any(was_tried);
         // Where there is much to win, one bad phase must not hold up the next for long.
         let haste = if self.tried.is_some() { (urgency / 2.0).max(1.0) } else { 1.0 };
-        let first_wait = MOVE * f64::from(all.movable) * urgency / haste.sqrt()
-            + DEBT_WEIGHT * self.debt / haste.powi(2);
         let phase = &mut self.phases[index];
+        let has_gained = phase.savings / 2.0 + phase.gain > 0.0;
+        let is_known = has_gained && phase.scoutings == 0;
+        let scouts = scouts_for(all.busy, &self.nodes)
+            .filter(|_| start == Start::OneNode && !is_known && phase.scoutings < MOST_SCOUTINGS);
+        let moves = |threads: u32| MOVE * f64::from(threads) / haste.sqrt();
+        let first_wait = moves(scouts.unwrap_or(all.movable)) * urgency
+            + DEBT_WEIGHT * self.debt / haste.powi(2);
         phase.age += crowded.seconds * urgency;
         let was_just_gathered = std::mem::take(&mut self.was_just_gathered);
         let is_due = match phase.tried_at {
             // The heap has just outgrown the node, and every thread may soon be waiting for room.
             None if is_first_overflow => true,
             None => phase.age >= first_wait,
-            Some(_) if phase.savings / 2.0 + phase.gain > 0.0 => {
+            Some(_) if has_gained => {
                 phase.age = 0.0;
                 true
             }
@@ -294,6 +376,15 @@ impl Controller {
             Some(then) => phase.age - then >= then.max(BACK_OFF * -phase.gain),
         };
         if is_due {
+            phase.scoutings = scouts.map_or(0, |_| phase.scoutings + 1);
+            let (useful_before, wait) = (self.gauge.useful(), moves(all.movable));
+            self.scouts = scouts.map(|threads| Scouts {
+                threads,
+                width,
+                useful_before,
+                wait,
+                ..Scouts::default()
+            });
             self.begin_trial(index);
             self.speed_before = (start == Start::FewNodes).then_some(self.recent_speed.max(1.0));
         }

@@ -1,6 +1,6 @@
 //! When threads are moved within a layout.
 
-use tessellate_types::Capacity;
+use tessellate_types::{Capacity, NodeId};
 
 use super::balance::{Move, balance};
 use super::{Sample, WINDOW};
@@ -33,6 +33,17 @@ impl Leveller {
             balance(idle, nodes, true).into_iter().map(|it| Move { are_busy: false, ..it }),
         );
         moves
+    }
+
+    /// Keeps so many `scouts` on the second node, as they exit.
+    pub fn keep_scouts(&mut self, seconds: f64, samples: &[Sample], scouts: u32) -> Vec<Move> {
+        self.charge -= seconds;
+        let threads = scouts.saturating_sub(samples[1].movable);
+        if self.charge > 0.0 || 2 * threads < scouts {
+            return Vec::new();
+        }
+        self.charge = 2.0 * WINDOW.as_secs_f64();
+        vec![Move { from: NodeId(0), to: NodeId(1), threads, are_busy: true }]
     }
 
     /// An old one only if it stays uneven, and by the averages over that time.

@@ -17,11 +17,14 @@
 //!
 //! | Beside the rule | |
 //! |---|---|
+//! | `scouts` | A few of a large crowd go first, and the rest follow only if those do well |
+//! | `turnover` | Large teams of brief threads stay on the first node |
 //! | `outlay` | Time that goes on first copies is not held against a trial |
 //! | `shortfall` | Nor is the loss of a long phase that is ending |
 //! | `sites` | A team of threads starts where the last from its call site should have |
 //! | `search` | A spread job that leaves most cores idle is tried on fewer nodes |
 //! | `leveller` | Threads are evened out within a layout, and each move is charged for |
+//! | `solo` | A serial stretch of a spread job is sent the small blocks of the other nodes |
 //! | `roaming` | A lone thread goes to its data |
 
 mod balance;
@@ -33,13 +36,16 @@ mod phases;
 mod roaming;
 mod room;
 mod sample;
+mod scouts;
 mod script;
 mod search;
 mod shortfall;
 mod sites;
+mod solo;
 mod speed;
 #[cfg(test)]
 mod tests;
+mod turnover;
 
 use std::time::Duration;
 
@@ -52,6 +58,8 @@ pub use room::Overflow;
 pub use sample::{Reading, Sample, Spot};
 pub use script::Script;
 pub use sites::Site;
+pub use solo::Solo;
+pub use turnover::BRIEF;
 
 /// How often nodes take a [`Sample`]: a few of the kernel's ticks, at which CPU time is booked.
 pub const TICK: Duration = Duration::from_millis(20);
@@ -62,5 +70,7 @@ pub const WINDOW: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, PartialEq)]
 pub struct Layout {
     pub width: u16,
+    /// If so, only this many leave the first node, and no new ones.
+    pub scouts: Option<u32>,
     pub reason: String,
 }

@@ -30,9 +30,13 @@ impl Outlay {
         self.best_rate = self.best_rate.max(self.recent_rate);
     }
 
+    pub fn link_rate(&self) -> f64 {
+        self.best_rate.max(LEAST_RATE)
+    }
+
     /// How long one link takes for so many bytes.
     pub fn transfer_time(&self, bytes: u64) -> f64 {
-        bytes as f64 / self.best_rate.max(LEAST_RATE)
+        bytes as f64 / self.link_rate()
     }
 
     /// Returns how much of a tick's `loss` is not held against the layout. That is the share which

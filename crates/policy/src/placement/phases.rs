@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Spot;
+use super::{Site, Spot};
 
 /// Two profiles are of one phase if their cosine is at least this. Sampling noise alone can bring
 /// it down to about 0.7, and phases that only share some routines stay well below.
@@ -41,6 +41,7 @@ pub struct Phase {
     profile: Profile,
     /// The same code is another phase once the heap has outgrown one node.
     pub start: Start,
+    site: Option<Site>,
     /// How long its threads have queued for one node's cores, since a trial of it last gained,
     /// times the urgency of spreading them.
     pub age: f64,
@@ -50,21 +51,29 @@ pub struct Phase {
     pub gain: f64,
     /// What its earlier trials gained, halved at each. One that begins at a bad moment is paid from this.
     pub savings: f64,
+    /// How often scouts have been sent since all of its threads last were.
+    pub scoutings: i32,
 }
 
 /// Returns the index of the phase in which threads were found at `spots`, which may be a new one.
-pub fn recognise(phases: &mut Vec<Phase>, spots: &[Spot], start: Start) -> Option<usize> {
+pub fn recognise(
+    phases: &mut Vec<Phase>,
+    spots: &[Spot],
+    start: Start,
+    site: Option<Site>,
+) -> Option<usize> {
     if spots.is_empty() {
         return None;
     }
     let mut seen = Profile::default();
     seen.add(spots);
-    let candidates = phases.iter().enumerate().filter(|it| it.1.start == start);
+    let candidates =
+        phases.iter().enumerate().filter(|it| (it.1.start, it.1.site) == (start, site));
     let likeness = candidates.map(|(index, phase)| (index, seen.cosine(&phase.profile)));
     let nearest = likeness.filter(|it| it.1 >= SIMILAR).max_by(|a, b| a.1.total_cmp(&b.1));
     let index = nearest.map_or(phases.len(), |it| it.0);
     if nearest.is_none() {
-        phases.push(Phase { start, ..Phase::default() });
+        phases.push(Phase { start, site, ..Phase::default() });
     }
     phases[index].profile.add(spots);
     Some(index)

@@ -12,6 +12,8 @@ const PAGED_NODES: usize = 8;
 pub const PAGING_SPEED: f64 = 0.25;
 /// What threads use of a heap below this size is counted with their own moves.
 const SMALL_BYTES: u64 = 2 << 30;
+/// Threads get this long to leave a node that they are filling.
+const NOTICE: f64 = 3.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
@@ -23,7 +25,9 @@ pub struct Room {
 
 impl Room {
     /// A heap that `has_needed_all` nodes keeps them when it shrinks, since it is likely to grow again.
-    pub fn of(heap_bytes: u64, nodes: &[Capacity], has_needed_all: bool) -> Room {
+    /// One whose `growth` in a second is small may fill the first node until that begins to evict.
+    pub fn of(heap_bytes: u64, growth: f64, nodes: &[Capacity], has_needed_all: bool) -> Room {
+        let soon = heap_bytes + (NOTICE * growth) as u64;
         let room = |width: usize| -> u64 {
             nodes[..width].iter().map(|node| Watermarks { budget: node.memory_bytes }.low()).sum()
         };
@@ -32,6 +36,7 @@ impl Room {
         let narrowest = match heap_bytes {
             _ if has_needed_all => nodes.len(),
             bytes if bytes <= room(1) => 1,
+            _ if soon < (Watermarks { budget: nodes[0].memory_bytes }).high() => 1,
             bytes if 2 * few <= nodes.len() && bytes as f64 <= share(few) * room(few) as f64 => few,
             _ => nodes.len(),
         };

@@ -38,12 +38,16 @@ pub struct Sample {
     pub busy: u32,
     /// Threads that nobody put there by hand.
     pub movable: u32,
+    /// Threads that exited after only a [moment](super::BRIEF).
+    pub brief_exits: u32,
     /// Each page of the job is owned by exactly one node.
     pub owned_bytes: u64,
     /// Whether that has just risen.
     pub is_growing: bool,
     /// Whether a table is being copied to it in bulk.
     pub is_streaming: bool,
+    /// Whether its threads have just waited for borrowed lines.
+    pub is_borrowing: bool,
     /// Bytes of pages that it sent, for each second.
     pub send_rate: f64,
     /// Where threads were found, once for each time.
@@ -67,6 +71,8 @@ pub struct Reading {
     pub running: f64,
     /// Whether any thread is on another node than the first.
     pub has_threads_away: bool,
+    /// Of all nodes but the first.
+    pub useful_away: f64,
     /// By node.
     pub owned_bytes: Vec<u64>,
     /// Of the node that sent most.
@@ -86,18 +92,22 @@ impl Reading {
             all.copy_waits += sample.copy_waits;
             all.repeat_waits += sample.repeat_waits;
             all.is_streaming |= sample.is_streaming;
+            all.is_borrowing |= sample.is_borrowing;
             all.is_growing |= sample.is_growing;
             all.calling += sample.calling;
             all.awake += sample.awake;
             all.stalled += sample.stalled;
             all.busy += sample.busy;
+            all.brief_exits += sample.brief_exits;
+            all.send_rate += sample.send_rate;
             all.movable += sample.movable;
             all.owned_bytes += sample.owned_bytes;
             all.spots.extend(&sample.spots);
         }
         let owned_bytes = samples.iter().map(|sample| sample.owned_bytes).collect();
         let top_send_rate = samples.iter().map(|sample| sample.send_rate).fold(0.0, f64::max);
-        Reading { seconds, running, has_threads_away, owned_bytes, top_send_rate, all }
+        let useful_away = samples[1..].iter().map(|sample| sample.useful).sum();
+        Reading { seconds, running, has_threads_away, useful_away, owned_bytes, top_send_rate, all }
     }
 }
 

@@ -29,6 +29,6 @@ impl Script {
         let at = |tick: usize| self.widths[tick % self.widths.len()];
         let (before, width) = (self.ticks.checked_sub(1).map_or(1, at), at(self.ticks));
         self.ticks += 1;
-        (width != before).then(|| Layout { width, reason: "by the clock".into() })
+        (width != before).then(|| Layout { width, scouts: None, reason: "by the clock".into() })
     }
 }

@@ -31,6 +31,10 @@ impl Shortfall {
         is_sunk
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.lost > 0.0
+    }
+
     pub fn exceeds(&mut self, limit: f64) -> bool {
         self.limit = if self.seconds > LONG_PHASE { self.limit.max(limit) } else { limit };
         self.lost > self.limit

@@ -45,6 +45,10 @@ impl Sites {
         self.records.get(&key).copied()
     }
 
+    pub fn latest(&self) -> Option<Site> {
+        self.latest.map(|((site, _), _)| site)
+    }
+
     pub fn book(&mut self, tick: Record) {
         if let Some((_, record)) = &mut self.latest {
             *record = Some(Record { gain: tick.gain + record.map_or(0.0, |it| it.gain), ..tick });

@@ -27,6 +27,10 @@ pub struct Gauge {
 }
 
 impl Gauge {
+    pub fn useful(&self) -> f64 {
+        self.useful
+    }
+
     /// `cores` are those of the node on which the job would be gathered.
     pub fn read(&mut self, now: &Reading, cores: f64) -> Speed {
         let all = &now.all;

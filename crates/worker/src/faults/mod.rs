@@ -54,7 +54,7 @@ use crate::mailbox::{Mailbox, Patience};
 use crate::mappings::{MappingClient, Mappings};
 use crate::memory::Memory;
 use crate::origin::Origin;
-use crate::placement::Meter;
+use crate::placement::{Legacies, Meter};
 use crate::prefetch::{FaultPlan, Predictors, Prefetcher};
 use crate::sections::Sections;
 use crate::splitter::Splitter;
@@ -80,6 +80,7 @@ pub struct Parts {
     pub origin: &'static Origin,
     pub predictors: &'static Predictors,
     pub meter: Option<&'static Meter>,
+    pub legacies: &'static Legacies,
 }
 
 fn access_of(plan: &FaultPlan) -> Access {

@@ -24,7 +24,7 @@ use crate::mappings::MappingClient;
 use crate::memory::{Memory, ROOM_RETRY};
 use crate::messages::{Content, unpack};
 use crate::origin::OriginClient;
-use crate::placement::Meter;
+use crate::placement::{Legacies, Meter};
 use crate::prefetch::may_fill_ahead;
 use crate::splitter::Splitter;
 use crate::stats::Stats;
@@ -98,6 +98,7 @@ pub struct Pinner {
     lulls: &'static Lulls,
     splitter: &'static Splitter,
     meter: Option<&'static Meter>,
+    legacies: &'static Legacies,
     mailbox: Rc<Mailbox>,
     mappings: MappingClient,
     origin: OriginClient,
@@ -120,6 +121,7 @@ impl Pinner {
             stats,
             splitter,
             meter,
+            legacies: parts.legacies,
             mappings: MappingClient::new(parts.mappings, mailbox.clone()),
             origin: OriginClient::new(parts.origin, mailbox.clone()),
             mailbox,
@@ -231,6 +233,7 @@ impl Pinner {
                 let page = need.extent.page(need.pages.slots().next().unwrap_or(0));
                 let doing = if is_fought { Doing::FoughtPage } else { Doing::Page };
                 let _shown = self.mailbox.status.show(doing, self.exactly(page).in_guest());
+                self.legacies.on_miss(memory, need);
                 meanwhile();
                 let mail = self.mailbox.wait_with(wait.patience)?;
                 let (thread, addr, access) =

@@ -3,11 +3,15 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tessellate_allocator::Advice;
 use tessellate_figures::Doing;
 use tessellate_linux::calls::{Call, Caller, Layout, Located, Reply};
 use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
+use tessellate_protocol::coherence::Goal;
 use tessellate_protocol::futex::Requeue;
-use tessellate_types::{Addr, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState};
+use tessellate_types::{
+    Addr, Extent, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState,
+};
 use tessellate_wire::{Consistency, ThreadImage};
 
 use super::{Guest, child};
@@ -89,6 +93,23 @@ impl Machine for Guest {
 
     fn discard(&mut self, span: Span) {
         self.mappings.discard_exposed(span);
+    }
+
+    fn advise_heap(&mut self, advice: Advice, spans: &[Span]) {
+        let memory = self.services.faults.memory;
+        let by_extent =
+            |&span: &Span| Extent::covering(span).map(move |it| (it, it.pages_in(span)));
+        let (pages, plan) = (spans.iter().flat_map(by_extent), &self.link.plan);
+        match advice {
+            Advice::Discard => self.mappings.discard_all(spans),
+            _ if plan.nodes == 1 || !plan.shortcuts.read_ahead => {}
+            Advice::Leave => self.services.placer.bequeath(pages.collect()),
+            Advice::Fetch => memory.with_actions(|actions| {
+                pages.for_each(|(it, pages)| {
+                    _ = memory.prefetch_with(actions, it, Goal::Write, pages)
+                })
+            }),
+        }
     }
 
     fn discard_unchanged(&mut self, span: Span) {

@@ -4,6 +4,7 @@
 //! that in, reads it again to join the thread, and then unmaps the stack. All of this only moves
 //! pages and rights early, so a wrong guess costs nothing but time.
 
+use tessellate_linux::Machine;
 use tessellate_policy::Urgency;
 use tessellate_protocol::coherence::Goal;
 use tessellate_protocol::mapping::authorities;
@@ -68,6 +69,7 @@ impl NextStacks {
 /// node's rights to revoke.
 pub(super) fn hand_back(guest: &Guest, registers: &Registers) {
     let Guest { link, services, mailbox, mappings, moves, .. } = guest;
+    services.placer.meter.iter().for_each(|meter| meter.on_exit(guest.thread_cpu_time()));
     let Some(stack) = stack_of(services, registers) else { return };
     let (maker, top) = (authorities(stack, link.plan.nodes)[0], Addr(registers.fs_base).page());
     if maker != link.id {

@@ -127,14 +127,21 @@ impl MappingClient {
         regions
     }
 
+    /// Whatever this node has rights to is exposed.
+    fn is_known(&self, span: Span) -> bool {
+        self.memory.cached_mappings.region(span.start).is_some_and(|it| it.span.covers(span))
+    }
+
+    /// They share their round trips, if they are all known here.
+    pub fn discard_all(&self, spans: &[Span]) {
+        match spans.iter().all(|&span| self.is_known(span)) {
+            true => self.mappings.discarder.discard(&self.mailbox, spans),
+            false => spans.iter().for_each(|&span| self.discard_exposed(span)),
+        }
+    }
+
     pub fn discard_exposed(&self, span: Span) {
-        // Whatever this node has rights to is exposed.
-        if self
-            .memory
-            .cached_mappings
-            .region(span.start)
-            .is_some_and(|region| region.span.covers(span))
-        {
+        if self.is_known(span) {
             return self.mappings.discarder.discard(&self.mailbox, &[span]);
         }
         if let Some(reply) = self.query_authorities(span, Request::Exposed(span)) {

@@ -120,6 +120,11 @@ pub enum PlacementMessage {
     Move(Move),
     /// Please take these pages, which no thread here needs any more.
     Leftovers(Vec<(Extent, PageSet)>),
+    /// Each node answers with the pages of slabs that it has written.
+    WantSmallBlocks,
+    SmallBlocks(Vec<(Extent, PageSet)>),
+    /// A thread has exited, and left blocks in these pages.
+    Legacy(Vec<(Extent, PageSet)>),
 }
 
 /// Takes apart mail, or a reply, that can only be of one kind.

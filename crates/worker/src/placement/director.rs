@@ -1,9 +1,10 @@
 //! Runs the controller, on one node.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use tessellate_policy::placement::{
-    Controller, Layout, Leveller, Overflow, Reading, Roamer, Sample, Script, Site, WINDOW,
+    Controller, Layout, Leveller, Overflow, Reading, Roamer, Sample, Script, Site, Solo, WINDOW,
     lone_thread,
 };
 use tessellate_trace::{self as trace, Event};
@@ -33,8 +34,10 @@ pub struct Director {
     latest: Vec<Sample>,
     began: Instant,
     width: u16,
+    scouts: Option<u32>,
     leveller: Leveller,
     roamer: Roamer,
+    solo: Solo,
 }
 
 impl Director {
@@ -66,35 +69,41 @@ impl Director {
             latest,
             began,
             width: 1,
+            scouts: None,
             leveller: Leveller::default(),
             roamer: Roamer::default(),
+            solo: Solo::default(),
         }
     }
 
     pub fn on_tick(&mut self, elapsed: Duration) {
         let Director { link, placer, .. } = *self;
         for (from, sample) in std::mem::take(&mut *placer.reports.lock()) {
-            self.latest[from.index()] = sample;
+            let latest = &mut self.latest[from.index()];
+            *latest = Sample { brief_exits: latest.brief_exits + sample.brief_exits, ..sample };
         }
         // A longer tick means that this node was paused, or had no core for us.
         let seconds = elapsed.min(WINDOW).as_secs_f64();
         let reading = Reading::of(seconds, &self.latest, &link.plan.capacities);
+        self.latest.iter_mut().for_each(|sample| sample.brief_exits = 0);
         trace::emit(|| Event::Placement { nodes: self.width, reading: reading.to_string().into() });
         let ordered = *placer.ordered_width.lock();
         let layout = match (ordered, &mut self.policy) {
             // Until threads run, some nodes may not be ready for orders.
-            (Some(width), _) => (width != self.width && reading.all.movable > 0)
-                .then(|| Layout { width, reason: "by order".into() }),
+            (Some(width), _) => ((width, None) != (self.width, self.scouts)
+                && reading.all.movable > 0)
+                .then(|| Layout { width, scouts: None, reason: "by order".into() }),
             (None, Policy::Measured(it)) => it.on_tick(&reading),
             (None, Policy::Scripted(it)) => it.on_tick(&reading),
         };
         let is_new = layout.is_some();
-        self.width = layout.as_ref().map_or(self.width, |layout| layout.width);
+        layout.iter().for_each(|it| (self.width, self.scouts) = (it.width, it.scouts));
         self.place_directory(&reading.all);
         layout.into_iter().for_each(|it| self.announce(it));
         if reading.all.busy > 1 {
             self.roamer.on_company();
         }
+        self.serve_solo(seconds);
         let is_free = ordered.is_none() && matches!(self.policy, Policy::Measured(_));
         match lone_thread(&self.latest) {
             Some(_) if is_free && !is_new => self.roam(seconds),
@@ -113,12 +122,33 @@ impl Director {
         controller.on_team(site).map(|layout| self.announce(layout)).is_some()
     }
 
-    fn announce(&mut self, Layout { width: nodes, reason }: Layout) {
-        self.width = nodes;
+    fn announce(&mut self, Layout { width: nodes, scouts, reason }: Layout) {
+        (self.width, self.scouts, self.leveller) = (nodes, scouts, Leveller::default());
+        self.placer.has_scouts_out.store(scouts.is_some(), SeqCst);
         self.placer.on_message(PlacementMessage::Width(nodes));
-        let at = self.began.elapsed();
+        self.record(reason);
+    }
+
+    fn record(&self, reason: String) {
+        let (at, nodes) = (self.began.elapsed(), self.width);
         self.placer.decisions.lock().push(Decision { at, nodes, reason: reason.clone() });
         self.sampler.note_layout(tessellate_figures::Layout { at: self.link.now(), nodes, reason });
+    }
+
+    fn serve_solo(&mut self, seconds: f64) {
+        match self.solo.on_tick(seconds, &self.latest[..self.width.into()], self.nodes[0]) {
+            Some(true) => {
+                self.placer.on_message(PlacementMessage::WantSmallBlocks);
+                self.record(
+                    "a serial stretch keeps missing, so its node copies all small blocks".into(),
+                );
+            }
+            Some(false) => {
+                self.placer.are_blocks_wanted.store(false, SeqCst);
+                self.placer.reclaimer.cancel();
+            }
+            None => {}
+        }
     }
 
     fn roam(&mut self, seconds: f64) {
@@ -135,9 +165,10 @@ impl Director {
     fn even_out(&mut self, seconds: f64, is_new: bool) {
         let samples = &self.latest[..self.width.into()];
         let nodes = self.overflow.usable(&self.nodes[..samples.len()], samples);
-        let moves = match is_new {
-            true => self.leveller.on_layout(samples, &nodes),
-            false => self.leveller.on_tick(seconds, samples, &nodes),
+        let moves = match self.scouts {
+            Some(scouts) => self.leveller.keep_scouts(seconds, samples, scouts),
+            None if is_new => self.leveller.on_layout(samples, &nodes),
+            None => self.leveller.on_tick(seconds, samples, &nodes),
         };
         moves.into_iter().for_each(|it| self.placer.on_message(PlacementMessage::Move(it)));
     }
@@ -149,7 +180,7 @@ impl Director {
         let is_few = plan.nodes <= self.link.mesh.limits().connections;
         if is_few && all.movable > 0 {
             let fits = all.owned_bytes <= plan.memory_budget_bytes;
-            self.directory.keep_here(self.width == 1 && fits);
+            self.directory.keep_here((self.width == 1 || self.scouts.is_some()) && fits);
         }
     }
 }

@@ -1,11 +1,11 @@
 //! What a node's threads have been doing since the last tick.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use antidote::Mutex;
-use tessellate_policy::placement::{Fetches, Sample, Spot};
+use tessellate_policy::placement::{BRIEF, Fetches, Sample, Spot};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_types::JobTime;
 
@@ -16,6 +16,7 @@ pub struct Meter {
     cold_waits: Nanoseconds,
     copy_waits: Nanoseconds,
     repeat_waits: Nanoseconds,
+    brief_exits: AtomicU32,
     spots: Mutex<Vec<Spot>>,
     fetches: Fetches,
 }
@@ -36,6 +37,10 @@ impl Nanoseconds {
 impl Meter {
     pub fn on_cpu(&self, time: Duration, was_useful: bool) {
         if was_useful { &self.useful } else { &self.wasted }.add(time);
+    }
+
+    pub fn on_exit(&self, cpu_time: Duration) {
+        self.brief_exits.fetch_add((cpu_time < BRIEF).into(), Relaxed);
     }
 
     pub fn on_sample(&self, spot: Spot) {
@@ -70,6 +75,7 @@ impl Meter {
             cold_waits: self.cold_waits.take_over(elapsed),
             copy_waits: self.copy_waits.take_over(elapsed),
             repeat_waits: self.repeat_waits.take_over(elapsed),
+            brief_exits: self.brief_exits.swap(0, Relaxed),
             spots: std::mem::take(&mut self.spots.lock()),
             ..sample
         }

@@ -5,22 +5,26 @@
 
 mod census;
 mod director;
+mod legacies;
 mod meter;
 mod profile;
 mod reclaim;
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU16, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use census::Census;
 use director::Director;
+pub use legacies::Legacies;
 pub use meter::Meter;
 use parking_lot::Mutex;
 pub use profile::Profile;
+use reclaim::Reclaimer;
 use tessellate_policy::placement::{self as policy, Move, Sample, Site, TICK, Team};
-use tessellate_types::{NodeId, PAGE_SIZE};
+use tessellate_protocol::coherence::Goal;
+use tessellate_types::{Extent, NodeId, PAGE_SIZE, PageSet};
 use tessellate_wire::{Decision, Placement};
 
 use crate::directory::Directory;
@@ -48,14 +52,18 @@ pub struct Placer {
     pub meter: Option<Meter>,
     director: Mutex<Option<Director>>,
     width: AtomicU16,
+    /// Known only to the director's node, which makes nearly all threads meanwhile.
+    has_scouts_out: AtomicBool,
     /// What a test has put in the place of the controller's choice.
     pub ordered_width: Mutex<Option<u16>>,
     /// How often the width has changed.
     era: AtomicU32,
     /// The last era that began with a gathering, or zero.
     gathered_in: AtomicU32,
-    /// How many nodes that gathering left out.
-    deserted: AtomicU16,
+    reclaimer: Reclaimer,
+    /// By a serial stretch. Any node but the director clears this as it offers them.
+    are_blocks_wanted: AtomicBool,
+    pub legacies: Legacies,
     /// Those that have come since the last tick. A node says nothing while its sample stays the same.
     reports: Mutex<Vec<(NodeId, Sample)>>,
     pub decisions: Mutex<Vec<Decision>>,
@@ -75,10 +83,13 @@ impl Placer {
             meter: (plan.placement != Placement::Spread && plan.nodes > 1).then(Meter::default),
             director: Mutex::default(),
             width: AtomicU16::new(1),
+            has_scouts_out: AtomicBool::new(false),
             ordered_width: Mutex::default(),
             era: AtomicU32::new(0),
             gathered_in: AtomicU32::new(0),
-            deserted: AtomicU16::new(1),
+            reclaimer: Reclaimer::default(),
+            are_blocks_wanted: AtomicBool::new(false),
+            legacies: Legacies::default(),
             reports: Mutex::default(),
             decisions: Mutex::default(),
         }
@@ -86,6 +97,10 @@ impl Placer {
 
     pub fn is_spread(&self) -> bool {
         self.width.load(SeqCst) > 1
+    }
+
+    fn may_widen(&self) -> bool {
+        self.width.load(SeqCst) < self.link.plan.nodes
     }
 
     /// Where the process's `ordinal`-th thread starts.
@@ -109,6 +124,7 @@ impl Placer {
             }
         }
         match self.link.plan.placement {
+            Placement::Auto if self.has_scouts_out.load(SeqCst) => DIRECTOR,
             Placement::Auto => team.deal(&nodes[..self.width.load(SeqCst).into()]),
             _ => self.place(ordinal),
         }
@@ -118,13 +134,13 @@ impl Placer {
         match message {
             PlacementMessage::Samples(samples) => self.reports.lock().extend(samples),
             PlacementMessage::Width(width) => {
-                self.pass_width_down(width);
+                self.pass_down(|| PlacementMessage::Width(width));
+                self.reclaimer.cancel();
                 let era = self.era.fetch_add(1, SeqCst) + 1;
                 self.meter.iter().for_each(Meter::forget_fetches);
                 self.census.forget_hands();
                 let before = self.width.swap(width, SeqCst);
                 if width < before {
-                    self.deserted.store(before - width, SeqCst);
                     self.gathered_in.store(era, SeqCst);
                     self.send_strays_home();
                 } else if self.link.plan.placement == Placement::Restless {
@@ -137,19 +153,26 @@ impl Placer {
             }
             PlacementMessage::Move(order) => self.census.send(order),
             PlacementMessage::Leftovers(pages) => {
-                let era = self.era.load(SeqCst);
-                let still_wanted = move || {
-                    self.era.load(SeqCst) == era && self.width.load(SeqCst) < self.link.plan.nodes
-                };
-                reclaim::reclaim(
-                    self.link,
-                    self.memory,
-                    pages,
-                    self.deserted.load(SeqCst),
-                    still_wanted,
-                );
+                if self.gathered_in.load(SeqCst) == self.era.load(SeqCst) {
+                    self.reclaimer.add(self.link, self.memory, Goal::Write, pages);
+                }
             }
+            PlacementMessage::WantSmallBlocks => {
+                self.pass_down(|| PlacementMessage::WantSmallBlocks);
+                self.are_blocks_wanted.store(true, SeqCst);
+            }
+            PlacementMessage::SmallBlocks(pages) => {
+                if self.are_blocks_wanted.load(SeqCst) {
+                    self.reclaimer.add(self.link, self.memory, Goal::Read, pages);
+                }
+            }
+            PlacementMessage::Legacy(pages) => self.legacies.add(pages, self.link.now()),
         }
+    }
+
+    /// A thread here is exiting, and has left blocks in these pages.
+    pub fn bequeath(&self, pages: Vec<(Extent, PageSet)>) {
+        self.tell(DIRECTOR, PlacementMessage::Legacy(pages));
     }
 
     /// Whether a gathering has left this node out.
@@ -177,11 +200,11 @@ impl Placer {
 
     /// Orders come down the launcher's tree, with the director in the launcher's place. All take that
     /// way, so a node gets them in the order in which they were given.
-    fn pass_width_down(&self, width: u16) {
+    fn pass_down(&self, order: impl Fn() -> PlacementMessage) {
         let tree = self.link.mesh.tree();
         let siblings = tree.children(NodeId::LAUNCHER).skip(1).filter(|_| self.link.id == DIRECTOR);
         for node in siblings.chain(tree.children(self.link.id)) {
-            self.tell(node, PlacementMessage::Width(width));
+            self.tell(node, order());
         }
     }
 
@@ -206,7 +229,7 @@ pub fn watch(placer: &'static Placer, directory: &'static Directory, sampler: &'
     *placer.director.lock() =
         (link.id == DIRECTOR).then(|| Director::new(placer, directory, sampler));
     let (mut pages, mut last_sent) = (Pages::new(placer), Sample::default());
-    let (mut last_tick, mut pages_sent) = (Instant::now(), 0);
+    let (mut last_tick, mut pages_sent, mut line_misses) = (Instant::now(), 0, 0);
     loop {
         thread::sleep(TICK);
         let elapsed = std::mem::replace(&mut last_tick, Instant::now()).elapsed();
@@ -221,11 +244,16 @@ pub fn watch(placer: &'static Placer, directory: &'static Directory, sampler: &'
         if sample.movable == 0 {
             pages.offer_leftovers();
         }
+        if link.id != DIRECTOR && placer.are_blocks_wanted.swap(false, SeqCst) {
+            let pages = reclaim::small_blocks(placer.memory);
+            placer.tell(DIRECTOR, PlacementMessage::SmallBlocks(pages));
+        }
         let sent_before = std::mem::replace(&mut pages_sent, sampler.pages_sent());
         let send_rate = ((pages_sent - sent_before) * PAGE_SIZE) as f64 / elapsed.as_secs_f64();
         let owned_bytes = pages.owned_bytes();
         let is_growing = owned_bytes > last_sent.owned_bytes;
-        let mut sample = Sample { owned_bytes, is_growing, send_rate, ..sample };
+        let is_borrowing = std::mem::replace(&mut line_misses, sampler.line_misses()) < line_misses;
+        let mut sample = Sample { owned_bytes, is_growing, is_borrowing, send_rate, ..sample };
         if placer.memory.bulk.intake.left_to_copy.load(SeqCst) > 0 {
             sample.note_streaming();
         }

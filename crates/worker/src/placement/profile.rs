@@ -49,8 +49,8 @@ impl Profile {
     pub fn on_kick(&mut self, found: &Registers, is_useful: bool) {
         self.was_useful = is_useful;
         self.book_cpu_time();
-        // Phases are recognised only while the job is gathered.
-        if !self.placer.is_spread() && self.booked >= self.next_sample {
+        // Phases are recognised only where a trial could start from.
+        if self.placer.may_widen() && self.booked >= self.next_sample {
             self.next_sample = self.booked + BETWEEN_SAMPLES;
             self.placer.meter.iter().for_each(|meter| meter.on_sample(Spot::of(found.rip)));
         }

@@ -1,10 +1,12 @@
-//! Bringing pages back in bulk after their threads have been gathered.
+//! Bringing pages back in bulk after their threads have been gathered, or for a serial stretch.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+use tessellate_allocator::has_small_blocks;
 use tessellate_protocol::coherence::Goal;
 use tessellate_types::{Extent, PageSet};
 
@@ -14,11 +16,12 @@ use crate::memory::Memory;
 /// Pages on their way from all nodes together: enough to fill a link, and few enough that a thread
 /// which needs one of them does not wait long.
 const PAGES_IN_FLIGHT: u32 = 2048;
-/// A page that has not come by then has been taken by another node.
+/// Copies may never be used, so they must add little to the misses beside them.
+const COPIES_IN_FLIGHT: u32 = 192;
+/// A page that has not come by then is being fought over.
 const GIVE_UP: Duration = Duration::from_millis(250);
 /// In one offer, which is one message of a few MiB. Any others come when they are missed.
 const MOST_EXTENTS: usize = 1 << 18;
-/// For each donor, since each has a thread here that polls, and together they must leave the core free.
 const POLL: Duration = Duration::from_micros(250);
 
 /// Spare copies and unpopulated pages too: either would cost their next writer a round trip. But
@@ -35,54 +38,88 @@ pub fn held_hottest_first(memory: &Memory) -> Vec<(Extent, PageSet)> {
     held.into_iter().take(MOST_EXTENTS).map(|(_, extent, pages)| (extent, pages)).collect()
 }
 
-/// Starts to make this node the only holder of the pages, for as long as it has room.
-pub fn reclaim(
-    link: &Link,
-    memory: &'static Memory,
-    pages: Vec<(Extent, PageSet)>,
-    donors: u16,
-    still_wanted: impl Fn() -> bool + Send + 'static,
-) {
-    if pages.is_empty() {
-        return;
+/// What this node has written in the allocator's slabs.
+pub fn small_blocks(memory: &Memory) -> Vec<(Extent, PageSet)> {
+    let mut held = memory.survey(|extent, has, _| {
+        let is_wanted = has_small_blocks(extent.span().start.0) && !has.dirty().is_empty();
+        is_wanted.then(|| (extent, has.dirty()))
+    });
+    held.sort_unstable();
+    held.truncate(MOST_EXTENTS);
+    held
+}
+
+/// Fetches what other nodes offer, for as long as this one has room.
+#[derive(Default)]
+pub struct Reclaimer(Mutex<Queue>);
+
+#[derive(Default)]
+struct Queue {
+    /// By their places in their offers, so that the donors take turns.
+    wanted: BTreeMap<(usize, Extent), (Goal, PageSet)>,
+    has_thread: bool,
+}
+
+impl Reclaimer {
+    pub fn add(
+        &'static self,
+        link: &Link,
+        memory: &'static Memory,
+        goal: Goal,
+        offer: Vec<(Extent, PageSet)>,
+    ) {
+        let mut queue = self.0.lock();
+        let places = offer.into_iter().enumerate();
+        queue
+            .wanted
+            .extend(places.map(|(place, (extent, pages))| ((place, extent), (goal, pages))));
+        if !queue.wanted.is_empty() && !std::mem::replace(&mut queue.has_thread, true) {
+            link.spawn("reclaimer", move || self.run(memory));
+        }
     }
-    link.spawn("reclaimer", move || {
-        let (frames, mut in_flight) = (&memory.frames, VecDeque::new());
-        let most = PAGES_IN_FLIGHT / u32::from(donors);
-        let (mut flying, poll) = (0, POLL * u32::from(donors));
-        for (extent, pages) in pages {
-            if !still_wanted() || frames.reserved() >= frames.marks.low() {
-                return;
-            }
-            let asked = fetch(memory, extent, pages, poll);
+
+    pub fn cancel(&self) {
+        self.0.lock().wanted.clear();
+    }
+
+    fn run(&self, memory: &'static Memory) {
+        let (mut in_flight, mut flying) = (VecDeque::new(), 0);
+        while let Some(((_, extent), (goal, pages))) = self.next(memory) {
+            let asked = fetch(memory, extent, goal, pages);
             flying += asked.count();
             in_flight.push_back((extent, asked));
-            while flying > most
+            while flying > if goal == Goal::Read { COPIES_IN_FLIGHT } else { PAGES_IN_FLIGHT }
                 && let Some((extent, asked)) = in_flight.pop_front()
             {
-                await_arrival(memory, extent, asked, poll);
+                await_arrival(memory, extent, asked);
                 flying -= asked.count();
             }
         }
-    });
-}
+    }
 
-fn fetch(memory: &'static Memory, extent: Extent, pages: PageSet, poll: Duration) -> PageSet {
-    loop {
-        if let Some(asked) =
-            memory.with_actions(|it| memory.take_offer(it, extent, Goal::Write, pages))
-        {
-            return asked;
+    fn next(&self, memory: &Memory) -> Option<((usize, Extent), (Goal, PageSet))> {
+        let mut queue = self.0.lock();
+        if memory.frames.reserved() >= memory.frames.marks.low() {
+            queue.wanted.clear();
         }
-        thread::sleep(poll);
+        queue.has_thread = !queue.wanted.is_empty();
+        queue.wanted.pop_first()
     }
 }
 
-/// The first page is the one that the holder may not keep back.
-fn await_arrival(memory: &'static Memory, extent: Extent, asked: PageSet, poll: Duration) {
+fn fetch(memory: &'static Memory, extent: Extent, goal: Goal, pages: PageSet) -> PageSet {
+    loop {
+        if let Some(asked) = memory.with_actions(|it| memory.take_offer(it, extent, goal, pages)) {
+            return asked;
+        }
+        thread::sleep(POLL);
+    }
+}
+
+fn await_arrival(memory: &'static Memory, extent: Extent, asked: PageSet) {
     let began = Instant::now();
-    let is_here = || memory.holdings(extent).writable.covers(asked.take(1));
-    while !is_here() && began.elapsed() < GIVE_UP {
-        thread::sleep(poll);
+    let is_awaited = || memory.shard(extent).protocol.asked(extent).overlaps(asked);
+    while is_awaited() && began.elapsed() < GIVE_UP {
+        thread::sleep(POLL);
     }
 }

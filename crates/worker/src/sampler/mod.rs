@@ -73,6 +73,10 @@ impl Sampler {
         self.stats.page_transfers.get()
     }
 
+    pub fn line_misses(&self) -> u64 {
+        self.stats.line_misses.get()
+    }
+
     pub fn note_layout(&self, layout: tessellate_figures::Layout) {
         self.news.lock().layouts.push(layout);
     }

@@ -26,6 +26,11 @@ struct Phase {
     paging_efficiency: f64,
     /// Whether the efficiency is for two nodes, and falls with the square of their number.
     has_hot_locks: bool,
+    /// Whether the warm-up is a copy in bulk.
+    has_table: bool,
+    /// On each node, in each tick.
+    brief_exits: u32,
+    send_rate: f64,
 }
 
 const COMPUTE: Phase = Phase {
@@ -39,6 +44,9 @@ const COMPUTE: Phase = Phase {
     heap_bytes: 0,
     paging_efficiency: 1.0,
     has_hot_locks: false,
+    has_table: false,
+    brief_exits: 0,
+    send_rate: 0.0,
 };
 const THRASH: Phase = Phase { code: 2, efficiency: 0.005, repeats: true, ..COMPUTE };
 
@@ -46,13 +54,17 @@ struct Job {
     controller: Controller,
     nodes: Vec<Capacity>,
     width: usize,
+    scouts: Option<u32>,
+    scoutings: u32,
+    /// Those of all threads.
     widths: Vec<usize>,
 }
 
 impl Job {
     fn on(nodes: usize) -> Job {
         let nodes = vec![Capacity { cores: 8, memory_bytes: 16 * GIB }; nodes];
-        Job { controller: Controller::new(nodes.clone()), nodes, width: 1, widths: Vec::new() }
+        let controller = Controller::new(nodes.clone());
+        Job { controller, nodes, width: 1, scouts: None, scoutings: 0, widths: Vec::new() }
     }
 
     /// Returns how long the phase took.
@@ -62,12 +74,26 @@ impl Job {
         while work > 0.0 {
             // Copies stay where they are between trials.
             spread_for += if self.width > 1 { tick } else { 0.0 };
-            let sample = self.sample(phase, phase.threads / self.width as f64, spread_for);
-            let reading = Reading::of(tick, &vec![sample; self.width], &self.nodes);
+            let sample = |phase, threads| self.sample(phase, threads, spread_for);
+            let samples = match self.scouts.map(f64::from) {
+                // Only pages that bounce hold up the first node.
+                Some(scouts) if phase.repeats => {
+                    vec![sample(phase, phase.threads - scouts), sample(phase, scouts)]
+                }
+                Some(scouts) => {
+                    let at_home = Phase { efficiency: 1.0, warm_up: 0.0, ..phase };
+                    vec![sample(at_home, phase.threads - scouts), sample(phase, scouts)]
+                }
+                None => vec![sample(phase, phase.threads / self.width as f64); self.width],
+            };
+            let reading = Reading::of(tick, &samples, &self.nodes);
             work -= reading.all.useful * tick;
             if let Some(layout) = self.controller.on_tick(&reading) {
-                self.width = layout.width.into();
-                self.widths.push(self.width);
+                let is_for_all =
+                    layout.scouts.is_none() && (self.scouts.is_none() || layout.width > 1);
+                (self.width, self.scouts) = (layout.width.into(), layout.scouts);
+                self.scoutings += u32::from(self.scouts.is_some());
+                self.widths.extend(is_for_all.then_some(self.width));
             }
             took += tick;
         }
@@ -92,6 +118,9 @@ impl Job {
             cold_waits: if phase.repeats { 0.0 } else { stalled },
             copy_waits: if spread_for < phase.warm_up && !phase.repeats { stalled } else { 0.0 },
             repeat_waits: if phase.repeats { stalled } else { 0.0 },
+            is_streaming: phase.has_table && self.width > 1 && spread_for < phase.warm_up,
+            brief_exits: phase.brief_exits,
+            send_rate: phase.send_rate,
             busy: threads as u32,
             movable: threads.ceil() as u32,
             owned_bytes: phase.heap_bytes / self.width as u64,
@@ -109,11 +138,11 @@ fn threads_that_fit_one_node_stay_there() {
 }
 
 #[test]
-fn a_crowd_is_spread_once_it_has_run_for_as_long_as_its_move_takes() {
+fn a_crowd_soon_follows_scouts_that_do_well() {
     let mut job = Job::on(32);
     let took = job.run(Phase { threads: 1024.0, seconds: 960.0, ..COMPUTE });
     // It would take 30 s if it began on all the nodes.
-    assert!((31.0..34.0).contains(&took) && job.widths == [32], "{took} {:?}", job.widths);
+    assert!((30.3..31.5).contains(&took) && job.widths == [32], "{took} {:?}", job.widths);
 }
 
 #[test]
@@ -156,7 +185,7 @@ fn warming_up_is_borne_where_thrashing_is_not() {
     for repeats in [false, true] {
         let mut job = Job::on(32);
         job.run(Phase { threads: 1024.0, warm_up: 3.0, repeats, ..COMPUTE });
-        assert_eq!(job.widths.contains(&1), repeats, "{:?}", job.widths);
+        assert!(job.widths == [32] && (job.scoutings > 1) == repeats, "{:?}", job.widths);
     }
 }
 
@@ -303,7 +332,8 @@ fn a_phase_that_comes_round_again_is_remembered() {
 #[test]
 fn an_index_that_took_long_to_build_is_copied_without_a_retreat() {
     let mut job = Job::on(32);
-    let build = Phase { threads: 1.0, heap_bytes: 12 * GIB, seconds: 80.0, ..COMPUTE };
+    let build =
+        Phase { has_table: true, threads: 1.0, heap_bytes: 12 * GIB, seconds: 80.0, ..COMPUTE };
     job.run(build);
     let took = job.run(Phase { threads: 1024.0, warm_up: 50.0, seconds: 960.0, ..build });
     assert!(took < 85.0 && job.widths == [32], "{took} {:?}", job.widths);
@@ -400,4 +430,42 @@ fn a_long_shuffle_that_is_ending_is_not_held_against_the_next_phase() {
     stall(&mut job, 96.0, 2);
     stall(&mut job, 1024.0, 8);
     assert_eq!(job.widths[..2], [32, 1], "only one loss in a row is written off");
+}
+
+#[test]
+fn a_crowd_that_would_only_wait_for_its_data_stays_with_them() {
+    let mut job = Job::on(32);
+    let sort =
+        Phase { threads: 1024.0, seconds: 10.0, efficiency: 0.02, send_rate: 190e6, ..COMPUTE };
+    let took = job.run(Phase { heap_bytes: 29 * GIB / 2, threads: 3.0, ..sort })
+        + job.run(Phase { heap_bytes: 29 * GIB / 2, ..sort });
+    assert!(took < 20.1 && job.widths.is_empty() && job.scoutings > 0, "{took} {:?}", job.widths);
+}
+
+#[test]
+fn teams_of_brief_threads_are_gathered_however_large_the_heap_and_not_tried_again() {
+    let crowd = Phase { threads: 1024.0, heap_bytes: 12 * GIB, ..COMPUTE };
+    let brief = Phase { code: 2, seconds: 0.1, efficiency: 0.002, brief_exits: 50, ..crowd };
+    let (mut job, mut took) = (Job::on(32), 0.0);
+    job.run(crowd);
+    for _ in 0..300 {
+        assert_eq!(job.controller.on_team(Site::at(2)), None);
+        took += job.run(brief);
+    }
+    assert!(took < 38.0 && job.widths == [32, 1] && job.scoutings == 1, "{took} {:?}", job.widths);
+}
+
+#[test]
+fn small_blocks_are_copied_only_while_a_serial_stretch_misses_here_and_there() {
+    let verdicts = |solo: &mut Solo, send_rate, busy| {
+        let home = Sample { busy: 1, stalled: 1, cold_waits: 0.9, ..Sample::default() };
+        let samples = [home, Sample { busy, awake: busy, send_rate, ..Sample::default() }];
+        let tick = |_| solo.on_tick(TICK.as_secs_f64(), &samples, with_cores([8])[0]);
+        Vec::from_iter((0..100).filter_map(tick))
+    };
+    let solo = &mut Solo::default();
+    assert!(verdicts(solo, 150e6, 0).is_empty());
+    assert_eq!(verdicts(solo, 2e6, 0), [true]);
+    assert!(verdicts(solo, 150e6, 0).is_empty());
+    assert_eq!(verdicts(solo, 2e6, 8), [false]);
 }
