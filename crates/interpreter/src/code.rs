@@ -60,6 +60,12 @@ impl Code {
         Some(self.last)
     }
 
+    /// The same, but it decodes nothing.
+    #[inline(always)]
+    pub fn find_known(&mut self, rip: u64) -> Option<usize> {
+        self.find(rip, |_| 0).filter(|_| rip >> 47 == 0)
+    }
+
     #[inline(never)]
     fn look_up(
         &mut self,
@@ -85,10 +91,14 @@ impl Code {
 
     /// As [`Code::find`], but it is always the instruction that `bytes` begins with.
     pub(crate) fn find_exactly(&mut self, rip: u64, bytes: &[u8]) -> Option<usize> {
-        let index = self.find(rip, |into| {
+        let fetch = |into: &mut [u8; LONGEST_INSTRUCTION]| {
             into[..bytes.len()].copy_from_slice(bytes);
             bytes.len()
-        })?;
+        };
+        let index = match self.ops.get(self.last) {
+            Some(op) if op.instruction.ip() == rip && !op.is_stale => self.last,
+            _ => self.find(rip, fetch)?,
+        };
         if bytes.starts_with(self.ops[index].bytes()) {
             return Some(index);
         }

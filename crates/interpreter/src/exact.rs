@@ -39,19 +39,38 @@ impl Exact {
 
     /// Runs one instruction, or the next piece of a repeated one. It notices code that has changed.
     pub fn step(&mut self, code: &mut Code, memory: &mut impl Memory) -> Result<(), Stop> {
+        let index = self.decode(code, memory)?;
+        self.execute(code, index, memory)
+    }
+
+    /// The first half of a step. It need not be repeated for code that cannot have changed.
+    pub fn decode(&self, code: &mut Code, memory: &mut impl Memory) -> Result<usize, Stop> {
         let (rip, mut bytes) = (self.cpu.rip, [0; LONGEST_INSTRUCTION]);
         if self.is_trapping || rip >> 47 != 0 {
             return Err(Stop::Unsupported);
         }
         let len = memory.fetch(Addr(rip), &mut bytes);
-        let index = code.find_exactly(rip, &bytes[..len]).ok_or(match len {
+        code.find_exactly(rip, &bytes[..len]).ok_or(match len {
             LONGEST_INSTRUCTION => Stop::Unsupported,
             _ => refusal(rip + len as u64, 1, Access::Read),
-        })?;
+        })
+    }
+
+    #[inline(always)]
+    pub fn execute(
+        &mut self,
+        code: &Code,
+        index: usize,
+        memory: &mut impl Memory,
+    ) -> Result<(), Stop> {
+        if self.is_trapping {
+            return Err(Stop::Unsupported);
+        }
         self.cpu.execute(code, index, &mut Real(memory)).map(drop)
     }
 
     /// Nothing in it is unknown.
+    #[inline]
     pub fn cpu(&self) -> &Cpu {
         &self.cpu
     }
@@ -66,6 +85,7 @@ struct Real<'a, M>(&'a mut M);
 impl<M: Memory> Bus for Real<'_, M> {
     const IS_EXACT: bool = true;
 
+    #[inline(always)]
     fn load(&mut self, addr: u64, into: &mut [u8], access: Access) -> Result<bool, Stop> {
         self.0.load(Addr(addr), into, access).map(|()| true).or(Err(refusal(
             addr,
@@ -74,6 +94,7 @@ impl<M: Memory> Bus for Real<'_, M> {
         )))
     }
 
+    #[inline(always)]
     fn store(&mut self, addr: u64, bytes: &[u8], mask: u64, is_known: bool) -> Result<(), Stop> {
         assert!(is_known, "an exact run has lost a value");
         self.0.store(Addr(addr), bytes, mask).or(Err(refusal(addr, bytes.len(), Access::Write)))

@@ -164,6 +164,12 @@ impl Op {
         })
     }
 
+    /// With zeroes after them.
+    #[inline]
+    pub fn padded_bytes(&self) -> &[u8; LONGEST_INSTRUCTION] {
+        &self.bytes
+    }
+
     pub(crate) fn bytes(&self) -> &[u8] {
         &self.bytes[..self.instruction.len()]
     }

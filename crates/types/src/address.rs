@@ -18,10 +18,12 @@ impl Addr {
         self == Addr::NULL
     }
 
+    #[inline]
     pub fn page(self) -> Page {
         Page(self.0 / PAGE_SIZE)
     }
 
+    #[inline]
     pub fn offset_in_page(self) -> u64 {
         self.0 % PAGE_SIZE
     }
@@ -43,6 +45,7 @@ impl Addr {
 /// Wraps, as the CPU does: the guest chooses addresses, so a wild one must end in `EFAULT`.
 impl Add<u64> for Addr {
     type Output = Addr;
+    #[inline]
     fn add(self, bytes: u64) -> Addr {
         Addr(self.0.wrapping_add(bytes))
     }
@@ -50,6 +53,7 @@ impl Add<u64> for Addr {
 
 impl Sub<u64> for Addr {
     type Output = Addr;
+    #[inline]
     fn sub(self, bytes: u64) -> Addr {
         Addr(self.0.wrapping_sub(bytes))
     }
@@ -57,6 +61,7 @@ impl Sub<u64> for Addr {
 
 impl Sub for Addr {
     type Output = u64;
+    #[inline]
     fn sub(self, lower: Addr) -> u64 {
         self.0 - lower.0
     }
@@ -77,30 +82,37 @@ pub struct Span {
 
 impl Span {
     /// Saturates at the top of the address space.
+    #[inline]
     pub fn at(start: Addr, len: u64) -> Span {
         Span { start, end: Addr(start.0.saturating_add(len)) }
     }
 
+    #[inline]
     pub fn len(self) -> u64 {
         self.end.0.saturating_sub(self.start.0)
     }
 
+    #[inline]
     pub fn is_empty(self) -> bool {
         self.len() == 0
     }
 
+    #[inline]
     pub fn contains(self, addr: Addr) -> bool {
         self.start <= addr && addr < self.end
     }
 
+    #[inline]
     pub fn covers(self, other: Span) -> bool {
         self.start <= other.start && other.end <= self.end
     }
 
+    #[inline]
     pub fn overlaps(self, other: Span) -> bool {
         !self.intersect(other).is_empty()
     }
 
+    #[inline]
     pub fn intersect(self, other: Span) -> Span {
         let start = self.start.max(other.start);
         Span { start, end: self.end.min(other.end).max(start) }

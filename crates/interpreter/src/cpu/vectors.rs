@@ -11,24 +11,26 @@ const MXCSR: usize = 24;
 const PRESENT: usize = 512;
 const MASKS: usize = 1088;
 
-/// The pieces of the vector registers: XSAVE component, offset in the state, register, and bytes of that.
-fn pieces() -> impl Iterator<Item = (u32, usize, usize, std::ops::Range<usize>)> {
-    (0..16).flat_map(|n| {
-        [
-            (1, 160 + 16 * n, n, 0..16),
-            (2, 576 + 16 * n, n, 16..32),
-            (6, 1152 + 32 * n, n, 32..64),
-            (7, 1664 + 64 * n, 16 + n, 0..64),
-        ]
-    })
+/// Calls `with` for each piece of the vector registers: XSAVE component, offset in the state, register, and bytes of that.
+#[inline(always)]
+fn for_pieces(mut with: impl FnMut(u32, usize, usize, std::ops::Range<usize>)) {
+    for n in 0..16 {
+        with(1, 160 + 16 * n, n, 0..16);
+        with(2, 576 + 16 * n, n, 16..32);
+        with(6, 1152 + 32 * n, n, 32..64);
+        with(7, 1664 + 64 * n, 16 + n, 0..64);
+    }
 }
 
 impl Cpu {
     pub fn set_vectors(&mut self, VectorState(state): &VectorState) {
-        pieces().for_each(|(_, offset, number, range)| {
-            self.bank.vectors[number][range.clone()]
-                .copy_from_slice(&state[offset..][..range.len()])
-        });
+        for_pieces(
+            #[inline(always)]
+            |_, offset, number, range| {
+                self.bank.vectors[number][range.clone()]
+                    .copy_from_slice(&state[offset..][..range.len()])
+            },
+        );
         let masks = state[MASKS..].as_chunks().0;
         self.bank.masks = std::array::from_fn(|n| u64::from_le_bytes(masks[n]));
         self.bank.mxcsr = u32::from_le_bytes(*state[MXCSR..].first_chunk().unwrap());
@@ -39,11 +41,14 @@ impl Cpu {
     pub fn save_vectors(&self, VectorState(state): &mut VectorState) {
         let mut put = |component: u32, offset: usize, bytes: &[u8]| {
             state[offset..][..bytes.len()].copy_from_slice(bytes);
-            state[PRESENT] |= u8::from(bytes.iter().any(|&it| it != 0)) << component;
+            state[PRESENT] |= u8::from(bytes.iter().fold(0, |all, it| all | it) != 0) << component;
         };
-        for (component, offset, number, range) in pieces() {
-            put(component, offset, &self.bank.vectors[number][range]);
-        }
+        for_pieces(
+            #[inline(always)]
+            |component, offset, number, range| {
+                put(component, offset, &self.bank.vectors[number][range])
+            },
+        );
         put(5, MASKS, self.bank.masks.map(u64::to_le_bytes).as_flattened());
         put(1, MXCSR, &self.bank.mxcsr.to_le_bytes());
     }
