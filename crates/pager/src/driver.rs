@@ -177,6 +177,10 @@ impl<M: Machine, P: Policy<M>> Host for Driver<'_, M, P> {
         self.machine.load(word)
     }
 
+    fn word_in(content: &M::Content, word: Addr) -> u32 {
+        M::word_in(content, word)
+    }
+
     fn add(&mut self, word: Addr, len: u8, amount: u64) -> Option<u64> {
         self.machine.add(word, len, amount)
     }

@@ -23,6 +23,9 @@ impl Host for Post {
     fn shoot_down(&mut self, _: Shootdown) {}
     fn unprotect(&mut self, _: Extent, _: PageSet) {}
     fn copy(&mut self, _: Extent, _: PageSet) {}
+    fn word_in(_: &(), _: Addr) -> u32 {
+ 0
+ }
     fn add(&mut self, _: Addr, _: u8, _: u64) -> Option<u64> {
         None
     }

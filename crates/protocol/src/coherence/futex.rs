@@ -80,7 +80,7 @@ impl<C> ExtentState<C> {
         // Any copy holds the latest store, so any copy can turn a waiter away.
         if let Op::Wait { expected, .. } = op
             && resident
-            && cx.host.load(word) != expected
+            && self.load(cx, word) != expected
         {
             return cx.answer(node, ticket, Answer::Mismatch);
         }

@@ -168,7 +168,7 @@ impl<C> ExtentState<C> {
         if must_wait {
             self.withdrawn.deferred.push(request);
             self.close(cx, PageSet::single(page));
-        } else if reads_word {
+        } else if matches!(request.op, Op::Add { .. }) {
             self.map_kept(cx, PageSet::single(page));
         }
         must_wait
@@ -177,6 +177,14 @@ impl<C> ExtentState<C> {
     pub fn run_deferred<H: Host<Content = C>>(&mut self, cx: &mut Context<H>) {
         for request in std::mem::take(&mut self.withdrawn.deferred) {
             self.run_futex(cx, request);
+        }
+    }
+
+    /// The word is installed or kept.
+    pub fn load<H: Host<Content = C>>(&self, cx: &mut Context<H>, word: Addr) -> u32 {
+        match self.withdrawn.kept.iter().find(|it| it.0.contains(word.page().slot())) {
+            Some((_, content)) => H::word_in(content, word),
+            None => cx.host.load(word),
         }
     }
 

@@ -111,6 +111,10 @@ impl tessellate_pager::Machine for Machine<'_> {
         })
     }
 
+    fn word_in(content: &Content, word: Addr) -> u32 {
+        content.word(word)
+    }
+
     fn add(&mut self, word: Addr, len: u8, amount: u64) -> Option<u64> {
         let (window, span) = (self.memory.window, Span::at(word.in_guest(), len.into()));
         if word.page().is_part() {

@@ -3,7 +3,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessellate_sys::{SplitPages, Window, sparse};
-use tessellate_types::{Access, Extent, PAGE_SIZE, PART_EXTENTS, PART_SIZE, Page, PageSet};
+use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, PART_EXTENTS, PART_SIZE, Page, PageSet};
 
 use super::buffer::Buffer;
 
@@ -138,6 +138,15 @@ impl Content {
             page.as_set(),
             parts.iter().flat_map(|it| it.bytes()).copied().collect(),
         )
+    }
+
+    /// `place` is in one of its pages or [parts](Addr::in_parts).
+    pub fn word(&self, place: Addr) -> u32 {
+        let (slot, size) = (place.page().slot(), if place.page().is_part() { PART } else { PAGE });
+        let bytes =
+            if self.stored.contains(slot) { self.run(slot..slot + 1, size) } else { &[0; PAGE] };
+        let word = bytes[place.offset_in_page() as usize..].first_chunk();
+        u32::from_ne_bytes(*word.expect("it is aligned"))
     }
 
     /// The bytes of these stored slots, each of `size` bytes.

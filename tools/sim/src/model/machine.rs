@@ -166,6 +166,11 @@ impl Machine for ModelMachine<'_> {
         frame.map_or(0, |frame| frame.words[index_of(word.in_guest())])
     }
 
+    fn word_in(content: &Content, word: Addr) -> u32 {
+        let unit = content.iter().find(|(slot, _)| *slot == word.page().slot());
+        unit.expect("it is the content of that word").1[index_of(word.in_guest())]
+    }
+
     fn add(&mut self, place: Addr, _: u8, amount: u64) -> Option<u64> {
         let (word, frame) = (place.in_guest(), self.memory.frames.get(&place.page()));
         let is_writable = frame.is_some_and(|frame| frame.access == Access::Write);
