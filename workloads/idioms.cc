@@ -177,9 +177,26 @@ static Tally writer() {
     for (unsigned got; fread(&got, 4, 1, out); n++) check(got == unsigned(mix(n) | 1), "out of order");
     return check(n == t.all, "a line was lost"), t;
 }
-// As in racon: one producer submits four tasks for each thread, and then collects their futures.
+// One producer submits so many tasks for each thread, and then collects their futures.
+using Task = std::packaged_task<u64(Worker &)>;
+template <class F> static void produce(Worker &lead, u64 each, F submit) {
+    while (!lead.has_enough()) {
+        std::vector<std::future<u64>> results;
+        u64 began = now(), n = 0;
+        for (; n < each * cfg.threads && now() < began + cfg.span / 2; n++) {
+            Task task([input = new u64(n)](Worker &me) {
+                u64 n = *input;
+                return delete input, me.work(), mix(n);
+            });
+            results.push_back(task.get_future());
+            submit(task, n);
+        }
+        for (u64 i = 0; i < n; i++) check(results[i].get() == mix(i), "a wrong result");
+        lead.round(began), lead.sum += n;
+        if (lead.timed) lead.timed += n - 1;
+    }
+}
 static Tally queue() {
-    using Task = std::packaged_task<u64(Worker &)>;
     struct S { std::mutex lock; std::condition_variable more; std::deque<Task> tasks; bool stop; } *s = apart<S>();
     Worker lead{};
     Tally t = team([=](Worker &me) {
@@ -192,24 +209,40 @@ static Tally queue() {
             task(me);
         }
     }, [&] {
-        while (!lead.has_enough()) {
-            std::vector<std::future<u64>> results;
-            u64 began = now(), n = 0;
-            for (; n < 4 * cfg.threads && now() < began + cfg.span / 2; n++) {
-                Task task([input = new u64(n)](Worker &me) {
-                    u64 n = *input;
-                    return delete input, me.work(), mix(n);
-                });
-                results.push_back(task.get_future());
-                { std::lock_guard held(s->lock); s->tasks.push_back(std::move(task)); }
-                s->more.notify_one();
-            }
-            for (u64 i = 0; i < n; i++) check(results[i].get() == mix(i), "a wrong result");
-            lead.round(began), lead.sum += n;
-            if (lead.timed) lead.timed += n - 1;
-        }
+        produce(lead, 4, [=](Task &task, u64) {
+            { std::lock_guard held(s->lock); s->tasks.push_back(std::move(task)); }
+            s->more.notify_one();
+        });
         { std::lock_guard held(s->lock); s->stop = true; }
         s->more.notify_all();
+    });
+    return check(t.sum == lead.sum, "a task was lost"), lead;
+}
+// As in racon: a queue for each thread. A worker tries them all in turn, and then sleeps on its own.
+static Tally queues() {
+    struct S { std::mutex lock; std::condition_variable more; std::deque<Task> tasks; bool stop; } *all = apart<S>(cfg.threads);
+    u64 threads = cfg.threads;
+    Worker lead{};
+    Tally t = team([=](Worker &me) {
+        for (;; me.sum++) {
+            S *s = nullptr;
+            for (u64 i = 0; !s && i < threads; i++)
+                if (S *next = all + (me.id + i) % threads; next->lock.try_lock())
+                    next->tasks.empty() ? next->lock.unlock() : void(s = next);
+            if (!s) (s = all + me.id)->lock.lock();
+            std::unique_lock held(s->lock, std::adopt_lock);
+            s->more.wait(held, [=] { return s->stop || !s->tasks.empty(); });
+            if (s->tasks.empty()) return;
+            Task task = std::move(s->tasks.front());
+            s->tasks.pop_front(), held.unlock();
+            task(me);
+        }
+    }, [&] {
+        produce(lead, 8, [=](Task &task, u64 n) {
+            while (!all[n %= threads].lock.try_lock()) n++;
+            all[n].tasks.push_back(std::move(task)), all[n].lock.unlock(), all[n].more.notify_one();
+        });
+        for (S *s = all; s < all + threads; s++) s->lock.lock(), s->stop = true, s->lock.unlock(), s->more.notify_one();
     });
     return check(t.sum == lead.sum, "a task was lost"), lead;
 }
@@ -323,7 +356,7 @@ int main(int argc, char **argv) {
         {"queue", queue}, {"counter", counter}, {"steal", steal}, {"barrier", barrier}, {"openmp", openmp},
         {"create", create<false>}, {"create-malloc", create<true>},
         {"broadcast", broadcast}, {"rwlock", rwlock}, {"striped", striped}, {"spin", spin},
-        {"writer", writer}};
+        {"writer", writer}, {"queues", queues}};
     auto number = [&](int i, double otherwise) { return argc > i ? atof(argv[i]) : otherwise; };
     cfg.threads = number(2, 32), cfg.span = number(3, 2) * SECOND, cfg.work = number(4, 20000), cfg.busy = number(5, 0);
     for (auto [name, run] : idioms) {

@@ -13,6 +13,7 @@ const PAGE: usize = PAGE_SIZE as usize;
 const CODE_PIECE: usize = 128;
 /// A load this close to the word that was missed is of the same structure.
 const NEAR: u64 = 64 << 10;
+const USUAL_STORES: usize = 32;
 
 pub struct Bytes<'a, H> {
     pub host: &'a mut H,
@@ -21,7 +22,7 @@ pub struct Bytes<'a, H> {
     word: Addr,
     /// It has yet to come to the lock that it was sent for.
     pub is_approaching: bool,
-    lent: Vec<Lent>,
+    lent: &'a mut [Lent],
     /// Of the host's bytes, oldest first. What they held is in `overwritten`.
     pub stored: Vec<Span>,
     overwritten: Vec<u8>,
@@ -31,36 +32,60 @@ pub struct Bytes<'a, H> {
     /// The byte that the last refusal was for.
     pub missing: Option<Addr>,
     code: (Span, [u8; CODE_PIECE]),
-    rip: Addr,
+    /// The address and bytes of the one that is being run.
+    pub instruction: (u64, [u8; LONGEST_INSTRUCTION]),
 }
 
-struct Lent {
+pub struct Lent {
     page: Page,
-    bytes: Vec<u8>,
+    bytes: Box<[u8; PAGE]>,
     changed_lines: u64,
     is_used: bool,
 }
 
+impl Lent {
+    pub fn unpack<'a>(visitor: &Visitor, room: &'a mut Vec<Lent>) -> &'a mut [Lent] {
+        let new =
+            || Lent { page: Page(0), bytes: Box::new([0; PAGE]), changed_lines: 0, is_used: false };
+        room.resize_with(room.len().max(visitor.lent.len()), new);
+        for (lent, (page, patch)) in room.iter_mut().zip(&visitor.lent) {
+            (lent.page, lent.changed_lines, lent.is_used) = (*page, 0, false);
+            lent.bytes.fill(0);
+            patch.apply(&mut *lent.bytes);
+        }
+        &mut room[..visitor.lent.len()]
+    }
+
+    /// At most a line's worth, within the page.
+    #[inline(always)]
+    fn write(&mut self, offset: usize, new: &[u8]) {
+        self.bytes[offset..][..new.len()].copy_from_slice(new);
+        self.changed_lines |= 1 << (offset / LINE) | 1 << ((offset + new.len() - 1) / LINE);
+    }
+}
+
+#[inline(always)]
+fn use_lent(lent: &mut [Lent], addr: Addr) -> Option<&mut Lent> {
+    let lent = lent.iter_mut().find(|it| it.page == addr.page())?;
+    lent.is_used = true;
+    Some(lent)
+}
+
 impl<'a, H: Host> Bytes<'a, H> {
-    pub fn new(host: &'a mut H, locks: Locks<'a>, visitor: &Visitor, word: Addr) -> Self {
-        let unpack = |(page, patch): &(Page, Patch)| {
-            let mut bytes = vec![0; PAGE];
-            patch.apply(&mut bytes);
-            Lent { page: *page, bytes, changed_lines: 0, is_used: false }
-        };
+    pub fn new(host: &'a mut H, locks: Locks<'a>, lent: &'a mut [Lent], word: Addr) -> Self {
         Bytes {
             host,
             locks,
             word,
             is_approaching: false,
-            lent: visitor.lent.iter().map(unpack).collect(),
-            stored: Vec::new(),
-            overwritten: Vec::new(),
+            lent,
+            stored: Vec::with_capacity(USUAL_STORES),
+            overwritten: Vec::with_capacity(8 * USUAL_STORES),
             has_changed_any: false,
             is_of_use: false,
             missing: None,
             code: (Span::at(Addr::NULL, 0), [0; CODE_PIECE]),
-            rip: Addr::NULL,
+            instruction: Default::default(),
         }
     }
 
@@ -73,9 +98,23 @@ impl<'a, H: Host> Bytes<'a, H> {
         }
     }
 
+    /// Whether the host's bytes are as they were after so many stores. A long section is taken to have changed some.
+    pub fn are_as_after(&mut self, stores: usize) -> bool {
+        const MOST_STORES: usize = 16;
+        let later = &self.stored[stores..];
+        let mut end = self.overwritten.len();
+        later.len() <= MOST_STORES
+            && later.iter().enumerate().rev().all(|(index, span)| {
+                let old = &self.overwritten[end - span.len() as usize..end];
+                end -= old.len();
+                later[..index].contains(span)
+                    || self.host.withdrawn(span.start).is_some_and(|it| it.starts_with(old))
+            })
+    }
+
     /// The changes to those lent pages that were used.
     pub fn patches(&self) -> Vec<(Page, Patch)> {
-        let patch = |it: &Lent| Patch::of_lines(&it.bytes, |n, _| it.changed_lines >> n & 1 == 1);
+        let patch = |it: &Lent| Patch::of_lines(&*it.bytes, |n, _| it.changed_lines >> n & 1 == 1);
         self.lent.iter().filter(|it| it.is_used).map(|it| (it.page, patch(it))).collect()
     }
 
@@ -115,6 +154,7 @@ impl<'a, H: Host> Bytes<'a, H> {
     }
 
     /// Makes sure that nobody else can reach these bytes.
+    #[inline(never)]
     pub fn claim(&mut self, addr: Addr, len: usize) -> Result<(), Refused> {
         self.check_canonical(addr)?;
         let (mut at, end) = (addr, addr + len as u64);
@@ -134,13 +174,13 @@ impl<'a, H: Host> Bytes<'a, H> {
             || self.is_approaching
             || is_beside(self.word)
             || self.locks.last.is_some_and(is_beside)
-            || self.instruction().starts_with(&[0xf0])
+            || self.instruction.1[0] == 0xf0
     }
 
     /// From `addr` to the end of its page or part, if that is lent or withdrawn.
+    #[inline(always)]
     fn private(&mut self, addr: Addr) -> Option<&mut [u8]> {
-        if let Some(lent) = self.lent.iter_mut().find(|it| it.page == addr.page()) {
-            lent.is_used = true;
+        if let Some(lent) = use_lent(self.lent, addr) {
             return Some(&mut lent.bytes[addr.offset_in_page() as usize..]);
         }
         self.host.withdrawn(addr).inspect(|_| self.is_of_use = true)
@@ -149,21 +189,40 @@ impl<'a, H: Host> Bytes<'a, H> {
     /// They have been claimed.
     fn write(&mut self, mut addr: Addr, mut new: &[u8]) {
         while !new.is_empty() {
-            let offset = addr.offset_in_page() as usize;
-            let mut len = new.len().min(PAGE - offset);
-            if let Some(lent) = self.lent.iter_mut().find(|it| it.page == addr.page()) {
-                lent.bytes[offset..][..len].copy_from_slice(&new[..len]);
-                lent.changed_lines |= 1 << (offset / LINE) | 1 << ((offset + len - 1) / LINE);
-            } else {
-                let bytes = self.host.withdrawn(addr).expect("it was claimed");
-                len = len.min(bytes.len());
-                self.stored.push(Span::at(addr, len as u64));
-                self.overwritten.extend_from_slice(&bytes[..len]);
-                self.has_changed_any |= bytes[..len] != new[..len];
-                bytes[..len].copy_from_slice(&new[..len]);
-            }
+            let len = new.len().min(self.private(addr).expect("it was claimed").len());
+            self.write_within_unit(addr, &new[..len]);
             (addr, new) = (addr + len as u64, &new[len..]);
         }
+    }
+
+    /// Returns false unless they all lie in one page or part, which is lent or withdrawn.
+    #[inline(always)]
+    fn write_within_unit(&mut self, addr: Addr, new: &[u8]) -> bool {
+        let offset = addr.offset_in_page() as usize;
+        if let Some(lent) = use_lent(self.lent, addr) {
+            return (offset + new.len() <= PAGE).then(|| lent.write(offset, new)).is_some();
+        }
+        let Some(old) = self.host.withdrawn(addr).and_then(|it| it.get_mut(..new.len())) else {
+            return false;
+        };
+        self.stored.push(Span::at(addr, new.len() as u64));
+        self.overwritten.extend_from_slice(old);
+        (self.has_changed_any, self.is_of_use) = (self.has_changed_any || old != new, true);
+        old.copy_from_slice(new);
+        true
+    }
+
+    #[inline(never)]
+    fn load_in_pieces(
+        &mut self,
+        addr: Addr,
+        into: &mut [u8],
+        access: Access,
+    ) -> Result<(), Refused> {
+        if access == Access::Write {
+            self.claim(addr, into.len())?;
+        }
+        self.read(addr, into)
     }
 
     fn check_canonical(&mut self, addr: Addr) -> Result<(), Refused> {
@@ -173,11 +232,6 @@ impl<'a, H: Host> Bytes<'a, H> {
     fn refuse(&mut self, addr: Addr) -> Refused {
         self.missing = Some(addr);
         Refused
-    }
-
-    /// It begins with the instruction that was last fetched.
-    pub fn instruction(&self) -> &[u8] {
-        &self.code.1[(self.rip - self.code.0.start) as usize..self.code.0.len() as usize]
     }
 
     fn load_code(&mut self, addr: Addr) {
@@ -199,32 +253,39 @@ impl<H: Host> Memory for Bytes<'_, H> {
         if !self.code.0.covers(Span::at(addr, LONGEST_INSTRUCTION as u64)) {
             self.load_code(addr);
         }
-        self.rip = addr;
-        if let Some(whole) = self.instruction().first_chunk() {
+        let code = &self.code.1[(addr - self.code.0.start) as usize..self.code.0.len() as usize];
+        if let Some(whole) = code.first_chunk() {
             *into = *whole;
             return LONGEST_INSTRUCTION;
         }
-        let code = self.instruction();
         into[..code.len()].copy_from_slice(code);
         code.len()
     }
 
+    #[inline(always)]
     fn load(&mut self, addr: Addr, into: &mut [u8], access: Access) -> Result<(), Refused> {
-        if access == Access::Write {
-            self.claim(addr, into.len())?;
-        }
-        self.read(addr, into)
+        self.check_canonical(addr)?;
+        let Some(bytes) = self.private(addr).and_then(|it| it.get(..into.len())) else {
+            return self.load_in_pieces(addr, into, access);
+        };
+        into.copy_from_slice(bytes);
+        Ok(())
     }
 
+    #[inline(always)]
     fn store(&mut self, addr: Addr, bytes: &[u8], mask: u64) -> Result<(), Refused> {
-        self.claim(addr, bytes.len())?;
-        if mask.count_ones() as usize == bytes.len() {
-            self.write(addr, bytes);
-            self.locks.on_store(addr, bytes);
-        } else {
+        self.check_canonical(addr)?;
+        if mask != u64::MAX >> (64 - bytes.len()) {
+            self.claim(addr, bytes.len())?;
             let chosen = (0..bytes.len()).filter(|n| mask >> n & 1 == 1);
             chosen.for_each(|n| self.write(addr + n as u64, &bytes[n..=n]));
+            return Ok(());
         }
+        if !self.write_within_unit(addr, bytes) {
+            self.claim(addr, bytes.len())?;
+            self.write(addr, bytes);
+        }
+        self.locks.on_store(addr, bytes);
         Ok(())
     }
 
@@ -232,8 +293,7 @@ impl<H: Host> Memory for Bytes<'_, H> {
     fn compare_exchange(&mut self, addr: Addr, old: &[u8], new: &[u8]) -> Result<bool, Refused> {
         self.store(addr, new, u64::MAX >> (64 - new.len()))?;
         if !self.is_lent(addr) {
-            let code = &self.code.1[(self.rip - self.code.0.start) as usize..];
-            self.locks.on_locked(addr, [old, new], self.rip.0, code);
+            self.locks.on_locked(addr, [old, new], self.instruction.0, &self.instruction.1);
             self.is_approaching = false;
         }
         Ok(true)

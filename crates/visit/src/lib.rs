@@ -20,10 +20,13 @@ mod calls;
 mod locks;
 mod patch;
 mod run;
+mod sweep;
+mod text;
 
 pub use patch::Patch;
 pub use run::Runner;
 use serde::{Deserialize, Serialize};
+pub use sweep::Sweep;
 use tessellate_types::{Access, Addr, JobTime, Page, Registers, Span, Tid};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,6 +52,7 @@ pub struct Terms {
     pub may_sleep: bool,
     /// Its section may be long. If it cannot be finished here, the thread takes the lock home.
     pub may_keep_lock: bool,
+    pub sweep: Sweep,
 }
 
 /// A visit that has committed.
@@ -62,10 +66,17 @@ pub struct Commit {
     /// Its section took many steps, or is not finished.
     pub is_long: bool,
     pub has_left_section: bool,
+    /// Its first locked access was to the lock of such a section.
+    pub came_for_lock: bool,
+    /// The word of that access.
+    pub first_locked: Option<Addr>,
     /// It would have gone on using them for a long time.
     pub is_dense: bool,
     /// It ended early for want of this byte.
     pub lacked: Option<Addr>,
+    pub sweep: Sweep,
+    /// The pages of the locks that it tried in a sweep.
+    pub swept: Vec<Page>,
 }
 
 /// Why a visit had no effect.
@@ -90,7 +101,7 @@ pub trait Host {
     fn withdraw(&mut self, addr: Addr);
     /// From one page of the page tables, as an instruction would. Returns whether it could.
     fn load(&mut self, addr: Addr, into: &mut [u8]) -> bool;
-    /// The same, for bytes that the program may run and cannot change during the visit.
+    /// The same, for bytes that the program may run and cannot change during a [batch](Runner::begin_batch) of visits.
     fn load_code(&mut self, addr: Addr, into: &mut [u8]) -> bool;
     fn now(&mut self) -> JobTime;
 

@@ -17,7 +17,8 @@ pub struct Locks<'a> {
     taken: Vec<(Addr, u64)>,
     pub is_inside: bool,
     pub freed: Vec<Addr>,
-    /// The word of the last locked instruction.
+    /// The words of the first locked instruction, and of the last.
+    pub first: Option<Addr>,
     pub last: Option<Addr>,
     /// Not counting those within a section, or those of a spin.
     pub locked_accesses: u32,
@@ -27,8 +28,8 @@ pub struct Locks<'a> {
 
 impl Locks<'_> {
     pub fn new(takers: &mut Takers) -> Locks<'_> {
-        let (taken, is_inside, freed, last, locked_accesses, loser) = Default::default();
-        Locks { takers, taken, is_inside, freed, last, locked_accesses, loser }
+        let (taken, is_inside, freed, first, last, locked_accesses, loser) = Default::default();
+        Locks { takers, taken, is_inside, freed, first, last, locked_accesses, loser }
     }
 
     /// The thread took it before this visit.
@@ -40,7 +41,7 @@ impl Locks<'_> {
 
     /// `code` begins with the instruction, which is at `rip`.
     pub fn on_locked(&mut self, word: Addr, [old, new]: [&[u8]; 2], rip: u64, code: &[u8]) {
-        self.last = Some(word);
+        (self.first, self.last) = (self.first.or(Some(word)), Some(word));
         self.locked_accesses +=
             u32::from(!self.is_inside && (old != new || self.locked_accesses == 0));
         if is_exchange(code) && !is_zero(old) {
@@ -51,12 +52,17 @@ impl Locks<'_> {
         }
     }
 
+    #[inline]
     pub fn on_store(&mut self, addr: Addr, bytes: &[u8]) {
         if let Some(index) = self.taken.iter().position(|it| it.0 == addr && is_zero(bytes)) {
             self.takers.0.insert(self.taken.remove(index).1, true);
             self.freed.push(addr);
             self.review();
         }
+    }
+
+    pub fn has_freed_first(&self) -> bool {
+        self.first.is_some_and(|word| self.freed.contains(&word))
     }
 
     /// Nobody waits for a slot.

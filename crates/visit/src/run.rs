@@ -2,14 +2,15 @@
 
 use std::{io, mem};
 
-use tessellate_interpreter::{Code, Exact, Stop};
+use tessellate_interpreter::{Exact, Stop};
 use tessellate_sys::vdso;
-use tessellate_types::{Addr, LONGEST_INSTRUCTION, Registers, VectorState};
+use tessellate_types::{Addr, LONGEST_INSTRUCTION, Page, Registers, VectorState};
 
-use crate::bytes::Bytes;
+use crate::bytes::{Bytes, Lent};
 use crate::calls::{Calls, lack};
 use crate::locks::{Locks, Takers};
-use crate::{Commit, Host, Obstacle, Patch, Terms, Visitor};
+use crate::text::Text;
+use crate::{Commit, Host, Obstacle, Patch, Sweep, Terms, Visitor};
 
 /// About 0.3 ms of the host's time.
 const MOST_STEPS: u32 = 12_000;
@@ -21,6 +22,8 @@ const MOST_STEPS_TO_LOCK: u32 = 64;
 const QUIET_STEPS: u32 = 64;
 /// A thread that makes so many in one visit is in a tight loop.
 const MOST_LOCKED_ACCESSES: u32 = 48;
+/// A sweep goes on in another visit after so many.
+const MOST_SWEPT_LOCKS: u32 = 128;
 /// A section that has been sent back this often may not be one.
 const MOST_ATTEMPTS: u32 = 12;
 /// Many locks spin for a while, and then sleep. musl's do so a hundred times.
@@ -30,29 +33,42 @@ const SYSCALL_LEN: u64 = 2;
 
 /// Keeps what has been learnt of the program's code.
 pub struct Runner {
-    code: Code,
+    text: Text,
     takers: Takers,
     /// The last mutex that was found locked, while it stays so.
     blocking: Option<Addr>,
+    /// For a visitor's lent pages.
+    room: Vec<Lent>,
 }
 
 /// One pass through a visit.
 struct Pass<'a, H> {
-    code: &'a mut Code,
+    text: &'a mut Text,
     cpu: Exact,
     vectors: VectorState,
     bytes: Bytes<'a, H>,
     calls: Calls,
     steps: u32,
+    pauses: u32,
     /// How many there had been when it last left a section.
     steps_to_exit: u32,
     /// And before it first wrote to a file.
     steps_to_write: Option<u32>,
+    /// To the host's bytes, when it last left a section.
+    stores_to_exit: usize,
+    sweep: Sweep,
+    swept: Vec<Page>,
 }
 
 impl Runner {
     pub fn new() -> io::Result<Runner> {
-        Ok(Runner { code: Code::new()?, takers: Takers::default(), blocking: None })
+        let (takers, blocking, room) = Default::default();
+        Ok(Runner { text: Text::new()?, takers, blocking, room })
+    }
+
+    /// The program's code may have changed since the last visit.
+    pub fn begin_batch(&mut self) {
+        self.text.begin_batch();
     }
 
     pub fn run(
@@ -61,22 +77,31 @@ impl Runner {
         visitor: &Visitor,
         terms @ Terms { word, expects_lock, attempts, .. }: Terms,
     ) -> Result<Commit, Obstacle> {
-        if self.code.is_full() {
-            self.code = Code::new().or(Err(Obstacle::Unsuitable))?;
+        if self.text.code.is_full() {
+            self.text = Text::new().or(Err(Obstacle::Unsuitable))?;
         }
         let mut limit = if terms.may_keep_lock { MOST_STEPS_INSIDE } else { MOST_STEPS };
         let mut vectors = VectorState(vec![0; VectorState::SIZE]);
         visitor.vectors.apply(&mut vectors.0);
         loop {
             let mut pass = Pass {
-                code: &mut self.code,
+                text: &mut self.text,
                 cpu: Exact::new(&visitor.registers, &vectors),
                 vectors: vectors.clone(),
-                bytes: Bytes::new(host, Locks::new(&mut self.takers), visitor, word),
+                bytes: Bytes::new(
+                    host,
+                    Locks::new(&mut self.takers),
+                    Lent::unpack(visitor, &mut self.room),
+                    word,
+                ),
                 calls: Calls::new(terms.may_sleep),
                 steps: 0,
+                pauses: 0,
                 steps_to_exit: 0,
                 steps_to_write: None,
+                stores_to_exit: 0,
+                sweep: terms.sweep,
+                swept: Vec::new(),
             };
             pass.bytes.is_approaching = expects_lock;
             let holder = self.blocking.and_then(|mutex| pass.bytes.holder_of(mutex));
@@ -117,7 +142,7 @@ impl Runner {
 
 impl<H: Host> Pass<'_, H> {
     fn run(&mut self, limit: u32, Terms { word, may_sleep, .. }: Terms) -> Result<(), Obstacle> {
-        let (mut quiet, mut pauses) = (0, 0);
+        let mut quiet = 0;
         while self.bytes.locks.is_inside
             || quiet < QUIET_STEPS && self.steps < MOST_STEPS && !self.is_dense()
         {
@@ -130,17 +155,26 @@ impl<H: Host> Pass<'_, H> {
             self.bytes.is_approaching &= self.steps < MOST_STEPS_TO_LOCK;
             quiet = if mem::take(&mut self.bytes.is_of_use) { 0 } else { quiet + 1 };
             if was_inside && !self.bytes.locks.is_inside {
-                self.steps_to_exit = self.steps;
+                self.on_exit();
             }
-            pauses += u32::from(self.bytes.instruction().starts_with(&PAUSE));
             // A spin may end by itself, so it must not be undone for ever.
-            if pauses == MOST_PAUSES && !may_sleep {
+            if self.pauses == MOST_PAUSES && !may_sleep {
                 return Err(Obstacle::Locked(self.bytes.locks.last.take().unwrap_or(word)));
             }
         }
         Ok(())
     }
 
+    fn on_exit(&mut self) {
+        let lock = *self.bytes.locks.freed.last().expect("it has freed one");
+        self.sweep.on_section(lock, self.bytes.are_as_after(self.stores_to_exit));
+        if self.sweep.is_under_way() && !self.swept.contains(&lock.page()) {
+            self.swept.push(lock.page());
+        }
+        (self.steps_to_exit, self.stores_to_exit) = (self.steps, self.bytes.stored.len());
+    }
+
+    #[inline(always)]
     fn step(&mut self) -> Result<(), Obstacle> {
         let rip = self.cpu.cpu().rip;
         if rip == vdso::GATE {
@@ -149,7 +183,15 @@ impl<H: Host> Pass<'_, H> {
             self.cpu = Exact::new(&registers, &self.vectors);
             return Ok(());
         }
-        match self.cpu.step(self.code, &mut self.bytes) {
+        let outcome = self.text.next(&self.cpu, &mut self.bytes).and_then(
+            #[inline(always)]
+            |index| {
+                self.bytes.instruction = (rip, *self.text.code[index].padded_bytes());
+                self.pauses += u32::from(self.text.code[index].padded_bytes().starts_with(&PAUSE));
+                self.cpu.execute(&self.text.code, index, &mut self.bytes)
+            },
+        );
+        match outcome {
             Ok(()) => Ok(()),
             Err(Stop::SystemCall) => self.call(),
             Err(Stop::Refused { addr, .. })
@@ -167,7 +209,7 @@ impl<H: Host> Pass<'_, H> {
 
     fn call(&mut self) -> Result<(), Obstacle> {
         // With a prefix it would be longer.
-        if !self.bytes.instruction().starts_with(&[0x0f]) {
+        if self.bytes.instruction.1[0] != 0x0f {
             return Err(Obstacle::Unsuitable);
         }
         let before = self.save();
@@ -193,7 +235,8 @@ impl<H: Host> Pass<'_, H> {
     }
 
     fn is_dense(&self) -> bool {
-        self.steps == MOST_STEPS || self.bytes.locks.locked_accesses >= MOST_LOCKED_ACCESSES
+        let most = if self.swept.is_empty() { MOST_LOCKED_ACCESSES } else { MOST_SWEPT_LOCKS };
+        self.steps == MOST_STEPS || self.bytes.locks.locked_accesses >= most
     }
 
     /// What stopped it, if that makes this a bad place to commit.
@@ -217,15 +260,19 @@ impl<H: Host> Pass<'_, H> {
         Commit {
             is_long: self.bytes.locks.is_inside || self.steps > MOST_STEPS,
             has_left_section: self.steps_to_exit > 0,
+            came_for_lock: self.bytes.locks.has_freed_first(),
             visitor: Visitor {
                 registers,
                 vectors: Patch::between(&vectors.0, &self.vectors.0),
                 lent,
             },
             has_locked: self.bytes.locks.locked_accesses > 0 || self.steps_to_exit > 0,
+            first_locked: self.bytes.locks.first,
             is_dense: self.is_dense(),
             lacked: if let Some(Obstacle::Lacks(span, _)) = stop { Some(span.start) } else { None },
             stored: self.bytes.stored,
+            sweep: self.sweep,
+            swept: self.swept,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A section commits whole, or leaves no trace.
 
 use tessellate_types::{Access, Addr, JobTime, Registers, Span, Tid, VectorState};
-use tessellate_visit::{Commit, Host, Obstacle, Patch, Runner, Terms, Visitor};
+use tessellate_visit::{Commit, Host, Obstacle, Patch, Runner, Sweep, Terms, Visitor};
 
 const CODE: Addr = Addr(0x10000);
 const LOCK: Addr = Addr(0x20000);
@@ -76,9 +76,16 @@ fn visit(host: &mut OnePage, lends: bool, may_keep_lock: bool) -> Result<Commit,
         vectors: Patch::from_zeroes(&VectorState::initial().0),
         lent: Vec::from_iter(lends.then(|| (OWN.page(), Patch::from_zeroes(&[7; 4096])))),
     };
-    let (thread, attempts) = (Tid(1), 0);
-    let terms =
-        Terms { thread, word: LOCK, expects_lock: true, attempts, may_sleep: false, may_keep_lock };
+    let (thread, attempts, sweep) = (Tid(1), 0, Sweep::default());
+    let terms = Terms {
+        thread,
+        word: LOCK,
+        expects_lock: true,
+        attempts,
+        may_sleep: false,
+        may_keep_lock,
+        sweep,
+    };
     let mut runner = Runner::new().unwrap();
     // From this it learns that the exchange takes a lock.
     assert_eq!(runner.run(&mut self::host(), &visitor, terms).is_ok(), lends);

@@ -39,6 +39,7 @@ impl Service for Inbox {
             self.receive(Some(actions)) | node.memory.help_with_arrivals(actions)
         });
         node.link.mesh.send_queued();
+        node.visits.work();
         self.do_bulk_work(node.memory, caller) || found
     }
 }
@@ -196,7 +197,8 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::Query(asker, question, nodes) => node.queries.ask(asker, question, nodes),
 
         Peer::Thread(image, working_set) => node.hosts.receive(*image, working_set),
-        Peer::Visit(visit) => node.visits.on_visit(*visit),
+        Peer::Visit(visit) => node.visits.on_visit(visit),
+        Peer::Swept(pages) => node.visits.on_swept(&pages),
         Peer::CallBack(asker) => node.visits.on_call_back(asker),
         Peer::Lines(message) => node.lines.on_message(from, message),
         Peer::Placement(message) => node.placer.on_message(message),

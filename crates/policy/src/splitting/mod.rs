@@ -288,7 +288,7 @@ impl Splitting {
     pub fn has_failed(&self, page: Page, now: JobTime) -> bool {
         self.records.get(&page).is_some_and(|record| match record.split_at {
             Some(split_at) => now.since(split_at) < FIRST_TERM / 4,
-            None => record.failures > 0,
+            None => record.failures > 0 || now < record.whole_until,
         })
     }
 

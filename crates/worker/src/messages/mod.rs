@@ -51,6 +51,8 @@ pub enum Peer {
     /// Ends that visit, if it is waiting.
     CallBack(Asker),
     Lines(LinesMessage),
+    /// Threads sweep the locks in these pages, so they are to stay with the sender.
+    Swept(Vec<Page>),
     Placement(PlacementMessage),
     /// Until then.
     Lull(JobTime),

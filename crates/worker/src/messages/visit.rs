@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Access, Addr, Page, Span, Tid};
-use tessellate_visit::{Terms, Visitor};
+use tessellate_visit::{Sweep, Terms, Visitor};
 
 /// It is answered exactly once.
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,9 +35,11 @@ pub struct Homecoming {
     pub stored: Vec<Page>,
     /// How many nodes have lately visited the word's page.
     pub crowd: u32,
-    /// The word has nothing to do with any lock.
+    /// The word has nothing to do with any lock, or with any other thread.
     pub is_bystander: bool,
-    /// These two are as in [`tessellate_visit::Commit`].
+    /// These are as in [`tessellate_visit::Commit`].
+    pub came_for_lock: bool,
     pub is_dense: bool,
     pub lacked: Option<Addr>,
+    pub sweep: Sweep,
 }

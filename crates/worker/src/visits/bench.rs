@@ -15,15 +15,22 @@ use crate::memory::Actions;
 use crate::messages::Content;
 use crate::origin::HeldLoans;
 
+const RECENT: usize = 16;
+
 /// The pages and parts that are out for some visits in a row. They are put back when it is dropped.
 pub struct Bench<'a> {
     parts: &'a Parts,
     actions: &'a mut Actions,
     /// Those that may be kept. No others are.
     kept: &'a mut FxHashSet<Page>,
-    out: FxHashMap<Page, (Content, Afterwards)>,
-    /// Where the last instruction was.
-    code: Span,
+    out: Vec<(Page, Content, Afterwards)>,
+    indices: FxHashMap<Page, usize>,
+    /// The pages that have parts among those. They may have no shadow meanwhile.
+    split: FxHashSet<Page>,
+    /// Whole pages that have lately been looked for among those, each in the place that its number says.
+    recent: [Option<(Page, Option<usize>)>; RECENT],
+    /// Where the last instructions were.
+    code: Vec<Span>,
     files: Option<HeldLoans>,
     pub process: Tid,
     _rights: Reliance,
@@ -35,8 +42,11 @@ impl<'a> Bench<'a> {
             parts,
             actions,
             kept,
-            out: FxHashMap::default(),
-            code: Span::at(Addr::NULL, 0),
+            out: Vec::new(),
+            indices: FxHashMap::default(),
+            split: FxHashSet::default(),
+            recent: [None; RECENT],
+            code: Vec::new(),
             files: None,
             process: Tid(0),
             _rights: parts.mappings.reliances.begin(vec![USER_SPACE]),
@@ -51,12 +61,32 @@ impl<'a> Bench<'a> {
     /// More visitors will want this byte, which is out. Returns its page or part.
     pub fn keep(&mut self, addr: Addr) -> Page {
         let unit = self.place_of(addr).page();
-        self.out.get_mut(&unit).expect("it is out").1 = Afterwards::Kept;
+        self.out[self.indices[&unit]].2 = Afterwards::Kept;
         unit
     }
 
     fn place_of(&self, addr: Addr) -> Addr {
-        if self.out.contains_key(&addr.page()) { addr } else { addr.in_parts() }
+        if self.indices.contains_key(&addr.page()) { addr } else { addr.in_parts() }
+    }
+
+    #[inline(never)]
+    fn look_for(&mut self, addr: Addr) -> Option<(usize, Addr)> {
+        let (page, mut place) = (addr.page(), self.place_of(addr));
+        if !self.indices.contains_key(&place.page()) {
+            for unit in [page, addr.part()] {
+                if self.kept.contains(&unit) {
+                    self.take(unit, true);
+                }
+            }
+            place = self.place_of(addr);
+        }
+        let index = self.indices.get(&place.page()).copied();
+        let is_split =
+            || self.split.contains(&page) || self.parts.memory.window.split().contains(page);
+        if place == addr || !is_split() {
+            self.recent[page.0 as usize % RECENT] = Some((page, index));
+        }
+        Some((index?, place))
     }
 
     fn take(&mut self, unit: Page, must_be_kept: bool) {
@@ -72,23 +102,23 @@ impl<'a> Bench<'a> {
             shard.step(self.actions, |shard, host| shard.withdraw(host, extent, unit.as_set()))
         {
             let afterwards = if is_kept { Afterwards::Kept } else { Afterwards::Mapped };
-            self.out.insert(unit, (content.with_zeroes(slots), afterwards));
+            self.indices.insert(unit, self.out.len());
+            self.out.push((unit, content.with_zeroes(slots), afterwards));
+            let page = unit.guest_span().start.page();
+            self.split.extend(unit.is_part().then_some(page));
+            self.recent[page.0 as usize % RECENT] = None;
         }
     }
 }
 
 impl Host for Bench<'_> {
+    #[inline(always)]
     fn withdrawn(&mut self, addr: Addr) -> Option<&mut [u8]> {
-        let mut place = self.place_of(addr);
-        if !self.out.contains_key(&place.page()) {
-            for unit in [addr.page(), addr.part()] {
-                if self.kept.contains(&unit) {
-                    self.take(unit, true);
-                }
-            }
-            place = self.place_of(addr);
-        }
-        Some(&mut self.out.get_mut(&place.page())?.0.bytes_mut()[place.offset_in_page() as usize..])
+        let (index, place) = match self.recent[addr.page().0 as usize % RECENT] {
+            Some((page, index)) if page == addr.page() => (index?, addr),
+            _ => self.look_for(addr)?,
+        };
+        Some(&mut self.out[index].1.bytes_mut()[place.offset_in_page() as usize..])
     }
 
     fn withdraw(&mut self, addr: Addr) {
@@ -107,10 +137,10 @@ impl Host for Bench<'_> {
 
     fn load_code(&mut self, addr: Addr, into: &mut [u8]) -> bool {
         let memory = self.parts.memory;
-        if !self.code.contains(addr) {
+        if !self.code.iter().any(|it| it.contains(addr)) {
             let region = memory.cached_mappings.region(addr).filter(|it| is_fixed_code(*it));
             let Some(region) = region else { return false };
-            self.code = region.span;
+            self.code.push(region.span);
         }
         memory.window.try_read(addr, into).is_ok()
     }
@@ -150,7 +180,7 @@ impl Host for Bench<'_> {
 
 impl Drop for Bench<'_> {
     fn drop(&mut self) {
-        for (unit, (content, afterwards)) in self.out.drain() {
+        for (unit, content, afterwards) in self.out.drain(..) {
             self.kept.extend((afterwards == Afterwards::Kept).then_some(unit));
             self.parts.memory.shard(unit.extent()).step(self.actions, |shard, host| {
                 shard.put_back(host, unit.extent(), (unit.as_set(), content), afterwards)

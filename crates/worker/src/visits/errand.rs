@@ -71,6 +71,5 @@ fn serve(visits: &'static Visits, process: Tid, orders: &Mutex<Receiver<Order>>)
         };
         visits.inbox.push(Work::FinishErrand(errand, is_possible));
         visits.work();
-        visits.parts.link.mesh.send_queued();
     }
 }

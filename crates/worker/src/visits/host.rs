@@ -7,7 +7,7 @@ use tessellate_net::Lane;
 use tessellate_policy::visits::{Crowds, MEETING_PLACE};
 use tessellate_protocol::mapping::Asker;
 use tessellate_trace::{self as trace, Event};
-use tessellate_types::{Access, Page, Span};
+use tessellate_types::{Access, Addr, Page, Span};
 use tessellate_visit::{Commit, Obstacle, Runner, Terms};
 
 use super::Visits;
@@ -29,6 +29,8 @@ pub struct Host {
     crowds: Crowds,
     /// For each errand that is under way, in order of arrival.
     waiting: FxHashMap<Errand, Queue>,
+    /// Long sweeps, which give way to all other visits. They wait for no thread, so they are never sent back.
+    pub later: VecDeque<Visit>,
 }
 
 struct Queue {
@@ -39,10 +41,14 @@ struct Queue {
 impl Host {
     /// They have just come, or have all waited for the errand that is `done`.
     pub fn serve(&mut self, visits: &'static Visits, batch: Vec<Visit>, done: Option<Order>) {
-        let (Host { runner, kept, crowds, waiting }, parts) = (self, &visits.parts);
+        let (Host { runner, kept, crowds, waiting, .. }, parts) = (self, &visits.parts);
+        if batch.is_empty() {
+            return;
+        }
         if runner.is_none() {
             *runner = Runner::new().ok();
         }
+        runner.iter_mut().for_each(Runner::begin_batch);
         parts.memory.as_handler(|actions| {
             let mut bench = Bench::new(parts, actions, kept);
             let awaited = done.map(|(errand, _)| errand);
@@ -53,7 +59,7 @@ impl Host {
                 let wait = awaited.map(|it| (it, visit.terms.word, visit.visitor.registers.rip));
                 let outcome = match (wait, runner.as_mut().filter(|_| visits.lease.is_valid())) {
                     (Some(wait), _) if in_vain.contains(&wait) => Err(wait.0),
-                    (_, Some(runner)) => attempt(parts, runner, &mut bench, crowds, &visit),
+                    (_, Some(runner)) => attempt(visits, runner, &mut bench, crowds, &visit),
                     (_, None) => Ok(VisitEnd::Unsuitable),
                 };
                 match outcome {
@@ -68,11 +74,7 @@ impl Host {
                     Err(errand) => {
                         in_vain.extend(wait.filter(|it| it.0 == errand && !in_vain.contains(it)));
                         let repeats = done.filter(|it| it.0 == errand).map_or(0, |it| it.1 + 1);
-                        let queue = waiting.entry(errand).or_insert_with(|| {
-                            visits.errands.send(visits, visit.process, (errand, repeats));
-                            Queue { visits: Vec::new(), repeats }
-                        });
-                        queue.visits.push(visit);
+                        enqueue(visits, waiting, (errand, repeats), visit);
                     }
                 }
             }
@@ -99,8 +101,21 @@ impl Host {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.later.is_empty()
     }
+}
+
+fn enqueue(
+    visits: &'static Visits,
+    waiting: &mut FxHashMap<Errand, Queue>,
+    order @ (errand, repeats): Order,
+    visit: Visit,
+) {
+    let queue = waiting.entry(errand).or_insert_with(|| {
+        visits.errands.send(visits, visit.process, order);
+        Queue { visits: Vec::new(), repeats }
+    });
+    queue.visits.push(visit);
 }
 
 /// Each node is written to once, when the batch ends.
@@ -126,7 +141,7 @@ fn take_unblocked(
 }
 
 fn attempt(
-    parts: &Parts,
+    visits: &Visits,
     runner: &mut Runner,
     bench: &mut Bench,
     crowds: &mut Crowds,
@@ -140,8 +155,8 @@ fn attempt(
     let outcome = runner.run(bench, &visit.visitor, terms);
     bench.release_files();
     match outcome {
-        Ok(commit) => Ok(VisitEnd::Done(Box::new(conclude(parts, bench, crowds, visit, commit)))),
-        Err(Obstacle::Lacks(span, access)) => remedy(parts, visit, span, access),
+        Ok(commit) => Ok(VisitEnd::Done(Box::new(conclude(visits, bench, crowds, visit, commit)))),
+        Err(Obstacle::Lacks(span, access)) => remedy(visits, visit, span, access),
         Err(Obstacle::LacksCode(addr)) => Err(Errand::FetchCode(addr.page().span())),
         Err(Obstacle::Locked(word)) => Err(Errand::AwaitLock(word)),
         Err(Obstacle::FileBusy) => Err(Errand::AwaitFile),
@@ -150,15 +165,31 @@ fn attempt(
 }
 
 fn conclude(
-    Parts { link, splitter, .. }: &Parts,
+    visits: &Visits,
     bench: &mut Bench,
     crowds: &mut Crowds,
     visit: &Visit,
-    Commit { visitor, stored: spans, has_locked, is_long, has_left_section, is_dense, lacked }: Commit,
+    commit: Commit,
 ) -> Homecoming {
+    let Parts { link, memory, splitter, .. } = visits.parts;
+    let Commit {
+        visitor,
+        has_locked,
+        is_long,
+        has_left_section,
+        came_for_lock,
+        is_dense,
+        lacked,
+        sweep,
+        ..
+    } = commit;
+    if link.id == MEETING_PLACE {
+        visits.on_swept(&commit.swept);
+    }
+    let [is_long, is_dense] = [is_long, is_dense].map(|it| it && commit.swept.is_empty());
     let mut stored = Vec::new();
     // This node's own visitors lend little, and so store to their own pages too.
-    for span in spans.into_iter().filter(|_| has_locked && visit.asker.node != link.id) {
+    for span in commit.stored.into_iter().filter(|_| has_locked && visit.asker.node != link.id) {
         crowds.on_guarded(span);
         stored.push(bench.keep(span.start));
     }
@@ -170,21 +201,30 @@ fn conclude(
     }
     // One node that fetched the page would undo the visits of all the others.
     let is_dense = is_dense && !crowds.mostly_finish(visit.terms.word.page());
-    let is_bystander = !has_locked && crowds.is_bystander(visit.terms.word);
+    let is_bystander = crowds.is_bystander(visit.terms.word, has_locked);
     if is_bystander && crowd > 1 && crowds.on_bystander(visit.terms.word.page()) {
         splitter.on_bystander(visit.terms.word.page());
     }
-    Homecoming { visitor, stored, crowd, is_bystander, is_dense, lacked }
+    // To fetch the whole page would undo the others' visits, so it is split first.
+    let counter = commit.first_locked.filter(|_| !has_left_section && !is_long);
+    let own = counter.filter(|&word| crowds.on_counter(word, visit.terms.thread)).map(Addr::page);
+    let is_apart = own.is_some_and(|page| memory.window.split().contains(page));
+    own.filter(|_| !is_apart && crowd > 1).inspect(|&page| splitter.on_bystander(page));
+    let is_bystander = is_bystander || is_apart;
+    Homecoming { visitor, stored, crowd, is_bystander, came_for_lock, is_dense, lacked, sweep }
 }
 
 /// A page is fetched from another node only once the visitor has said that it is not its own.
-fn remedy(parts: &Parts, visit: &Visit, span: Span, access: Access) -> Result<VisitEnd, Errand> {
+fn remedy(visits: &Visits, visit: &Visit, span: Span, access: Access) -> Result<VisitEnd, Errand> {
+    let parts = &visits.parts;
+    let is_swept = MEETING_PLACE == parts.link.id && visits.is_swept(span.start.page());
+    let access = if is_swept { Access::Write } else { access };
     let (page, shard) = (span.start.page(), parts.memory.shard(span.start.page().extent()));
     let unit = shard.protocol.place_of(span.start).page();
     let has = shard.holdings(unit.extent());
     let is_here = if access == Access::Read { has.held } else { has.owned }.contains(unit.slot());
     let is_missed = unit.guest_span().contains(visit.terms.word);
-    let is_ours = is_here || is_missed && MEETING_PLACE == parts.link.id;
+    let is_ours = is_here || is_swept || is_missed && MEETING_PLACE == parts.link.id;
     match () {
         () if !is_ours && is_missed => Ok(VisitEnd::Elsewhere),
         () if !is_ours && !visit.to_fetch.contains(&page) => Ok(VisitEnd::Lacks(span, access)),

@@ -16,18 +16,18 @@ mod loan;
 mod luggage;
 mod traveller;
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::fence;
+use std::sync::{Arc, OnceLock, mpsc};
 
 use antidote::Mutex;
 use crossbeam_queue::SegQueue;
 use errand::{Errand, Errands};
 use host::Host;
-use tessellate_policy::visits::Habits;
+use tessellate_policy::visits::{Habits, MEETING_PLACE, SweptPages};
 use tessellate_protocol::futex::{Answer, Op};
 use tessellate_protocol::mapping::Asker;
-use tessellate_types::{Access, Addr, NodeId, Region, Sharing};
+use tessellate_types::{Access, Addr, NodeId, Page, Region, Sharing};
 use tessellate_wire::Placement;
 pub use traveller::Traveller;
 
@@ -35,7 +35,7 @@ use crate::faults::Parts;
 use crate::lease::Lease;
 use crate::mailbox::{Mail, Mailbox, Mailboxes};
 use crate::memory::Memory;
-use crate::messages::{SHARDS, Visit, unpack};
+use crate::messages::{Peer, SHARDS, Visit, unpack};
 use crate::placement::Placer;
 
 pub struct Visits {
@@ -43,13 +43,16 @@ pub struct Visits {
     mailboxes: &'static Mailboxes,
     placer: &'static Placer,
     lease: Arc<Lease>,
-    /// No other lock is taken while this one is held.
+    /// No other lock is taken while either of these is held.
     habits: Mutex<Habits>,
+    swept: Mutex<SweptPages>,
     /// Its lock comes before all others.
     host: Mutex<Host>,
     /// For whoever has the host's lock, so that no handler waits for it.
     inbox: SegQueue<Work>,
     errands: Errands,
+    /// Wakes a thread for the work that handlers leave. It starts when there first is some.
+    relief: OnceLock<mpsc::SyncSender<()>>,
 }
 
 enum Work {
@@ -66,13 +69,17 @@ impl Visits {
         placer: &'static Placer,
         lease: Arc<Lease>,
     ) -> Visits {
-        let (habits, host, inbox, errands) = Default::default();
-        Visits { parts, mailboxes, placer, lease, habits, host, inbox, errands }
+        let (habits, swept, host, inbox, errands, relief) = Default::default();
+        Visits { parts, mailboxes, placer, lease, habits, swept, host, inbox, errands, relief }
     }
 
-    pub fn on_visit(&'static self, visit: Visit) {
-        self.inbox.push(Work::Serve(Box::new(visit)));
-        self.work();
+    /// One from another node waits for [`Visits::work`], so that a poll's visits make one batch.
+    pub fn on_visit(&'static self, visit: Box<Visit>) {
+        let is_local = visit.asker.node == self.parts.link.id;
+        self.inbox.push(Work::Serve(visit));
+        if is_local {
+            self.work();
+        }
     }
 
     /// Ignored unless that visit is waiting here.
@@ -81,34 +88,75 @@ impl Visits {
         self.work();
     }
 
+    /// The meeting place tells the other nodes.
+    pub fn on_swept(&self, pages: &[Page]) {
+        let (Parts { link, memory, splitter, .. }, now) = (self.parts, self.parts.link.now());
+        let news =
+            Vec::from_iter(pages.iter().copied().filter(|&it| self.swept.lock().add(it, now)));
+        for &page in &news {
+            memory.shard(page.extent()).policy.splitting.on_swept(page, now);
+        }
+        if link.id == MEETING_PLACE {
+            let split = pages.iter().filter(|&&page| memory.window.split().contains(page));
+            split.for_each(|&page| splitter.on_swept(page));
+            for node in link.all().filter(|&node| node != link.id && !news.is_empty()) {
+                link.tell(node, Peer::Swept(news.clone()));
+            }
+        }
+    }
+
+    fn is_swept(&self, page: Page) -> bool {
+        self.swept.lock().contains(page, self.parts.link.now())
+    }
+
     /// Then every lock belongs on the one node that has threads.
     fn is_gathered(&self) -> bool {
         self.parts.link.plan.placement != Placement::Spread && !self.placer.is_spread()
     }
 
-    fn work(&'static self) {
-        // Either the holder of the lock sees what was pushed, or whoever pushed it gets the lock.
-        let has_work = || {
-            fence(SeqCst);
-            !self.inbox.is_empty()
-        };
-        while has_work()
-            && let Ok(mut host) = self.host.try_lock()
-        {
-            let mut batch = Vec::new();
-            while let Some(work) = self.inbox.pop() {
-                match work {
-                    Work::Serve(visit) => batch.push(*visit),
-                    Work::SendBack(asker) => host.send_back(self, asker),
-                    Work::FinishErrand(errand, is_done) => {
-                        host.on_errand_done(self, errand, is_done)
-                    }
-                }
-            }
-            if !batch.is_empty() {
-                host.serve(self, batch, None);
+    /// One round at most, since the caller may have a thread of the program's to go back to.
+    pub fn work(&'static self) {
+        if self.has_mail() && self.do_round(false) {
+            let _ = self.relief.get_or_init(|| self.start_relief()).try_send(());
+        }
+    }
+
+    fn start_relief(&'static self) -> mpsc::SyncSender<()> {
+        let (sender, calls) = mpsc::sync_channel(1);
+        self.parts.link.spawn("visits", move || {
+            tessellate_sys::thread::mark_latency_critical();
+            calls.into_iter().for_each(|()| while self.do_round(true) {})
+        });
+        sender
+    }
+
+    /// Returns whether there is more, which no other thread will see to.
+    fn do_round(&'static self, is_at_leisure: bool) -> bool {
+        let Ok(mut host) = self.host.try_lock() else { return false };
+        let (mut batch, mut called_back) = (Vec::new(), Vec::new());
+        for work in (0..self.inbox.len()).map_while(|_| self.inbox.pop()) {
+            match work {
+                Work::Serve(visit) if visit.terms.sweep.is_long() => host.later.push_back(*visit),
+                Work::Serve(visit) => batch.push(*visit),
+                Work::SendBack(asker) => called_back.push(asker),
+                Work::FinishErrand(errand, is_done) => host.on_errand_done(self, errand, is_done),
             }
         }
+        // Then a node's threads take neighbouring tasks from a queue.
+        batch.sort_by_key(|visit| visit.asker.node);
+        batch.extend(is_at_leisure.then(|| host.later.pop_front()).flatten());
+        host.serve(self, batch, None);
+        called_back.into_iter().for_each(|asker| host.send_back(self, asker));
+        let has_more = !host.later.is_empty();
+        drop(host);
+        self.parts.link.mesh.send_queued();
+        has_more || self.has_mail()
+    }
+
+    /// Either the holder of the host's lock sees what was pushed, or whoever pushed it gets the lock.
+    fn has_mail(&self) -> bool {
+        fence(SeqCst);
+        !self.inbox.is_empty()
     }
 
     /// For a cut, once all threads have stopped. Returns whether nothing is left of any visit.

@@ -10,7 +10,7 @@ use tessellate_policy::visits::{Budget, MEETING_PLACE, approaches_lock};
 use tessellate_sys::{Cause, PageFault, Vcpu};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, NodeId, PAGE_SIZE, Page, Registers, Span};
-use tessellate_visit::{Patch, Terms, Visitor};
+use tessellate_visit::{Patch, Sweep, Terms, Visitor};
 use tessellate_wire::Visiting;
 
 use super::loan::Loan;
@@ -39,20 +39,25 @@ pub struct Traveller {
     undecided: Option<Page>,
     /// The shortest that it has seen.
     round_trip: Duration,
+    /// From its last visit, until its next fault.
+    sweep: Sweep,
 }
 
 /// One miss that is to be served by a visit.
 struct Journey {
     terms: Terms,
+    instruction: Addr,
     /// The word's page or part, as this node knows it.
     unit: Page,
+    /// Its page is swept, or is about to be.
+    is_swept: bool,
     to_fetch: Vec<Page>,
 }
 
 impl Traveller {
     pub fn new(visits: &'static Visits, mailbox: Rc<Mailbox>) -> Traveller {
-        let (budget, luggage, undecided, round_trip) = Default::default();
-        Traveller { visits, mailbox, budget, luggage, undecided, round_trip }
+        let (budget, luggage, undecided, round_trip, sweep) = Default::default();
+        Traveller { visits, mailbox, budget, luggage, undecided, round_trip, sweep }
     }
 
     /// Serves a fault of the thread's own code, by a visit or else by fetching the page.
@@ -103,6 +108,7 @@ impl Traveller {
     fn plan(&mut self, thread: &Thread, fault: PageFault) -> Option<Journey> {
         let (Parts { link, memory, .. }, word) = (self.visits.parts, fault.addr);
         let (mode, rip) = (link.plan.shortcuts.visits, Addr(thread.registers.rip));
+        let sweep = std::mem::take(&mut self.sweep);
         let unit = match fault.cause {
             _ if mode == Visiting::Never || fault.fetch || link.plan.nodes == 1 => return None,
             _ if mode == Visiting::Auto && self.visits.is_gathered() => return None,
@@ -122,8 +128,10 @@ impl Traveller {
             attempts: 0,
             may_sleep: false,
             may_keep_lock: false,
+            sweep,
         };
-        let journey = Journey { terms, unit, to_fetch: Vec::new() };
+        let is_swept = sweep.leads_to(word) || self.visits.is_swept(word.page());
+        let journey = Journey { terms, instruction: rip, unit, is_swept, to_fetch: Vec::new() };
 
         let shard = memory.shard(unit.extent());
         let is_withdrawn = shard.protocol.withdrawn(unit.extent()).contains(unit.slot());
@@ -132,7 +140,7 @@ impl Traveller {
         let is_chosen = match mode {
             _ if is_private && !is_withdrawn => false,
             Visiting::Random => rand::random(),
-            _ => self.is_worthwhile(&journey, rip, fault.access, is_withdrawn),
+            _ => is_swept || self.is_worthwhile(&journey, rip, fault.access, is_withdrawn),
         };
         (is_chosen && is_known_plain(memory, word)).then_some(journey)
     }
@@ -151,6 +159,9 @@ impl Traveller {
             self.undecided = (expects_lock && habits.is_undecided(unit)).then_some(unit);
             return false;
         }
+        if expects_lock && !habits.strays.on_miss(rip, word) {
+            return false;
+        }
         let can_pay = self.budget.afford(expects_lock.then_some(rip));
         if let Err(cost) = can_pay {
             habits.on_failure(unit, cost, now);
@@ -166,7 +177,7 @@ impl Traveller {
         journey: &mut Journey,
     ) -> bool {
         let (Visits { parts: Parts { link, .. }, habits, .. }, unit) = (self.visits, journey.unit);
-        let mut next = None;
+        let mut next = journey.is_swept.then_some(MEETING_PLACE);
         let is_at_random = link.plan.shortcuts.visits == Visiting::Random;
         while journey.terms.attempts < MOST_ATTEMPTS {
             let known = next.or_else(|| habits.lock().host(unit));
@@ -322,13 +333,18 @@ impl Traveller {
         if host != link.id {
             stats.remote_fault(cost);
         }
-        self.budget.on_visit(cost, news.crowd);
         self.luggage.on_visit(|page| visitor.lent.iter().any(|it| it.0 == page));
         if let Some(addr) = news.lacked.filter(|&addr| is_own(&visitor.registers, addr)) {
             self.luggage.add(addr.page());
         }
+        self.sweep = news.sweep;
         let (mut habits, now) = (self.visits.habits.lock(), link.now());
         news.stored.iter().for_each(|&unit| habits.on_stored(unit, host, now));
+        if journey.is_swept {
+            return habits.set_host(journey.unit, host, now);
+        }
+        self.budget.on_visit(cost, news.crowd);
+        habits.strays.on_visit(journey.instruction, news.came_for_lock);
         match () {
             () if news.is_bystander => habits.on_bystander(journey.terms.word, now),
             () if news.is_dense => habits.on_dense(journey.unit, now),

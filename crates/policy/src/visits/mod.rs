@@ -5,10 +5,15 @@
 //! pay while `g (n - 1) > v`. Each thread measures both times, and keeps the difference in its [`Budget`].
 //! The host counts the nodes, in [`Crowds`]. A node's [`Habits`] say which pages are worth a try.
 
+mod crowds;
+mod strays;
+
 use std::time::Duration;
 
+pub use crowds::{Crowds, SweptPages};
 use rustc_hash::FxHashMap;
-use tessellate_types::{Access, Addr, JobTime, NodeId, PAGE_SIZE, PART_SIZE, Page, Span};
+use strays::Strays;
+use tessellate_types::{Access, Addr, JobTime, NodeId, Page};
 
 use crate::contention::COOLED;
 
@@ -29,12 +34,6 @@ const MOST_DOUBT: u8 = 3 * FAILURE;
 /// In visits' times. It doubles until visits succeed again.
 const SHORTEST_BAN: u32 = 64;
 const LONGEST_BAN: Duration = Duration::from_secs(4);
-/// A node is one of a page's crowd for one or two of these after its last visit.
-const CROWD_PERIOD: Duration = Duration::from_secs(1);
-/// In one period. Fewer cost less than a split would.
-const MANY_BYSTANDERS: u8 = 6;
-/// Until a page has had so many visits, one node's threads may only have come first.
-const FIRST_VISITS: u8 = 64;
 
 /// A visit cannot catch a page that is going from node to node. So it goes to this one, which fetches the page.
 /// There is only one, since sections nest. It has the threads that hand out work, and is nearest to the files.
@@ -120,6 +119,7 @@ pub struct Habits {
     units: FxHashMap<Page, Habit>,
     /// Words that only share a page with a lock, and when that was found.
     bystanders: FxHashMap<Addr, JobTime>,
+    pub strays: Strays,
 }
 
 /// The parts of a page share its host, its doubt and its ban.
@@ -240,80 +240,6 @@ impl Habits {
         let habit = self.units.entry(unit).or_default();
         habit.used_at = now;
         habit
-    }
-}
-
-/// What a host has seen of its visitors.
-#[derive(Default)]
-pub struct Crowds(FxHashMap<Page, Crowd>);
-
-#[derive(Default)]
-struct Crowd {
-    /// In this period and the last. Nodes 64 apart count as one.
-    nodes: [u64; 2],
-    period_began: JobTime,
-    visits: u8,
-    /// In this period.
-    bystanders: u8,
-    /// Of whether its sections can be finished here.
-    doubt: u8,
-    /// A bit for each word that a section has stored to.
-    guarded: [u64; (PAGE_SIZE / PART_SIZE / 64) as usize],
-}
-
-impl Crowds {
-    /// Returns how many nodes have lately visited the page.
-    pub fn on_visit(&mut self, page: Page, from: NodeId, now: JobTime) -> u32 {
-        let crowd = self.crowd(page);
-        let age = now.since(crowd.period_began);
-        if age >= CROWD_PERIOD {
-            let last = if age < 2 * CROWD_PERIOD { crowd.nodes[0] } else { 0 };
-            (crowd.nodes, crowd.period_began, crowd.bystanders) = ([0, last], now, 0);
-        }
-        crowd.nodes[0] |= 1 << (from.0 % 64);
-        crowd.visits = crowd.visits.saturating_add(1);
-        (crowd.nodes[0] | crowd.nodes[1])
-            .count_ones()
-            .max(1 + u32::from(crowd.visits < FIRST_VISITS))
-    }
-
-    pub fn on_section(&mut self, page: Page, is_finished: bool) {
-        let doubt = &mut self.crowd(page).doubt;
-        *doubt =
-            if is_finished { doubt.saturating_sub(1) } else { MOST_DOUBT.min(*doubt + FAILURE) };
-    }
-
-    /// If so, it is better that one thread takes a lock home than that the page leaves.
-    pub fn mostly_finish(&self, page: Page) -> bool {
-        self.0.get(&page).is_none_or(|it| it.doubt < MOST_DOUBT)
-    }
-
-    /// A section has stored to `span`, which lies in one page.
-    pub fn on_guarded(&mut self, span: Span) {
-        let guarded = &mut self.crowd(span.start.page()).guarded;
-        span.parts().for_each(|(at, words)| guarded[at.0 as usize % guarded.len()] |= words.0);
-    }
-
-    /// A visit was for a word beside the page's locks. Returns whether that is worth a split.
-    pub fn on_bystander(&mut self, page: Page) -> bool {
-        let crowd = self.crowd(page);
-        crowd.bystanders = crowd.bystanders.saturating_add(1);
-        crowd.bystanders >= MANY_BYSTANDERS && crowd.guarded.iter().any(|&words| words != 0)
-    }
-
-    /// Whether many sections have left the word alone.
-    pub fn is_bystander(&self, word: Addr) -> bool {
-        let index = (word.offset_in_page() / PART_SIZE) as usize;
-        self.0.get(&word.page()).is_some_and(|it| {
-            it.visits >= FIRST_VISITS && it.guarded[index / 64] >> (index % 64) & 1 == 0
-        })
-    }
-
-    fn crowd(&mut self, page: Page) -> &mut Crowd {
-        if self.0.len() == MOST_RECORDS {
-            self.0.clear();
-        }
-        self.0.entry(page).or_default()
     }
 }
 
