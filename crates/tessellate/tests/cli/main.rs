@@ -28,6 +28,7 @@ mod sockets;
 mod strangers;
 mod support;
 mod switches;
+mod tables;
 mod trace;
 mod tree;
 mod unattended;
