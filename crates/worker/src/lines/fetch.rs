@@ -21,6 +21,9 @@ use crate::messages::{Content, unpack};
 const THREADS: usize = 12;
 /// A full node gives its evictor so many chances to make room, each longer than the last.
 const TRIES: u32 = 16;
+/// All of an extent's untouched pages are filled once so many have been asked for: on a node with
+/// much room, and on any other.
+const DENSE_PAGES: [u32; 2] = [3, 16];
 
 /// Their threads start with the first wish.
 pub struct Fetchers {
@@ -80,7 +83,10 @@ impl Fetcher {
         };
         // One page of a table speaks for its neighbours.
         let all = extent.pages_in(region.span) - open - (closed - wished);
-        let pin = self.pin(Need { extent, goal: Goal::Write, pages: first, want: all }, region);
+        let is_tight = memory.frames.reserved() > memory.frames.marks.roomy();
+        let is_dense = (open | wished).count() >= DENSE_PAGES[usize::from(is_tight)];
+        let need = Need { extent, goal: Goal::Write, pages: first, want: all };
+        let pin = self.pin(need, if is_dense { all } else { all & wished }, region);
         self.keep(extent, [first, all], Some(pin));
     }
 
@@ -93,9 +99,9 @@ impl Fetcher {
         is_lendable(region).then(|| region.clip(extent.span()))
     }
 
-    /// Tries to make the pages whole, populated and Modified here. The result must be released.
-    fn pin(&self, need: Need, region: Region) -> Ticket {
-        let (Parts { memory, splitter, .. }, Need { extent, pages, want, .. }) =
+    /// Tries to make the pages whole and Modified here, and to populate the `filled` ones. The result must be released.
+    fn pin(&self, need: Need, filled: PageSet, region: Region) -> Ticket {
+        let (Parts { memory, splitter, .. }, Need { extent, pages, .. }) =
             (self.lines.parts, need);
         let page = extent.page(pages.slots().next().expect("one page is needed"));
         let mut tries = 0;
@@ -106,7 +112,7 @@ impl Fetcher {
             // Or one mapping's zeroes could turn up in the next one at these addresses.
             let fill = || {
                 memory.step(extent, |shard, host| {
-                    let fill = || shard.fill(host, extent, pages, want, &Content::default());
+                    let fill = || shard.fill(host, extent, pages, filled, &Content::default());
                     memory.cached_mappings.while_mapped(region, fill).is_none_or(|it| it.is_ok())
                 })
             };
