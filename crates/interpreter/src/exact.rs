@@ -1,5 +1,6 @@
 //! Runs a thread's instructions for real, with the same results as the CPU's.
 
+use iced_x86::{CpuidFeature, Instruction};
 use tessellate_types::{Access, Addr, LONGEST_INSTRUCTION, Registers, VectorState};
 
 use crate::{Bus, Code, Cpu, Stop};
@@ -28,13 +29,20 @@ pub trait Memory {
 pub struct Exact {
     cpu: Cpu,
     is_trapping: bool,
+    has_vectors: bool,
 }
 
 impl Exact {
     pub fn new(registers: &Registers, vectors: &VectorState) -> Exact {
-        let mut cpu = Cpu::new(registers);
-        cpu.set_vectors(vectors);
-        Exact { cpu, is_trapping: registers.rflags & TRAPPING_FLAGS != 0 }
+        let mut exact = Exact { has_vectors: true, ..Exact::without_vectors(registers) };
+        exact.cpu.set_vectors(vectors);
+        exact
+    }
+
+    /// It runs only integer instructions, and no strings. So a step that stops has changed nothing.
+    pub fn without_vectors(registers: &Registers) -> Exact {
+        let is_trapping = registers.rflags & TRAPPING_FLAGS != 0;
+        Exact { cpu: Cpu::new(registers), is_trapping, has_vectors: false }
     }
 
     /// Runs one instruction, or the next piece of a repeated one. It notices code that has changed.
@@ -63,7 +71,7 @@ impl Exact {
         index: usize,
         memory: &mut impl Memory,
     ) -> Result<(), Stop> {
-        if self.is_trapping {
+        if self.is_trapping || !self.has_vectors && !is_integer(&code[index].instruction) {
             return Err(Stop::Unsupported);
         }
         self.cpu.execute(code, index, &mut Real(memory)).map(drop)
@@ -74,6 +82,15 @@ impl Exact {
     pub fn cpu(&self) -> &Cpu {
         &self.cpu
     }
+}
+
+fn is_integer(instruction: &Instruction) -> bool {
+    use CpuidFeature::*;
+    const BASE: [CpuidFeature; 8] =
+        [INTEL8086, INTEL186, INTEL386, INTEL486, X64, CMOV, PAUSE, MULTIBYTENOP];
+    const EXTENSIONS: [CpuidFeature; 6] = [CX8, CMPXCHG16B, BMI1, BMI2, LZCNT, POPCNT];
+    instruction.cpuid_features().iter().all(|it| BASE.contains(it) || EXTENSIONS.contains(it))
+        && !instruction.is_string_instruction()
 }
 
 fn refusal(addr: u64, len: usize, access: Access) -> Stop {

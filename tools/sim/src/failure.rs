@@ -36,7 +36,8 @@ fn explain_panics() {
     let usual = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         usual(panic);
-        if panic.location().is_some_and(|at| at.file().contains("crates/protocol")) {
+        let file = panic.location().map_or("", |at| at.file());
+        if file.contains("crates/protocol") || file.contains("crates/lines") {
             eprintln!("assertion: the protocol stopped itself");
         }
         REPLAY.with_borrow(|replay| eprintln!("was checking: {COMMAND} {replay}"));

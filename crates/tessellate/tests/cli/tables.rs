@@ -17,7 +17,8 @@ fn scatter(options: &str, arguments: &str) -> Stats {
 
 #[test]
 fn counts_in_lent_lines_survive_cuts_migrations_and_full_nodes() {
-    let options = "--lines random --checkpoint-every 100ms --migrate-every 10ms --memory-per-node 6M";
+    let options =
+        "--lines random --checkpoint-every 100ms --migrate-every 10ms --memory-per-node 6M";
     let stats = scatter(options, "count 16 8 1 zipf");
     assert!(stats.lines_lent > 0 && stats.pages_closed > 0, "{stats:?}");
 }

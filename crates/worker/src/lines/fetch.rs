@@ -101,8 +101,7 @@ impl Fetcher {
 
     /// Tries to make the pages whole and Modified here, and to populate the `filled` ones. The result must be released.
     fn pin(&self, need: Need, filled: PageSet, region: Region) -> Ticket {
-        let (Parts { memory, splitter, .. }, Need { extent, pages, .. }) =
-            (self.lines.parts, need);
+        let (Parts { memory, splitter, .. }, Need { extent, pages, .. }) = (self.lines.parts, need);
         let page = extent.page(pages.slots().next().expect("one page is needed"));
         let mut tries = 0;
         loop {

@@ -46,7 +46,8 @@ impl Frames for KeptFrames {
     }
 
     fn write(&mut self, line: Line, bytes: &Bytes) {
-        let words = self.0.get_mut(&line.page()).expect("its page is kept");
+        // If its page has gone, the oracle will miss the stores.
+        let Some(words) = self.0.get_mut(&line.page()) else { return };
         words_in(line)
             .for_each(|(index, at)| words[index] = u32::from_le_bytes(bytes.as_chunks().0[at]));
     }
