@@ -11,6 +11,7 @@ pub const STEPS: &[Step] = &[
     Remove("Ledger", &["altered"]),
     Add("Recipe", "script", || Zero),
     Add("Shortcuts", "visits", || variant("Auto", [])),
+    Add("Shortcuts", "lines", || variant("Auto", [])),
     Add("Venue", "spares", || Zero),
     Edit("Index", index),
     Add("Host", "domain", || Zero),
