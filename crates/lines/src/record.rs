@@ -98,7 +98,7 @@ impl Post {
         self.0.get_mut(to.index()).map(std::mem::take).unwrap_or_default()
     }
 
-    pub fn into_frames(self) -> impl Iterator<Item = (NodeId, Vec<Record>)> {
-        (0..).map(NodeId).zip(self.0).filter(|(_, frame)| !frame.is_empty())
+    pub fn drain(&mut self) -> impl Iterator<Item = (NodeId, Vec<Record>)> {
+        (0..).map(NodeId).zip(self.0.drain(..)).filter(|(_, frame)| !frame.is_empty())
     }
 }

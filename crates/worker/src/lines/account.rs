@@ -9,7 +9,7 @@ use tessellate_protocol::Ticket;
 use tessellate_sys::{LineTable, LockedLines};
 use tessellate_types::{Access, Span};
 
-use super::LentLines;
+use super::{FIRST_PROXY, LentLines};
 use crate::mailbox::Mail;
 use crate::messages::PeerReply;
 
@@ -42,7 +42,8 @@ impl Accounts {
         reused.or_else(|| {
             let table = Arc::new(LineTable::new(MOST_LINES as u16).ok()?);
             let mut all = self.all.write();
-            let borrower = Borrower::new(all.len().try_into().ok()?, nodes);
+            let borrower =
+                Borrower::new(all.len().try_into().ok().filter(|it| *it < FIRST_PROXY)?, nodes);
             let books = Mutex::new(Books { borrower, waiter: None });
             all.push(Box::leak(Box::new(Account { table, books })));
             all.last().copied()

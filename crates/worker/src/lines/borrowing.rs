@@ -16,9 +16,12 @@ use super::{LentLines, is_lendable};
 use crate::faults::{Parts, step_once};
 use crate::mailbox::{Mailbox, Patience};
 use crate::memory::Memory;
+use crate::messages::{LineVisit, LinesMessage, Peer, PeerReply, unpack};
 
 /// A thread that has borrowed nothing for this long gives all back, and so returns to native code.
 const IDLE: Duration = Duration::from_millis(200);
+/// For each line that it has listed. A thread that would make more is in a loop over a few, and borrows them.
+const MOST_VISITS: usize = 4;
 
 /// What became of a fault.
 pub enum Borrowed {
@@ -39,6 +42,8 @@ pub struct Borrowing {
     refused: Option<Page>,
     /// When the thread last got a line, and its registers then.
     last: (JobTime, Registers),
+    /// Since its last look ahead.
+    visits: usize,
 }
 
 /// Remembers the last region that it found.
@@ -48,7 +53,7 @@ impl Borrowing {
     pub fn new(lines: &'static LentLines, mailbox: Rc<Mailbox>) -> Borrowing {
         let (account, refused, last) = Default::default();
         let foresight = Foresight::new(&lines.parts, &lines.tables, mailbox.clone());
-        Borrowing { lines, mailbox, account, foresight, refused, last }
+        Borrowing { lines, mailbox, account, foresight, refused, last, visits: 0 }
     }
 
     pub fn on_fault(
@@ -107,8 +112,22 @@ impl Borrowing {
         let has_looked = find(&self.foresight.listed).is_none();
         if has_looked {
             self.look(vcpu, registers, fault);
+            self.visits = 0;
         }
         let access = find(&self.foresight.listed).map_or(touch.access, |it| it.max(touch.access));
+        // A line that was listed and is missed has been refused or recalled, so others want it too.
+        let should_visit = match link.plan.shortcuts.lines {
+            Lending::Random => rand::random_ratio(1, 4),
+            _ => {
+                !has_looked
+                    && access == Access::Write
+                    && self.visits < MOST_VISITS * self.foresight.listed.len()
+            }
+        };
+        if should_visit && let Some(after) = self.visit(line, *registers) {
+            *registers = *after;
+            return Some(Borrowed::Ready);
+        }
         let progress = self.await_line(touch.span, access, has_looked);
 
         let is_repeat = std::mem::replace(&mut self.last, (link.now(), *registers)).1 == *registers;
@@ -126,6 +145,21 @@ impl Borrowing {
         };
         self.unpin();
         borrowed
+    }
+
+    /// Returns the thread's registers, unless the line's keeper could not run its instruction.
+    fn visit(&mut self, line: Line, registers: Registers) -> Option<Box<Registers>> {
+        let (Parts { link, stats, meter, .. }, status) = (self.lines.parts, &self.mailbox.status);
+        let (began, _waiting) =
+            (link.now(), (status.stall(), status.show(Doing::FoughtPage, line.addr())));
+        let visit = Box::new(LineVisit { asker: self.mailbox.asker(), line, registers });
+        let keeper = line.extent().home(link.plan.nodes);
+        self.lines.send([(keeper, Peer::Lines(LinesMessage::Visit(visit)))]);
+        let after = unpack!(self.mailbox.peer_reply(), PeerReply::Registers(it) => it);
+        (self.visits, self.last.0) = (self.visits + 1, link.now());
+        stats.line_visits.add(after.is_some().into());
+        meter.inspect(|meter| meter.on_repeat(self.last.0.since(began)));
+        after
     }
 
     fn step(&mut self, vcpu: &mut Vcpu, registers: &mut Registers) -> Borrowed {

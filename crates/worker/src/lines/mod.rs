@@ -2,6 +2,7 @@
 //!
 //! - A thread's [`borrowing`] turns its faults into needs and guesses. Its loans are in an [`account`].
 //! - Its [`foresight`] says which faults those are, and what to guess.
+//! - At a line that many write, it has a [`proxy`] on the keeper's node run its instructions.
 //! - The keepers are with the node's memory. Threads of the runtime's [`fetch`] the pages that they wish for.
 //!
 //! No lock is held while records are delivered, since those for this node are handled on the spot.
@@ -10,6 +11,7 @@ mod account;
 mod borrowing;
 mod fetch;
 mod foresight;
+mod proxy;
 
 use std::sync::Arc;
 
@@ -17,15 +19,17 @@ use account::Accounts;
 pub use borrowing::{Borrowed, Borrowing};
 use fetch::Fetchers;
 use foresight::Tables;
+use proxy::{FIRST_PROXY, Proxies};
 use tessellate_lines::{News, Post, Record};
 use tessellate_net::Lane;
-use tessellate_types::{Backing, Extent, NodeId, Prot, Region, Span};
+use tessellate_protocol::mapping::Asker;
+use tessellate_types::{Backing, Extent, NodeId, Prot, Region, Registers, Span};
 
 use crate::faults::Parts;
 use crate::lease::Lease;
 use crate::mailbox::Mailboxes;
 use crate::memory::KeptShard;
-use crate::messages::{LinesMessage, Peer};
+use crate::messages::{LinesMessage, Peer, PeerReply};
 
 pub struct LentLines {
     parts: Parts,
@@ -33,6 +37,7 @@ pub struct LentLines {
     lease: Arc<Lease>,
     accounts: Accounts,
     fetchers: Fetchers,
+    proxies: Proxies,
     tables: Tables,
 }
 
@@ -41,6 +46,7 @@ pub struct LentLines {
 struct Outbox {
     post: Post,
     news: Vec<News>,
+    homecomings: Vec<(Asker, Option<Registers>)>,
 }
 
 /// Whether the region's pages may be kept.
@@ -56,6 +62,7 @@ impl LentLines {
             lease,
             accounts: Accounts::default(),
             fetchers: Fetchers::default(),
+            proxies: Proxies::default(),
             tables: Tables::default(),
         }
     }
@@ -63,6 +70,7 @@ impl LentLines {
     pub fn on_message(&'static self, from: NodeId, message: LinesMessage) {
         self.with_outbox(|out| match message {
             LinesMessage::Frame(records) => self.receive(from, &records, out),
+            LinesMessage::Visit(visit) => self.proxies.on_visit(self, visit, out),
             LinesMessage::Close(extent, pages) => out
                 .step(&mut self.parts.memory.kept.shard(extent), |it, post| {
                     it.keeper.close(extent, pages, &it.frames, post)
@@ -72,7 +80,10 @@ impl LentLines {
 
     /// The node has just given up its rights to `span`. When this returns, no thread uses a line there.
     pub fn revoke(&'static self, span: Span) {
-        self.with_outbox(|out| self.accounts.revoke(span, &mut out.post));
+        self.with_outbox(|out| {
+            self.accounts.revoke(span, &mut out.post);
+            self.proxies.revoke(span, &mut out.post);
+        });
     }
 
     /// Before a cut. Returns whether every line that this node keeps is at home, to stay until `resume`.
@@ -98,7 +109,12 @@ impl LentLines {
         let result = work(&mut out);
         loop {
             let own = out.post.take(link.id);
-            self.send(std::mem::take(&mut out.post));
+            let frames =
+                out.post.drain().map(|(to, it)| (to, Peer::Lines(LinesMessage::Frame(it))));
+            let replies = out.homecomings.drain(..).map(|(Asker { node, ticket }, registers)| {
+                (node, Peer::Reply(ticket, PeerReply::Registers(registers.map(Box::new))))
+            });
+            self.send(replies.chain(frames));
             out.news.sort_unstable();
             out.news.dedup();
             for news in out.news.drain(..) {
@@ -116,13 +132,16 @@ impl LentLines {
         }
     }
 
-    fn send(&self, post: Post) {
-        let (link, mut frames) = (self.parts.link, 0);
-        for (to, records) in post.into_frames() {
-            link.mesh.queue(to, Lane::Urgent, &Peer::Lines(LinesMessage::Frame(records)));
-            frames += 1;
+    fn send(&self, messages: impl IntoIterator<Item = (NodeId, Peer)>) {
+        let (link, mut has_queued) = (self.parts.link, false);
+        for (to, message) in messages {
+            match to == link.id {
+                true => link.tell(to, message),
+                false => link.mesh.queue(to, Lane::Urgent, &message),
+            }
+            has_queued |= to != link.id;
         }
-        if frames > 0 && !link.cores.is_coalescing() {
+        if has_queued && !link.cores.is_coalescing() {
             link.mesh.send_queued();
         }
     }
@@ -130,15 +149,19 @@ impl LentLines {
     fn receive(&self, from: NodeId, records: &[Record], out: &mut Outbox) {
         let addressee = |it: &Record| (!it.is_for_keeper()).then_some(it.borrower);
         for run in records.chunk_by(|one, next| addressee(one) == addressee(next)) {
-            if let Some(borrower) = addressee(&run[0]) {
-                self.accounts.get(borrower).receive(self, run, &mut out.post);
-                continue;
+            match addressee(&run[0]) {
+                Some(FIRST_PROXY..) => self.proxies.receive(self, run, out),
+                Some(borrower) => self.accounts.get(borrower).receive(self, run, &mut out.post),
+                None => self.receive_as_keeper(from, run, out),
             }
-            for record in run {
-                out.step(&mut self.parts.memory.kept.shard(record.line.extent()), |it, post| {
-                    it.keeper.receive(from, record, &mut it.frames, post)
-                });
-            }
+        }
+    }
+
+    fn receive_as_keeper(&self, from: NodeId, records: &[Record], out: &mut Outbox) {
+        for record in records {
+            out.step(&mut self.parts.memory.kept.shard(record.line.extent()), |it, post| {
+                it.keeper.receive(from, record, &mut it.frames, post)
+            });
         }
     }
 

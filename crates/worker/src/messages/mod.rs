@@ -3,17 +3,18 @@
 mod buffer;
 mod content;
 mod directory;
+mod lines;
 mod visit;
 
 pub use content::Content;
 pub use directory::{DirectoryMessage, SHARDS, Search, shard_index};
+pub use lines::{LineVisit, LinesMessage};
 use serde::{Deserialize, Serialize};
-use tessellate_lines::Record;
 use tessellate_policy::Urgency;
 use tessellate_policy::placement::{Move, Sample};
 use tessellate_protocol::mapping::{self, Asker, Request};
 use tessellate_protocol::{Ticket, coherence};
-use tessellate_types::{Extent, JobTime, NodeId, Page, PageSet, Span, Tid, Usage};
+use tessellate_types::{Extent, JobTime, NodeId, Page, PageSet, Registers, Span, Tid, Usage};
 use tessellate_wire::{Down, ThreadImage, Up};
 pub use visit::{Homecoming, Visit, VisitEnd};
 
@@ -87,6 +88,8 @@ pub enum PeerReply {
     },
     Adopting(Vec<(Extent, PageSet)>),
     Usage(Usage),
+    /// Those of a thread that has visited a line, unless it could not use it.
+    Registers(Option<Box<Registers>>),
     Visit(VisitEnd),
     Ack,
     /// Another thread is forking.
@@ -105,13 +108,6 @@ pub enum Question {
         span: Span,
         is_last: bool,
     },
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum LinesMessage {
-    Frame(Vec<Record>),
-    /// From this node's pager, which needs these kept pages whole.
-    Close(Extent, PageSet),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

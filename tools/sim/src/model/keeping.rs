@@ -94,8 +94,8 @@ impl Step<'_> {
         result
     }
 
-    pub(super) fn send_records(&mut self, me: NodeId, post: Post) {
-        for (to, records) in post.into_frames() {
+    pub(super) fn send_records(&mut self, me: NodeId, mut post: Post) {
+        for (to, records) in post.drain() {
             let events = records.into_iter().map(|it| Event::Lending(to, Lending::Record(me, it)));
             events.for_each(|event| self.driver.post(event));
         }
