@@ -42,6 +42,8 @@ pub enum Kind {
     Runahead,
     /// This instruction will make the access that running ahead found.
     Found,
+    /// This instruction's misses come from a list of pointers.
+    Pointers,
 }
 
 pub type Source = (Addr, Kind);
@@ -191,7 +193,7 @@ impl Accuracy {
         if self.scores.len() > CAPACITY {
             self.scores.clear();
         }
-        let right = if source.1 == Kind::Runahead { 1.0 } else { 0.0 };
+        let right = if matches!(source.1, Kind::Runahead | Kind::Pointers) { 1.0 } else { 0.0 };
         self.scores.entry(source).or_insert(Score { right, ..Score::default() })
     }
 }

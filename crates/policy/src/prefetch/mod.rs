@@ -7,9 +7,11 @@
 //! guesses, and that must be at least the [`Pressure`] on its link and its memory.
 //!
 //! A large table that is only read is not guessed at, but found by a [`survey`] and copied whole.
+//! A list of [`pointers`] is followed as a stream is, as far ahead as the thread has come.
 
 mod accuracy;
 mod history;
+mod pointers;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -18,6 +20,7 @@ use std::time::Duration;
 
 use accuracy::{Accuracy, Kind};
 pub use history::History;
+pub use pointers::{PAGE_WORDS, Pointers, Words};
 pub use survey::Survey;
 use tessellate_types::{Access, Addr, EXTENT_PAGES, JobTime, Page};
 
@@ -178,6 +181,15 @@ impl Predictor {
     /// Running ahead of this instruction has saved a miss. One good run makes up for many poor ones.
     pub fn ran_ahead_usefully(&mut self, instruction: Addr) {
         self.accuracy.confirm((instruction, Kind::Runahead));
+    }
+
+    /// Whether it is worth searching for the pointer that has led this instruction to its miss.
+    pub fn follows_pointers(&mut self, instruction: Addr, pressure: Pressure) -> bool {
+        pressure.load < 1.0 && self.accuracy.tries((instruction, Kind::Pointers), TO_READ)
+    }
+
+    pub fn found_list(&mut self, instruction: Addr) {
+        self.accuracy.confirm((instruction, Kind::Pointers));
     }
 
     /// What to fetch for a miss that running ahead has found.

@@ -4,17 +4,20 @@
 
 mod arrival;
 mod copier;
+mod pointers;
 mod runahead;
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
 use antidote::Mutex;
 pub use arrival::fetch_on_arrival;
 use copier::{Copier, copy_along_chain};
+use pointers::Target;
 use runahead::{Interpreters, Runahead};
 use tessellate_figures::Doing;
-use tessellate_policy::prefetch::{History, Predictor, Pressure, Touch, Visit};
+use tessellate_policy::prefetch::{History, Pointers, Predictor, Pressure, Touch, Visit};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::PageFault;
 use tessellate_types::{
@@ -46,6 +49,7 @@ pub struct FaultPlan {
     claims: Vec<Extent>,
     /// Where to run ahead from, if the thread has to wait.
     registers: Option<Registers>,
+    target: Option<Target>,
     /// Whether other nodes are likely to be waiting for the page too.
     is_hot: bool,
     /// Whether another thread here is.
@@ -78,6 +82,7 @@ pub struct Prefetcher {
     mappings: MappingClient,
     mailbox: Rc<Mailbox>,
     history: History,
+    pointers: RefCell<Pointers>,
     /// The pages that it has lately waited to write, here or on earlier nodes. The oldest is first.
     pub working_set: VecDeque<Page>,
 }
@@ -91,8 +96,18 @@ impl Prefetcher {
         mappings: MappingClient,
         mailbox: Rc<Mailbox>,
     ) -> Prefetcher {
-        let (history, working_set) = Default::default();
-        Prefetcher { link, memory, directory, shared, mappings, mailbox, history, working_set }
+        let (history, pointers, working_set) = Default::default();
+        Prefetcher {
+            link,
+            memory,
+            directory,
+            shared,
+            mappings,
+            mailbox,
+            history,
+            pointers,
+            working_set,
+        }
     }
 
     /// For a fault of the guest's own instruction.
@@ -172,7 +187,9 @@ impl Prefetcher {
         }
         // If the page has been asked for already, so has whatever lies just beyond it.
         let registers = (!is_on_its_way).then_some(*registers);
-        FaultPlan { registers, is_hot, is_in_step, lookup, ..plan }
+        let may_be_listed = !is_hot && !is_in_step && !plan.is_scan() && region.mapping.backing == Backing::Zeroes;
+        let target = may_be_listed.then_some(Target { addr: fault.addr, mapping: region.span });
+        FaultPlan { registers, target, is_hot, is_in_step, lookup, ..plan }
     }
 
     /// Returns whether a table is being copied. See [`Copier::take_turn`].
@@ -257,6 +274,7 @@ impl Prefetcher {
             further,
             claims,
             registers: None,
+            target: None,
             is_hot: false,
             is_in_step: false,
             lookup: None,
@@ -289,9 +307,22 @@ impl Prefetcher {
         let Prefetcher { link, memory, ref mappings, ref mailbox, .. } = *self;
         let Predictors { predictor, interpreters, copier } = self.shared;
         if let Some(registers) = &plan.registers {
+            self.follow_pointers(plan, registers);
             Runahead { link, memory, predictor, interpreters, copier, mappings, mailbox }
                 .run(registers, plan.is_hot);
         }
+    }
+
+    fn follow_pointers(&self, plan: &FaultPlan, registers: &Registers) {
+        let Some(target) = plan.target else { return };
+        let (predictor, pointers) = (&self.shared.predictor, &mut *self.pointers.borrow_mut());
+        let (instruction, pressure) = (Addr(registers.rip), pressure_on(self.memory));
+        let is_due = pointers.expects(target.addr.page())
+            || predictor.lock().follows_pointers(instruction, pressure);
+        if is_due && pointers::follow(self.memory, pointers, registers, target, plan.need.goal) {
+            predictor.lock().found_list(instruction);
+        }
+        pointers.on_miss(target.addr.page());
     }
 
     /// The fault's page is here. `was_unpopulated` says whether that was its first touch.
