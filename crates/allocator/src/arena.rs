@@ -44,6 +44,7 @@ pub struct Arena {
     /// In slabs.
     given_bytes: Cell<usize>,
     apart_pages: Cell<usize>,
+    pub pages_since_collection: Cell<usize>,
     pub runs: Runs,
     slabs: [Slabs; CLASSES],
 }

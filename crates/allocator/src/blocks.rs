@@ -53,7 +53,7 @@ fn allocate_small(class: Class, site: Site) -> Option<usize> {
 fn allocate_large(size: usize, alignment: usize, spare_pages: usize) -> Option<Block> {
     let run = || {
         thread::access()?.heap().with_arena(|arena| {
-            heap::collect(arena);
+            heap::collect_before(arena, size.div_ceil(PAGE));
             arena.take_large(size.div_ceil(PAGE), alignment, spare_pages)
         })
     };

@@ -18,6 +18,8 @@ use crate::system::Situation;
 
 /// A thread that exits leaves a batch that is no larger than this to the heap's next thread.
 const LEFT_IN_OUTBOX: usize = 1 << 20;
+/// A heap may grow by this share of its size before it looks for blocks that have come back.
+const UNCOLLECTED_SHARE: usize = 64;
 
 /// Freed blocks of one class, the latest last.
 #[repr(C)]
@@ -91,7 +93,7 @@ impl Heap {
     pub fn take_small(&'static self, class: Class, into: &[Cell<usize>]) -> usize {
         self.with_arena(|arena| {
             if !arena.has_room_for(class) {
-                collect(arena);
+                collect_before(arena, class.shape().slab_pages.into());
             }
             arena.take_small(class, into)
         })
@@ -99,7 +101,7 @@ impl Heap {
 
     pub fn take_apart(&'static self, class: Class) -> Option<usize> {
         self.with_arena(|arena| {
-            collect(arena);
+            collect_before(arena, 1);
             arena.take_apart(class)
         })
     }
@@ -114,7 +116,18 @@ impl Heap {
 }
 
 pub fn collect(arena: &'static Arena) {
-    arena.id.get().inbox().drain(|block| arena.free(block));
+    let inbox = arena.id.get().inbox();
+    inbox.drain(|block| arena.free(block));
+    inbox.scale_to(arena.usage().0);
+    arena.pages_since_collection.set(0);
+}
+
+/// The arena is about to take so many pages. Each look at a busy inbox costs a miss.
+pub fn collect_before(arena: &'static Arena, pages: usize) {
+    arena.pages_since_collection.update(|taken| taken + pages);
+    if arena.pages_since_collection.get() >= arena.runs.used_pages.get() / UNCOLLECTED_SHARE {
+        collect(arena);
+    }
 }
 
 /// Returns blocks to their owner. If its inbox is full, one thread at a time does the owner's work.

@@ -2,10 +2,14 @@
 //!
 //! Emptying it can take seconds, since the heap's records may be on other nodes. So it has two trays,
 //! and threads fill one while the other is emptied. If the owner is slow to do that, one thread helps.
+//!
+//! A tray's pages may be on other nodes too. So a thread only reserves its slots under the lock, which
+//! needs nothing but the lock's own page, and a thousand threads can then fill theirs at once.
 
 use core::cell::Cell;
-use core::sync::atomic::AtomicUsize;
-use core::sync::atomic::Ordering::Relaxed;
+use core::ops::Range;
+use core::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use core::sync::atomic::{AtomicU32, AtomicUsize};
 
 use crate::layout::Tier;
 use crate::lock::Lock;
@@ -16,45 +20,48 @@ use crate::{PAGE, limits};
 const BATCHES: usize = 2;
 const USUAL_BLOCKS: usize = 15 << 10;
 const SPILLED_BLOCKS: usize = 4 << 20;
+/// A large heap can wait for this share of its memory, and give the same share of that to its trays.
+const TOLERATED_SHARE: usize = 32;
+/// Beside a count of writers: the tray is closed, and a thread waits for them.
+const AWAITED: u32 = 1 << 31;
 
 type Spill = [Cell<usize>; SPILLED_BLOCKS];
 
-#[repr(C)]
 struct Tray {
     len: Cell<usize>,
     /// Mapped when it is first needed.
     spill: Cell<Option<&'static Spill>>,
-    blocks: [Cell<usize>; USUAL_BLOCKS],
 }
 
 impl Tray {
-    fn slots(&self) -> impl Iterator<Item = &Cell<usize>> {
-        self.blocks.iter().chain(self.spill.get().map_or(&[][..], |spill| spill))
-    }
-
-    /// Whether there was room.
-    fn extend(&self, blocks: &[usize]) -> bool {
-        let len = self.len.get() + blocks.len();
+    /// Returns which slots, if there is room.
+    fn reserve(&self, count: usize) -> Option<Range<usize>> {
+        let len = self.len.get() + count;
         if len > USUAL_BLOCKS && self.spill.get().is_none() {
             let start = system::map(0, size_of::<Spill>(), Commit::Unchecked);
             // SAFETY: it is mapped for good, is used for nothing else, and is valid as zeroes.
             self.spill.set(start.map(|start| unsafe { &*(start as *const Spill) }));
         }
-        let has_room = len <= USUAL_BLOCKS + self.spill.get().map_or(0, |spill| spill.len());
-        if has_room {
-            let slots = self.slots().skip(self.len.replace(len));
-            slots.zip(blocks).for_each(|(slot, &block)| slot.set(block));
-        }
-        has_room
+        (len <= USUAL_BLOCKS + self.spilled().len()).then(|| self.len.replace(len)..len)
+    }
+
+    fn spilled(&self) -> &'static [Cell<usize>] {
+        self.spill.get().map_or(&[], |spill| spill)
     }
 }
 
-#[repr(C)]
 struct Trays {
     /// The one that is being filled.
     open: Cell<usize>,
     has_helper: Cell<bool>,
     both: [Tray; 2],
+}
+
+/// Some of a tray, which one thread has to itself.
+struct Slots {
+    tray: usize,
+    range: Range<usize>,
+    spilled: &'static [Cell<usize>],
 }
 
 pub enum Posted {
@@ -70,33 +77,56 @@ pub struct Inbox {
     bytes: AtomicUsize,
     /// By what factor that was too high when it was last emptied.
     overestimate: AtomicUsize,
+    /// It is zero unless the heap is large.
+    tolerated_bytes: AtomicUsize,
+    /// For each tray, the threads that have yet to fill their slots.
+    writers: [AtomicU32; 2],
     trays: Lock<Trays>,
+    blocks: [[Cell<usize>; USUAL_BLOCKS]; 2],
 }
 
 impl Inbox {
     pub fn post(&'static self, tier: Tier, blocks: &[usize]) -> Posted {
-        let most_bytes = BATCHES * limits::waiting_bytes();
+        let Some((slots, posted)) = self.reserve(tier, blocks.len()) else {
+            return Posted::Refused;
+        };
+        self.fill(slots, blocks);
+        posted
+    }
+
+    fn reserve(&'static self, tier: Tier, count: usize) -> Option<(Slots, Posted)> {
+        let usual_bytes = BATCHES * limits::waiting_bytes();
         self.trays.with(|trays| {
-            let tray = &trays.both[trays.open.get()];
-            if !tray.extend(blocks) {
-                return Posted::Refused;
-            }
-            let bytes = self.bytes.load(Relaxed) + blocks.len() * tier.largest();
+            let (open, tolerated) = (trays.open.get(), self.tolerated_bytes.load(Relaxed));
+            let range = trays.both[open].reserve(count)?;
+            self.writers[open].fetch_add(1, Relaxed);
+            let bytes = self.bytes.load(Relaxed) + count * tier.largest();
             self.bytes.store(bytes, Relaxed);
-            let is_full = bytes > most_bytes * self.overestimate.load(Relaxed).max(1)
-                || tray.len.get() > USUAL_BLOCKS / 4 * 3;
-            if is_full && !trays.has_helper.replace(true) {
-                Posted::NeedsHelp
-            } else {
-                Posted::Done
-            }
+            let most_blocks = tolerated / TOLERATED_SHARE / size_of::<usize>();
+            let is_full = bytes
+                > usual_bytes.max(tolerated) * self.overestimate.load(Relaxed).max(1)
+                || range.end > most_blocks.clamp(USUAL_BLOCKS / 4 * 3, SPILLED_BLOCKS / 4);
+            let needs_help = is_full && !trays.has_helper.replace(true);
+            let slots = Slots { tray: open, range, spilled: trays.both[open].spilled() };
+            Some((slots, if needs_help { Posted::NeedsHelp } else { Posted::Done }))
         })
+    }
+
+    fn fill(&self, slots: Slots, blocks: &[usize]) {
+        let writers = &self.writers[slots.tray];
+        self.cells(slots).zip(blocks).for_each(|(slot, &block)| slot.set(block));
+        if writers.fetch_sub(1, Release) == AWAITED + 1 {
+            system::wake_one(writers);
+        }
+    }
+
+    fn cells(&self, Slots { tray, range, spilled }: Slots) -> impl Iterator<Item = &Cell<usize>> {
+        self.blocks[tray].iter().chain(spilled).skip(range.start).take(range.len())
     }
 
     /// The pages that any posting writes to.
     pub fn heads(&self) -> [[usize; 2]; 2] {
-        let first = &raw const *self as usize;
-        [[first, PAGE], [first + size_of::<Tray>() / PAGE * PAGE, PAGE]]
+        self.blocks.each_ref().map(|blocks| [blocks.as_ptr() as usize / PAGE * PAGE, PAGE])
     }
 
     pub fn end_help(&'static self) {
@@ -106,14 +136,30 @@ impl Inbox {
     /// The caller has locked the heap's arena. `free` returns the block's size. An empty inbox is only
     /// read, so its page stays where it is.
     pub fn drain(&'static self, free: impl FnMut(usize) -> usize) {
-        if self.bytes.load(Relaxed) > 0 {
-            let (tray, bytes) = self.trays.with(|trays| {
-                let full = trays.open.replace(trays.open.get() ^ 1);
-                (&trays.both[full], self.bytes.swap(0, Relaxed))
-            });
-            // Until the next call, only the arena's lock guards this tray.
-            let freed: usize = tray.slots().take(tray.len.take()).map(Cell::get).map(free).sum();
-            self.overestimate.store(bytes / freed.max(1), Relaxed);
+        if self.bytes.load(Relaxed) == 0 {
+            return;
+        }
+        let (slots, bytes) = self.trays.with(|trays| {
+            let tray = trays.open.replace(trays.open.get() ^ 1);
+            let (range, spilled) = (0..trays.both[tray].len.take(), trays.both[tray].spilled());
+            (Slots { tray, range, spilled }, self.bytes.swap(0, Relaxed))
+        });
+        let writers = &self.writers[slots.tray];
+        while let count @ 1.. = writers.fetch_or(AWAITED, Acquire) & !AWAITED {
+            system::wait(writers, count | AWAITED);
+        }
+        // Until the next call, only the arena's lock guards this tray.
+        writers.store(0, Relaxed);
+        let freed: usize = self.cells(slots).map(Cell::get).map(free).sum();
+        self.overestimate.store(bytes / freed.max(1), Relaxed);
+    }
+
+    /// The heap has so many bytes in use. For a small one, this too only reads.
+    pub fn scale_to(&self, used_bytes: usize) {
+        let step = BATCHES * limits::MOST_WAITING_BYTES;
+        let tolerated = used_bytes / TOLERATED_SHARE / step * step;
+        if self.tolerated_bytes.load(Relaxed) != tolerated {
+            self.tolerated_bytes.store(tolerated, Relaxed);
         }
     }
 }
@@ -122,11 +168,45 @@ impl Inbox {
 mod tests {
     use super::*;
 
-    #[test]
-    fn any_number_of_blocks_can_be_left_while_one_helper_empties_it() {
+    fn empty() -> &'static Inbox {
         let start = system::map(0, size_of::<Inbox>(), Commit::Checked).unwrap();
         // SAFETY: it is never unmapped, and is valid as zeroes.
-        let inbox = unsafe { &*(start as *const Inbox) };
+        unsafe { &*(start as *const Inbox) }
+    }
+
+    #[test]
+    fn a_thread_that_is_slow_to_fill_its_slots_holds_up_only_the_owner() {
+        let (inbox, tier) = (empty(), Tier::of(1));
+        let (slots, _) = inbox.reserve(tier, 2).unwrap();
+        assert!(matches!(inbox.post(tier, &[3]), Posted::Done));
+        let start = &raw const *inbox as usize;
+        let owner = std::thread::spawn(move || {
+            let mut freed = Vec::new();
+            // SAFETY: it is that inbox, which is made to be shared.
+            unsafe { &*(start as *const Inbox) }.drain(|block| {
+                freed.push(block);
+                16
+            });
+            freed
+        });
+        while inbox.writers[0].load(Relaxed) < AWAITED && !owner.is_finished() {
+            std::thread::yield_now();
+        }
+        inbox.fill(slots, &[1, 2]);
+        assert_eq!(owner.join().unwrap(), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_large_heap_is_helped_later() {
+        let (inbox, batch) = (empty(), [1; 1024]);
+        inbox.scale_to(8 << 30);
+        let is_done = |_: &u32| matches!(inbox.post(Tier::of(1), &batch), Posted::Done);
+        assert_eq!((0..).take_while(is_done).count(), 256);
+    }
+
+    #[test]
+    fn any_number_of_blocks_can_be_left_while_one_helper_empties_it() {
+        let inbox = empty();
         let (all, mut freed) = (Vec::from_iter(0..10 * USUAL_BLOCKS), Vec::new());
         let (early, late) = all.split_at(USUAL_BLOCKS);
         assert!(matches!(inbox.post(Tier::of(1), early), Posted::NeedsHelp));

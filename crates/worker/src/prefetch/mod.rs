@@ -187,7 +187,8 @@ impl Prefetcher {
         }
         // If the page has been asked for already, so has whatever lies just beyond it.
         let registers = (!is_on_its_way).then_some(*registers);
-        let may_be_listed = !is_hot && !is_in_step && !plan.is_scan() && region.mapping.backing == Backing::Zeroes;
+        let may_be_listed =
+            !is_hot && !is_in_step && !plan.is_scan() && region.mapping.backing == Backing::Zeroes;
         let target = may_be_listed.then_some(Target { addr: fault.addr, mapping: region.span });
         FaultPlan { registers, target, is_hot, is_in_step, lookup, ..plan }
     }
