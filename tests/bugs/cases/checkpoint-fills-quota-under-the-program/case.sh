@@ -8,10 +8,10 @@ if [ $$ != 1 ]; then
   exec unshare --pid --fork --mount-proc --kill-child bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
 fi
 build lines
-build quotafs $(pkg-config --cflags --libs fuse3)
+build netfs -DTRAITS=WRITE_THROUGH $(pkg-config --cflags --libs fuse3)
 mkdir "$dir/server" "$dir/disk"
 mount -t tmpfs -o size=200M,mode=700 quota "$dir/server" || unsure "cannot mount"
-"$dir/quotafs" "$dir/server" "$dir/disk" &
+"$dir/netfs" "$dir/server" "$dir/disk" &
 within 10 mountpoint "$dir/disk" && cd "$dir/disk" || unsure "cannot mount"
 
 # try CHECKPOINTS: sets $status, and $missing to the number of lines that the output lacks.
