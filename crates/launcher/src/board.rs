@@ -11,14 +11,14 @@ use tessellate_origin::Origin;
 use tessellate_sys::child::Sent;
 use tessellate_types::{Epoch, Tid};
 
-use crate::control::{NodeStatus, State, Status};
-use crate::epoch::Job;
+use crate::live::Job;
+use crate::options::Name;
 use crate::pace::Experience;
-use crate::pool::Name;
+use crate::pool::{Joiner, Post};
 use crate::record::Keeper;
 use crate::signal_log::SignalLog;
 use crate::stats::Tally;
-use crate::steward::Applicant;
+use crate::status::{NodeStatus, State, Status};
 use crate::watch::Watch;
 
 /// A signal that is sent to a whole job reaches its processes within this time of each other.
@@ -73,17 +73,12 @@ pub enum Wish {
     Join(Joiner),
 }
 
-/// A node whose daemon is up.
-#[derive(Clone)]
-pub struct Joiner {
-    pub name: Name,
-    /// As the user knows it.
-    pub label: String,
-    pub daemon: tessellate_hosts::Daemon,
-}
-
 /// A line for the operator, either way.
 pub type Answer = Result<String, String>;
+
+/// A host that the user wants to join, or else a new local node, and who is to be told its name,
+/// its label and its post.
+pub struct Applicant(pub Option<String>, pub Sender<anyhow::Result<(Name, String, Post)>>);
 
 impl Order {
     fn new(wish: Wish, is_asked: bool) -> (Arc<Order>, Receiver<Answer>) {

@@ -27,14 +27,10 @@ use tessellate_record::Version;
 use tessellate_sys::{ours, revalidate_paths};
 use tessellate_types::OWN_FAILURE;
 
+use crate::client::last_status;
+use crate::job_dir::{DEPUTY_LOG, DEPUTY_OFFICE, is_job};
 use crate::record::{self, BEAT, Deposed, Holder, JobRecord, Register};
-use crate::{Nodes, Site, host_name, last_status, tell_user};
-
-/// A deputy's standard error, and its standard output if the first launcher's was a terminal.
-const LOG: &str = "standby.log";
-/// Names the deputy that has the job. It leaves at once if this is removed.
-const OFFICE: &str = "standby-in-charge";
-pub const FILES: [&str; 2] = [LOG, OFFICE];
+use crate::{Nodes, Site, host_name, tell_user};
 
 /// How long the record must stand still, besides the job's patience and what any successor allows.
 const STILLNESS: Duration = Duration::from_secs(4);
@@ -129,7 +125,7 @@ impl Succession {
     fn read(&self) -> Result<(Version, JobRecord)> {
         let job_dir = Path::new(&self.job_dir);
         revalidate_paths([job_dir]);
-        ensure!(geteuid().as_raw() == self.user && crate::is_job(job_dir), "it is not here");
+        ensure!(geteuid().as_raw() == self.user && is_job(job_dir), "it is not here");
         record::read(&record::open(job_dir, record::pointer(job_dir).as_deref())?)?
             .context("it is gone")
     }
@@ -170,7 +166,7 @@ impl Succession {
     }
 
     fn log(&self) -> io::Result<File> {
-        let log = Path::new(&self.job_dir).join(LOG);
+        let log = Path::new(&self.job_dir).join(DEPUTY_LOG);
         ours::check_owner(&log)?;
         File::options()
             .append(true)
@@ -288,5 +284,5 @@ pub fn dismiss(site: &Site, register: &Register) -> Result<()> {
 }
 
 fn office(site: &Site) -> PathBuf {
-    site.job_dir.as_ref().expect("a record needs one").join(OFFICE)
+    site.job_dir.as_ref().expect("a record needs one").join(DEPUTY_OFFICE)
 }

@@ -11,10 +11,13 @@ use tessellate_record::Version;
 use tessellate_store::Store;
 use tessellate_types::JobId;
 
-use crate::control::{JobDir, State, last_status};
+use crate::client::last_status;
+use crate::job_dir::{JobDir, is_local};
+use crate::pool::Pool;
 use crate::record::{self, JobRecord, OtherFormat, Register};
 use crate::state_files::StateFiles;
-use crate::{Recipe, Site, deputy, parameters, pool, remove, tell_user, warn_user};
+use crate::status::State;
+use crate::{Recipe, Site, commit, deputy, parameters, tell_user, warn_user, witness};
 
 const REMEDIES: &str = "finish that with `tessellate resume`, discard it with `tessellate remove`, \
                         or choose another --job-dir";
@@ -58,7 +61,7 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
         {
             let version = register.swap(version, &record::blank())?;
             tell_user("starting afresh, since the program had ended: its unread output is dropped");
-            remove::forget(&it, site);
+            forget(&it, site);
             clear_up(job_dir, &JobRecord { holder: None, ..it });
             Way::Clear(version)
         }
@@ -118,8 +121,36 @@ fn clear_up(job_dir: &Path, earlier: &JobRecord) {
     }
     let _ = fs::remove_dir_all(JobDir::undo_directory(job_dir, earlier.job));
     StateFiles::remove_spare_log(earlier.job);
-    let stores = earlier.stores.iter().filter(|name| pool::is_local(name));
+    let stores = earlier.stores.iter().filter(|name| is_local(name));
     stores.for_each(|name| Store::demolish(&job_dir.join(name)));
+}
+
+pub const LEFT: &str = "any checkpoints on the nodes' own disks are left";
+
+/// Clears up what a job has outside its directory.
+pub fn forget(record: &JobRecord, site: &Site) {
+    forget_elsewhere(record, site);
+    for files in [StateFiles::of_user(), StateFiles::of_machine()].into_iter().flatten() {
+        let _ = files.retire(record.job, true);
+    }
+    StateFiles::remove_spare_log(record.job);
+    witness::Landmark::remove(record);
+}
+
+fn forget_elsewhere(record: &JobRecord, site: &Site) {
+    let stores = Vec::from_iter(record.stores.iter().filter(|name| !is_local(name)));
+    if stores.is_empty() || record.recipe.checkpoint_every.is_none() {
+        return;
+    }
+    let site = &Site { may_lack_hosts: true, ..site.clone() };
+    let left = match Pool::start(&record.recipe.nodes, record.recipe.key.as_ref(), site, true) {
+        Ok(pool) if commit::is_outdated(&pool, record) => {
+            return warn_user(&format!("the job has run since from another directory, so {LEFT}"));
+        }
+        Ok(mut pool) => commit::forget(&mut pool, record, stores),
+        Err(_) => stores,
+    };
+    commit::warn_of_leftovers(record, left);
 }
 
 impl JobRecord {

@@ -3,26 +3,36 @@
 //! It is on the path of no fault and no futex. It hosts the guest's origin, carries calls to it
 //! and pokes from it, and knows where each thread is.
 //!
-//! - `run` starts a job and `resume` takes one over. Either way it comes to hold the `record`.
-//!   `remove` discards one. First they ask whose is whatever `earlier` jobs have left.
-//! - An `adoptee` is a native process that a job starts from, in place of a program.
-//! - The `driver` runs one `epoch` after another, each on members chosen from the `pool`.
-//! - The `steward` changes those as nodes come and go. A job that lacks too many keeps a `vigil`.
-//! - A `deputy` takes the job over, on one of the nodes, if the launcher's machine is lost.
-//! - `commit` begins each epoch at the stores, and makes its checkpoints count.
-//! - `signals` go to the program, or stop the job until its command is run again.
-//! - `control` serves the other commands, from the `board` that outlasts the epochs.
-//! - `watch` keeps what the nodes report of their threads, for reports, metrics and the log.
+//! Each module uses only those that come before it here, and a test checks that.
+//!
+//! - The [`log`], the [`job_dir`] and the user's [`state_files`] are where a job leaves word of its [`status`].
+//! - [`pace`] times checkpoints, [`slowness`] finds a slow node, and the [`signal_log`] outlasts rollbacks.
+//! - An [`adoptee`] is a native process that a job starts from. [`options`] and [`parameters`] say what else it is.
+//! - One launcher at a time holds the [`record`]. A [`client`] reaches it, and a [`deputy`] follows a lost one.
+//! - The [`pool`] has the nodes. A [`witness`] shows a directory to be old.
+//! - [`commit`] begins each epoch at the stores, and makes its checkpoints count. The [`clock`] goes on from those.
+//! - [`stats`] and [`watch`] keep what the nodes report, which they do to the [`live`] epoch.
+//! - The [`board`] outlasts the epochs. The [`monitor`] shows it, and [`signals`] and [`control`] put orders on it.
+//! - The [`steward`] changes the members as nodes come and go. A job that lacks too many keeps a [`vigil`].
+//! - The job's [`course`] passes through one [`epoch`] after another, which the [`driver`] runs.
+//! - [`outlets`] is what any launcher does once it has the record. First it asks whose is whatever [`earlier`] jobs have left.
+//! - [`remove`] discards a job, [`resume`] takes one over, and [`run`] starts one.
 
 mod adoptee;
 mod board;
+mod client;
 mod clock;
 mod commit;
 mod control;
+mod course;
 mod deputy;
 mod driver;
 mod earlier;
 mod epoch;
+mod job_dir;
+mod live;
+mod log;
+mod monitor;
 mod options;
 mod outlets;
 mod pace;
@@ -37,27 +47,30 @@ mod signals;
 mod slowness;
 mod state_files;
 mod stats;
+mod status;
 mod steward;
 mod vigil;
 mod watch;
+mod witness;
 
 pub use adoptee::Adoptee;
-pub use commit::room_in_mirrors;
-pub use control::{
-    DEFAULT_JOB_DIRS, NodeStatus, State, Status, check_job_dir, checkpoint, drain, is_job,
-    is_own_job, join, known_jobs, last_status, live, migrate, place, report, status,
+pub use client::{
+    checkpoint, drain, is_own_job, join, known_jobs, last_status, live, migrate, place, report,
+    status,
 };
+pub use commit::room_in_mirrors;
 pub use deputy::serve_deputy;
 pub use earlier::refuse_other_format;
-pub use options::{Nodes, Recipe, Site, standing_address};
+pub use job_dir::{DEFAULT_JOB_DIRS, check_job_dir, is_job};
+pub use options::{Nodes, Recipe, Site, Watching, standing_address};
 pub use pace::Pace;
 pub use parameters::may_be_parameter;
 pub use pool::hidden_on_loopback;
 pub use remove::remove;
 pub use resume::{Resumption, Source, resume};
 pub use run::run;
-pub use signals::{STOPPED, Stopped};
-pub use watch::Watching;
+pub use signals::STOPPED;
+pub use status::{NodeStatus, State, Status, Stopped};
 
 /// The release, and a hash of the sources. Launcher and nodes must have the same one.
 pub const VERSION: &str = env!("TESSELLATE_VERSION");
@@ -73,5 +86,5 @@ fn warn_user(text: &str) {
 /// Writes one line on standard error, which may be closed or shared with the guest.
 pub fn tell_user(text: impl std::fmt::Display) {
     tessellate_hostfs::terminal::tell(&text.to_string());
-    watch::log("message", serde_json::json!({ "text": text.to_string() }));
+    log::log("message", serde_json::json!({ "text": text.to_string() }));
 }

@@ -55,6 +55,21 @@ pub struct Recipe {
     pub key: Option<OsString>,
 }
 
+/// How a node is found: `HOST:PORT`, a store's directory in the job's, or a hired host.
+pub type Name = String;
+
+/// How the user wants to follow the job.
+#[derive(Clone, Default)]
+pub struct Watching {
+    pub report: Option<PathBuf>,
+    pub log: Option<PathBuf>,
+    pub trace: Option<PathBuf>,
+    /// Where to serve metrics.
+    pub metrics: Option<String>,
+    /// Even so, only on a terminal.
+    pub progress: bool,
+}
+
 impl Recipe {
     /// The same for two runs of one command. The environment is left out, since a scheduler's
     /// differs every time. Whether the files are still the same is checked when they are restored.

@@ -10,17 +10,19 @@ use tessellate_rollback::{Settings, Trust, has_undo_log};
 use tessellate_types::OWN_FAILURE;
 
 use crate::board::Board;
-use crate::commit::{self, Opened};
-use crate::control::{JobDir, State};
+use crate::commit::{self, Opened, Unrestorable};
+use crate::control::Control;
+use crate::course::Course;
 use crate::driver::Driver;
+use crate::job_dir::JobDir;
+use crate::monitor::Watchers;
 use crate::pool::Pool;
 use crate::record::{self, Deposed, JobRecord, Keeper};
-use crate::resume::Unrestorable;
-use crate::signals::{self, StopRule, Stopped};
+use crate::signals::{self, StopRule};
 use crate::state_files::StateFiles;
 use crate::stats::StatsFile;
-use crate::watch::Watchers;
-use crate::{Site, tell_user, warn_user};
+use crate::status::{State, Stopped};
+use crate::{Site, tell_user, warn_user, witness};
 
 /// Where a launcher reports. They are opened first, so that a bad path does not come to light late.
 pub struct Outlets {
@@ -57,11 +59,12 @@ impl Outlets {
         let board = Arc::new(Board::new(keeper.clone(), self.started));
         self.watchers.start(&board)?;
         let credentials = pool.credentials.clone();
-        let control = self.job_dir.map(|it| it.serve(board.clone(), credentials)).transpose()?;
+        let control =
+            self.job_dir.map(|it| Control::serve(it, board.clone(), credentials)).transpose()?;
         let outcome = open(&mut pool, &board).and_then(|opened| {
-            let trust = commit::trust_in_directory(keeper);
-            commit::report_outside(keeper);
-            former.inspect(|_| commit::leave_revision(keeper));
+            let trust = witness::trust_in_directory(keeper);
+            witness::report_outside(keeper);
+            former.inspect(|_| witness::leave_revision(keeper));
             former.map(|former| refuse_start_without_log(site, former)).transpose()?;
             let host = host(site, keeper, trust)?;
             let standing = keeper.record().standing;
@@ -79,11 +82,13 @@ impl Outlets {
             }
             let rule = |job_dir| StopRule { signals: site.stop_signals.clone(), job_dir };
             let stop_rule = site.job_dir.clone().filter(|_| host.is_some()).map(rule);
-            let mut driver = Driver::new(pool, board.clone(), host, control.clone(), stop_rule);
-            (driver.adoptee, driver.max_wait) = (site.adoptee.clone(), site.max_wait);
+            let mut course = Course::new(pool, board.clone(), host, control.clone(), stop_rule);
+            course.adoptee = site.adoptee.clone();
+            let mut driver = Driver::new(course, site.max_wait);
             driver.drive(opened).inspect_err(|error| {
-                if let Some(former) = former.filter(|_| !driver.has_run() && !error.is::<Deposed>())
-                    && let Err(error) = commit::give_back(keeper, &mut driver.pool, former)
+                if let Some(former) =
+                    former.filter(|_| !driver.course.has_run() && !error.is::<Deposed>())
+                    && let Err(error) = commit::give_back(keeper, &mut driver.course.pool, former)
                 {
                     warn_user(&format!(
                         "until the job goes on, --from-copies needs these nodes: {error:#}"
@@ -94,13 +99,15 @@ impl Outlets {
 
         let state = State::after(outcome.as_ref().err());
         match state {
-            State::Finished => commit::report_outside(keeper),
-            State::Stopped if keeper.is_trusted() => commit::leave_revision(keeper),
+            State::Finished => witness::report_outside(keeper),
+            State::Stopped if keeper.is_trusted() => witness::leave_revision(keeper),
             _ => {}
         }
         let stats = self.stats.filter(|_| state != State::Halted);
         // The program's work is done or saved, so the status stands.
-        if let Some(Err(error)) = stats.map(|it| it.write(self.started.elapsed(), &board)) {
+        if let Some(Err(error)) = stats
+            .map(|it| it.write(self.started.elapsed(), board.keeper.record(), &board.tally.lock()))
+        {
             tell_user(format_args!("warning: after the job {state}: {error:#}"));
         }
         let status = match &outcome {

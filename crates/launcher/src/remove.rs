@@ -8,14 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use tessellate_record::{Error, Version};
 use tessellate_store::{Store, seal};
 
-use crate::control::{self, JobDir, last_status};
-use crate::pool::{self, Pool};
+use crate::client::{last_status, status};
+use crate::earlier::{self, LEFT, forget};
+use crate::job_dir::{JobDir, POINTER};
 use crate::record::{self, JobRecord, OtherFormat, Register};
 use crate::state_files::StateFiles;
-use crate::{STOPPED, Site, commit, earlier, warn_user};
+use crate::{STOPPED, Site, pool, warn_user};
 
 const RUNNING: &str = "the job is running: stop it first";
-const LEFT: &str = "any checkpoints on the nodes' own disks are left";
 
 pub fn remove(site: &Site) -> Result<()> {
     let job_dir = site.job_dir.as_deref().expect("it is what is to be removed");
@@ -46,7 +46,7 @@ pub fn remove(site: &Site) -> Result<()> {
                 warn_user(&format!("{error:#}; {LEFT}"));
             }
             Some(Error::Etcd(_)) => {
-                let pointer = job_dir.join(record::POINTER);
+                let pointer = job_dir.join(POINTER);
                 bail!("{error:#}; if that is gone for good, delete {} first", pointer.display())
             }
             _ => return Err(error),
@@ -58,7 +58,7 @@ pub fn remove(site: &Site) -> Result<()> {
 /// For a directory that no record speaks for.
 fn refuse_if_running(job_dir: &Path) -> Result<()> {
     if last_status(job_dir).is_ok() {
-        ensure!(!control::status(job_dir)?.state.is_active(), RUNNING);
+        ensure!(!status(job_dir)?.state.is_active(), RUNNING);
     }
     Ok(())
 }
@@ -89,32 +89,6 @@ fn end(register: &Register, (version, mut record): (Version, JobRecord)) -> Resu
         swapped => drop(swapped?),
     }
     Ok(record)
-}
-
-/// Clears up what a job has outside its directory.
-pub(crate) fn forget(record: &JobRecord, site: &Site) {
-    forget_elsewhere(record, site);
-    for files in [StateFiles::of_user(), StateFiles::of_machine()].into_iter().flatten() {
-        let _ = files.retire(record.job, true);
-    }
-    StateFiles::remove_spare_log(record.job);
-    commit::Landmark::remove(record);
-}
-
-fn forget_elsewhere(record: &JobRecord, site: &Site) {
-    let stores = Vec::from_iter(record.stores.iter().filter(|name| !pool::is_local(name)));
-    if stores.is_empty() || record.recipe.checkpoint_every.is_none() {
-        return;
-    }
-    let site = &Site { may_lack_hosts: true, ..site.clone() };
-    let left = match Pool::start(&record.recipe.nodes, record.recipe.key.as_ref(), site, true) {
-        Ok(pool) if commit::is_outdated(&pool, record) => {
-            return warn_user(&format!("the job has run since from another directory, so {LEFT}"));
-        }
-        Ok(mut pool) => commit::forget(&mut pool, record, stores),
-        Err(_) => stores,
-    };
-    commit::warn_of_leftovers(record, left);
 }
 
 /// The directory may be one that the user keeps other things in. The record goes last, so that

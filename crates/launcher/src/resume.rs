@@ -11,12 +11,13 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use tessellate_record::Version;
 use tessellate_types::JobId;
 
-use crate::control::JobDir;
+use crate::commit::{self, Unrestorable};
+use crate::job_dir::JobDir;
 use crate::outlets::Outlets;
 use crate::pool::Pool;
 use crate::record::{self, Deposed, JobRecord, Keeper, Predecessor, Register};
 use crate::vigil::Vigil;
-use crate::{Nodes, Recipe, Site, commit, deputy, earlier, tell_user};
+use crate::{Nodes, Recipe, Site, deputy, earlier, tell_user};
 
 const STANDBY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a standby that finds a finished job waits for the next.
@@ -55,11 +56,6 @@ struct Claim {
     recipe: Box<Recipe>,
     made_at: Instant,
 }
-
-/// The checkpoint cannot be gone back to, as things are.
-#[derive(Debug, thiserror::Error)]
-#[error("{0:#}")]
-pub(crate) struct Unrestorable(pub Error);
 
 /// Like [`run`](crate::run()), it returns the program's exit status.
 pub fn resume(resumption: &Resumption, site: &Site) -> Result<u8> {

@@ -6,8 +6,8 @@ use tessellate_rollback::Originals;
 use tessellate_sys::ours;
 use tessellate_types::{JobId, OWN_FAILURE};
 
-use crate::control::JobDir;
 use crate::earlier::{Way, make_way};
+use crate::job_dir::JobDir;
 use crate::outlets::Outlets;
 use crate::pool::Pool;
 use crate::record::{JobRecord, Keeper, Standing};

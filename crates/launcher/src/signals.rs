@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
-use std::{fmt, process, thread};
+use std::{process, thread};
 
 use anyhow::Result;
 use libc::{SIGCHLD, SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM, SIGXFSZ};
@@ -11,10 +11,11 @@ use parking_lot::Mutex;
 use tessellate_sys::child::Sent;
 use tessellate_sys::inbox::{Inbox, act_by_default};
 use tessellate_tasks::ignored_signals;
-use tessellate_types::{Checkpoint, OWN_FAILURE, Tid};
+use tessellate_types::{OWN_FAILURE, Tid};
 
 use crate::board::{Board, SIGNAL_SPREAD, Wish};
 use crate::record::Deposed;
+use crate::status::Stopped;
 use crate::tell_user;
 
 /// Those that ask a process to end.
@@ -25,15 +26,6 @@ const RECORD_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The exit status of a job that a scheduler has stopped. Workflow engines try again after it.
 pub const STOPPED: u8 = 128 + SIGTERM as u8;
-
-/// The job was told to stop, and has.
-#[derive(Debug)]
-pub struct Stopped {
-    pub status: u8,
-    at: Option<Checkpoint>,
-    job_dir: PathBuf,
-    was_adopted: bool,
-}
 
 /// For a job that could be resumed.
 #[derive(Clone)]
@@ -228,20 +220,3 @@ fn is_deposed(board: &Board) -> bool {
     thread::spawn(move || answer.send(keeper.update(|_| ()).is_err_and(|it| it.is::<Deposed>())));
     answers.recv_timeout(RECORD_PATIENCE).unwrap_or(false)
 }
-
-impl fmt::Display for Stopped {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let job_dir = self.job_dir.display();
-        let rerun = if self.was_adopted { "" } else { "the same command or " };
-        match self.at {
-            Some(at) => write!(
-                f,
-                "stopped at {at}, in {job_dir}: to go on, run {rerun}`tessellate \
-                 resume {job_dir}`; to discard it, `tessellate remove {job_dir}`"
-            ),
-            None => f.write_str("stopped before any checkpoint: the same command starts afresh"),
-        }
-    }
-}
-
-impl std::error::Error for Stopped {}

@@ -11,10 +11,10 @@ use serde_json::{Value, json};
 use tessellate_types::Usage;
 use tessellate_wire::{Decision, NodeStats};
 
-use crate::board::Board;
 use crate::commit::Manifest;
+use crate::options::Name;
 use crate::pace::Timing;
-use crate::pool::Name;
+use crate::record::JobRecord;
 
 const MOST_LISTED_CHECKPOINTS: usize = 100;
 
@@ -86,8 +86,7 @@ impl StatsFile {
         file.map(StatsFile)
     }
 
-    pub fn write(mut self, wall: Duration, board: &Board) -> Result<()> {
-        let (record, tally) = (board.keeper.record(), board.tally.lock());
+    pub fn write(mut self, wall: Duration, record: JobRecord, tally: &Tally) -> Result<()> {
         let nodes: Vec<_> = tally.nodes.iter().map(|(_, epochs)| &epochs[..]).collect();
         let mut summary = summary(wall, &nodes);
         summary["checkpoints_committed"] = record.checkpoints_committed.into();

@@ -9,7 +9,9 @@ use anyhow::Error;
 use tessellate_hosts::{Access, slurm};
 
 use crate::board::{Board, Wish};
-use crate::pool::{Name, Pool};
+use crate::commit::Patience;
+use crate::options::Name;
+use crate::pool::Pool;
 use crate::steward::enlist_applicants;
 use crate::{Nodes, tell_user};
 
@@ -50,16 +52,6 @@ impl Vigil {
         }
     }
 
-    /// For an epoch that could not be opened. Says whether to try again, and first pauses if so.
-    pub fn awaits_stores(&mut self, pool: &mut Pool, why: &Error) -> bool {
-        let nodes =
-            if self.is_for_a_command { pool.silent.clone() } else { pool.missing_veterans() };
-        match why.is::<tessellate_record::Error>() {
-            true => self.pause("the job's record", why),
-            false => self.awaits(pool, nodes, why),
-        }
-    }
-
     /// The same, for a job that may be able to go on once any of these is back.
     pub fn awaits(&mut self, pool: &mut Pool, mut nodes: BTreeSet<Name>, why: &Error) -> bool {
         nodes.retain(|name| !self.is_for_a_command || pool.silent.contains(name));
@@ -79,19 +71,6 @@ impl Vigil {
         let deadline = Instant::now() + START_PATIENCE;
         pool.posts().for_each(|(_, post)| post.await_start(deadline));
         goes_on
-    }
-
-    /// Whether it has been long enough for the user to be told.
-    pub fn has_been_long(&self) -> bool {
-        self.next_line > WORTH_TELLING
-    }
-
-    pub fn has_yet_to_tell(&self) -> bool {
-        !self.is_for_a_command && !self.has_been_long()
-    }
-
-    pub fn is_cut_short(&self) -> bool {
-        self.board.is_stopping()
     }
 
     fn pause(&mut self, what: &str, why: &Error) -> bool {
@@ -144,6 +123,29 @@ impl Vigil {
             }
         }
         true
+    }
+}
+
+impl Patience for Vigil {
+    fn awaits_stores(&mut self, pool: &mut Pool, why: &Error) -> bool {
+        let nodes =
+            if self.is_for_a_command { pool.silent.clone() } else { pool.missing_veterans() };
+        match why.is::<tessellate_record::Error>() {
+            true => self.pause("the job's record", why),
+            false => self.awaits(pool, nodes, why),
+        }
+    }
+
+    fn has_been_long(&self) -> bool {
+        self.next_line > WORTH_TELLING
+    }
+
+    fn has_yet_to_tell(&self) -> bool {
+        !self.is_for_a_command && !self.has_been_long()
+    }
+
+    fn is_cut_short(&self) -> bool {
+        self.board.is_stopping()
     }
 }
 

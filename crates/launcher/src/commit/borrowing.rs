@@ -6,8 +6,7 @@ use anyhow::Result;
 
 use super::Scribe;
 use super::roll_call::mend_ledger;
-use crate::board::Joiner;
-use crate::pool::{Member, mirror_of};
+use crate::pool::{Joiner, Member, mirror_of};
 
 impl Scribe {
     /// Says whether there are now two machines. That lasts until the stores are next checked.

@@ -14,11 +14,11 @@ use tessellate_sys::ours;
 use tessellate_types::{Checkpoint, JobId};
 
 use super::opening::{client, try_reopen};
-use super::{Ending, Opened, Stage, Stored};
-use crate::control::JobDir;
-use crate::pool::{self, Name, Pool};
+use super::{Ending, Opened, Stage, Stored, Unrestorable};
+use crate::job_dir::{JobDir, is_local};
+use crate::options::Name;
+use crate::pool::{self, Pool};
 use crate::record::{self, Deposed, JobRecord, Keeper};
-use crate::resume::Unrestorable;
 use crate::{Nodes, tell_user, warn_user};
 
 /// Cleaning a store is worth only a short wait.
@@ -140,8 +140,7 @@ fn close(keeper: &Keeper, pool: &mut Pool, is_recorded: bool) -> Result<()> {
     if record.recipe.checkpoint_every.is_none() {
         // Nobody could go on with it.
     } else if is_recorded {
-        let left =
-            forget(pool, &record, record.stores.iter().filter(|it| !pool::is_local(it)).collect());
+        let left = forget(pool, &record, record.stores.iter().filter(|it| !is_local(it)).collect());
         // A standing node that is down has been reported as lost.
         if matches!(record.recipe.nodes, Nodes::Hired(_)) {
             warn_of_leftovers(&record, left);

@@ -19,7 +19,8 @@ use super::mirrors::Mirrors;
 use super::roll_call::mend_ledger;
 use super::scribe::{addresses, of_store};
 use super::striping::Berth;
-use crate::pool::{Member, Name, is_mirror};
+use crate::options::Name;
+use crate::pool::{Member, is_mirror};
 use crate::{tell_user, warn_user};
 
 /// How long a checkpoint is saved before the disks are tried. It doubles after each trial.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use tessellate_formats::Kind;
 use tessellate_linux::Cluster;
 use tessellate_origin::{OriginImage, SavedTail};
 use tessellate_rollback::Outputs;
@@ -11,7 +12,7 @@ use tessellate_store::Reader;
 use tessellate_types::{Block, JobTime, Segment};
 use tessellate_wire::{NodeImage, SavedPages};
 
-use crate::pool::Name;
+use crate::options::Name;
 use crate::record;
 
 /// How far a commit says that the job has come.
@@ -42,6 +43,10 @@ pub struct Ending {
     pub status: u8,
     pub tail: SavedTail,
     pub outputs: Outputs,
+}
+
+impl record::Stored for Stage {
+    const KIND: Kind = Kind::MANIFEST;
 }
 
 impl Stage {
@@ -96,5 +101,29 @@ fn the_record_and_manifest_of_every_released_format_are_read() {
         let Stage::Running(manifest): Stage = stage else { panic!("it had not ended") };
         let threads = manifest.nodes.iter().map(|it| it.image.threads.len());
         assert_eq!((manifest.nodes.len(), threads.sum()), (2, 1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_harness::Format;
+    use tessellate_sys::vdso;
+    use tessellate_types::{CHECKPOINT_FORMAT, EXTENT_PAGES, WINDOW};
+
+    use super::*;
+
+    #[test]
+    fn the_format_of_checkpoints_changes_only_with_its_number() {
+        let saved = Format::default().of::<record::JobRecord>().of::<Stage>();
+        let saved = saved.of::<tessellate_checkpoint::Index>().of::<tessellate_store::Ledger>();
+        // Our allocator and our vDSO are in the guest's memory, so a job keeps those that it began
+        // with. What they ask of the runtime must therefore last too.
+        saved
+            .constant("WINDOW", WINDOW)
+            .constant("EXTENT_PAGES", EXTENT_PAGES)
+            .constant("PR_WATCH_THREAD", tessellate_allocator::PR_WATCH_THREAD)
+            .constant("ONE_OF_FEW", tessellate_allocator::ONE_OF_FEW)
+            .constant("vDSO", blake3::hash(vdso::image()))
+            .check(CHECKPOINT_FORMAT, "checkpoint");
     }
 }

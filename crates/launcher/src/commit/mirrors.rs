@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 
 use tessellate_store::Inventory;
 
-use crate::pool::{Member, Name};
+use crate::options::Name;
+use crate::pool::Member;
 
 /// With less, a store may not even take a mark.
 const LEAST_FREE_BYTES: u64 = 4 << 20;

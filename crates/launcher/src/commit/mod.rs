@@ -4,7 +4,6 @@ mod borrowing;
 mod bulk;
 mod ending;
 mod fitness;
-mod landmark;
 mod layout;
 mod manifest;
 mod mirrors;
@@ -14,18 +13,15 @@ mod roll_call;
 mod salvage;
 mod scribe;
 mod striping;
-mod witness;
 
 pub use bulk::Stored;
 pub use ending::{
     check_outputs, conclude, conclude_for_another, drop_copies, forget, is_closed, is_outdated,
     warn_of_leftovers,
 };
-pub use landmark::Landmark;
 pub use manifest::{Ending, Manifest, SavedNode, Stage};
 pub use mirrors::{GENERATIONS, room_in_mirrors, room_of};
-pub use opening::{Opened, begin, client, give_back, reopen};
+pub use opening::{Opened, Patience, Unrestorable, begin, client, give_back, reopen};
 pub use roll_call::identify;
 pub use salvage::salvage;
 pub use scribe::{Lost, Scribe, is_dropped_connection, is_refusal};
-pub use witness::{leave_revision, report_outside, trust_in_directory};

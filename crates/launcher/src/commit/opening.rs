@@ -5,17 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{mem, thread};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Error, Result, bail, ensure};
 use tessellate_store::{self as store, Catalog, Cause, Client, Reader};
 use tessellate_types::{Epoch, Segment};
 
 use super::fitness::warn_of_left_out;
 use super::roll_call::{Answers, roll_call};
-use super::witness::{self, Outdated};
 use super::{Ending, Manifest, Scribe, Stage};
 use crate::pool::{Member, Pool};
 use crate::record::{Deposed, JobRecord, Keeper, encode};
-use crate::vigil::Vigil;
+use crate::witness::{self, Outdated};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Enough for a node that spoils every attempt to be left out.
@@ -37,6 +36,21 @@ pub struct Opened {
     /// Set if all of them were last served in this epoch, by daemons that are known to be dead.
     pub deserted_epoch: Option<Epoch>,
 }
+
+/// How long to go on trying.
+pub trait Patience {
+    /// For an epoch that could not be opened. Says whether to try again, and first pauses if so.
+    fn awaits_stores(&mut self, pool: &mut Pool, why: &Error) -> bool;
+    /// Whether it has been long enough for the user to be told.
+    fn has_been_long(&self) -> bool;
+    fn has_yet_to_tell(&self) -> bool;
+    fn is_cut_short(&self) -> bool;
+}
+
+/// The checkpoint cannot be gone back to, as things are.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:#}")]
+pub struct Unrestorable(pub Error);
 
 /// The first epoch has nothing to fence or to read.
 pub fn begin(keeper: &Arc<Keeper>, pool: &Pool, members: Vec<Member>) -> Opened {
@@ -65,7 +79,7 @@ pub fn reopen(
     keeper: &Arc<Keeper>,
     pool: &mut Pool,
     has_run: bool,
-    vigil: &mut Vigil,
+    patience: &mut impl Patience,
 ) -> Result<Opened> {
     let (mut failures, mut absent) = (0, BTreeSet::new());
     let (mut has_fallen_silent, mut has_allowed_for_stragglers) = (false, false);
@@ -74,7 +88,7 @@ pub fn reopen(
         pool.is_in_haste = attempt == 0 || has_fallen_silent;
         let error = match open(keeper, pool, attempt, None, has_run) {
             Ok(opened)
-                if vigil.has_been_long()
+                if patience.has_been_long()
                     && pool.vacancies(opened.scribe.members.len()) > 0
                     && !mem::replace(&mut has_allowed_for_stragglers, true) =>
             {
@@ -106,7 +120,7 @@ pub fn reopen(
         }
         // It may be the network, and then starting a daemon would take long. So the user is told first.
         let is_outage = 2 * pool.silent.len() > pool.names().len();
-        if is_outage && vigil.has_yet_to_tell() && vigil.awaits_stores(pool, &error) {
+        if is_outage && patience.has_yet_to_tell() && patience.awaits_stores(pool, &error) {
             continue;
         }
         let has_changed = mem::replace(&mut absent, pool.absent.clone()) != absent;
@@ -114,11 +128,11 @@ pub fn reopen(
             continue;
         }
         // Waiting uses up no attempt.
-        if !can_do_without && vigil.awaits_stores(pool, &error) {
+        if !can_do_without && patience.awaits_stores(pool, &error) {
             continue;
         }
         failures += u32::from(!can_do_without);
-        if failures >= ATTEMPTS || vigil.is_cut_short() {
+        if failures >= ATTEMPTS || patience.is_cut_short() {
             return Err(error);
         }
         thread::sleep(RETRY_PAUSE);

@@ -8,7 +8,9 @@ use tessellate_net::Limits;
 use tessellate_store::{Cause, Client, Error, Inventory, Routine, at_each};
 use tessellate_types::{Epoch, JobId};
 
-use crate::pool::{Member, Name, Pool, is_local};
+use crate::job_dir::is_local;
+use crate::options::Name;
+use crate::pool::{Member, Pool};
 use crate::warn_user;
 
 const PATIENCE: Duration = Duration::from_secs(5);

@@ -13,10 +13,11 @@ use tessellate_protocol::commit::{Salvage, SalvageStep, Unsalvageable};
 use tessellate_store::{Catalog, Client, Ledger, Reader, at_each};
 use tessellate_types::{Epoch, JobId};
 
-use super::witness;
-use crate::pool::{self, Name, Pool};
+use crate::options::Name;
+use crate::pool::{self, Pool};
 use crate::record::{self, JobRecord};
 use crate::state_files::{Rank, StateFiles};
+use crate::witness;
 
 /// The stores that have been looked for.
 struct Search<'a> {

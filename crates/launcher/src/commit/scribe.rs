@@ -19,9 +19,11 @@ use tessellate_types::{Author, Block, Checkpoint, Epoch, Segment};
 
 use super::mirrors::Mirrors;
 use super::striping::Berth;
-use super::{Manifest, Stage, witness};
-use crate::pool::{LeftOut, Member, Name};
+use super::{Manifest, Stage};
+use crate::options::Name;
+use crate::pool::{LeftOut, Member};
 use crate::record::{self, Deposed, JobRecord, Keeper, Standing};
+use crate::witness;
 
 /// How long to wait for an answer that the job can do without.
 const GLANCE: Duration = Duration::from_secs(2);

@@ -1,10 +1,7 @@
 //! One epoch: a fixed set of fresh workers, from their start to their end.
 
 mod fleet;
-mod job;
-mod leases;
 mod origin;
-mod roster;
 mod rounds;
 mod start;
 mod supervisor;
@@ -20,18 +17,16 @@ use tessellate_sys::idle;
 use tessellate_types::NodeId;
 use tessellate_wire::ToWorker;
 
-pub use job::Job;
-
+use self::fleet::Fleet;
+use self::supervisor::Supervisor;
 use crate::board::Order;
 use crate::commit::Opened;
-use crate::control::NodeStatus;
-use crate::driver::Driver;
+use crate::course::Course;
+use crate::live::{Event, Job};
 use crate::pool::Member;
 use crate::record::Deposed;
 use crate::slowness;
-use fleet::Fleet;
-use job::Event;
-use supervisor::Supervisor;
+use crate::status::NodeStatus;
 
 /// Each serves the calls of this many nodes.
 const NODES_PER_IO_THREAD: usize = 8;
@@ -71,7 +66,7 @@ impl Mishap {
 }
 
 /// However it ends, none of its threads can be running when it returns.
-pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
+pub fn run(course: &mut Course, opened: Opened) -> Result<End> {
     // Not sooner, since the user may have named a key or a list of hosts as `/dev/fd/N`.
     tessellate_sys::process::first_thread::hide_descriptors()?;
     let members = opened.scribe.members.clone();
@@ -79,29 +74,29 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
         job: opened.scribe.client.job,
         epoch: opened.scribe.client.epoch,
         addresses: members.iter().map(|member| member.address.clone()).collect(),
-        slow_link: driver.pool.slow_link(),
-        limits: driver.recipe.limits,
+        slow_link: course.pool.slow_link(),
+        limits: course.recipe.limits,
     };
-    driver.clock.catch_up_with(opened.manifest.as_ref());
-    let inherited = driver.recipe.adopted_spans.clone().unwrap_or_default();
+    course.clock.catch_up_with(opened.manifest.as_ref());
+    let inherited = course.recipe.adopted_spans.clone().unwrap_or_default();
     let mut fleet =
-        Fleet::start(membership, &driver.pool.credentials, driver.clock.now(), inherited)?;
+        Fleet::start(membership, &course.pool.credentials, course.clock.now(), inherited)?;
     let (events, event_queue) = mpsc::channel();
     let mesh = Mesh::for_launcher(
         fleet.membership.clone(),
-        driver.pool.credentials.clone(),
-        driver.clock.now(),
+        course.pool.credentials.clone(),
+        course.clock.now(),
     );
     let job =
-        Arc::new(Job::new(mesh, driver.board.keeper.clone(), driver.board.watch.clone(), events));
+        Arc::new(Job::new(mesh, course.board.keeper.clone(), course.board.watch.clone(), events));
     listen(&job)?;
     let _switchboard = origin::lines::take_lines(&job);
-    show(driver, &members, &fleet);
+    show(course, &members, &fleet);
 
-    let mut supervisor = Supervisor::new(&job, &mut fleet, event_queue, driver.can_recover());
-    let started = start::start(driver, &job, &mut supervisor, opened);
+    let mut supervisor = Supervisor::new(&job, &mut fleet, event_queue, course.can_recover());
+    let started = start::start(course, &job, &mut supervisor, opened);
     let has_started = started.is_ok();
-    let end = started.and_then(|()| watch(driver, &job, &mut supervisor));
+    let end = started.and_then(|()| watch(course, &job, &mut supervisor));
     job.end_rounds();
     // A loss that comes after the program's end undoes nothing. A bug may have caused that end.
     let is_loss = |error: &Error| error.downcast_ref().is_some_and(|it: &Mishap| !it.is_panic);
@@ -111,19 +106,19 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
     });
     let has_exited = matches!(end, Ok(End::Exited(..)));
     if has_started {
-        driver.board.watch.note_files(&job);
+        course.board.watch.note_files(job.origin.get());
         let figures = supervisor.finish(if has_exited { FIGURES_PATIENCE } else { FIGURES_HASTE });
-        driver.board.tally.lock().add(members.iter().map(|member| &member.name).zip(figures));
+        course.board.tally.lock().add(members.iter().map(|member| &member.name).zip(figures));
     }
-    driver.end_running(has_exited);
-    if !has_exited && driver.can_recover() && !end.as_ref().is_err_and(|it| it.is::<Deposed>()) {
+    course.end_running(has_exited);
+    if !has_exited && course.can_recover() && !end.as_ref().is_err_and(|it| it.is::<Deposed>()) {
         job.origin.get().inspect(|origin| origin.retire());
         let silent = fleet.put_down(&job.end_leases());
-        driver.pool.silent.extend(silent.iter().map(|node| members[node.index()].name.clone()));
+        course.pool.silent.extend(silent.iter().map(|node| members[node.index()].name.clone()));
     } else {
         drop(fleet);
     }
-    driver.clock.witness(job.mesh.now());
+    course.clock.witness(job.mesh.now());
     job.mesh.close();
     end
 }
@@ -137,29 +132,29 @@ fn listen(job: &Arc<Job>) -> Result<()> {
 }
 
 /// Puts the new members on the board.
-fn show(driver: &Driver, members: &[Member], fleet: &Fleet) {
+fn show(course: &Course, members: &[Member], fleet: &Fleet) {
     let nodes = members.iter().zip(&fleet.workers).map(|(member, worker)| NodeStatus {
-        host: driver.pool.host(&member.name),
+        host: course.pool.host(&member.name),
         address: member.address.clone(),
         pids: vec![worker.daemon_pid, worker.worker_pid],
         ..NodeStatus::default()
     });
-    let mut scene = driver.board.scene.lock();
+    let mut scene = course.board.scene.lock();
     scene.epoch = fleet.membership.epoch;
     scene.names = members.iter().map(|member| member.name.clone()).collect();
     scene.nodes = nodes.collect();
 }
 
-fn watch(driver: &mut Driver, job: &Arc<Job>, supervisor: &mut Supervisor) -> Result<End> {
-    if driver.can_recover() {
+fn watch(course: &mut Course, job: &Arc<Job>, supervisor: &mut Supervisor) -> Result<End> {
+    if course.can_recover() {
         keep_calling_steward(Arc::downgrade(job))?;
     }
     loop {
         match supervisor.next()? {
             Event::Ended(status) => return Ok(End::Exited(status, job.origin().clone())),
             Event::Regroup(order) => return Ok(End::Regroup(order)),
-            Event::Tend => driver.tend(),
-            Event::Committed => driver.on_commit(),
+            Event::Tend => course.tend(),
+            Event::Committed => course.on_commit(),
             _ => return Err(out_of_turn()),
         }
     }

@@ -7,8 +7,8 @@ use anyhow::{Result, bail};
 use tessellate_hosts::Daemon;
 
 use super::post::{News, Post};
-use super::{Name, Pool};
-use crate::board::Joiner;
+use super::{Joiner, Pool};
+use crate::options::Name;
 use crate::{Nodes, standing_address};
 
 impl Pool {

@@ -5,7 +5,8 @@ use std::mem;
 use std::time::Instant;
 
 use super::conduct::Conduct;
-use super::{Member, Name, Pool, is_mirror};
+use super::{Member, Pool, is_mirror};
+use crate::options::Name;
 use crate::warn_user;
 
 /// A node that fails this often, with no checkpoint in between, is used only as a last resort.

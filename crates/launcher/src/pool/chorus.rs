@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Name;
 use super::post::News;
+use crate::options::Name;
 
 #[derive(Default)]
 pub struct Chorus {

@@ -15,9 +15,10 @@ use tessellate_hosts::{Access, Crew, Daemon, Failure, Host, Shelf, Venue};
 use tessellate_net::Credentials;
 use tessellate_store::Store;
 
-use super::Name;
-use super::local::{self, is_local};
+use super::local;
 use super::post::Starter;
+use crate::job_dir::is_local;
+use crate::options::Name;
 use crate::state_files::StateFiles;
 use crate::{Site, tell_user};
 

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tessellate_store::Client;
 
-use super::{Member, Name};
+use super::Member;
+use crate::options::Name;
 
 /// It doubles with each failure, so that a disk which comes and goes spoils few checkpoints.
 const FIRST_REST: Duration = Duration::from_secs(5);

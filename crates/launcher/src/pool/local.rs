@@ -11,11 +11,11 @@ use tessellate_net::Credentials;
 use tessellate_node::LocalDaemon;
 use tessellate_store::Store;
 
+use super::cores;
 use super::post::Starter;
 use super::scratch::Scratch;
-use super::{Name, cores};
-
-const STORE_PREFIX: &str = "node-";
+use crate::job_dir::{STORE_PREFIX, is_local};
+use crate::options::Name;
 
 pub struct Locals {
     credentials: Credentials,
@@ -30,10 +30,6 @@ pub struct Locals {
 
 pub fn name_of(number: usize) -> Name {
     format!("{STORE_PREFIX}{number}")
-}
-
-pub fn is_local(name: &str) -> bool {
-    name.strip_prefix(STORE_PREFIX).is_some_and(|number| number.parse::<usize>().is_ok())
 }
 
 pub fn stores_in(job_dir: &Path) -> Result<Vec<Name>> {

@@ -19,24 +19,23 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+pub use hired::{OTHER_PLACES, is_mirror, mirror_of};
+pub use left_out::LeftOut;
+pub use local::stores_in;
+pub use loopback::hidden_on_loopback;
 use parking_lot::Mutex;
+pub use post::Post;
 use rustix::process::{Resource, getrlimit};
 use tessellate_net::{Credentials, SlowLink};
 
+use self::chorus::Chorus;
+use self::conduct::Conduct;
+use self::hired::Hired;
+use self::local::Locals;
 use crate::deputy::Succession;
+use crate::job_dir::is_local;
+use crate::options::Name;
 use crate::{Nodes, Site};
-use chorus::Chorus;
-use conduct::Conduct;
-use hired::Hired;
-pub use hired::{OTHER_PLACES, is_mirror, mirror_of};
-pub use left_out::LeftOut;
-use local::Locals;
-pub use local::{is_local, stores_in};
-pub use loopback::hidden_on_loopback;
-pub use post::Post;
-
-/// How a node is found: `HOST:PORT`, a store's directory in the job's, or a hired host.
-pub type Name = String;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
@@ -86,6 +85,15 @@ pub struct Pool {
     has_passed_over: bool,
     /// Pairs that could not reach each other: the accuser, and the accused.
     quarrels: BTreeSet<(Name, Name)>,
+}
+
+/// A node whose daemon is up.
+#[derive(Clone)]
+pub struct Joiner {
+    pub name: Name,
+    /// As the user knows it.
+    pub label: String,
+    pub daemon: tessellate_hosts::Daemon,
 }
 
 impl Pool {

@@ -24,13 +24,9 @@ use tessellate_rollback::{Originals, Outputs};
 use tessellate_sys::ours;
 use tessellate_types::{Block, CHECKPOINT_FORMAT, JobId};
 
-use crate::control::check_job_dir;
-use crate::pool::Name;
+use crate::job_dir::{POINTER, RECORD, check_job_dir};
+use crate::options::Name;
 use crate::{Recipe, Site, VERSION};
-
-pub const SUBDIRECTORY: &str = "record";
-/// Says where the record is, if it is not in the job's directory.
-pub const POINTER: &str = "record-location";
 
 pub type Register = Box<dyn tessellate_record::Record>;
 /// Its rolls are of stores' identities.
@@ -78,8 +74,8 @@ pub fn open(job_dir: &Path, location: Option<&str>) -> Result<Register> {
     if let Some(url) = location {
         return Ok(Box::new(url.trim().parse::<Etcd>()?));
     }
-    ours::check(&job_dir.join(SUBDIRECTORY))?;
-    Ok(Box::new(Directory::new(&job_dir.join(SUBDIRECTORY))?))
+    ours::check(&job_dir.join(RECORD))?;
+    Ok(Box::new(Directory::new(&job_dir.join(RECORD))?))
 }
 
 /// Where the record is, if not in the job's directory.
@@ -125,8 +121,8 @@ pub fn is_in(job_dir: &Path) -> bool {
 
 pub fn clear(job_dir: &Path) -> io::Result<()> {
     tessellate_store::seal::remove(job_dir)?;
-    if job_dir.join(SUBDIRECTORY).is_dir() {
-        Directory::new(&job_dir.join(SUBDIRECTORY))?.clear()?;
+    if job_dir.join(RECORD).is_dir() {
+        Directory::new(&job_dir.join(RECORD))?.clear()?;
     }
     remove_pointer(job_dir)
 }
@@ -151,10 +147,6 @@ pub trait Stored: DeserializeOwned {
 
 impl Stored for JobRecord {
     const KIND: Kind = Kind::RECORD;
-}
-
-impl Stored for crate::commit::Stage {
-    const KIND: Kind = Kind::MANIFEST;
 }
 
 impl Stored for Outputs {
@@ -189,28 +181,4 @@ pub fn holds_no_job(bytes: &[u8]) -> bool {
     };
     let has_finished = || postcard::from_bytes::<Option<u8>>(rest).is_ok_and(|it| it.is_some());
     rest.is_empty() || !formats::is_known(format) && has_finished()
-}
-
-#[cfg(test)]
-mod tests {
-    use tessellate_harness::Format;
-    use tessellate_sys::vdso;
-    use tessellate_types::{EXTENT_PAGES, WINDOW};
-
-    use super::*;
-
-    #[test]
-    fn the_format_of_checkpoints_changes_only_with_its_number() {
-        let saved = Format::default().of::<JobRecord>().of::<crate::commit::Stage>();
-        let saved = saved.of::<tessellate_checkpoint::Index>().of::<tessellate_store::Ledger>();
-        // Our allocator and our vDSO are in the guest's memory, so a job keeps those that it began
-        // with. What they ask of the runtime must therefore last too.
-        saved
-            .constant("WINDOW", WINDOW)
-            .constant("EXTENT_PAGES", EXTENT_PAGES)
-            .constant("PR_WATCH_THREAD", tessellate_allocator::PR_WATCH_THREAD)
-            .constant("ONE_OF_FEW", tessellate_allocator::ONE_OF_FEW)
-            .constant("vDSO", blake3::hash(vdso::image()))
-            .check(CHECKPOINT_FORMAT, "checkpoint");
-    }
 }

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 
 use super::JobRecord;
 use crate::Site;
-use crate::control::JobDir;
+use crate::job_dir::JobDir;
 
 /// Format 1 has one file, of just this name.
 const PREFIX: &str = "revision";

@@ -5,8 +5,9 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use crate::board::{Answer, Board, Wish};
-use crate::epoch::Job;
-use crate::pool::{Name, Pool};
+use crate::live::Job;
+use crate::options::Name;
+use crate::pool::Pool;
 use crate::slowness::{Finding, Gauge, Reading};
 use crate::{tell_user, warn_user};
 

@@ -6,15 +6,15 @@
 mod laggards;
 
 use std::collections::BTreeSet;
-use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
 use tessellate_store::{Client, at_each};
 
-use crate::board::{Answer, Board, Joiner, SIGNAL_SPREAD, Wish};
-use crate::pool::{Name, Pool, Post};
+use crate::board::{Answer, Applicant, Board, SIGNAL_SPREAD, Wish};
+use crate::options::Name;
+use crate::pool::{Joiner, Pool};
 use crate::{Nodes, commit, tell_user, warn_user};
 
 /// The least that nodes which are back wait for a checkpoint that is due anyway.
@@ -22,10 +22,6 @@ const LEAST_WAIT: Duration = Duration::from_secs(30);
 /// A change of members takes about this many times as long as a checkpoint.
 const CHANGE_PER_CHECKPOINT: u32 = 3;
 const BETWEEN_EXAMINATIONS: Duration = Duration::from_secs(5);
-
-/// A host that the user wants to join, or else a new local node, and who is to be told its name,
-/// its label and its post.
-pub struct Applicant(pub Option<String>, pub Sender<Result<(Name, String, Post)>>);
 
 #[derive(Default)]
 pub struct Steward {

@@ -12,7 +12,7 @@ use tessellate_types::{JobTime, Tid};
 use tessellate_wire::ToWorker;
 
 use crate::board::Board;
-use crate::epoch::job::{Event, Job};
+use crate::live::{Event, Job};
 use crate::signals;
 
 pub struct OriginEvents {

@@ -9,7 +9,7 @@ use tessellate_sys::idle;
 use tessellate_types::NodeId;
 use tessellate_wire::CallId;
 
-use crate::epoch::job::Job;
+use crate::live::Job;
 
 /// Threads are gathered there. Other local nodes stand in for other machines, so they get none.
 const NEAR_NODE: NodeId = NodeId(0);

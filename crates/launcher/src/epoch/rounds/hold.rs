@@ -13,7 +13,7 @@ use tessellate_types::Block;
 use tessellate_wire::{self as wire, Step};
 
 use crate::board::{Board, Order, Wish};
-use crate::epoch::job::Job;
+use crate::live::Job;
 
 /// Time is counted in these, so that a pause of this process is only one.
 const LOOK: Duration = Duration::from_millis(250);

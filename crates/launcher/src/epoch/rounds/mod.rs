@@ -21,10 +21,11 @@ use tessellate_store::{Cause, Error as StoreError};
 use tessellate_types::{Checkpoint, Epoch, NodeId, Segment};
 use tessellate_wire::{DISK_PATIENCE, Progress, SavedPages};
 
-use super::job::{Event, Job, Post, Trouble};
 use crate::Pace;
-use crate::board::{Answer, Board, Joiner, Order, Wish};
+use crate::board::{Answer, Board, Order, Wish};
 use crate::commit::{Lost, Scribe, is_dropped_connection, is_refusal};
+use crate::live::{Event, Job, Post, Trouble};
+use crate::pool::Joiner;
 use crate::record::Deposed;
 
 /// After the program was found in a state that cannot be saved.

@@ -18,7 +18,7 @@ use super::{Delayed, LetGo, Over, Rounds};
 use crate::board::{Order, Wish};
 use crate::commit::{Manifest, SavedNode, Stage};
 use crate::epoch::gather;
-use crate::epoch::job::Event;
+use crate::live::Event;
 use crate::pace::Timing;
 
 /// The job at one moment, while its pages are being saved.

@@ -18,9 +18,9 @@ use tessellate_wire::{NodeImage, Placement, Plan, SavedPages};
 use super::deal::Hand;
 use super::{await_loaded, begin_loading, disks, make_origin, plan};
 use crate::commit::{Manifest, SavedNode, Scribe, Stage};
-use crate::driver::Driver;
-use crate::epoch::job::Job;
+use crate::course::Course;
 use crate::epoch::supervisor::Supervisor;
+use crate::live::Job;
 use crate::{Adoptee, signals, tell_user};
 
 pub const FIRST: Checkpoint = Checkpoint(1);
@@ -28,24 +28,24 @@ pub const FIRST: Checkpoint = Checkpoint(1);
 /// Returns once the original is gone, and the workers have only to start its threads.
 pub fn adopt(
     (adoptee, files, image): (&Adoptee, AdoptedFiles, Image),
-    driver: &mut Driver,
+    course: &mut Course,
     job: &Arc<Job>,
     supervisor: &mut Supervisor,
     scribe: &mut Scribe,
 ) -> Result<(Plan, Vec<Hand>)> {
     ensure!(scribe.check_machines()?, "a checkpoint needs nodes on two machines");
-    let (mut plan, models) = plan::gather(&driver.recipe, job, supervisor, scribe, None)?;
+    let (mut plan, models) = plan::gather(&course.recipe, job, supervisor, scribe, None)?;
     fit(&mut plan.cluster, &image, &models)?;
     let (needed, room) = (image.pages.resident_bytes(), plan::room(&plan));
     ensure!(needed <= room, "it has {}, and the nodes have room for {}", Size(needed), Size(room));
-    disks::check(&plan, driver, scribe, false)?;
+    disks::check(&plan, course, scribe, false)?;
     plan::announce(&plan, job, supervisor)?;
 
     let nodes = save(image, &plan, scribe)?;
     let hands = begin_loading(job, nodes.clone(), &scribe.members, &plan, &scribe.catalog()?);
     await_loaded(supervisor)?;
 
-    let origin = make_origin(driver, job, scribe.client.epoch, None, &plan.cluster)?;
+    let origin = make_origin(course, job, scribe.client.epoch, None, &plan.cluster)?;
     origin.adopt_files(files)?;
     let cut = origin.cut().map_err(|why| anyhow!(why.0))?;
     let saved = scribe.store_bulk(FIRST, |sink| cut.save(sink))?;
@@ -55,9 +55,9 @@ pub fn adopt(
     signals::hold();
     adoptee.hand_over(|| scribe.commit(FIRST, &Stage::Running(&manifest)))?;
 
-    driver.board.tally.lock().note_commit(&manifest);
+    course.board.tally.lock().note_commit(&manifest);
     origin.committed(&manifest.origin);
-    driver.on_commit();
+    course.on_commit();
     let threads: usize = hands.iter().map(|hand| hand.threads.len()).sum();
     let (pid, size) = (origin.pid().0, Size(manifest.resident_bytes()));
     tell_user(format_args!("adopted process {pid}, with {threads} thread(s) and {size}"));

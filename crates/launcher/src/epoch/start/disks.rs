@@ -8,17 +8,18 @@ use tessellate_store::Inventory;
 use tessellate_wire::Plan;
 
 use crate::commit::{GENERATIONS, Scribe, room_of};
-use crate::driver::Driver;
-use crate::pool::{OTHER_PLACES, is_local};
+use crate::course::Course;
+use crate::job_dir::is_local;
+use crate::pool::OTHER_PLACES;
 use crate::warn_user;
 
 /// Nodes that share one computer are a trial, which seldom fills its memory.
 const ENOUGH_FOR_A_TRIAL: u64 = 1 << 30;
 
 /// Only a job that `is_new` is ever refused, since any other has work to lose.
-pub fn check(plan: &Plan, driver: &Driver, scribe: &mut Scribe, is_new: bool) -> Result<()> {
+pub fn check(plan: &Plan, course: &Course, scribe: &mut Scribe, is_new: bool) -> Result<()> {
     // One node alone takes no checkpoints anyway.
-    if driver.has_run() || driver.recipe.checkpoint_every.is_none() || plan.nodes < 2 {
+    if course.has_run() || course.recipe.checkpoint_every.is_none() || plan.nodes < 2 {
         return Ok(());
     }
     let most = plan.capacities.iter().map(|it| it.memory_bytes).max().unwrap_or(0);
@@ -26,7 +27,7 @@ pub fn check(plan: &Plan, driver: &Driver, scribe: &mut Scribe, is_new: bool) ->
     if let Some(room) = in_mirrors.filter(|&room| room < most) {
         let text = shortage_on_each(room, most);
         // Unless the user has asked for that much, nothing shows that the program will use it.
-        let is_hopeless = scribe.lacks_mirrors() || driver.recipe.memory_per_node.is_some();
+        let is_hopeless = scribe.lacks_mirrors() || course.recipe.memory_per_node.is_some();
         ensure!(!(is_new && is_hopeless), "{text}: {OTHER_PLACES}");
         warn_user(&format!("{text}; if it needs more, {OTHER_PLACES}"));
     }

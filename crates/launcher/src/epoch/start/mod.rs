@@ -23,33 +23,32 @@ use tessellate_types::{Epoch, NodeId, Segment, Tid};
 use tessellate_wire::{Load, Order, Plan, Step, ToWorker};
 
 use self::deal::{Hand, deal};
-use super::job::{Event, Job};
 use super::origin::events::OriginEvents;
 use super::rounds::Rounds;
 use super::supervisor::Supervisor;
 use super::{Mishap, TooLittleMemory};
 use crate::Recipe;
-use crate::commit::{Opened, SavedNode, Stored};
-use crate::driver::Driver;
+use crate::commit::{Opened, SavedNode, Stored, Unrestorable};
+use crate::course::Course;
+use crate::live::{Event, Job};
 use crate::pool::Member;
-use crate::resume::Unrestorable;
 
 /// Copies that were found damaged, each with its store.
 type Damaged = BTreeSet<(Segment, String)>;
 
 pub fn start(
-    driver: &mut Driver,
+    course: &mut Course,
     job: &Arc<Job>,
     supervisor: &mut Supervisor,
     mut opened: Opened,
 ) -> Result<()> {
-    let adoptee = driver.adoptee.clone();
+    let adoptee = course.adoptee.clone();
     let (plan, hands, damaged) = match adoptee.as_ref().and_then(|it| Some((it, it.take_state()?)))
     {
-        None => restore(driver, job, supervisor, &mut opened)?,
+        None => restore(course, job, supervisor, &mut opened)?,
         Some((adoptee, (files, image))) => {
             let scribe = &mut opened.scribe;
-            let adopted = adoption::adopt((adoptee, files, image), driver, job, supervisor, scribe);
+            let adopted = adoption::adopt((adoptee, files, image), course, job, supervisor, scribe);
             let (plan, hands) = adopted.inspect_err(|_| scribe.sweep(adoption::FIRST))?;
             (plan, Some(hands), Damaged::new())
         }
@@ -57,20 +56,20 @@ pub fn start(
     opened.scribe.settle()?;
     let (scribe, cluster, pid) = (opened.scribe, plan.cluster.clone(), job.origin().pid());
     job.origin().note_store_disks(&scribe.disks);
-    driver.board.begin_epoch(job.mesh.now(), &plan.capacities);
-    driver.begin_running(job)?;
+    course.board.begin_epoch(job.mesh.now(), &plan.capacities);
+    course.begin_running(job)?;
     match hands {
-        None => job.tell(NodeId(0), ToWorker::Launch(first_program(pid, &driver.recipe))),
+        None => job.tell(NodeId(0), ToWorker::Launch(first_program(pid, &course.recipe))),
         Some(hands) => job.tell_each(hands.into_iter().map(|hand| Step::Start(hand.threads))),
     }
-    if let Some(interval) = driver.recipe.migrate_every {
+    if let Some(interval) = course.recipe.migrate_every {
         keep_migrating(job.clone(), interval)?;
     }
-    if let Some(pace) = driver.recipe.checkpoint_every {
+    if let Some(pace) = course.recipe.checkpoint_every {
         let epoch = job.clone();
         scribe.keep_witnesses(move || epoch.is_current())?;
         let budgets = plan.capacities.iter().map(|it| it.memory_bytes).collect();
-        let rounds = Rounds::new(job, &driver.board, scribe, cluster, budgets, pace);
+        let rounds = Rounds::new(job, &course.board, scribe, cluster, budgets, pace);
         thread::Builder::new().name("checkpoints".into()).spawn(move || rounds.run(&damaged))?;
     }
     Ok(())
@@ -78,13 +77,13 @@ pub fn start(
 
 /// Gets workers and origin ready to go on from the last checkpoint, or to start if there is none.
 fn restore(
-    driver: &Driver,
+    course: &Course,
     job: &Arc<Job>,
     supervisor: &mut Supervisor,
     Opened { scribe, catalog, manifest, damaged, .. }: &mut Opened,
 ) -> Result<(Plan, Option<Vec<Hand>>, Damaged)> {
     let former = manifest.as_ref().map(|manifest| &manifest.cluster);
-    let (plan, _) = plan::gather(&driver.recipe, job, supervisor, scribe, former)?;
+    let (plan, _) = plan::gather(&course.recipe, job, supervisor, scribe, former)?;
     if let Some(manifest) = &manifest {
         let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), plan::room(&plan) >> 20);
         ensure!(
@@ -95,14 +94,14 @@ fn restore(
             ))
         );
     }
-    disks::check(&plan, driver, scribe, manifest.is_none())?;
+    disks::check(&plan, course, scribe, manifest.is_none())?;
     plan::announce(&plan, job, supervisor)?;
 
     let saved = manifest.as_mut().map(|manifest| mem::take(&mut manifest.nodes));
     let hands = saved.map(|saved| begin_loading(job, saved, &scribe.members, &plan, catalog));
     let mut source = Stored(Reader::new(scribe.client.clone(), mem::take(catalog)));
     let from = manifest.as_ref().map(|it| (&it.origin, &mut source as &mut dyn Source));
-    make_origin(driver, job, scribe.client.epoch, from, &plan.cluster)?;
+    make_origin(course, job, scribe.client.epoch, from, &plan.cluster)?;
     damaged.extend(source.0.damaged());
     if hands.is_some() {
         damaged.extend(await_loaded(supervisor)?);
@@ -111,21 +110,21 @@ fn restore(
 }
 
 fn make_origin<'a>(
-    driver: &Driver,
+    course: &Course,
     job: &'a Arc<Job>,
     epoch: Epoch,
     from: Option<(&OriginImage, &mut dyn Source)>,
     cluster: &Cluster,
 ) -> Result<&'a Origin> {
     let (program, events) =
-        (Path::new(&driver.recipe.program), OriginEvents::new(job, &driver.board));
-    let origin = match &driver.host {
+        (Path::new(&course.recipe.program), OriginEvents::new(job, &course.board));
+    let origin = match &course.host {
         None => Origin::new(cluster.clone(), program, events),
         Some(host) => Origin::restore(host, epoch, from, cluster.clone(), program, events)
             .map_err(Unrestorable)?,
     };
     let origin = job.origin.get_or_init(|| origin);
-    if driver.recipe.shortcuts.file_loans {
+    if course.recipe.shortcuts.file_loans {
         job.lend_files();
     }
     Ok(origin)

@@ -10,8 +10,8 @@ use tessellate_types::{Capacity, CpuModel, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, Lending, NodeReport, Order, Plan};
 
 use crate::commit::Scribe;
-use crate::epoch::job::{Event, Job};
 use crate::epoch::supervisor::Supervisor;
+use crate::live::{Event, Job};
 use crate::{Nodes, Recipe, tell_user};
 
 /// Waits to hear what each node offers. Also returns their CPUs.

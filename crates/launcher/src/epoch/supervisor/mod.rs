@@ -14,8 +14,8 @@ use tessellate_wire::{HEARTBEAT, NodeStats, OUT_OF_MEMORY, Order};
 use self::rota::Rota;
 use self::silence::Silences;
 use super::fleet::Fleet;
-use super::job::{Event, Job, Trouble};
 use super::{Mishap, TooLittleMemory};
+use crate::live::{Event, Job, Trouble};
 
 /// The least patience where a loss would halt the job, and with a worker that is starting.
 const LONG_PATIENCE: Duration = Duration::from_secs(30);

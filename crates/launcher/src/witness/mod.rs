@@ -6,22 +6,25 @@
 //! [`StateFiles`] are told too. And since every witness can lag or be lost, a directory whose [`seal`]
 //! shows it to be a copy is used only on the user's word.
 
+mod landmark;
+
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, Once};
 use std::{io, thread};
 
 use anyhow::{Error, Result, anyhow};
+pub use landmark::Landmark;
 use parking_lot::Mutex;
 use tessellate_rollback::Trust;
 use tessellate_store::{Client, Routine, seal};
 use tessellate_sys::ours;
 use tessellate_types::Epoch;
 
-use super::Landmark;
+use crate::job_dir::is_local;
 use crate::record::{BEAT, Deposed, JobRecord, Keeper};
 use crate::state_files::{Entry, Rank, START, StateFiles};
-use crate::{pool, warn_user};
+use crate::warn_user;
 
 /// The job's directory is older than what the stores remember of it.
 #[derive(Debug, thiserror::Error)]
@@ -66,7 +69,7 @@ pub fn trust_in_directory(keeper: &Keeper) -> Trust {
         files.revision(record.job) > 0
             && device(files.directory()) != keeper.job_dir.as_deref().and_then(device)
     };
-    let holds_stores = record.stores.iter().any(|name| pool::is_local(name));
+    let holds_stores = record.stores.iter().any(|name| is_local(name));
     match holds_stores && !StateFiles::of_user().is_ok_and(is_witness) {
         _ if keeper.trusts_copy => Trust::Vouched,
         true => Trust::Unwitnessed,
@@ -92,7 +95,7 @@ pub fn report_outside(keeper: &Keeper) {
 /// back every other witness but not the job's output.
 pub fn leave_revision(keeper: &Keeper) {
     let (record, own) = (keeper.record(), keeper.job_dir.as_deref().and_then(device));
-    if record.stores.iter().any(|name| pool::is_local(name))
+    if record.stores.iter().any(|name| is_local(name))
         && record.recipe.checkpoint_every.is_some()
         && device(record.recipe.working_directory.as_ref()) != own
         && !StateFiles::of_user().is_ok_and(|it| device(it.directory()) != own)
@@ -109,8 +112,8 @@ fn note_outside(keeper: &Keeper, settled: Option<u64>) {
     static IN_TURN: Mutex<()> = Mutex::new(());
     let (_turn, record) = (IN_TURN.lock(), keeper.record());
     let Some(job_dir) = keeper.job_dir.clone() else { return };
-    let holds_stores = record.recipe.checkpoint_every.is_some()
-        && record.stores.iter().any(|name| pool::is_local(name));
+    let holds_stores =
+        record.recipe.checkpoint_every.is_some() && record.stores.iter().any(|name| is_local(name));
     if holds_stores {
         let _ = note_on_machine(&record, &job_dir, settled);
     }

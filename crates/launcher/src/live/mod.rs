@@ -1,7 +1,10 @@
 //! One epoch of the job, as the network's threads and the origin's see it.
 //!
 //! Calls, replies and pokes are dealt with on the thread that brings them. What changes the job's
-//! course goes to the [supervisor](super::supervisor) as an [`Event`].
+//! course goes to the supervisor as an [`Event`].
+
+mod leases;
+mod roster;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
@@ -22,12 +25,12 @@ use tessellate_wire::{
     CallId, NodeReport, NodeStats, Progress, SavedPages, Step, ToLauncher, ToWorker,
 };
 
-use super::leases::Leases;
-use super::roster::Roster;
+use self::leases::Leases;
+use self::roster::Roster;
 use crate::board::Order;
-use crate::control::NodeStatus;
 use crate::record::Keeper;
 use crate::slowness::Echoes;
+use crate::status::NodeStatus;
 use crate::tell_user;
 use crate::watch::Watch;
 

@@ -10,9 +10,9 @@ use tessellate_figures::Doing;
 use tessellate_hostfs::terminal;
 use tessellate_report::{EventKind, Live, progress_line};
 
-use super::log;
 use super::stall::{self, Idleness};
 use crate::board::Board;
+use crate::log::log;
 use crate::tell_user;
 
 const TICK: Duration = Duration::from_secs(1);
@@ -73,7 +73,10 @@ impl Monitor {
         }
         board.watch.log_events();
         // A trace needs them for its symbols, even if this launcher is killed.
-        board.job().filter(|job| job.is_traced()).inspect(|job| board.watch.note_files(job));
+        board
+            .job()
+            .filter(|job| job.is_traced())
+            .inspect(|job| board.watch.note_files(job.origin.get()));
         Live { stall, ..live }
     }
 

@@ -50,7 +50,7 @@ fn silence(nodes: &[Node]) -> Option<String> {
 
 fn describe(board: &Board, wait: &LongWait) -> String {
     let watch = &board.watch;
-    board.job().inspect(|job| watch.note_files(job));
+    board.job().inspect(|job| watch.note_files(job.origin.get()));
     let LongWait { node, thread, doing, waited, data } = wait;
     let (files, _) = watch.history.lock().files_and_first_slice();
     // Instructions tell where the program was loaded, which a variable alone may not.

@@ -1,39 +1,35 @@
-use std::fs::{self, File, TryLockError};
+//! Serves the job's socket, and leaves its notes: the other end of [`crate::client`].
+
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
-use rustix::fs::{Access, Mode, access, fchmod};
+use rustix::fs::{Mode, fchmod};
 use rustix::net::{
     AddressFamily, SocketAddrUnix, SocketFlags, SocketType, bind, listen, socket_with,
 };
 use rustix::process::geteuid;
 use tessellate_net::Credentials;
 use tessellate_store::Client;
-use tessellate_store::seal;
 use tessellate_sys::ours;
-use tessellate_types::{JobId, NodeId, Tid};
+use tessellate_types::{NodeId, Tid};
 use tessellate_wire::{Placement, ToWorker};
 
-use super::{
-    DEFAULT_JOB_DIRS, Directory, LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status,
-    check_job_dir,
-};
-use crate::board::{Board, Joiner, Wish};
-use crate::steward::Applicant;
-use crate::{deputy, pool, record, tell_user};
+use crate::board::{Applicant, Board, Wish};
+use crate::client::Request;
+use crate::job_dir::{Directory, JobDir, LAST_LIVE, LAST_STATUS, SOCKET};
+use crate::pool::Joiner;
+use crate::status::{State, Status};
+use crate::tell_user;
 
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(30);
 const BETWEEN_NOTES: Duration = Duration::from_secs(2);
-const UNDO: &str = "undo-";
-
-pub struct JobDir(Directory);
 
 pub struct Control {
     directory: Directory,
@@ -45,90 +41,18 @@ pub struct Control {
     pen: Mutex<()>,
 }
 
-impl JobDir {
-    /// For a new job.
-    pub fn claim(path: &Path) -> Result<JobDir> {
-        let job_dir = JobDir::enter(path)?;
-        // Where directories cannot be locked, the record still keeps two jobs apart.
-        if let Err(TryLockError::WouldBlock) = job_dir.0.0.try_lock() {
-            bail!(
-                "cannot use {}: another job is running there; wait for it, or choose another --job-dir",
-                path.display()
-            );
-        }
-        Ok(job_dir)
-    }
-
-    /// For a job whose launcher may be paused, and so still hold the lock.
-    pub fn enter(path: &Path) -> Result<JobDir> {
-        tessellate_sys::revalidate_paths([path]);
-        // A refusal must make nothing. The second check is for what is new.
-        JobDir::check(path)?;
-        let made = ours::make_directory(path).and_then(|()| check_job_dir(path));
-        let writable = made.and_then(|()| Ok(access(path, Access::WRITE_OK)?));
-        let opened = writable.and_then(|()| Directory::open(path)).map(JobDir);
-        opened.with_context(|| unusable(path))
-    }
-
-    pub fn check(path: &Path) -> Result<()> {
-        check_job_dir(path).with_context(|| unusable(path))
-    }
-
-    pub fn undo_directory(job_dir: &Path, job: JobId) -> PathBuf {
-        job_dir.join(format!("{UNDO}{:016x}", job.0))
-    }
-
-    /// Whether it is one of our own files, there or in a default directory. The user may keep others there.
-    pub fn is_launchers(job_dir: &Path, path: &Path) -> bool {
-        let is_note = |name: &str| {
-            let drafts = [LAST_STATUS, LAST_LIVE].map(|it| Path::new(it).with_extension("new"));
-            [LAST_STATUS, LAST_LIVE].contains(&name) || drafts.contains(&name.into())
-        };
-        let is_ours = |name: &str| {
-            [SOCKET, seal::NAME, record::POINTER, record::SUBDIRECTORY].contains(&name)
-                || deputy::FILES.contains(&name)
-                || is_note(name)
-                || is_undo(name)
-                || pool::is_local(name)
-        };
-        let is_default = |it: &Path| it.parent().is_some_and(|it| it.ends_with(DEFAULT_JOB_DIRS));
-        let is_entry = |it: &Path| {
-            it.parent().is_some_and(|it| it == job_dir || is_default(it))
-                && it.file_name().and_then(|it| it.to_str()).is_some_and(is_ours)
-        };
-        (is_default(path) || path.ends_with(DEFAULT_JOB_DIRS)) && !path.is_file()
-            || path.ancestors().any(is_entry)
-    }
-
-    /// Never through a link or into a file that another user has put there.
-    fn write_anew(path: &Path, bytes: &[u8]) -> io::Result<()> {
-        let _ = fs::remove_file(path);
-        File::options().write(true).create_new(true).mode(0o644).open(path)?.write_all(bytes)
-    }
-
-    /// Removes the undo directories, and what a launcher leaves for other commands.
-    pub fn clear(job_dir: &Path) -> io::Result<()> {
-        for entry in fs::read_dir(job_dir)? {
-            let (name, path) = entry.map(|it| (it.file_name(), it.path()))?;
-            if name.to_str().is_some_and(is_undo) {
-                fs::remove_dir_all(path)?;
-            } else if [SOCKET, LAST_STATUS, LAST_LIVE]
-                .iter()
-                .chain(&deputy::FILES)
-                .any(|it| name == *it)
-            {
-                fs::remove_file(path)?;
-            }
-        }
-        Ok(())
-    }
-
+impl Control {
     /// For whoever holds the record. It takes the socket from any earlier launcher.
-    pub fn serve(self, board: Arc<Board>, credentials: Credentials) -> Result<Arc<Control>> {
-        let _ = fs::remove_file(self.0.join(SOCKET));
-        let listener = listen_in_private(&self.0.join(SOCKET)).context("cannot make the socket")?;
-        let socket_inode = fs::metadata(self.0.join(SOCKET))?.ino();
-        let (directory, pen) = (self.0, Mutex::default());
+    pub fn serve(
+        JobDir(directory): JobDir,
+        board: Arc<Board>,
+        credentials: Credentials,
+    ) -> Result<Arc<Control>> {
+        let _ = fs::remove_file(directory.join(SOCKET));
+        let listener =
+            listen_in_private(&directory.join(SOCKET)).context("cannot make the socket")?;
+        let socket_inode = fs::metadata(directory.join(SOCKET))?.ino();
+        let pen = Mutex::default();
         let control = Arc::new(Control { directory, socket_inode, board, credentials, pen });
         control
             .leave(LAST_STATUS, &control.board.status())
@@ -149,13 +73,7 @@ impl JobDir {
         })?;
         Ok(control)
     }
-}
 
-fn is_undo(name: &str) -> bool {
-    name.strip_prefix(UNDO).is_some_and(|id| id.len() == 16 && u64::from_str_radix(id, 16).is_ok())
-}
-
-impl Control {
     /// Leaves the present status behind, in case we are killed. Nothing depends on it.
     pub fn note(&self) {
         let _pen = self.pen.lock();
@@ -268,10 +186,6 @@ impl Control {
     }
 }
 
-fn unusable(path: &Path) -> String {
-    format!("cannot use {} (choose another --job-dir)", path.display())
-}
-
 /// The kernel then keeps other users out, even those whom a container shows under our own id.
 fn listen_in_private(path: &Path) -> io::Result<UnixListener> {
     let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
@@ -293,21 +207,4 @@ fn send(mut client: UnixStream, answer: &impl serde::Serialize) -> Result<()> {
 fn check_exists(node: NodeId, nodes: usize) -> Result<()> {
     ensure!(node.index() < nodes, "there is no {node}: the job has {nodes}, numbered from 0");
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
-    use super::*;
-
-    #[test]
-    fn nothing_is_made_in_a_place_that_is_refused() {
-        let scratch = tempfile::tempdir().unwrap();
-        let place = scratch.path().join(crate::DEFAULT_JOB_DIRS);
-        fs::create_dir(&place).unwrap();
-        fs::set_permissions(&place, fs::Permissions::from_mode(0o777)).unwrap();
-        assert!(JobDir::enter(&place.join("job")).is_err());
-        assert!(!place.join("job").exists());
-    }
 }

@@ -1,3 +1,9 @@
+//! How other commands reach a job, through its directory.
+//!
+//! That holds `control.sock` while the launcher runs, and a connection to that carries one request and
+//! one answer, in JSON. For afterwards, and for other machines that share the directory, the launcher
+//! keeps leaving notes in `status.json` and `live.json`.
+
 use std::io::{BufReader, ErrorKind};
 use std::net::Shutdown;
 use std::path::{Path, PathBuf};
@@ -5,23 +11,34 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tessellate_report::{Live, Run};
 use tessellate_sys::ours;
 use tessellate_types::{NodeId, Tid};
 
-use super::{LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status};
+use crate::job_dir::{LAST_LIVE, LAST_STATUS, SOCKET, is_job};
 use crate::record;
 use crate::state_files::StateFiles;
+use crate::status::{State, Status};
 
 /// Longer than the launcher waits for a thread to move.
 const PATIENCE: Duration = Duration::from_secs(40);
 /// An NFS client may show a file as it was a minute ago.
 const FRESH_NOTE: Duration = Duration::from_secs(90);
 
-/// Whether a launcher has ever used this directory.
-pub fn is_job(directory: &Path) -> bool {
-    tessellate_sys::revalidate_paths([directory]);
-    directory.join(LAST_STATUS).exists()
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with a [`Status`].
+    Status,
+    /// These two are answered in the forms of [`tessellate_report`].
+    Live,
+    Report,
+    /// This and the rest are answered with a `Result<String, String>`, once done or given up.
+    Migrate(Tid, NodeId),
+    Place(u16),
+    Checkpoint,
+    Drain(NodeId),
+    Join(Option<String>),
 }
 
 /// For a search, which must not come upon what another user has left.

@@ -1,9 +1,12 @@
+//! What `tessellate status` says of a job.
+
 use std::fmt;
+use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use tessellate_report::{counted, host_list};
-use tessellate_types::{Epoch, JobId, Size, Tid};
+use tessellate_types::{Checkpoint, Epoch, JobId, Size, Tid};
 
 /// What `tessellate status` shows. Pipelines read its JSON: add fields freely, but rename none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,6 +72,32 @@ pub struct NodeStatus {
     pub is_store_left_out: bool,
 }
 
+/// The job was told to stop, and has.
+#[derive(Debug)]
+pub struct Stopped {
+    pub status: u8,
+    pub at: Option<Checkpoint>,
+    pub job_dir: PathBuf,
+    pub was_adopted: bool,
+}
+
+impl fmt::Display for Stopped {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let job_dir = self.job_dir.display();
+        let rerun = if self.was_adopted { "" } else { "the same command or " };
+        match self.at {
+            Some(at) => write!(
+                f,
+                "stopped at {at}, in {job_dir}: to go on, run {rerun}`tessellate \
+                 resume {job_dir}`; to discard it, `tessellate remove {job_dir}`"
+            ),
+            None => f.write_str("stopped before any checkpoint: the same command starts afresh"),
+        }
+    }
+}
+
+impl std::error::Error for Stopped {}
+
 impl Status {
     pub fn is_of(&self, job: JobId) -> bool {
         self.job == format!("{:016x}", job.0)
@@ -88,7 +117,7 @@ impl State {
     pub fn after(error: Option<&anyhow::Error>) -> State {
         match error {
             None => State::Finished,
-            Some(error) if error.is::<crate::Stopped>() => State::Stopped,
+            Some(error) if error.is::<Stopped>() => State::Stopped,
             Some(_) => State::Halted,
         }
     }

@@ -15,7 +15,7 @@ static LOG: OnceLock<File> = OnceLock::new();
 /// It is appended to, so that a job that is resumed keeps one log.
 pub fn open(path: &Path) -> Result<()> {
     let file = File::options().create(true).append(true).open(path);
-    _ = LOG.set(file.with_context(|| super::cannot_write(path))?);
+    _ = LOG.set(file.with_context(|| cannot_write(path))?);
     Ok(())
 }
 
@@ -25,4 +25,8 @@ pub fn log(event: impl Serialize, mut fields: Value) {
     fields["time"] = humantime::format_rfc3339_millis(SystemTime::now()).to_string().into();
     fields["event"] = json!(event);
     let _ = file.write_all(format!("{fields}\n").as_bytes());
+}
+
+pub fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
 }
