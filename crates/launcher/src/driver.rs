@@ -43,7 +43,7 @@ impl Driver {
             return ended.map_err(|error| self.keep_undelivered(error, status));
         }
         loop {
-            let members = opened.scribe.members.clone();
+            let members = opened.coordinator.members.clone();
             let mut end = epoch::run(&mut self.course, opened);
             if let Ok(End::Exited(status, origin)) = &mut end
                 && !self.is_in_doubt(*status, origin)

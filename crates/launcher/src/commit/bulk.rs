@@ -9,7 +9,7 @@ use tessellate_rollback::{Sink, Source};
 use tessellate_store::{Reader, Writer};
 use tessellate_types::{Author, Block, Checkpoint};
 
-use super::Scribe;
+use super::Coordinator;
 
 pub struct Stored(pub Reader);
 
@@ -21,7 +21,7 @@ impl Source for Stored {
 
 /// It makes no segment unless something is appended.
 struct Storing<'a> {
-    scribe: &'a Scribe,
+    coordinator: &'a Coordinator,
     checkpoint: Checkpoint,
     writer: Option<Writer>,
     /// Is told how long a block has been waiting for the stores.
@@ -40,7 +40,7 @@ impl Storing<'_> {
             .name("store-append".into())
             .spawn(move || drop(done.send(work())))?;
         let mut waited = Duration::ZERO;
-        while !(self.gives_up)(waited) && self.scribe.unfit.lock().is_empty() {
+        while !(self.gives_up)(waited) && self.coordinator.unfit.lock().is_empty() {
             if let Ok(outcome) = outcome.recv_timeout(LOOK) {
                 return Ok(outcome);
             }
@@ -52,7 +52,8 @@ impl Storing<'_> {
 
 impl Sink for Storing<'_> {
     fn append(&mut self, bytes: &[u8]) -> io::Result<Block> {
-        let begin = || self.scribe.writer(self.checkpoint, Author::Files).map_err(io::Error::other);
+        let begin =
+            || self.coordinator.writer(self.checkpoint, Author::Files).map_err(io::Error::other);
         let (mut writer, bytes) = (self.writer.take().map_or_else(begin, Ok)?, bytes.to_vec());
         let (block, writer) = self.unless_stuck(move || (writer.append(&bytes), writer))?;
         self.writer = Some(writer);
@@ -60,7 +61,7 @@ impl Sink for Storing<'_> {
     }
 }
 
-impl Scribe {
+impl Coordinator {
     /// Returns once all that `save` appended is synced.
     pub fn store_bulk<T>(
         &self,
@@ -77,7 +78,7 @@ impl Scribe {
         gives_up: &dyn Fn(Duration) -> bool,
         save: impl FnOnce(&mut dyn Sink) -> Result<T>,
     ) -> Result<T> {
-        let mut sink = Storing { scribe: self, checkpoint, writer: None, gives_up };
+        let mut sink = Storing { coordinator: self, checkpoint, writer: None, gives_up };
         let saved = save(&mut sink)?;
         if let Some(writer) = sink.writer.take() {
             // A sync that is only slow is worth waiting for.

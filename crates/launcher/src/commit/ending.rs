@@ -53,12 +53,12 @@ pub fn conclude_for_another(
     pool: &mut Pool,
     host: &Host,
     Ending { status, tail, outputs }: Ending,
-    Opened { scribe, catalog, .. }: Opened,
+    Opened { coordinator, catalog, .. }: Opened,
 ) -> Result<u8> {
     let undo_directory = undo_directory(keeper.job_dir.as_deref(), keeper.record().job);
     outputs.check(undo_directory.as_deref()).context(finished(status)).map_err(Unrestorable)?;
-    let mut source = Stored(Reader::new(scribe.client.clone(), catalog));
-    tail.release(host, scribe.client.epoch, &mut source).context(UNRELEASED)?;
+    let mut source = Stored(Reader::new(coordinator.client.clone(), catalog));
+    tail.release(host, coordinator.client.epoch, &mut source).context(UNRELEASED)?;
     let is_recorded = record_exit(keeper, status, &outputs)?;
     close(keeper, pool, is_recorded)?;
     // Only now, since nothing could remedy it, and the held output would be lost.
@@ -108,10 +108,10 @@ fn commit_tail(
     tail: &Tail,
     outputs: &Outputs,
 ) -> Result<()> {
-    let mut scribe = try_reopen(keeper, pool)?.scribe;
-    let checkpoint = Checkpoint(scribe.committed().0 + 1);
-    let tail = scribe.store_bulk(checkpoint, |sink| tail.save(sink))?;
-    scribe.commit(checkpoint, &Stage::Ended(Ending { status, tail, outputs: outputs.clone() }))
+    let mut coordinator = try_reopen(keeper, pool)?.coordinator;
+    let checkpoint = Checkpoint(coordinator.committed().0 + 1);
+    let tail = coordinator.store_bulk(checkpoint, |sink| tail.save(sink))?;
+    coordinator.commit(checkpoint, &Stage::Ended(Ending { status, tail, outputs: outputs.clone() }))
 }
 
 /// Says whether it could.

@@ -9,9 +9,9 @@ use anyhow::{Error, Result, bail, ensure};
 use tessellate_store::{self as store, Catalog, Cause, Client, Reader};
 use tessellate_types::{Epoch, Segment};
 
-use super::fitness::warn_of_left_out;
+use super::coordinator::warn_of_left_out;
 use super::roll_call::{Answers, roll_call};
-use super::{Ending, Manifest, Scribe, Stage};
+use super::{Coordinator, Ending, Manifest, Stage};
 use crate::pool::{Member, Pool};
 use crate::record::{Deposed, JobRecord, Keeper, encode};
 use crate::witness::{self, Outdated};
@@ -23,7 +23,7 @@ const ATTEMPTS: u32 = 5;
 const TIME_FOR_STRAGGLERS: Duration = Duration::from_secs(3);
 
 pub struct Opened {
-    pub scribe: Scribe,
+    pub coordinator: Coordinator,
     pub catalog: Catalog,
     /// `None` if the program is to start from the beginning.
     pub manifest: Option<Manifest>,
@@ -58,12 +58,13 @@ pub fn begin(keeper: &Arc<Keeper>, pool: &Pool, members: Vec<Member>) -> Opened 
     let client = client(pool, &keeper.record());
     let mirrors = pool.mirrors(&members);
     let (stores, left_out) = ((members, vec![]), pool.left_out.clone());
-    let mut scribe = Scribe::new(client, keeper.clone(), stores, [].into(), [].into(), left_out);
+    let mut coordinator =
+        Coordinator::new(client, keeper.clone(), stores, [].into(), [].into(), left_out);
     // They are asked before each checkpoint.
-    mirrors.into_iter().for_each(|mirrors| scribe.use_mirrors(mirrors, |_| None));
+    mirrors.into_iter().for_each(|mirrors| coordinator.use_mirrors(mirrors, |_| None));
     let (catalog, damaged, manifest, ending, deserted_epoch) = Default::default();
     Opened {
-        scribe,
+        coordinator,
         catalog,
         damaged,
         manifest,
@@ -89,7 +90,7 @@ pub fn reopen(
         let error = match open(keeper, pool, attempt, None, has_run) {
             Ok(opened)
                 if patience.has_been_long()
-                    && pool.vacancies(opened.scribe.members.len()) > 0
+                    && pool.vacancies(opened.coordinator.members.len()) > 0
                     && !mem::replace(&mut has_allowed_for_stragglers, true) =>
             {
                 thread::sleep(TIME_FOR_STRAGGLERS);
@@ -148,7 +149,9 @@ pub fn give_back(keeper: &Arc<Keeper>, pool: &mut Pool, former: &JobRecord) -> R
     }
     let stores = former.standing.stores();
     let reopened = match pool.has_tried_newcomers {
-        true => open(keeper, pool, 0, Some(&stores), false).and_then(|mut it| it.scribe.mend()),
+        true => {
+            open(keeper, pool, 0, Some(&stores), false).and_then(|mut it| it.coordinator.mend())
+        }
         false => Ok(()),
     };
     keeper.update(|record| record.recipe = former.recipe.clone()).and(reopened)
@@ -237,20 +240,21 @@ fn open(
     let machines = present.values().map(|(_, it)| (it.identity.clone(), it.machine.clone()));
     let (machines, mirrors) = (machines.collect(), pool.mirrors(&members));
     let (stores, left_out) = ((members, formers), pool.left_out.clone());
-    let mut scribe = Scribe::new(client, keeper.clone(), stores, machines, needs, left_out);
-    scribe.begin_without(diskless.into_keys().collect());
-    (scribe.turn, scribe.disks) = (attempt, disks);
-    scribe.left_behind = pool.stores_left_behind(&scribe.members);
+    let mut coordinator =
+        Coordinator::new(client, keeper.clone(), stores, machines, needs, left_out);
+    coordinator.begin_without(diskless.into_keys().collect());
+    (coordinator.turn, coordinator.disks) = (attempt, disks);
+    coordinator.left_behind = pool.stores_left_behind(&coordinator.members);
     let answer = |mirror: &Member| present.get(&mirror.name).map(|(_, it)| it.clone());
-    mirrors.into_iter().for_each(|mirrors| scribe.use_mirrors(mirrors, answer));
-    catalog.outsiders.extend(scribe.each_left_out().into_iter().map(|store| store.address));
+    mirrors.into_iter().for_each(|mirrors| coordinator.use_mirrors(mirrors, answer));
+    catalog.outsiders.extend(coordinator.each_left_out().into_iter().map(|store| store.address));
     let known = record.standing.stores();
-    let has_newcomers = scribe.in_use().any(|it| !known.contains(&it.store));
+    let has_newcomers = coordinator.in_use().any(|it| !known.contains(&it.store));
     pool.has_tried_newcomers |= has_newcomers;
-    scribe.open(has_newcomers && !has_run && manifest.is_some())?;
+    coordinator.open(has_newcomers && !has_run && manifest.is_some())?;
     keeper.trust();
     Ok(Opened {
-        scribe,
+        coordinator,
         catalog,
         manifest,
         ending,

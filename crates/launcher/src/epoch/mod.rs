@@ -69,10 +69,10 @@ impl Mishap {
 pub fn run(course: &mut Course, opened: Opened) -> Result<End> {
     // Not sooner, since the user may have named a key or a list of hosts as `/dev/fd/N`.
     tessellate_sys::process::first_thread::hide_descriptors()?;
-    let members = opened.scribe.members.clone();
+    let members = opened.coordinator.members.clone();
     let membership = Membership {
-        job: opened.scribe.client.job,
-        epoch: opened.scribe.client.epoch,
+        job: opened.coordinator.client.job,
+        epoch: opened.coordinator.client.epoch,
         addresses: members.iter().map(|member| member.address.clone()).collect(),
         slow_link: course.pool.slow_link(),
         limits: course.recipe.limits,

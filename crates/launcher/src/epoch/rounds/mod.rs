@@ -23,7 +23,7 @@ use tessellate_wire::{DISK_PATIENCE, Progress, SavedPages};
 
 use crate::Pace;
 use crate::board::{Answer, Board, Order, Wish};
-use crate::commit::{Lost, Scribe, is_dropped_connection, is_refusal};
+use crate::commit::{Coordinator, Lost, is_dropped_connection, is_refusal};
 use crate::live::{Event, Job, Post, Trouble};
 use crate::pool::Joiner;
 use crate::record::Deposed;
@@ -44,7 +44,7 @@ const INSPECTION: Duration = Duration::from_secs(10);
 pub struct Rounds {
     job: Arc<Job>,
     board: Arc<Board>,
-    scribe: Scribe,
+    coordinator: Coordinator,
     /// These close when the epoch ends.
     answers: Receiver<Option<(NodeId, Progress)>>,
     parts: Receiver<(NodeId, Result<SavedPages, StoreError>)>,
@@ -80,18 +80,18 @@ impl Rounds {
     pub fn new(
         job: &Arc<Job>,
         board: &Arc<Board>,
-        scribe: Scribe,
+        coordinator: Coordinator,
         cluster: Cluster,
         budgets: Vec<u64>,
         pace: Pace,
     ) -> Rounds {
         let ((to_answers, answers), (to_parts, parts)) = (mpsc::channel(), mpsc::channel());
         *job.post.lock() = Some(Post { answers: to_answers, parts: to_parts });
-        let (job, board, attempt) = (job.clone(), board.clone(), scribe.committed());
+        let (job, board, attempt) = (job.clone(), board.clone(), coordinator.committed());
         Rounds {
             job,
             board,
-            scribe,
+            coordinator,
             answers,
             parts,
             cluster,
@@ -112,13 +112,13 @@ impl Rounds {
 
     /// Makes lost and damaged copies again, which is all that is left of a change of members.
     fn mend(&mut self, damaged: &BTreeSet<(Segment, String)>) -> Result<(), Over> {
-        if self.scribe.client.epoch == Epoch(0) {
+        if self.coordinator.client.epoch == Epoch(0) {
             return Ok(());
         }
         let order = self.board.next_order().filter(|order| order.carried_out_on.get().is_some());
-        let mut mended = self.scribe.mend().and(self.scribe.repair(damaged));
-        if mended.as_ref().is_err_and(|error| self.scribe.leave_out_culprit(error)) {
-            mended = self.scribe.mend();
+        let mut mended = self.coordinator.mend().and(self.coordinator.repair(damaged));
+        if mended.as_ref().is_err_and(|error| self.coordinator.leave_out_culprit(error)) {
+            mended = self.coordinator.mend();
         }
         match mended {
             Err(error) => {
@@ -127,13 +127,13 @@ impl Rounds {
                 self.complain("the lost copies were not made again", error, order)
             }
             Ok(()) => {
-                if !self.scribe.is_secure()
-                    && self.scribe.replica_for(0).is_some()
+                if !self.coordinator.is_secure()
+                    && self.coordinator.replica_for(0).is_some()
                     && order.is_some()
                 {
                     self.job.wants_checkpoint.store(true, Ordering::Relaxed);
                 }
-                self.scribe.sweep(self.attempt);
+                self.coordinator.sweep(self.attempt);
                 order.inspect(|order| self.board.answer(order, self.verdict_on(order)));
                 Ok(())
             }
@@ -142,13 +142,13 @@ impl Rounds {
 
     fn verdict_on(&self, order: &Order) -> Answer {
         let name = order.carried_out_on.get().expect("it was carried out");
-        let place = self.scribe.members.iter().position(|member| member.name == *name);
+        let place = self.coordinator.members.iter().position(|member| member.name == *name);
         let name = if let Wish::Join(joiner) = &order.wish { &joiner.label } else { name };
         match (&order.wish, place) {
-            (Wish::Drain(_), _) if self.scribe.is_on_one_machine() => {
+            (Wish::Drain(_), _) if self.coordinator.is_on_one_machine() => {
                 Ok(format!("{name} is drained. One machine is left, and it has the only copy"))
             }
-            (Wish::Drain(_), _) if !self.scribe.is_secure() => Err(format!(
+            (Wish::Drain(_), _) if !self.coordinator.is_secure() => Err(format!(
                 "{name} runs no threads, but keep it up until `tessellate checkpoint` succeeds: a \
                  store did not answer, so the others may have only one copy"
             )),
@@ -180,7 +180,7 @@ impl Rounds {
                 outcome = self.take(order.as_ref());
             }
             for _ in 0..RETRIES {
-                let may_pass = |error| is_dropped_connection(error) || self.scribe.has_changed;
+                let may_pass = |error| is_dropped_connection(error) || self.coordinator.has_changed;
                 if !outcome.as_ref().is_err_and(may_pass) || self.is_answered(order.as_ref()) {
                     break;
                 }
@@ -229,10 +229,10 @@ impl Rounds {
 
     /// Says whether a store has been left out or taken back since the last call.
     fn follow_stores(&mut self) -> bool {
-        let has_changed = mem::take(&mut self.scribe.has_changed);
+        let has_changed = mem::take(&mut self.coordinator.has_changed);
         if has_changed {
             let job = self.job.clone();
-            if let Err(error) = self.scribe.keep_witnesses(move || job.is_current()) {
+            if let Err(error) = self.coordinator.keep_witnesses(move || job.is_current()) {
                 self.job
                     .warn(&format!("the stores hear of the record only at each commit: {error}"));
             }
@@ -243,10 +243,10 @@ impl Rounds {
 
     fn show_stores(&self) {
         let mut scene = self.board.scene.lock();
-        if scene.epoch == self.scribe.client.epoch {
-            for (node, member) in scene.nodes.iter_mut().zip(&self.scribe.members) {
-                node.checkpoint_bytes = self.scribe.committed_bytes(member);
-                node.is_store_left_out = self.scribe.is_left_out(member);
+        if scene.epoch == self.coordinator.client.epoch {
+            for (node, member) in scene.nodes.iter_mut().zip(&self.coordinator.members) {
+                node.checkpoint_bytes = self.coordinator.committed_bytes(member);
+                node.is_store_left_out = self.coordinator.is_left_out(member);
             }
         }
     }
@@ -254,16 +254,19 @@ impl Rounds {
     /// Leaves out failed disks, and replaces the copies that have been lost since the last commit.
     fn inspect(&mut self) {
         let mut mended = Ok(());
-        if self.scribe.committed() == Checkpoint(0) {
-            self.scribe.check_unused_disks();
-        } else if let Err(error) = self.scribe.check_machines() {
+        if self.coordinator.committed() == Checkpoint(0) {
+            self.coordinator.check_unused_disks();
+        } else if let Err(error) = self.coordinator.check_machines() {
             return self.leave_out_if_shut(&error);
         } else {
-            mended = self.scribe.mend().inspect_err(|it| _ = self.scribe.leave_out_culprit(it));
+            mended = self
+                .coordinator
+                .mend()
+                .inspect_err(|it| _ = self.coordinator.leave_out_culprit(it));
         }
         // A commit makes whatever copies it lacks, or says why it cannot. And until there is one, a
         // recovery needs half of the stores that were in use before.
-        if (mended.is_err() || self.scribe.has_new_roll()) && self.job.is_current() {
+        if (mended.is_err() || self.coordinator.has_new_roll()) && self.job.is_current() {
             self.job.wants_checkpoint.store(true, Ordering::Relaxed);
         }
         self.follow_stores();
@@ -272,18 +275,19 @@ impl Rounds {
 
     /// The members may have changed since the order was given.
     fn check_sense(&self, wish: &Wish) -> Result<(), String> {
-        let is_member = |name: &str| self.scribe.members.iter().any(|member| member.name == name);
+        let is_member =
+            |name: &str| self.coordinator.members.iter().any(|member| member.name == name);
         match wish {
             Wish::Drain(name) if !is_member(name) => Err(format!("{name} has left the job")),
-            Wish::Drain(name) if self.scribe.members.len() == 1 => {
+            Wish::Drain(name) if self.coordinator.members.len() == 1 => {
                 Err(format!("{name} is the last node"))
             }
             Wish::Drain(name)
-                if self.scribe.members.len() > 2 && self.scribe.has_last_mirror(name) =>
+                if self.coordinator.members.len() > 2 && self.coordinator.has_last_mirror(name) =>
             {
                 Err(format!("only the disk of {name} can take the second copy of a checkpoint"))
             }
-            Wish::Drain(name) if self.scribe.needs_disk_of(name) => {
+            Wish::Drain(name) if self.coordinator.needs_disk_of(name) => {
                 Err(format!("another node's disk has failed, so checkpoints need that of {name}"))
             }
             Wish::Join(Joiner { name, label, .. }) if is_member(name) => {
@@ -305,7 +309,7 @@ impl Rounds {
             self.job.halt(Deposed.into());
             return Err(Over);
         }
-        self.scribe.turn += 1;
+        self.coordinator.turn += 1;
         let text = format!("{what}: {error:#}");
         self.job.warn(&text);
         order.inspect(|order| self.board.answer(order, Err(text)));
@@ -317,7 +321,7 @@ impl Rounds {
     /// checkpoint can be made with it, and the other machines are better off without it.
     fn leave_out_if_shut(&self, error: &Error) {
         let Some(StoreError::At { store, cause }) = error.downcast_ref() else { return };
-        let Scribe { members, client, .. } = &self.scribe;
+        let Coordinator { members, client, .. } = &self.coordinator;
         let Some(place) = members.iter().position(|it| it.address == *store) else { return };
         let next = &members[(place + 1) % members.len()].address;
         if matches!(cause, Cause::Silent | Cause::Dropped | Cause::Unreachable(_))

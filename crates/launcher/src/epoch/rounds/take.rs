@@ -33,19 +33,22 @@ impl Rounds {
     pub(super) fn take(&mut self, order: Option<&Arc<Order>>) -> Result<()> {
         let wish = order.map_or(&Wish::Checkpoint, |order| &order.wish);
         let change = order.filter(|_| matches!(wish, Wish::Drain(_) | Wish::Join(_)));
-        let has_two_machines = self.scribe.check_machines()?
-            || matches!(wish, Wish::Join(joiner) if self.scribe.borrow_store_of(joiner)?);
-        if self.follow_stores() && self.scribe.committed() > Checkpoint(0) {
+        let has_two_machines = self.coordinator.check_machines()?
+            || matches!(wish, Wish::Join(joiner) if self.coordinator.borrow_store_of(joiner)?);
+        if self.follow_stores() && self.coordinator.committed() > Checkpoint(0) {
             // Saving may take long. If this fails, the commit makes the copies or says why it cannot.
-            let _ = self.scribe.mend();
+            let _ = self.coordinator.mend();
         }
-        self.job.origin().note_store_disks(&self.scribe.disks);
-        ensure!(!self.scribe.lacks_mirrors(), "no node's own disk can take the second copy");
-        let what =
-            if self.scribe.in_use().eq(&self.scribe.members) { "nodes" } else { "sound disks" };
+        self.job.origin().note_store_disks(&self.coordinator.disks);
+        ensure!(!self.coordinator.lacks_mirrors(), "no node's own disk can take the second copy");
+        let what = if self.coordinator.in_use().eq(&self.coordinator.members) {
+            "nodes"
+        } else {
+            "sound disks"
+        };
         ensure!(has_two_machines, "all of the job's {what} are on one machine");
         // An attempt that fails at the record must be kept, so those would fill the stores.
-        if self.scribe.has_doubts() {
+        if self.coordinator.has_doubts() {
             self.job.keeper.update(|_| ())?;
         }
         self.attempt.0 += 1;
@@ -67,7 +70,7 @@ impl Rounds {
         let snapshot = snapshot?;
         let ((until_saved, over), job) = (mpsc::channel(), self.job.clone());
         let give_up = tessellate_wire::Order::Checkpoint(Step::GiveUp(self.attempt));
-        self.scribe.watch_disks(over, move || job.tell_all(give_up));
+        self.coordinator.watch_disks(over, move || job.tell_all(give_up));
         let (saved, has_let_go) = hold.during(|stall| self.save(snapshot, stall));
         drop(until_saved);
         let saved = saved.and_then(|manifest| {
@@ -83,10 +86,10 @@ impl Rounds {
         }
         // Before the sweep, which would wait for it.
         match &saved {
-            Err(error) => self.scribe.leave_out_culprit(error),
-            Ok(()) => self.scribe.heed_trials(),
+            Err(error) => self.coordinator.leave_out_culprit(error),
+            Ok(()) => self.coordinator.heed_trials(),
         };
-        self.scribe.sweep(self.attempt);
+        self.coordinator.sweep(self.attempt);
         drop(room);
         saved
     }
@@ -147,7 +150,7 @@ impl Rounds {
         })?;
         let (images, bytes): (_, Vec<u64>) = cuts.into_iter().unzip();
         let stripes =
-            self.scribe.stripes(&bytes, u64::from(self.cluster.cpus) / bytes.len() as u64);
+            self.coordinator.stripes(&bytes, u64::from(self.cluster.cpus) / bytes.len() as u64);
         let save =
             |(place, stripes)| Step::Save { stripes, partner: NodeId(place as u16), patience };
         self.job.tell_each(stripes.into_iter().map(save));
@@ -163,14 +166,15 @@ impl Rounds {
         let parts = gather(&self.job, || Ok(Some(self.parts.recv().map_err(|_| Over)?)))?;
         stall.on_progress();
 
-        let nodes =
-            self.scribe.members.iter().zip(images).zip(parts).map(|((member, image), part)| {
+        let nodes = self.coordinator.members.iter().zip(images).zip(parts).map(
+            |((member, image), part)| {
                 Ok(SavedNode { name: member.name.clone(), image, part: part? })
-            });
+            },
+        );
         let (nodes, cluster) = (nodes.collect::<Result<_>>()?, self.cluster.clone());
         let manifest = Manifest { cluster, time, origin: files?, nodes };
         self.board.check_bystanders(self.job.origin())?;
-        self.scribe.commit(self.attempt, &Stage::Running(&manifest))?;
+        self.coordinator.commit(self.attempt, &Stage::Running(&manifest))?;
 
         self.base = Some(self.attempt);
         self.board.signals.lock().note_commit(self.attempt);
@@ -188,7 +192,7 @@ impl Rounds {
             has_given_up.get()
         };
         let save = |sink: &mut dyn Sink| origin.save(&mut Watched(sink, stall));
-        let saved = self.scribe.store_bulk_unless(self.attempt, &gives_up, save);
+        let saved = self.coordinator.store_bulk_unless(self.attempt, &gives_up, save);
         // Or on a disk that is only slow, a program that often forks would never have a checkpoint.
         self.child_patience *= if has_given_up.get() { 2 } else { 1 };
         saved
@@ -196,7 +200,7 @@ impl Rounds {
 
     fn check_room(&self, wish: &Wish, manifest: &Manifest) -> Result<()> {
         if let Wish::Drain(name) = wish {
-            let others = self.scribe.members.iter().zip(&self.budgets);
+            let others = self.coordinator.members.iter().zip(&self.budgets);
             let room: u64 = others.filter(|(it, _)| it.name != *name).map(|(_, bytes)| bytes).sum();
             // A node keeps some room for the pages that are on their way.
             let room = room - room / 16;

@@ -17,7 +17,7 @@ use tessellate_wire::{NodeImage, Placement, Plan, SavedPages};
 
 use super::deal::Hand;
 use super::{await_loaded, begin_loading, disks, make_origin, plan};
-use crate::commit::{Manifest, SavedNode, Scribe, Stage};
+use crate::commit::{Coordinator, Manifest, SavedNode, Stage};
 use crate::course::Course;
 use crate::epoch::supervisor::Supervisor;
 use crate::live::Job;
@@ -31,29 +31,30 @@ pub fn adopt(
     course: &mut Course,
     job: &Arc<Job>,
     supervisor: &mut Supervisor,
-    scribe: &mut Scribe,
+    coordinator: &mut Coordinator,
 ) -> Result<(Plan, Vec<Hand>)> {
-    ensure!(scribe.check_machines()?, "a checkpoint needs nodes on two machines");
-    let (mut plan, models) = plan::gather(&course.recipe, job, supervisor, scribe, None)?;
+    ensure!(coordinator.check_machines()?, "a checkpoint needs nodes on two machines");
+    let (mut plan, models) = plan::gather(&course.recipe, job, supervisor, coordinator, None)?;
     fit(&mut plan.cluster, &image, &models)?;
     let (needed, room) = (image.pages.resident_bytes(), plan::room(&plan));
     ensure!(needed <= room, "it has {}, and the nodes have room for {}", Size(needed), Size(room));
-    disks::check(&plan, course, scribe, false)?;
+    disks::check(&plan, course, coordinator, false)?;
     plan::announce(&plan, job, supervisor)?;
 
-    let nodes = save(image, &plan, scribe)?;
-    let hands = begin_loading(job, nodes.clone(), &scribe.members, &plan, &scribe.catalog()?);
+    let nodes = save(image, &plan, coordinator)?;
+    let hands =
+        begin_loading(job, nodes.clone(), &coordinator.members, &plan, &coordinator.catalog()?);
     await_loaded(supervisor)?;
 
-    let origin = make_origin(course, job, scribe.client.epoch, None, &plan.cluster)?;
+    let origin = make_origin(course, job, coordinator.client.epoch, None, &plan.cluster)?;
     origin.adopt_files(files)?;
     let cut = origin.cut().map_err(|why| anyhow!(why.0))?;
-    let saved = scribe.store_bulk(FIRST, |sink| cut.save(sink))?;
+    let saved = coordinator.store_bulk(FIRST, |sink| cut.save(sink))?;
     let manifest =
         Manifest { cluster: plan.cluster.clone(), time: job.mesh.now(), origin: saved, nodes };
     // To die of one now would leave the original stopped, or the job without a launcher.
     signals::hold();
-    adoptee.hand_over(|| scribe.commit(FIRST, &Stage::Running(&manifest)))?;
+    adoptee.hand_over(|| coordinator.commit(FIRST, &Stage::Running(&manifest)))?;
 
     course.board.tally.lock().note_commit(&manifest);
     origin.committed(&manifest.origin);
@@ -79,10 +80,11 @@ fn fit(cluster: &mut Cluster, image: &Image, nodes: &[CpuModel]) -> Result<()> {
 }
 
 /// It starts gathered, like any job, if that leaves it room to grow. Otherwise each node gets a share.
-fn save(image: Image, plan: &Plan, scribe: &Scribe) -> Result<Vec<SavedNode>> {
+fn save(image: Image, plan: &Plan, coordinator: &Coordinator) -> Result<Vec<SavedNode>> {
     let Image { threads, mut cpu_time, mut regions, heap, pages, .. } = image;
     let fits_one = pages.resident_bytes() <= plan.capacities[0].memory_bytes / 2;
-    let used = if fits_one && plan.placement == Placement::Auto { 1 } else { scribe.members.len() };
+    let used =
+        if fits_one && plan.placement == Placement::Auto { 1 } else { coordinator.members.len() };
     let extents = pages.extents();
     let mut shares = extents.chunks(extents.len().div_ceil(used));
 
@@ -90,7 +92,7 @@ fn save(image: Image, plan: &Plan, scribe: &Scribe) -> Result<Vec<SavedNode>> {
         let (pages, nodes) = (&pages, (0..plan.nodes).map(NodeId));
         let shares = nodes.map(|node| (node, shares.next().unwrap_or_default()));
         let writers = Vec::from_iter(
-            shares.map(|(node, it)| scope.spawn(move || write(scribe, node, pages, it))),
+            shares.map(|(node, it)| scope.spawn(move || write(coordinator, node, pages, it))),
         );
         writers
             .into_iter()
@@ -107,13 +109,18 @@ fn save(image: Image, plan: &Plan, scribe: &Scribe) -> Result<Vec<SavedNode>> {
             heap,
             cpu_time,
         };
-        SavedNode { name: scribe.members[index].name.clone(), image, part }
+        SavedNode { name: coordinator.members[index].name.clone(), image, part }
     };
     Ok(parts.into_iter().enumerate().map(node).collect())
 }
 
-fn write(scribe: &Scribe, node: NodeId, pages: &Pages, extents: &[Extent]) -> Result<SavedPages> {
-    let mut writer = scribe.writer_at(node.index(), FIRST, Author::Node(node))?;
+fn write(
+    coordinator: &Coordinator,
+    node: NodeId,
+    pages: &Pages,
+    extents: &[Extent],
+) -> Result<SavedPages> {
+    let mut writer = coordinator.writer_at(node.index(), FIRST, Author::Node(node))?;
     let (mut index, mut batch) = (Index::default(), Batch::default());
     for (count, &extent) in (1..).zip(extents) {
         let Content { pages, stored, bytes } = pages.read(extent)?;

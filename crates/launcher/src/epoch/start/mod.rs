@@ -47,15 +47,17 @@ pub fn start(
     {
         None => restore(course, job, supervisor, &mut opened)?,
         Some((adoptee, (files, image))) => {
-            let scribe = &mut opened.scribe;
-            let adopted = adoption::adopt((adoptee, files, image), course, job, supervisor, scribe);
-            let (plan, hands) = adopted.inspect_err(|_| scribe.sweep(adoption::FIRST))?;
+            let coordinator = &mut opened.coordinator;
+            let adopted =
+                adoption::adopt((adoptee, files, image), course, job, supervisor, coordinator);
+            let (plan, hands) = adopted.inspect_err(|_| coordinator.sweep(adoption::FIRST))?;
             (plan, Some(hands), Damaged::new())
         }
     };
-    opened.scribe.settle()?;
-    let (scribe, cluster, pid) = (opened.scribe, plan.cluster.clone(), job.origin().pid());
-    job.origin().note_store_disks(&scribe.disks);
+    opened.coordinator.settle()?;
+    let (coordinator, cluster, pid) =
+        (opened.coordinator, plan.cluster.clone(), job.origin().pid());
+    job.origin().note_store_disks(&coordinator.disks);
     course.board.begin_epoch(job.mesh.now(), &plan.capacities);
     course.begin_running(job)?;
     match hands {
@@ -67,9 +69,9 @@ pub fn start(
     }
     if let Some(pace) = course.recipe.checkpoint_every {
         let epoch = job.clone();
-        scribe.keep_witnesses(move || epoch.is_current())?;
+        coordinator.keep_witnesses(move || epoch.is_current())?;
         let budgets = plan.capacities.iter().map(|it| it.memory_bytes).collect();
-        let rounds = Rounds::new(job, &course.board, scribe, cluster, budgets, pace);
+        let rounds = Rounds::new(job, &course.board, coordinator, cluster, budgets, pace);
         thread::Builder::new().name("checkpoints".into()).spawn(move || rounds.run(&damaged))?;
     }
     Ok(())
@@ -80,10 +82,10 @@ fn restore(
     course: &Course,
     job: &Arc<Job>,
     supervisor: &mut Supervisor,
-    Opened { scribe, catalog, manifest, damaged, .. }: &mut Opened,
+    Opened { coordinator, catalog, manifest, damaged, .. }: &mut Opened,
 ) -> Result<(Plan, Option<Vec<Hand>>, Damaged)> {
     let former = manifest.as_ref().map(|manifest| &manifest.cluster);
-    let (plan, _) = plan::gather(&course.recipe, job, supervisor, scribe, former)?;
+    let (plan, _) = plan::gather(&course.recipe, job, supervisor, coordinator, former)?;
     if let Some(manifest) = &manifest {
         let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), plan::room(&plan) >> 20);
         ensure!(
@@ -94,14 +96,14 @@ fn restore(
             ))
         );
     }
-    disks::check(&plan, course, scribe, manifest.is_none())?;
+    disks::check(&plan, course, coordinator, manifest.is_none())?;
     plan::announce(&plan, job, supervisor)?;
 
     let saved = manifest.as_mut().map(|manifest| mem::take(&mut manifest.nodes));
-    let hands = saved.map(|saved| begin_loading(job, saved, &scribe.members, &plan, catalog));
-    let mut source = Stored(Reader::new(scribe.client.clone(), mem::take(catalog)));
+    let hands = saved.map(|saved| begin_loading(job, saved, &coordinator.members, &plan, catalog));
+    let mut source = Stored(Reader::new(coordinator.client.clone(), mem::take(catalog)));
     let from = manifest.as_ref().map(|it| (&it.origin, &mut source as &mut dyn Source));
-    make_origin(course, job, scribe.client.epoch, from, &plan.cluster)?;
+    make_origin(course, job, coordinator.client.epoch, from, &plan.cluster)?;
     damaged.extend(source.0.damaged());
     if hands.is_some() {
         damaged.extend(await_loaded(supervisor)?);

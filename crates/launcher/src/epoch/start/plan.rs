@@ -9,7 +9,7 @@ use tessellate_sys::memory::guest_share;
 use tessellate_types::{Capacity, CpuModel, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, Lending, NodeReport, Order, Plan};
 
-use crate::commit::Scribe;
+use crate::commit::Coordinator;
 use crate::epoch::supervisor::Supervisor;
 use crate::live::{Event, Job};
 use crate::{Nodes, Recipe, tell_user};
@@ -19,14 +19,14 @@ pub fn gather(
     recipe: &Recipe,
     job: &Job,
     supervisor: &mut Supervisor,
-    scribe: &Scribe,
+    coordinator: &Coordinator,
     former: Option<&Cluster>,
 ) -> Result<(Plan, Vec<CpuModel>)> {
     let reports = supervisor.gather(|event| match event {
         Event::Hello(node, report) => Some((node, report)),
         _ => None,
     })?;
-    let addresses: Vec<_> = scribe.members.iter().map(|it| it.address.clone()).collect();
+    let addresses: Vec<_> = coordinator.members.iter().map(|it| it.address.clone()).collect();
     let plan = make(recipe, &addresses, &reports, job.mesh.now(), former, job.is_traced())?;
     if former.is_none() {
         warn_of_overreach(recipe, &addresses, &reports);

@@ -14,11 +14,11 @@ use anyhow::{Error, Result};
 use tessellate_store::{self as store, Cause, Inventory, Routine};
 use tessellate_types::JobId;
 
-use super::Scribe;
-use super::mirrors::Mirrors;
-use super::roll_call::mend_ledger;
-use super::scribe::{addresses, of_store};
 use super::striping::Berth;
+use super::{Coordinator, addresses};
+use crate::commit::errors::of_store;
+use crate::commit::mirrors::Mirrors;
+use crate::commit::roll_call::mend_ledger;
 use crate::options::Name;
 use crate::pool::{Member, is_mirror};
 use crate::{tell_user, warn_user};
@@ -27,7 +27,7 @@ use crate::{tell_user, warn_user};
 const FIRST_TRIAL: Duration = Duration::from_secs(5);
 const RAREST_TRIAL: Duration = Duration::from_secs(60);
 
-impl Scribe {
+impl Coordinator {
     /// The members whose stores are not left out.
     pub fn in_use(&self) -> impl Iterator<Item = &Member> {
         let borrowed = self.borrowed.iter().filter(|_| self.mirrors.is_none());
@@ -44,7 +44,7 @@ impl Scribe {
         self.return_borrowed_store();
         self.heed_trials();
         self.each_left_out().iter().for_each(|store| self.left_out.review(&self.client, store));
-        self.take_back(|scribe, store| !scribe.left_out.contains(&store.name));
+        self.take_back(|coordinator, store| !coordinator.left_out.contains(&store.name));
         let mut failures = self.list_members(self.glancing());
         if failures.iter().any(is_silence) {
             // It may only be busy.
@@ -208,7 +208,7 @@ impl Scribe {
     }
 
     /// Those that are `wanted`, if they answer at once.
-    fn take_back(&mut self, is_wanted: impl Fn(&Scribe, &Member) -> bool) {
+    fn take_back(&mut self, is_wanted: impl Fn(&Coordinator, &Member) -> bool) {
         let wanted =
             Vec::from_iter(self.each_left_out().into_iter().filter(|it| is_wanted(self, it)));
         let answers = self.glancing().everywhere::<Inventory>(&addresses(&wanted), Routine::List);
@@ -232,7 +232,7 @@ impl Scribe {
 
     /// For an opening. `absent` are the members whose stores did not answer its roll call. Those that
     /// did, and have failed before, stay out unless they are needed.
-    pub(super) fn begin_without(&mut self, absent: BTreeSet<Name>) {
+    pub fn begin_without(&mut self, absent: BTreeSet<Name>) {
         let names = self.members.iter().map(|it| &it.name).filter(|it| !absent.contains(*it));
         let failed = BTreeSet::from_iter(names.filter(|it| self.left_out.contains(it)).cloned());
         self.out = absent;
@@ -271,7 +271,7 @@ impl Scribe {
             && (!names.iter().any(|it| is_mirror(it)) || self.mirrors.iter().any(has_mirror))
     }
 
-    pub(super) fn each_left_out(&self) -> Vec<Member> {
+    pub fn each_left_out(&self) -> Vec<Member> {
         let all = self.members.iter().chain(self.mirrors.iter().flat_map(Mirrors::offered));
         all.filter(|it| self.is_left_out(it)).cloned().collect()
     }
@@ -286,7 +286,7 @@ impl Scribe {
     }
 }
 
-pub(super) fn warn_of_left_out(error: &store::Error) {
+pub fn warn_of_left_out(error: &store::Error) {
     warn_user(&format!(
         "{error}; it is left out until it is mended, and other disks take its share"
     ));

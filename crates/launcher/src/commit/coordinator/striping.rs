@@ -3,9 +3,9 @@
 use tessellate_store::{Inventory, Stripe};
 use tessellate_sys::Disk;
 
-use super::Scribe;
-use super::layout::{Pair, Share, Site};
-use super::ring::Ring;
+use super::Coordinator;
+use crate::commit::layout::{Pair, Share, Site};
+use crate::commit::ring::Ring;
 use crate::pool::Member;
 
 /// Fewer bytes would not earn a lane its connection and its syncs.
@@ -29,7 +29,7 @@ impl Berth {
     }
 }
 
-impl Scribe {
+impl Coordinator {
     /// The place of the member whose store takes this member's first copy.
     pub(super) fn first_for(&self, index: usize) -> usize {
         if !self.is_left_out(&self.members[index]) {
@@ -45,7 +45,7 @@ impl Scribe {
     }
 
     /// Of the same members.
-    pub(super) fn ring(&self) -> Ring {
+    pub fn ring(&self) -> Ring {
         Ring::new(self.in_use().map(|it| self.berths.get(&it.store)?.domain.as_deref()))
     }
 

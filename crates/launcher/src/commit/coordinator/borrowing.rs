@@ -4,11 +4,11 @@
 
 use anyhow::Result;
 
-use super::Scribe;
-use super::roll_call::mend_ledger;
+use super::Coordinator;
+use crate::commit::roll_call::mend_ledger;
 use crate::pool::{Joiner, Member, mirror_of};
 
-impl Scribe {
+impl Coordinator {
     /// Says whether there are now two machines. That lasts until the stores are next checked.
     pub fn borrow_store_of(&mut self, Joiner { name, label, daemon }: &Joiner) -> Result<bool> {
         let address = daemon.address.clone();
