@@ -11,7 +11,7 @@ use tessellate_origin::Origin;
 use tessellate_sys::child::Sent;
 use tessellate_types::{Epoch, Tid};
 
-use crate::live::Job;
+use crate::live::LiveEpoch;
 use crate::options::Name;
 use crate::pace::Experience;
 use crate::pool::{Joiner, Post};
@@ -51,11 +51,11 @@ pub struct Scene {
     /// The same, between epochs.
     pub awaited: Option<String>,
     /// Set while the program runs.
-    pub job: Option<Arc<Job>>,
+    pub job: Option<Arc<LiveEpoch>>,
 }
 
 pub struct Order {
-    pub wish: Wish,
+    pub operation: Operation,
     /// The user gave it, and not the [steward](crate::steward).
     pub is_asked: bool,
     /// Set once the pool has lost or gained this node. Only the copies are then left to be made.
@@ -65,7 +65,7 @@ pub struct Order {
 }
 
 #[derive(Clone)]
-pub enum Wish {
+pub enum Operation {
     Checkpoint,
     /// A checkpoint, after which no thread runs.
     Stop,
@@ -81,9 +81,9 @@ pub type Answer = Result<String, String>;
 pub struct Applicant(pub Option<String>, pub Sender<anyhow::Result<(Name, String, Post)>>);
 
 impl Order {
-    fn new(wish: Wish, is_asked: bool) -> (Arc<Order>, Receiver<Answer>) {
+    fn new(operation: Operation, is_asked: bool) -> (Arc<Order>, Receiver<Answer>) {
         let ((reply, answer), (carried_out_on, setback)) = (mpsc::channel(), Default::default());
-        (Arc::new(Order { wish, is_asked, carried_out_on, setback, reply }), answer)
+        (Arc::new(Order { operation, is_asked, carried_out_on, setback, reply }), answer)
     }
 }
 
@@ -114,7 +114,7 @@ impl Board {
         }
     }
 
-    pub fn job(&self) -> Option<Arc<Job>> {
+    pub fn job(&self) -> Option<Arc<LiveEpoch>> {
         self.scene.lock().job.clone()
     }
 
@@ -141,21 +141,21 @@ impl Board {
         }
     }
 
-    pub fn order(&self, wish: Wish) -> Receiver<Answer> {
-        let (order, answer) = Order::new(wish, true);
+    pub fn order(&self, operation: Operation) -> Receiver<Answer> {
+        let (order, answer) = Order::new(operation, true);
         self.queue(order);
         answer
     }
 
-    pub fn order_unasked(&self, wish: Wish) -> Receiver<Answer> {
-        let (order, answer) = Order::new(wish, false);
+    pub fn order_unasked(&self, operation: Operation) -> Receiver<Answer> {
+        let (order, answer) = Order::new(operation, false);
         self.queue(order);
         answer
     }
 
     /// The same, for when the next checkpoint is due.
-    pub fn defer(&self, wish: Wish) -> Receiver<Answer> {
-        let (order, answer) = Order::new(wish, false);
+    pub fn defer(&self, operation: Operation) -> Receiver<Answer> {
+        let (order, answer) = Order::new(operation, false);
         *self.deferred.lock() = Some(order);
         answer
     }
@@ -187,8 +187,8 @@ impl Board {
     /// refused. A change of members is still made, and its answer tells of this.
     pub fn note_setback(&self, text: &str) {
         for order in &self.waiting_orders() {
-            match order.wish {
-                Wish::Checkpoint => {
+            match order.operation {
+                Operation::Checkpoint => {
                     self.answer(order, Err(format!("no checkpoint was made: {text}")))
                 }
                 _ => drop(order.setback.set(text.into())),
@@ -237,11 +237,11 @@ impl Board {
     /// Passes a signal from outside to a forked child, or else to the program.
     pub fn signal(&self, child: Option<Tid>, sent: Sent) {
         let mut signals = self.signals.lock();
-        signals.add(self.job().as_deref().map(Job::origin), child, sent);
+        signals.add(self.job().as_deref().map(LiveEpoch::origin), child, sent);
     }
 
     /// Makes `job` the one that runs, and repeats the signals that it has missed.
-    pub fn begin_running(&self, job: &Arc<Job>) {
+    pub fn begin_running(&self, job: &Arc<LiveEpoch>) {
         let saved = self.keeper.record().standing.saved;
         let mut signals = self.signals.lock();
         let mut scene = self.scene.lock();

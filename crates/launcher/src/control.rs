@@ -21,7 +21,7 @@ use tessellate_sys::ours;
 use tessellate_types::{NodeId, Tid};
 use tessellate_wire::{Placement, ToWorker};
 
-use crate::board::{Applicant, Board, Wish};
+use crate::board::{Applicant, Board, Operation};
 use crate::client::Request;
 use crate::job_dir::{Directory, JobDir, LAST_LIVE, LAST_STATUS, SOCKET};
 use crate::pool::Joiner;
@@ -123,9 +123,9 @@ impl Control {
             Request::Report => return send(client, &self.board.report()),
             Request::Migrate(thread, node) => self.migrate(thread, node).map(|()| String::new()),
             Request::Place(nodes) => self.place(nodes).map(|()| String::new()),
-            Request::Checkpoint => self.order(Ok(Wish::Checkpoint)),
-            Request::Drain(node) => self.order(self.wish_to_drain(node)),
-            Request::Join(host) => self.order(self.wish_to_join(host)),
+            Request::Checkpoint => self.order(Ok(Operation::Checkpoint)),
+            Request::Drain(node) => self.order(self.drain_operation(node)),
+            Request::Join(host) => self.order(self.join_operation(host)),
         };
         send(client, &outcome.map_err(|why| format!("{why:#}")))
     }
@@ -135,18 +135,18 @@ impl Control {
         pace.map(drop).context("the job takes no checkpoints: see --checkpoint-every")
     }
 
-    fn order(&self, wish: Result<Wish>) -> Result<String> {
+    fn order(&self, operation: Result<Operation>) -> Result<String> {
         self.check_takes_checkpoints()?;
-        self.board.order(wish?).recv()?.map_err(|why| anyhow!(why))
+        self.board.order(operation?).recv()?.map_err(|why| anyhow!(why))
     }
 
-    fn wish_to_drain(&self, node: NodeId) -> Result<Wish> {
+    fn drain_operation(&self, node: NodeId) -> Result<Operation> {
         let names = self.board.scene.lock().names.clone();
         check_exists(node, names.len())?;
-        Ok(Wish::Drain(names[node.index()].clone()))
+        Ok(Operation::Drain(names[node.index()].clone()))
     }
 
-    fn wish_to_join(&self, host: Option<String>) -> Result<Wish> {
+    fn join_operation(&self, host: Option<String>) -> Result<Operation> {
         self.check_takes_checkpoints()?;
         let (reply, enlisted) = mpsc::channel();
         self.board.applicants.lock().push(Applicant(host, reply));
@@ -156,7 +156,7 @@ impl Control {
         let record = self.board.keeper.record();
         Client::new(self.credentials.clone(), record.job, record.standing.epoch)
             .list(&daemon.address)?;
-        Ok(Wish::Join(Joiner { name, label, daemon }))
+        Ok(Operation::Join(Joiner { name, label, daemon }))
     }
 
     fn place(&self, nodes: u16) -> Result<()> {

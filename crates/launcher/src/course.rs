@@ -7,15 +7,15 @@ use anyhow::Result;
 use tessellate_origin::Host;
 use tessellate_report::{EventKind, counted};
 
+use crate::backoff::Backoff;
 use crate::board::Board;
 use crate::clock::JobClock;
 use crate::control::Control;
-use crate::live::Job;
+use crate::live::LiveEpoch;
 use crate::options::Name;
 use crate::pool::Pool;
 use crate::signals::{self, StopRule};
 use crate::steward::Steward;
-use crate::vigil::Vigil;
 use crate::{Adoptee, Recipe, tell_user};
 
 pub struct Course {
@@ -27,7 +27,7 @@ pub struct Course {
     pub clock: JobClock,
     pub adoptee: Option<Adoptee>,
     /// Lasts until threads run again.
-    pub vigil: Option<Vigil>,
+    pub backoff: Option<Backoff>,
     steward: Steward,
     control: Option<Arc<Control>>,
     pub stop_rule: Option<StopRule>,
@@ -58,7 +58,7 @@ impl Course {
             host,
             clock: JobClock::default(),
             adoptee: None,
-            vigil: None,
+            backoff: None,
             steward: Steward::default(),
             control,
             stop_rule,
@@ -85,14 +85,14 @@ impl Course {
     }
 
     /// For when an epoch's threads are about to run.
-    pub fn begin_running(&mut self, job: &Arc<Job>) -> Result<()> {
+    pub fn begin_running(&mut self, job: &Arc<LiveEpoch>) -> Result<()> {
         if !std::mem::replace(&mut self.forwards_signals, true) {
             signals::listen(self.board.clone(), self.stop_rule.clone());
         }
         self.false_starts = 0;
         self.proven = self.board.scene.lock().names.clone();
         self.pool.note_members(&self.proven);
-        self.vigil = None;
+        self.backoff = None;
         if let Some((cause, since)) = self.outage.take() {
             let record = self.board.keeper.update(|record| record.recoveries += 1)?;
             self.board.experience.lock().note_failure(since);

@@ -6,7 +6,8 @@ use anyhow::{Context, Error, Result, ensure};
 use tessellate_origin::Origin;
 use tessellate_streams::Undelivered;
 
-use crate::board::{Order, Wish};
+use crate::backoff::Backoff;
+use crate::board::{Operation, Order};
 use crate::commit::{self, Opened};
 use crate::course::Course;
 use crate::epoch::{self, End, Mishap, TooLittleMemory};
@@ -14,7 +15,6 @@ use crate::pool::{Joiner, Member};
 use crate::record::{Deposed, Standing};
 use crate::signals::{self, is_forced};
 use crate::steward::examination;
-use crate::vigil::Vigil;
 use crate::{tell_user, warn_user};
 
 /// After this many epochs in a row without a checkpoint, the job is getting nowhere.
@@ -102,19 +102,19 @@ impl Driver {
 
     fn reopen(&mut self) -> Result<Opened> {
         let has_run = self.course.has_run();
-        let Course { vigil, board, pool, .. } = &mut self.course;
-        let vigil = vigil.get_or_insert_with(|| Vigil::begin(board, self.max_wait, has_run));
-        commit::reopen(&board.keeper, pool, has_run, vigil)
+        let Course { backoff, board, pool, .. } = &mut self.course;
+        let backoff = backoff.get_or_insert_with(|| Backoff::begin(board, self.max_wait, has_run));
+        commit::reopen(&board.keeper, pool, has_run, backoff)
     }
 
     /// For `members` that have too little memory. Says whether another node has come.
     fn await_more_nodes(&mut self, why: &Error, members: &[Member]) -> bool {
         let (has_run, names) =
             (self.course.has_run(), Vec::from_iter(members.iter().map(|it| it.name.clone())));
-        let Course { vigil, board, pool, .. } = &mut self.course;
-        let vigil = vigil.get_or_insert_with(|| Vigil::begin(board, self.max_wait, has_run));
+        let Course { backoff, board, pool, .. } = &mut self.course;
+        let backoff = backoff.get_or_insert_with(|| Backoff::begin(board, self.max_wait, has_run));
         let mut away = pool.outsiders(&names);
-        while vigil.awaits(pool, away, why) {
+        while backoff.awaits(pool, away, why) {
             away = pool.outsiders(&names);
             let back = examination(pool, board, &away)();
             back.iter().for_each(|node| pool.welcome(&node.name));
@@ -274,14 +274,14 @@ impl Driver {
 
     /// The order is answered by the next epoch, once that has made its copies.
     fn regroup(&mut self, order: &Order, members: usize) {
-        let name = order.carried_out_on.get_or_init(|| match &order.wish {
-            Wish::Drain(name) | Wish::Join(Joiner { name, .. }) => name.clone(),
-            Wish::Checkpoint | Wish::Stop => unreachable!("it changes no member"),
+        let name = order.carried_out_on.get_or_init(|| match &order.operation {
+            Operation::Drain(name) | Operation::Join(Joiner { name, .. }) => name.clone(),
+            Operation::Checkpoint | Operation::Stop => unreachable!("it changes no member"),
         });
-        match order.wish {
+        match order.operation {
             // The steward wants only what the pool would choose anyway.
             _ if !order.is_asked => {}
-            Wish::Drain(_) => self.course.pool.drain(name),
+            Operation::Drain(_) => self.course.pool.drain(name),
             _ => self.course.pool.join(name, members),
         }
     }

@@ -134,7 +134,7 @@ pub fn forget(record: &JobRecord, site: &Site) {
         let _ = files.retire(record.job, true);
     }
     StateFiles::remove_spare_log(record.job);
-    witness::Landmark::remove(record);
+    witness::Xattr::remove(record);
 }
 
 fn forget_elsewhere(record: &JobRecord, site: &Site) {

@@ -13,12 +13,13 @@
 //! - [`commit`] begins each epoch at the stores, and makes its checkpoints count. The [`clock`] goes on from those.
 //! - [`stats`] and [`watch`] keep what the nodes report, which they do to the [`live`] epoch.
 //! - The [`board`] outlasts the epochs. The [`monitor`] shows it, and [`signals`] and [`control`] put orders on it.
-//! - The [`steward`] changes the members as nodes come and go. A job that lacks too many keeps a [`vigil`].
+//! - The [`steward`] changes the members as nodes come and go. A job that lacks too many waits, with [`backoff`].
 //! - The job's [`course`] passes through one [`epoch`] after another, which the [`driver`] runs.
 //! - [`outlets`] is what any launcher does once it has the record. First it asks whose is whatever [`earlier`] jobs have left.
 //! - [`remove`] discards a job, [`resume`] takes one over, and [`run`] starts one.
 
 mod adoptee;
+mod backoff;
 mod board;
 mod client;
 mod clock;
@@ -49,7 +50,6 @@ mod state_files;
 mod stats;
 mod status;
 mod steward;
-mod vigil;
 mod watch;
 mod witness;
 

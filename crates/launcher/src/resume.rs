@@ -11,12 +11,12 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use tessellate_record::Version;
 use tessellate_types::JobId;
 
+use crate::backoff::Backoff;
 use crate::commit::{self, Unrestorable};
 use crate::job_dir::JobDir;
 use crate::outlets::Outlets;
 use crate::pool::Pool;
 use crate::record::{self, Deposed, JobRecord, Keeper, Predecessor, Register};
-use crate::vigil::Vigil;
 use crate::{Nodes, Recipe, Site, deputy, earlier, tell_user};
 
 const STANDBY_PAUSE: Duration = Duration::from_millis(200);
@@ -214,7 +214,7 @@ impl Claim {
                 &keeper,
                 pool,
                 false,
-                &mut Vigil::begin(board, site.max_wait, false),
+                &mut Backoff::begin(board, site.max_wait, false),
             );
             if opened.is_err() && commit::is_closed(pool, &keeper.record()) {
                 let why = anyhow!("the job has already finished, but could not record its status");

@@ -13,7 +13,7 @@ use tessellate_sys::inbox::{Inbox, act_by_default};
 use tessellate_tasks::ignored_signals;
 use tessellate_types::{OWN_FAILURE, Tid};
 
-use crate::board::{Board, SIGNAL_SPREAD, Wish};
+use crate::board::{Board, Operation, SIGNAL_SPREAD};
 use crate::record::Deposed;
 use crate::status::Stopped;
 use crate::tell_user;
@@ -192,7 +192,7 @@ fn stop(board: &Board, rule: &StopRule, signal: i32) {
         if signal == SIGINT {
             tell_user("taking a checkpoint before stopping; Ctrl-C again goes without it");
         }
-        let _ = board.order(Wish::Stop).recv();
+        let _ = board.order(Operation::Stop).recv();
     }
     job.halt(rule.verdict(board, status_after(signal)).into());
 }

@@ -22,7 +22,7 @@ use self::supervisor::Supervisor;
 use crate::board::Order;
 use crate::commit::Opened;
 use crate::course::Course;
-use crate::live::{Event, Job};
+use crate::live::{Event, LiveEpoch};
 use crate::pool::Member;
 use crate::record::Deposed;
 use crate::slowness;
@@ -87,8 +87,12 @@ pub fn run(course: &mut Course, opened: Opened) -> Result<End> {
         course.pool.credentials.clone(),
         course.clock.now(),
     );
-    let job =
-        Arc::new(Job::new(mesh, course.board.keeper.clone(), course.board.watch.clone(), events));
+    let job = Arc::new(LiveEpoch::new(
+        mesh,
+        course.board.keeper.clone(),
+        course.board.watch.clone(),
+        events,
+    ));
     listen(&job)?;
     let _switchboard = origin::lines::take_lines(&job);
     show(course, &members, &fleet);
@@ -124,7 +128,7 @@ pub fn run(course: &mut Course, opened: Opened) -> Result<End> {
 }
 
 /// Has the job handle what its workers send.
-fn listen(job: &Arc<Job>) -> Result<()> {
+fn listen(job: &Arc<LiveEpoch>) -> Result<()> {
     let urgent = usize::from(job.mesh.nodes()).div_ceil(NODES_PER_IO_THREAD).min(MAX_IO_THREADS);
     idle::allow_polling()?;
     job.mesh.start(job.clone(), IoThreads { urgent, linger: idle::poll })?;
@@ -145,7 +149,7 @@ fn show(course: &Course, members: &[Member], fleet: &Fleet) {
     scene.nodes = nodes.collect();
 }
 
-fn watch(course: &mut Course, job: &Arc<Job>, supervisor: &mut Supervisor) -> Result<End> {
+fn watch(course: &mut Course, job: &Arc<LiveEpoch>, supervisor: &mut Supervisor) -> Result<End> {
     if course.can_recover() {
         keep_calling_steward(Arc::downgrade(job))?;
     }
@@ -160,7 +164,7 @@ fn watch(course: &mut Course, job: &Arc<Job>, supervisor: &mut Supervisor) -> Re
     }
 }
 
-fn keep_calling_steward(job: Weak<Job>) -> Result<()> {
+fn keep_calling_steward(job: Weak<LiveEpoch>) -> Result<()> {
     thread::Builder::new().name("steward".into()).spawn(move || {
         for turn in 0.. {
             thread::sleep(slowness::BETWEEN_ECHOES);
@@ -175,7 +179,10 @@ fn keep_calling_steward(job: Weak<Job>) -> Result<()> {
 }
 
 /// Takes one answer from every node. `next` gives `None` for something else.
-fn gather<T>(job: &Job, mut next: impl FnMut() -> Result<Option<(NodeId, T)>>) -> Result<Vec<T>> {
+fn gather<T>(
+    job: &LiveEpoch,
+    mut next: impl FnMut() -> Result<Option<(NodeId, T)>>,
+) -> Result<Vec<T>> {
     let mut answers: Vec<_> = job.nodes().map(|_| None).collect();
     for _ in job.nodes() {
         let (node, value) = next()?.ok_or_else(out_of_turn)?;

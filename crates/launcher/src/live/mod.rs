@@ -71,7 +71,7 @@ pub struct Post {
     pub parts: Sender<(NodeId, Result<SavedPages, tessellate_store::Error>)>,
 }
 
-pub struct Job {
+pub struct LiveEpoch {
     pub mesh: Mesh,
     /// Set before the program is launched.
     pub origin: OnceLock<Origin>,
@@ -93,9 +93,9 @@ pub struct Job {
     events: Sender<Event>,
 }
 
-impl Job {
-    pub fn new(mesh: Mesh, keeper: Arc<Keeper>, watch: Watch, events: Sender<Event>) -> Job {
-        Job {
+impl LiveEpoch {
+    pub fn new(mesh: Mesh, keeper: Arc<Keeper>, watch: Watch, events: Sender<Event>) -> LiveEpoch {
+        LiveEpoch {
             usage: Mutex::new(vec![Usage::default(); mesh.nodes().into()]),
             echoes: Mutex::new(vec![Echoes::default(); mesh.nodes().into()]),
             leases: Mutex::new(Leases::new(mesh.nodes())),
@@ -298,7 +298,7 @@ impl Job {
     }
 }
 
-impl Handler for Job {
+impl Handler for LiveEpoch {
     fn on_message(&self, from: NodeId, bytes: &[u8]) {
         match decode(bytes) {
             Ok(ToLauncher::Call(id, caller, call)) => self.on_call(from, id, caller, call),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use crate::board::{Answer, Board, Wish};
-use crate::live::Job;
+use crate::board::{Answer, Board, Operation};
+use crate::live::LiveEpoch;
 use crate::options::Name;
 use crate::pool::Pool;
 use crate::slowness::{Finding, Gauge, Reading};
@@ -71,7 +71,7 @@ impl Laggards {
         }
         warn_user(&format!("{text}; trying without it"));
         pool.note_slowness(name);
-        let drain = Some(board.order_unasked(Wish::Drain(name.clone())));
+        let drain = Some(board.order_unasked(Operation::Drain(name.clone())));
         self.trial = Some(Trial {
             name: name.clone(),
             former_pace: pace,
@@ -105,7 +105,7 @@ impl Laggards {
     }
 }
 
-fn readings(job: &Job, board: &Board) -> Vec<Reading> {
+fn readings(job: &LiveEpoch, board: &Board) -> Vec<Reading> {
     let echoes = job.echoes.lock().clone();
     let read = |((cores, totals), echoes)| Reading { echoes, totals, cores, has_threads: false };
     let mut readings = Vec::from_iter(board.watch.history.lock().totals().zip(echoes).map(read));

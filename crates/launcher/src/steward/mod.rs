@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use tessellate_store::{Client, at_each};
 
-use crate::board::{Answer, Applicant, Board, SIGNAL_SPREAD, Wish};
+use crate::board::{Answer, Applicant, Board, Operation, SIGNAL_SPREAD};
 use crate::options::Name;
 use crate::pool::{Joiner, Pool};
 use crate::{Nodes, commit, tell_user, warn_user};
@@ -79,7 +79,8 @@ impl Steward {
                         "the job cannot do without {}: {why}",
                         pool.list(names.iter())
                     ));
-                    (*leave, *answer) = (Leave::Checkpoint, board.order_unasked(Wish::Checkpoint));
+                    (*leave, *answer) =
+                        (Leave::Checkpoint, board.order_unasked(Operation::Checkpoint));
                     return;
                 }
                 _ if has_left => {
@@ -99,14 +100,16 @@ impl Steward {
             return;
         }
         let names = Vec::from_iter(needed.iter().map(|it| it.0.clone()));
-        let (leave, wish) = match pool.nodes() {
-            _ if 2 * names.len() <= members.len() => (Leave::Drain, Wish::Drain(names[0].clone())),
-            Nodes::Hosts { .. } => (Leave::Checkpoint, Wish::Checkpoint),
+        let (leave, operation) = match pool.nodes() {
+            _ if 2 * names.len() <= members.len() => {
+                (Leave::Drain, Operation::Drain(names[0].clone()))
+            }
+            Nodes::Hosts { .. } => (Leave::Checkpoint, Operation::Checkpoint),
             // It was one, and the user has chosen to leave it to the program.
             _ => return needed.iter().for_each(|(_, post)| post.disregard_warning()),
         };
         warn_user(&format!("{} got SIGTERM: taking a checkpoint", pool.list(names.iter())));
-        self.leaving = Some((names, leave, board.order_unasked(wish)));
+        self.leaving = Some((names, leave, board.order_unasked(operation)));
     }
 
     fn take_back(&mut self, pool: &mut Pool, board: &Board, members: &[Name]) {
@@ -128,7 +131,7 @@ impl Steward {
                     let Some(first) = fit.first().cloned() else { return };
                     let due = Instant::now() + patience(board, members.len(), fit.len());
                     let names = fit.into_iter().map(|it| it.name).collect();
-                    self.returning = Return::Due(due, names, board.defer(Wish::Join(first)));
+                    self.returning = Return::Due(due, names, board.defer(Operation::Join(first)));
                 }
                 Err(TryRecvError::Disconnected) if since.elapsed() > BETWEEN_EXAMINATIONS => {
                     self.returning = Return::Nobody;

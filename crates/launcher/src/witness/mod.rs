@@ -6,7 +6,7 @@
 //! [`StateFiles`] are told too. And since every witness can lag or be lost, a directory whose [`seal`]
 //! shows it to be a copy is used only on the user's word.
 
-mod landmark;
+mod xattr;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -14,12 +14,12 @@ use std::sync::{Arc, Once};
 use std::{io, thread};
 
 use anyhow::{Error, Result, anyhow};
-pub use landmark::Landmark;
 use parking_lot::Mutex;
 use tessellate_rollback::Trust;
 use tessellate_store::{Client, Routine, seal};
 use tessellate_sys::ours;
 use tessellate_types::Epoch;
+pub use xattr::Xattr;
 
 use crate::job_dir::is_local;
 use crate::record::{BEAT, Deposed, JobRecord, Keeper};
@@ -42,7 +42,7 @@ pub fn check(keeper: &Keeper, witnessed: u64) -> Result<(), Outdated> {
     }
     let places = [StateFiles::of_user(), StateFiles::of_machine()].into_iter().flatten();
     let noted = places.map(|files| files.revision(record.job));
-    let noted = noted.chain(Landmark::find(&record).map(|it| it.revision)).max().unwrap_or(0);
+    let noted = noted.chain(Xattr::find(&record).map(|it| it.revision)).max().unwrap_or(0);
     if record.revision < noted && !keeper.trusts_copy {
         return Err(Outdated(anyhow!(
             "the job's directory is older than the job's last run, as if from a backup: put the \
@@ -101,7 +101,7 @@ pub fn leave_revision(keeper: &Keeper) {
         && !StateFiles::of_user().is_ok_and(|it| device(it.directory()) != own)
         && let Some(revision) = keeper.settled_revision()
     {
-        let _ = Landmark { revision }.leave(&record);
+        let _ = Xattr { revision }.leave(&record);
     }
 }
 
@@ -118,7 +118,7 @@ fn note_outside(keeper: &Keeper, settled: Option<u64>) {
         let _ = note_on_machine(&record, &job_dir, settled);
     }
     if record.exit_status.is_some() {
-        Landmark::remove(&record);
+        Xattr::remove(&record);
     }
     let written = match record.exit_status {
         Some(_) => StateFiles::of_user().and_then(|files| files.retire(record.job, true)),

@@ -12,23 +12,23 @@ use tessellate_types::{JobTime, Tid};
 use tessellate_wire::ToWorker;
 
 use crate::board::Board;
-use crate::live::{Event, Job};
+use crate::live::{Event, LiveEpoch};
 use crate::signals;
 
 pub struct OriginEvents {
     /// Weak, since the job owns the origin, and both must go when their epoch does.
-    job: Weak<Job>,
+    job: Weak<LiveEpoch>,
     board: Weak<Board>,
     mesh: Mesh,
 }
 
 impl OriginEvents {
-    pub fn new(job: &Arc<Job>, board: &Arc<Board>) -> Box<OriginEvents> {
+    pub fn new(job: &Arc<LiveEpoch>, board: &Arc<Board>) -> Box<OriginEvents> {
         let board = Arc::downgrade(board);
         Box::new(OriginEvents { job: Arc::downgrade(job), board, mesh: job.mesh.clone() })
     }
 
-    fn with_job(&self, act: impl FnOnce(&Job)) {
+    fn with_job(&self, act: impl FnOnce(&LiveEpoch)) {
         self.job.upgrade().inspect(|job| act(job));
     }
 }

@@ -9,19 +9,19 @@ use tessellate_sys::idle;
 use tessellate_types::NodeId;
 use tessellate_wire::CallId;
 
-use crate::live::Job;
+use crate::live::LiveEpoch;
 
 /// Threads are gathered there. Other local nodes stand in for other machines, so they get none.
 const NEAR_NODE: NodeId = NodeId(0);
 
 /// If that fails, calls come through the mesh.
-pub fn take_lines(job: &Arc<Job>) -> Option<Switchboard> {
+pub fn take_lines(job: &Arc<LiveEpoch>) -> Option<Switchboard> {
     // Weak, since a worker that is paused can keep its lines open beyond the epoch.
     let weak = Arc::downgrade(job);
     job.mesh.take_lines(NEAR_NODE, move |mut line| while serve(&weak, &mut line).is_some() {}).ok()
 }
 
-fn serve(job: &Weak<Job>, line: &mut Line) -> Option<()> {
+fn serve(job: &Weak<LiveEpoch>, line: &mut Line) -> Option<()> {
     idle::poll(&mut || line.has_message());
     while !line.has_message() {
         line.sleep(None).ok()?;

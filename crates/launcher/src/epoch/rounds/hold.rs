@@ -12,8 +12,8 @@ use tessellate_rollback::Sink;
 use tessellate_types::Block;
 use tessellate_wire::{self as wire, Step};
 
-use crate::board::{Board, Order, Wish};
-use crate::live::Job;
+use crate::board::{Board, Operation, Order};
+use crate::live::LiveEpoch;
 
 /// Time is counted in these, so that a pause of this process is only one.
 const LOOK: Duration = Duration::from_millis(250);
@@ -50,7 +50,7 @@ impl Sink for Watched<'_> {
 }
 
 pub struct Hold {
-    pub job: Arc<Job>,
+    pub job: Arc<LiveEpoch>,
     pub board: Arc<Board>,
     /// The change of members for which the threads are held, if they are.
     pub change: Option<Arc<Order>>,
@@ -79,8 +79,8 @@ impl Hold {
                 has_let_go = let_go(&self.job);
             }
             // A stop outwaits the launcher's own part, in which one sync of a large file can take minutes.
-            let is_hopeless = |order: &Arc<Order>| match order.wish {
-                Wish::Checkpoint => false,
+            let is_hopeless = |order: &Arc<Order>| match order.operation {
+                Operation::Checkpoint => false,
                 _ if self.change.as_ref().is_some_and(|it| Arc::ptr_eq(it, order)) => {
                     stall >= self.patience + HOPELESS
                 }
@@ -99,7 +99,7 @@ impl Hold {
 
 /// Does `work` for stopped threads, and lets them go if it outlasts `patience`. Also returns whether it did.
 pub fn for_at_most<T>(
-    job: &Job,
+    job: &LiveEpoch,
     patience: Option<Duration>,
     work: impl FnOnce() -> T,
 ) -> (T, bool) {
@@ -123,7 +123,7 @@ fn watching<T>(work: impl FnOnce() -> T, watch: impl FnOnce(Over) -> bool + Send
     })
 }
 
-fn let_go(job: &Job) -> bool {
+fn let_go(job: &LiveEpoch) -> bool {
     job.tell_all(wire::Order::Checkpoint(Step::Resume));
     job.warn("a disk is slow or stuck, so the threads go on while it is waited for");
     true

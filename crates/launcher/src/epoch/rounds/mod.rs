@@ -22,9 +22,9 @@ use tessellate_types::{Checkpoint, Epoch, NodeId, Segment};
 use tessellate_wire::{DISK_PATIENCE, Progress, SavedPages};
 
 use crate::Pace;
-use crate::board::{Answer, Board, Order, Wish};
+use crate::board::{Answer, Board, Operation, Order};
 use crate::commit::{Coordinator, Lost, is_dropped_connection, is_refusal};
-use crate::live::{Event, Job, Post, Trouble};
+use crate::live::{Event, LiveEpoch, Post, Trouble};
 use crate::pool::Joiner;
 use crate::record::Deposed;
 
@@ -42,7 +42,7 @@ const GRACE: Duration = Duration::from_secs(1);
 const INSPECTION: Duration = Duration::from_secs(10);
 
 pub struct Rounds {
-    job: Arc<Job>,
+    job: Arc<LiveEpoch>,
     board: Arc<Board>,
     coordinator: Coordinator,
     /// These close when the epoch ends.
@@ -78,7 +78,7 @@ struct LetGo;
 
 impl Rounds {
     pub fn new(
-        job: &Arc<Job>,
+        job: &Arc<LiveEpoch>,
         board: &Arc<Board>,
         coordinator: Coordinator,
         cluster: Cluster,
@@ -143,16 +143,17 @@ impl Rounds {
     fn verdict_on(&self, order: &Order) -> Answer {
         let name = order.carried_out_on.get().expect("it was carried out");
         let place = self.coordinator.members.iter().position(|member| member.name == *name);
-        let name = if let Wish::Join(joiner) = &order.wish { &joiner.label } else { name };
-        match (&order.wish, place) {
-            (Wish::Drain(_), _) if self.coordinator.is_on_one_machine() => {
+        let name =
+            if let Operation::Join(joiner) = &order.operation { &joiner.label } else { name };
+        match (&order.operation, place) {
+            (Operation::Drain(_), _) if self.coordinator.is_on_one_machine() => {
                 Ok(format!("{name} is drained. One machine is left, and it has the only copy"))
             }
-            (Wish::Drain(_), _) if !self.coordinator.is_secure() => Err(format!(
+            (Operation::Drain(_), _) if !self.coordinator.is_secure() => Err(format!(
                 "{name} runs no threads, but keep it up until `tessellate checkpoint` succeeds: a \
                  store did not answer, so the others may have only one copy"
             )),
-            (Wish::Drain(_), _) => Ok(format!("{name} is drained")),
+            (Operation::Drain(_), _) => Ok(format!("{name} is drained")),
             (_, Some(place)) => Ok(format!("{name} has joined as node {place}")),
             (_, None) => Err(format!("{name} could not be used")),
         }
@@ -164,13 +165,14 @@ impl Rounds {
         loop {
             self.show_stores();
             let order = self.await_occasion(since)?;
-            let wish = order.as_ref().map_or(Wish::Checkpoint, |order| order.wish.clone());
+            let operation =
+                order.as_ref().map_or(Operation::Checkpoint, |order| order.operation.clone());
             // Several may have been carried out while the job was waiting for nodes.
             if let Some(order) = order.as_ref().filter(|it| it.carried_out_on.get().is_some()) {
                 self.board.answer(order, self.verdict_on(order));
                 continue;
             }
-            if let Err(why) = self.check_sense(&wish) {
+            if let Err(why) = self.check_sense(&operation) {
                 order.inspect(|order| self.board.answer(order, Err(why)));
                 continue;
             }
@@ -201,7 +203,7 @@ impl Rounds {
             }
             self.patience = DISK_PATIENCE;
             match (outcome, order) {
-                (Ok(()), Some(order)) if !matches!(wish, Wish::Checkpoint) => {
+                (Ok(()), Some(order)) if !matches!(operation, Operation::Checkpoint) => {
                     self.job.report(Event::Regroup(order));
                     return Ok(());
                 }
@@ -274,23 +276,23 @@ impl Rounds {
     }
 
     /// The members may have changed since the order was given.
-    fn check_sense(&self, wish: &Wish) -> Result<(), String> {
+    fn check_sense(&self, operation: &Operation) -> Result<(), String> {
         let is_member =
             |name: &str| self.coordinator.members.iter().any(|member| member.name == name);
-        match wish {
-            Wish::Drain(name) if !is_member(name) => Err(format!("{name} has left the job")),
-            Wish::Drain(name) if self.coordinator.members.len() == 1 => {
+        match operation {
+            Operation::Drain(name) if !is_member(name) => Err(format!("{name} has left the job")),
+            Operation::Drain(name) if self.coordinator.members.len() == 1 => {
                 Err(format!("{name} is the last node"))
             }
-            Wish::Drain(name)
+            Operation::Drain(name)
                 if self.coordinator.members.len() > 2 && self.coordinator.has_last_mirror(name) =>
             {
                 Err(format!("only the disk of {name} can take the second copy of a checkpoint"))
             }
-            Wish::Drain(name) if self.coordinator.needs_disk_of(name) => {
+            Operation::Drain(name) if self.coordinator.needs_disk_of(name) => {
                 Err(format!("another node's disk has failed, so checkpoints need that of {name}"))
             }
-            Wish::Join(Joiner { name, label, .. }) if is_member(name) => {
+            Operation::Join(Joiner { name, label, .. }) if is_member(name) => {
                 Err(format!("{label} is in the job already"))
             }
             _ => Ok(()),

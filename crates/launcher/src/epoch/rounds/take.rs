@@ -15,7 +15,7 @@ use tessellate_wire::{
 
 use super::hold::{Hold, Stall, Watched, for_at_most};
 use super::{Delayed, LetGo, Over, Rounds};
-use crate::board::{Order, Wish};
+use crate::board::{Operation, Order};
 use crate::commit::{Manifest, SavedNode, Stage};
 use crate::epoch::gather;
 use crate::live::Event;
@@ -31,10 +31,11 @@ struct Snapshot {
 impl Rounds {
     /// For a stop or a change of members the threads stay stopped, so that no work is done twice.
     pub(super) fn take(&mut self, order: Option<&Arc<Order>>) -> Result<()> {
-        let wish = order.map_or(&Wish::Checkpoint, |order| &order.wish);
-        let change = order.filter(|_| matches!(wish, Wish::Drain(_) | Wish::Join(_)));
+        let operation = order.map_or(&Operation::Checkpoint, |order| &order.operation);
+        let change =
+            order.filter(|_| matches!(operation, Operation::Drain(_) | Operation::Join(_)));
         let has_two_machines = self.coordinator.check_machines()?
-            || matches!(wish, Wish::Join(joiner) if self.coordinator.borrow_store_of(joiner)?);
+            || matches!(operation, Operation::Join(joiner) if self.coordinator.borrow_store_of(joiner)?);
         if self.follow_stores() && self.coordinator.committed() > Checkpoint(0) {
             // Saving may take long. If this fails, the commit makes the copies or says why it cannot.
             let _ = self.coordinator.mend();
@@ -59,9 +60,9 @@ impl Rounds {
         let started = Instant::now();
         let (job, board, patience) = (self.job.clone(), self.board.clone(), self.patience);
         let hold = Hold { job, board, change: change.cloned(), patience };
-        let snapshot = self.stop(wish).and_then(|()| self.cut(hold.nodes_patience()));
+        let snapshot = self.stop(operation).and_then(|()| self.cut(hold.nodes_patience()));
         let room = snapshot.is_ok().then(|| self.job.origin().borrow_room());
-        let is_held = snapshot.is_ok() && !matches!(wish, Wish::Checkpoint);
+        let is_held = snapshot.is_ok() && !matches!(operation, Operation::Checkpoint);
         if !is_held {
             self.tell_all(Step::Resume);
             self.board.tally.lock().pauses.push(started.elapsed());
@@ -79,7 +80,7 @@ impl Rounds {
             self.board.experience.lock().last_checkpoint = timing;
             self.board.experience.lock().fullest_bytes = fullest_bytes;
             ensure!(!has_let_go, LetGo);
-            self.check_room(wish, &manifest)
+            self.check_room(operation, &manifest)
         });
         if is_held && !has_let_go && saved.is_err() {
             self.tell_all(Step::Resume);
@@ -103,8 +104,8 @@ impl Rounds {
 
     /// Brings the job to rest. Unless it is to stop for good, it does not stand still for long behind
     /// one thread's call, or what that has yet to write, or a file's server.
-    fn stop(&mut self, wish: &Wish) -> Result<()> {
-        let patience = (!matches!(wish, Wish::Stop)).then_some(self.call_patience);
+    fn stop(&mut self, operation: &Operation) -> Result<()> {
+        let patience = (!matches!(operation, Operation::Stop)).then_some(self.call_patience);
         let began = Instant::now();
         self.tell_all(Step::Stop(patience));
         let answers = self.gather(|progress| match progress {
@@ -198,8 +199,8 @@ impl Rounds {
         saved
     }
 
-    fn check_room(&self, wish: &Wish, manifest: &Manifest) -> Result<()> {
-        if let Wish::Drain(name) = wish {
+    fn check_room(&self, operation: &Operation, manifest: &Manifest) -> Result<()> {
+        if let Operation::Drain(name) = operation {
             let others = self.coordinator.members.iter().zip(&self.budgets);
             let room: u64 = others.filter(|(it, _)| it.name != *name).map(|(_, bytes)| bytes).sum();
             // A node keeps some room for the pages that are on their way.

@@ -20,7 +20,7 @@ use super::{await_loaded, begin_loading, disks, make_origin, plan};
 use crate::commit::{Coordinator, Manifest, SavedNode, Stage};
 use crate::course::Course;
 use crate::epoch::supervisor::Supervisor;
-use crate::live::Job;
+use crate::live::LiveEpoch;
 use crate::{Adoptee, signals, tell_user};
 
 pub const FIRST: Checkpoint = Checkpoint(1);
@@ -29,7 +29,7 @@ pub const FIRST: Checkpoint = Checkpoint(1);
 pub fn adopt(
     (adoptee, files, image): (&Adoptee, AdoptedFiles, Image),
     course: &mut Course,
-    job: &Arc<Job>,
+    job: &Arc<LiveEpoch>,
     supervisor: &mut Supervisor,
     coordinator: &mut Coordinator,
 ) -> Result<(Plan, Vec<Hand>)> {

@@ -30,7 +30,7 @@ use super::{Mishap, TooLittleMemory};
 use crate::Recipe;
 use crate::commit::{Opened, SavedNode, Stored, Unrestorable};
 use crate::course::Course;
-use crate::live::{Event, Job};
+use crate::live::{Event, LiveEpoch};
 use crate::pool::Member;
 
 /// Copies that were found damaged, each with its store.
@@ -38,7 +38,7 @@ type Damaged = BTreeSet<(Segment, String)>;
 
 pub fn start(
     course: &mut Course,
-    job: &Arc<Job>,
+    job: &Arc<LiveEpoch>,
     supervisor: &mut Supervisor,
     mut opened: Opened,
 ) -> Result<()> {
@@ -80,7 +80,7 @@ pub fn start(
 /// Gets workers and origin ready to go on from the last checkpoint, or to start if there is none.
 fn restore(
     course: &Course,
-    job: &Arc<Job>,
+    job: &Arc<LiveEpoch>,
     supervisor: &mut Supervisor,
     Opened { coordinator, catalog, manifest, damaged, .. }: &mut Opened,
 ) -> Result<(Plan, Option<Vec<Hand>>, Damaged)> {
@@ -113,7 +113,7 @@ fn restore(
 
 fn make_origin<'a>(
     course: &Course,
-    job: &'a Arc<Job>,
+    job: &'a Arc<LiveEpoch>,
     epoch: Epoch,
     from: Option<(&OriginImage, &mut dyn Source)>,
     cluster: &Cluster,
@@ -134,7 +134,7 @@ fn make_origin<'a>(
 
 /// The workers load their pages while the origin restores the files.
 fn begin_loading(
-    job: &Job,
+    job: &LiveEpoch,
     saved: Vec<SavedNode>,
     members: &[Member],
     plan: &Plan,
@@ -177,7 +177,7 @@ fn first_program(pid: Tid, recipe: &Recipe) -> Program {
     }
 }
 
-fn keep_migrating(job: Arc<Job>, interval: Duration) -> Result<()> {
+fn keep_migrating(job: Arc<LiveEpoch>, interval: Duration) -> Result<()> {
     thread::Builder::new().name("migrate-every".into()).spawn(move || {
         while job.is_current() {
             thread::sleep(interval);

@@ -11,13 +11,13 @@ use tessellate_wire::{Consistency, Lending, NodeReport, Order, Plan};
 
 use crate::commit::Coordinator;
 use crate::epoch::supervisor::Supervisor;
-use crate::live::{Event, Job};
+use crate::live::{Event, LiveEpoch};
 use crate::{Nodes, Recipe, tell_user};
 
 /// Waits to hear what each node offers. Also returns their CPUs.
 pub fn gather(
     recipe: &Recipe,
-    job: &Job,
+    job: &LiveEpoch,
     supervisor: &mut Supervisor,
     coordinator: &Coordinator,
     former: Option<&Cluster>,
@@ -41,7 +41,7 @@ pub fn gather(
 }
 
 /// Returns once every worker can serve its peers.
-pub fn announce(plan: &Plan, job: &Job, supervisor: &mut Supervisor) -> Result<()> {
+pub fn announce(plan: &Plan, job: &LiveEpoch, supervisor: &mut Supervisor) -> Result<()> {
     job.tell_all(Order::Plan(Box::new(plan.clone())));
     let ready = |event| if let Event::Ready(node) = event { Some((node, ())) } else { None };
     supervisor.gather(ready).map(drop)

@@ -15,7 +15,7 @@ use self::rota::Rota;
 use self::silence::Silences;
 use super::fleet::Fleet;
 use super::{Mishap, TooLittleMemory};
-use crate::live::{Event, Job, Trouble};
+use crate::live::{Event, LiveEpoch, Trouble};
 
 /// The least patience where a loss would halt the job, and with a worker that is starting.
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
@@ -26,7 +26,7 @@ const LAST_WORDS: Duration = Duration::from_millis(300);
 const HEARING: Duration = Duration::from_secs(2);
 
 pub struct Supervisor<'a> {
-    job: &'a Job,
+    job: &'a LiveEpoch,
     fleet: &'a mut Fleet,
     events: Receiver<Event>,
     /// With a node that cannot be reached, but may be alive.
@@ -39,7 +39,7 @@ pub struct Supervisor<'a> {
 
 impl<'a> Supervisor<'a> {
     pub fn new(
-        job: &'a Job,
+        job: &'a LiveEpoch,
         fleet: &'a mut Fleet,
         events: Receiver<Event>,
         can_recover: bool,

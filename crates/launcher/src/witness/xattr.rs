@@ -16,16 +16,16 @@ const NAMES: u64 = 16;
 
 /// How far the job is known to have come.
 #[derive(Clone, Copy)]
-pub struct Landmark {
+pub struct Xattr {
     pub revision: u64,
 }
 
-impl Landmark {
-    pub fn find(record: &JobRecord) -> Option<Landmark> {
+impl Xattr {
+    pub fn find(record: &JobRecord) -> Option<Xattr> {
         let ((directory, name), mut value) = (place(record), [0; 64]);
         let len = getxattr(directory, name, &mut value).ok()?;
         let (job, revision) = postcard::from_bytes(&value[..len]).ok()?;
-        (record.job == job).then_some(Landmark { revision })
+        (record.job == job).then_some(Xattr { revision })
     }
 
     /// Not every directory can have one.
@@ -39,7 +39,7 @@ impl Landmark {
 
     pub fn remove(record: &JobRecord) {
         let (directory, name) = place(record);
-        let _ = Landmark::find(record).map(|_| removexattr(directory, name));
+        let _ = Xattr::find(record).map(|_| removexattr(directory, name));
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Error;
 use tessellate_hosts::{Access, slurm};
 
-use crate::board::{Board, Wish};
+use crate::board::{Board, Operation};
 use crate::commit::Patience;
 use crate::options::Name;
 use crate::pool::Pool;
@@ -28,7 +28,7 @@ const BETWEEN_QUESTIONS_TO_SLURM: Duration = Duration::from_secs(10);
 /// How long Slurm may take to signal a job that it has agreed to requeue.
 const REQUEUE_PATIENCE: Duration = Duration::from_secs(30);
 
-pub struct Vigil {
+pub struct Backoff {
     board: Arc<Board>,
     limit: Duration,
     /// It waits only for nodes that are silent, and not for those that refuse calls.
@@ -38,11 +38,11 @@ pub struct Vigil {
     next_question: Duration,
 }
 
-impl Vigil {
+impl Backoff {
     /// `limit` is the user's. Without one, a job waits for ever if this launcher `has_run` it.
-    pub fn begin(board: &Arc<Board>, limit: Option<Duration>, has_run: bool) -> Vigil {
+    pub fn begin(board: &Arc<Board>, limit: Option<Duration>, has_run: bool) -> Backoff {
         let usual = if has_run { Duration::MAX } else { PATIENCE_OF_A_COMMAND };
-        Vigil {
+        Backoff {
             board: board.clone(),
             limit: limit.unwrap_or(usual),
             is_for_a_command: !has_run && limit.is_none(),
@@ -94,7 +94,7 @@ impl Vigil {
         let members = self.board.scene.lock().names.len();
         enlist_applicants(pool, &self.board, members);
         for order in self.board.waiting_orders().iter().filter(|order| order.is_asked) {
-            if let Wish::Join(joiner) = &order.wish {
+            if let Operation::Join(joiner) = &order.operation {
                 pool.join(order.carried_out_on.get_or_init(|| joiner.name.clone()), members);
             }
         }
@@ -126,7 +126,7 @@ impl Vigil {
     }
 }
 
-impl Patience for Vigil {
+impl Patience for Backoff {
     fn awaits_stores(&mut self, pool: &mut Pool, why: &Error) -> bool {
         let nodes =
             if self.is_for_a_command { pool.silent.clone() } else { pool.missing_veterans() };
@@ -149,7 +149,7 @@ impl Patience for Vigil {
     }
 }
 
-impl Drop for Vigil {
+impl Drop for Backoff {
     fn drop(&mut self) {
         self.board.scene.lock().awaited = None;
     }
