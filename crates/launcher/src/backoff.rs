@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::Error;
 use tessellate_hosts::{Access, slurm};
 
-use crate::board::{Board, Operation};
+use crate::board::Board;
 use crate::commit::Patience;
 use crate::options::Name;
+use crate::order::Operation;
 use crate::pool::Pool;
 use crate::steward::enlist_applicants;
 use crate::{Nodes, tell_user};

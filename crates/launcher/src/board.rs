@@ -1,7 +1,7 @@
 //! What outlasts an epoch, and is shared with the control socket and the signal thread.
 
 use std::collections::VecDeque;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -13,8 +13,9 @@ use tessellate_types::{Epoch, Tid};
 
 use crate::live::LiveEpoch;
 use crate::options::Name;
+use crate::order::{Answer, Operation, Order};
 use crate::pace::Experience;
-use crate::pool::{Joiner, Post};
+use crate::pool::Post;
 use crate::record::Keeper;
 use crate::signal_log::SignalLog;
 use crate::stats::Tally;
@@ -54,38 +55,9 @@ pub struct Scene {
     pub job: Option<Arc<LiveEpoch>>,
 }
 
-pub struct Order {
-    pub operation: Operation,
-    /// The user gave it, and not the [steward](crate::steward).
-    pub is_asked: bool,
-    /// Set once the pool has lost or gained this node. Only the copies are then left to be made.
-    pub carried_out_on: OnceLock<Name>,
-    setback: OnceLock<String>,
-    reply: Sender<Answer>,
-}
-
-#[derive(Clone)]
-pub enum Operation {
-    Checkpoint,
-    /// A checkpoint, after which no thread runs.
-    Stop,
-    Drain(Name),
-    Join(Joiner),
-}
-
-/// A line for the operator, either way.
-pub type Answer = Result<String, String>;
-
 /// A host that the user wants to join, or else a new local node, and who is to be told its name,
 /// its label and its post.
 pub struct Applicant(pub Option<String>, pub Sender<anyhow::Result<(Name, String, Post)>>);
-
-impl Order {
-    fn new(operation: Operation, is_asked: bool) -> (Arc<Order>, Receiver<Answer>) {
-        let ((reply, answer), (carried_out_on, setback)) = (mpsc::channel(), Default::default());
-        (Arc::new(Order { operation, is_asked, carried_out_on, setback, reply }), answer)
-    }
-}
 
 impl Board {
     pub fn new(keeper: Arc<Keeper>, started: Instant) -> Board {

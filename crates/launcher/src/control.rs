@@ -21,9 +21,10 @@ use tessellate_sys::ours;
 use tessellate_types::{NodeId, Tid};
 use tessellate_wire::{Placement, ToWorker};
 
-use crate::board::{Applicant, Board, Operation};
+use crate::board::{Applicant, Board};
 use crate::client::Request;
 use crate::job_dir::{Directory, JobDir, LAST_LIVE, LAST_STATUS, SOCKET};
+use crate::order::Operation;
 use crate::pool::Joiner;
 use crate::status::{State, Status};
 use crate::tell_user;

@@ -7,10 +7,10 @@ use tessellate_origin::Origin;
 use tessellate_streams::Undelivered;
 
 use crate::backoff::Backoff;
-use crate::board::{Operation, Order};
 use crate::commit::{self, Opened};
 use crate::course::Course;
 use crate::epoch::{self, End, Mishap, TooLittleMemory};
+use crate::order::{Operation, Order};
 use crate::pool::{Joiner, Member};
 use crate::record::{Deposed, Standing};
 use crate::signals::{self, is_forced};

@@ -9,7 +9,7 @@
 //! - [`pace`] times checkpoints, [`slowness`] finds a slow node, and the [`signal_log`] outlasts rollbacks.
 //! - An [`adoptee`] is a native process that a job starts from. [`options`] and [`parameters`] say what else it is.
 //! - One launcher at a time holds the [`record`]. A [`client`] reaches it, and a [`deputy`] follows a lost one.
-//! - The [`pool`] has the nodes. A [`witness`] shows a directory to be old.
+//! - The [`pool`] has the nodes, which an [`order`] may change. A [`witness`] shows a directory to be old.
 //! - [`commit`] begins each epoch at the stores, and makes its checkpoints count. The [`clock`] goes on from those.
 //! - [`stats`] and [`watch`] keep what the nodes report, which they do to the [`live`] epoch.
 //! - The [`board`] outlasts the epochs. The [`monitor`] shows it, and [`signals`] and [`control`] put orders on it.
@@ -35,6 +35,7 @@ mod live;
 mod log;
 mod monitor;
 mod options;
+mod order;
 mod outlets;
 mod pace;
 mod parameters;

@@ -13,7 +13,8 @@ use tessellate_sys::inbox::{Inbox, act_by_default};
 use tessellate_tasks::ignored_signals;
 use tessellate_types::{OWN_FAILURE, Tid};
 
-use crate::board::{Board, Operation, SIGNAL_SPREAD};
+use crate::board::{Board, SIGNAL_SPREAD};
+use crate::order::Operation;
 use crate::record::Deposed;
 use crate::status::Stopped;
 use crate::tell_user;

@@ -19,10 +19,10 @@ use tessellate_wire::ToWorker;
 
 use self::fleet::Fleet;
 use self::supervisor::Supervisor;
-use crate::board::Order;
 use crate::commit::Opened;
 use crate::course::Course;
 use crate::live::{Event, LiveEpoch};
+use crate::order::Order;
 use crate::pool::Member;
 use crate::record::Deposed;
 use crate::slowness;

@@ -27,7 +27,7 @@ use tessellate_wire::{
 
 use self::leases::Leases;
 use self::roster::Roster;
-use crate::board::Order;
+use crate::order::Order;
 use crate::record::Keeper;
 use crate::slowness::Echoes;
 use crate::status::NodeStatus;

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use crate::board::{Answer, Board, Operation};
+use crate::board::Board;
 use crate::live::LiveEpoch;
 use crate::options::Name;
+use crate::order::{Answer, Operation};
 use crate::pool::Pool;
 use crate::slowness::{Finding, Gauge, Reading};
 use crate::{tell_user, warn_user};

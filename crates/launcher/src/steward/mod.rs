@@ -12,8 +12,9 @@ use std::time::{Duration, Instant};
 
 use tessellate_store::{Client, at_each};
 
-use crate::board::{Answer, Applicant, Board, Operation, SIGNAL_SPREAD};
+use crate::board::{Applicant, Board, SIGNAL_SPREAD};
 use crate::options::Name;
+use crate::order::{Answer, Operation};
 use crate::pool::{Joiner, Pool};
 use crate::{Nodes, commit, tell_user, warn_user};
 

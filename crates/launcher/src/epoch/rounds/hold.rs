@@ -12,8 +12,9 @@ use tessellate_rollback::Sink;
 use tessellate_types::Block;
 use tessellate_wire::{self as wire, Step};
 
-use crate::board::{Board, Operation, Order};
+use crate::board::Board;
 use crate::live::LiveEpoch;
+use crate::order::{Operation, Order};
 
 /// Time is counted in these, so that a pause of this process is only one.
 const LOOK: Duration = Duration::from_millis(250);

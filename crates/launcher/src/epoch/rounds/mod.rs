@@ -22,9 +22,10 @@ use tessellate_types::{Checkpoint, Epoch, NodeId, Segment};
 use tessellate_wire::{DISK_PATIENCE, Progress, SavedPages};
 
 use crate::Pace;
-use crate::board::{Answer, Board, Operation, Order};
+use crate::board::Board;
 use crate::commit::{Coordinator, Lost, is_dropped_connection, is_refusal};
 use crate::live::{Event, LiveEpoch, Post, Trouble};
+use crate::order::{Answer, Operation, Order};
 use crate::pool::Joiner;
 use crate::record::Deposed;
 

@@ -15,10 +15,10 @@ use tessellate_wire::{
 
 use super::hold::{Hold, Stall, Watched, for_at_most};
 use super::{Delayed, LetGo, Over, Rounds};
-use crate::board::{Operation, Order};
 use crate::commit::{Manifest, SavedNode, Stage};
 use crate::epoch::gather;
 use crate::live::Event;
+use crate::order::{Operation, Order};
 use crate::pace::Timing;
 
 /// The job at one moment, while its pages are being saved.
