@@ -26,6 +26,8 @@ pub struct Sample {
     pub cold_waits: f64,
     /// Those of them that were only to read, and leave a copy.
     pub copy_waits: f64,
+    /// Those that took a page with content from other nodes. The rest are first touches.
+    pub take_waits: f64,
     /// Waits for pages that it had fetched and lost again. These do not.
     pub repeat_waits: f64,
     /// Threads that are running or waiting for a core.
@@ -90,6 +92,7 @@ impl Reading {
             all.wasted += sample.wasted;
             all.cold_waits += sample.cold_waits;
             all.copy_waits += sample.copy_waits;
+            all.take_waits += sample.take_waits;
             all.repeat_waits += sample.repeat_waits;
             all.is_streaming |= sample.is_streaming;
             all.is_borrowing |= sample.is_borrowing;

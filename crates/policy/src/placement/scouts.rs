@@ -45,9 +45,9 @@ pub struct Recent {
     home: f64,
     away: f64,
     send_rate: f64,
-    /// Waits for first copies, for first stores, and for pages that bounce.
+    /// Waits for first copies, for pages to write, and for pages that bounce.
     waits: [f64; 3],
-    /// What their node owned at first, what has been sent since, and how much of that it has kept.
+    /// What their node owned at first, what has been sent since for their stores, and how much of that it has kept.
     owned_before: Option<u64>,
     sent: f64,
     taken: f64,
@@ -58,14 +58,15 @@ impl Scouts {
     pub fn on_tick(&mut self, now: &Reading) -> u64 {
         let (recent, weight) = (&mut self.recent, (now.seconds / RECENT).min(1.0));
         self.age += now.seconds;
-        let Sample { cold_waits, copy_waits, repeat_waits, .. } = now.all;
-        let waits =
-            recent.waits.iter_mut().zip([copy_waits, cold_waits - copy_waits, repeat_waits]);
+        let Sample { copy_waits, take_waits, repeat_waits, .. } = now.all;
+        let waits = recent.waits.iter_mut().zip([copy_waits, take_waits, repeat_waits]);
         waits.for_each(|(mean, new)| *mean += weight * (new - *mean));
         recent.home += weight * (now.all.useful - now.useful_away - recent.home);
         recent.away += weight * (now.useful_away - recent.away);
         recent.send_rate += weight * (now.top_send_rate - recent.send_rate);
-        recent.sent += now.seconds * now.top_send_rate;
+        let [copies, stores, _] = recent.waits;
+        recent.sent +=
+            now.seconds * now.top_send_rate * stores / (copies + stores).max(f64::EPSILON);
 
         let owned = now.owned_bytes.get(1).copied().unwrap_or(0);
         let gained = owned.saturating_sub(*recent.owned_before.get_or_insert(owned));

@@ -251,7 +251,8 @@ impl Pinner {
                 stats.part_misses.add(need.extent.is_parts().into());
                 pins.waited += ended.since(began);
                 pins.are_fought |= is_fought;
-                self.meter.iter().for_each(|meter| meter.on_fetch(need, began, ended));
+                let has_content = || memory.holdings(need.extent).resident.overlaps(need.pages);
+                self.meter.iter().for_each(|it| it.on_fetch(need, [began, ended], has_content));
                 mail
             }
         };

@@ -15,6 +15,7 @@ pub struct Meter {
     wasted: Nanoseconds,
     cold_waits: Nanoseconds,
     copy_waits: Nanoseconds,
+    take_waits: Nanoseconds,
     repeat_waits: Nanoseconds,
     brief_exits: AtomicU32,
     spots: Mutex<Vec<Spot>>,
@@ -48,12 +49,19 @@ impl Meter {
     }
 
     /// A thread waited for another node's pages.
-    pub fn on_fetch(&self, need: Need, began: JobTime, ended: JobTime) {
+    pub fn on_fetch(
+        &self,
+        need: Need,
+        [began, ended]: [JobTime; 2],
+        has_content: impl Fn() -> bool,
+    ) {
         let page = need.extent.page(need.pages.slots().next().unwrap_or(0));
         let is_repeat = self.fetches.note(page, need.goal != Goal::Read, began, ended);
         if is_repeat { &self.repeat_waits } else { &self.cold_waits }.add(ended.since(began));
         if !is_repeat && need.goal == Goal::Read {
             self.copy_waits.add(ended.since(began));
+        } else if !is_repeat && has_content() {
+            self.take_waits.add(ended.since(began));
         }
     }
 
@@ -74,6 +82,7 @@ impl Meter {
             wasted: self.wasted.take_over(elapsed),
             cold_waits: self.cold_waits.take_over(elapsed),
             copy_waits: self.copy_waits.take_over(elapsed),
+            take_waits: self.take_waits.take_over(elapsed),
             repeat_waits: self.repeat_waits.take_over(elapsed),
             brief_exits: self.brief_exits.swap(0, Relaxed),
             spots: std::mem::take(&mut self.spots.lock()),
@@ -94,7 +103,7 @@ mod tests {
         let need = Need { extent: Extent(1 << 20), goal: Goal::Write, pages, want: pages };
         let two_wait_from = |millis: u64| {
             let (began, ended) = (JobTime(millis * 1_000_000), JobTime((millis + 1) * 1_000_000));
-            (0..2).for_each(|_| meter.on_fetch(need, began, ended));
+            (0..2).for_each(|_| meter.on_fetch(need, [began, ended], || true));
             let sample = meter.read(Duration::from_millis(1), Sample::default());
             (sample.cold_waits, sample.repeat_waits)
         };

@@ -117,6 +117,7 @@ impl Job {
             stalled: stalled.ceil() as u32,
             cold_waits: if phase.repeats { 0.0 } else { stalled },
             copy_waits: if spread_for < phase.warm_up && !phase.repeats { stalled } else { 0.0 },
+            take_waits: if spread_for < phase.warm_up || phase.repeats { 0.0 } else { stalled },
             repeat_waits: if phase.repeats { stalled } else { 0.0 },
             is_streaming: phase.has_table && self.width > 1 && spread_for < phase.warm_up,
             brief_exits: phase.brief_exits,
