@@ -16,7 +16,8 @@
 //!
 //! A page with *jump slots* needs no trial. Linkers put those beside the first global variables, and every
 //! call of a library reads one, so all of a node's threads stop whenever the whole page is away. It is
-//! split as soon as it is costly, and stays so while its parts move.
+//! split as soon as it is costly, and stays so while its parts move. So does one whose visited lock has bystanders.
+//! Both kinds are often fought over only while a program starts, so their first term is brief.
 
 mod parts;
 mod stride;
@@ -46,6 +47,8 @@ const WORTHWHILE: f64 = 0.8;
 /// Threads that may wait, on a node that mostly had the whole page, or came only after it was split.
 const LEAST_ALLOWANCE: f64 = 0.75;
 const FIRST_TERM: Duration = Duration::from_secs(2);
+/// For a page that is split without a trial. It is four times as long each time.
+const BRIEF_TERM: Duration = Duration::from_millis(125);
 const MOST_RENEWALS: u32 = 3;
 const MOST_FAILURES: u32 = 5;
 /// For one shard: about as many as a node's threads can be waiting for.
@@ -93,6 +96,11 @@ struct Record {
     failures: u32,
     renewals: u32,
     has_jump_slots: bool,
+    has_bystanders: bool,
+    /// It has been joined, and has not left since. So threads only wait to have it back.
+    is_just_joined: bool,
+    /// How often it has been split before, as far as this node knows.
+    splits: u32,
 }
 
 /// A leaky bucket of waiting time.
@@ -148,7 +156,8 @@ pub fn leads_to_lock(code: &[u8]) -> bool {
 impl Splitting {
     /// These pages are about to leave this node.
     pub fn on_leaving(&mut self, extent: Extent, pages: PageSet, copy: impl Fn(Page, &mut [u8])) {
-        for (&page, record) in self.records.range(extent.page(0)..=extent.page(63)) {
+        for (&page, record) in self.records.range_mut(extent.page(0)..=extent.page(63)) {
+            record.is_just_joined &= !pages.contains(page.slot());
             if pages.contains(page.slot()) && record.waits.level >= TRIAL_COST / 8 {
                 // On a busy machine every page is costly, and a miss should still allocate nothing.
                 let own = self.copies.iter().position(|(copied, _)| *copied == page);
@@ -224,6 +233,9 @@ impl Splitting {
             None => record.evidence,
         };
         record.evidence = evidence.min(level);
+        if record.is_just_joined {
+            return now >= record.whole_until && record.evidence >= limit;
+        }
         // Its last split lasted, and the fight began again when that ended.
         let is_renewal = record.renewals > 0 && is_bystander != Some(false) && waited > usual;
         now >= record.whole_until && (record.evidence >= limit || is_renewal)
@@ -250,6 +262,15 @@ impl Splitting {
         }
     }
 
+    /// The page is whole, and threads need a word beside its lock, which is visited here.
+    pub fn on_bystander(&mut self, page: Page, now: JobTime) {
+        let record = self.records.entry(page).or_default();
+        if let Some(split_at) = record.split_at.take() {
+            record.end_split(now.since(split_at));
+        }
+        (record.has_bystanders, record.waits.last) = (true, now);
+    }
+
     /// A visit has used its parts, which therefore need not move to be in use.
     pub fn on_visit(&mut self, page: Page, now: JobTime) {
         self.records.entry(page).and_modify(|record| record.waits.last = now);
@@ -260,9 +281,12 @@ impl Splitting {
     pub fn outlasts_term(&self, page: Page, now: JobTime) -> bool {
         let Some(record) = self.records.get(&page) else { return false };
         // One store to a whole page of jump slots stops all threads, until it has been split again.
-        let calm = if record.has_jump_slots { MEMORY / 2 } else { FIRST_TERM / 2 };
-        let is_moving = now.since(record.waits.last) < calm;
-        record.split_at.is_some_and(|split_at| is_moving || now.since(split_at) < FIRST_TERM)
+        let longest = if record.has_jump_slots { MEMORY / 2 } else { FIRST_TERM / 2 };
+        let (calm, last) = (now.since(record.waits.last), record.waits.last);
+        record.split_at.is_some_and(|split_at| match record.brief_term() {
+            Some(term) => calm < term.max(2 * last.since(split_at)).min(longest),
+            None => calm < longest || now.since(split_at) < FIRST_TERM,
+        })
     }
 
     /// Some node has split the page. Every node that uses it judges the trial for itself.
@@ -280,8 +304,9 @@ impl Splitting {
 
     /// For a page that this node has just split. Threads that stride through one drift seconds apart.
     pub fn term(&self, page: Page, is_strided: bool) -> Duration {
-        let renewals = self.records.get(&page).map_or(0, |record| record.renewals);
-        FIRST_TERM * (1 << if is_strided { 1 } else { renewals })
+        let record = self.records.get(&page);
+        let renewals = if is_strided { 1 } else { record.map_or(0, |record| record.renewals) };
+        record.and_then(Record::brief_term).unwrap_or(FIRST_TERM * (1 << renewals))
     }
 
     /// Whether the page was soon joined after its last split, so that a stride is not evidence enough.
@@ -322,7 +347,13 @@ impl Splitting {
 }
 
 impl Record {
+    fn brief_term(&self) -> Option<Duration> {
+        let term = BRIEF_TERM * 4u32.pow(self.splits);
+        ((self.has_jump_slots || self.has_bystanders) && term < FIRST_TERM).then_some(term)
+    }
+
     fn end_split(&mut self, lasted: Duration) {
+        (self.splits, self.is_just_joined) = (MOST_RENEWALS.min(self.splits + 1), true);
         (self.failures, self.renewals) = match lasted < FIRST_TERM / 4 {
             true => (MOST_FAILURES.min(self.failures + 1), 0),
             false => (0, MOST_RENEWALS.min(self.renewals + 1)),

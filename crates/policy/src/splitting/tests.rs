@@ -86,6 +86,20 @@ fn a_page_with_jump_slots_stays_split_while_its_parts_move() {
 }
 
 #[test]
+fn a_page_with_jump_slots_that_goes_calm_is_soon_joined_and_stays_so() {
+    let after_join: Judge =
+        |policy, waited, now| policy.on_page_wait(PAGE.addr(), [waited, MS], None, now);
+    let mut node = Node::new();
+    node.fight_and_split();
+    node.policy.on_jump_slot_miss(PAGE.addr());
+    assert!(!node.policy.outlasts_term(PAGE, node.now + BRIEF_TERM));
+    assert_eq!(node.wait(after_join, 2 * MS), None);
+    node.policy.on_leaving(PAGE.extent(), PageSet::ALL, |_, _| ());
+    assert_eq!(node.wait(after_join, 2 * MS), Some(1));
+    assert_eq!(node.policy.term(PAGE, false), 4 * BRIEF_TERM);
+}
+
+#[test]
 fn parts_that_keep_moving_travel_together() {
     let (mut used, now) = (PartUse::default(), JobTime(0));
     let [mutex, data, far] = [3, 9, 40].map(PageSet::single);

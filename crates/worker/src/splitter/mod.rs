@@ -116,9 +116,13 @@ impl Splitter {
 
     /// Threads need a word that only shares `page` with a lock that is visited here.
     pub fn on_bystander(&self, page: Page) {
-        let was_swept =
-            self.memory.shard(page.extent()).policy.splitting.was_swept(page, self.link.now());
-        if self.link.plan.shortcuts.split_pages && !was_swept {
+        let (now, mut shard) = (self.link.now(), self.memory.shard(page.extent()));
+        let may_split = self.link.plan.shortcuts.split_pages
+            && !shard.policy.splitting.was_swept(page, now)
+            && !self.memory.window.split().contains(page);
+        if may_split {
+            shard.policy.splitting.on_bystander(page, now);
+            drop(shard);
             self.suggest(Split(page));
         }
     }
