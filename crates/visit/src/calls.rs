@@ -16,11 +16,13 @@ pub struct Calls {
     /// Each word, and how many of its sleepers are to wake.
     wakes: Vec<(Addr, u32)>,
     written: Option<(i32, Vec<u8>)>,
+    /// It wakes one thread, and not for a mutex.
+    pub signals: bool,
 }
 
 impl Calls {
     pub fn new(may_sleep: bool) -> Calls {
-        Calls { may_sleep, wakes: Vec::new(), written: None }
+        Calls { may_sleep, wakes: Vec::new(), written: None, signals: false }
     }
 
     pub fn writes(&self) -> bool {
@@ -71,7 +73,9 @@ impl Calls {
         let count = asleep.min(count.max(1) as u32);
         // A mutex's sleepers would wake each other a round trip apart. As visitors they cannot
         // collide, and a waiter may always be woken early.
-        self.wakes.push((word, if bytes.locks.freed.contains(&word) { asleep } else { count }));
+        let is_mutex = bytes.locks.freed.contains(&word);
+        self.wakes.push((word, if is_mutex { asleep } else { count }));
+        self.signals |= count == 1 && !is_mutex;
         Ok(count.into())
     }
 

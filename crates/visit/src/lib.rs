@@ -74,6 +74,8 @@ pub struct Commit {
     pub is_dense: bool,
     /// It ended early for want of this byte.
     pub lacked: Option<Addr>,
+    /// It has woken one thread, and not for a mutex.
+    pub has_signalled: bool,
     pub sweep: Sweep,
     /// The pages of the locks that it tried in a sweep.
     pub swept: Vec<Page>,

@@ -271,6 +271,7 @@ impl<H: Host> Pass<'_, H> {
             is_dense: self.is_dense(),
             lacked: if let Some(Obstacle::Lacks(span, _)) = stop { Some(span.start) } else { None },
             stored: self.bytes.stored,
+            has_signalled: self.calls.signals,
             sweep: self.sweep,
             swept: self.swept,
         }

@@ -19,28 +19,37 @@ const LONE_VISITS: u8 = 64;
 /// The pages whose locks threads try in turn. A sweep takes a few visits if those are all on one node, and
 /// otherwise a miss for each page or part. So they stay whole at the meeting place, whatever a budget says.
 #[derive(Default)]
-pub struct SweptPages(FxHashMap<Page, JobTime>);
+pub struct SweptPages {
+    pages: FxHashMap<Page, JobTime>,
+    last_sweep: JobTime,
+}
 
 impl SweptPages {
     const TERM: Duration = Duration::from_secs(20);
+    const LATELY: Duration = Duration::from_millis(20);
     /// A larger array is no pool's queues, and may not fit one node.
     const MOST: usize = 1024;
 
     /// Returns whether that is news.
     pub fn add(&mut self, page: Page, now: JobTime) -> bool {
-        if self.0.len() == Self::MOST {
-            self.0.retain(|_, &mut added| now.since(added) < Self::TERM);
+        self.last_sweep = now;
+        if self.pages.len() == Self::MOST {
+            self.pages.retain(|_, &mut added| now.since(added) < Self::TERM);
         }
-        let is_news = match self.0.get(&page) {
+        let is_news = match self.pages.get(&page) {
             Some(&added) => now.since(added) > Self::TERM / 4,
-            None => self.0.len() < Self::MOST,
+            None => self.pages.len() < Self::MOST,
         };
-        self.0.extend(is_news.then_some((page, now)));
+        self.pages.extend(is_news.then_some((page, now)));
         is_news
     }
 
+    pub fn is_being_swept(&self, page: Page, now: JobTime) -> bool {
+        now.since(self.last_sweep) < Self::LATELY && self.contains(page, now)
+    }
+
     pub fn contains(&self, page: Page, now: JobTime) -> bool {
-        self.0.get(&page).is_some_and(|&added| now.since(added) < Self::TERM)
+        self.pages.get(&page).is_some_and(|&added| now.since(added) < Self::TERM)
     }
 }
 

@@ -283,7 +283,6 @@ impl Guest {
                     .and_then(|()| faults.await_cohort(&thread.registers, fault));
                 let served = match turn {
                     Err(interrupted) => Err(interrupted.into()),
-                    Ok(()) if faults.is_producer() => faults.on_fault(&mut thread.registers, fault),
                     Ok(()) => traveller.on_fault(faults, &mut host.vcpu, thread, fault),
                 };
                 match served {

@@ -41,5 +41,6 @@ pub struct Homecoming {
     pub came_for_lock: bool,
     pub is_dense: bool,
     pub lacked: Option<Addr>,
+    pub has_signalled: bool,
     pub sweep: Sweep,
 }

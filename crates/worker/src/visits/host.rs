@@ -195,6 +195,9 @@ fn conclude(
     }
     stored.sort_unstable();
     stored.dedup();
+    if memory.window.split().contains(visit.terms.word.page()) {
+        splitter.on_visit(visit.terms.word.page());
+    }
     let crowd = crowds.on_visit(visit.terms.word.page(), visit.asker.node, link.now());
     if is_long || is_dense || has_left_section {
         crowds.on_section(visit.terms.word.page(), !is_long && !is_dense);
@@ -211,7 +214,17 @@ fn conclude(
     let is_apart = own.is_some_and(|page| memory.window.split().contains(page));
     own.filter(|_| !is_apart && crowd > 1).inspect(|&page| splitter.on_bystander(page));
     let is_bystander = is_bystander || is_apart;
-    Homecoming { visitor, stored, crowd, is_bystander, came_for_lock, is_dense, lacked, sweep }
+    Homecoming {
+        visitor,
+        stored,
+        crowd,
+        is_bystander,
+        came_for_lock,
+        is_dense,
+        lacked,
+        has_signalled: commit.has_signalled,
+        sweep,
+    }
 }
 
 /// A page is fetched from another node only once the visitor has said that it is not its own.

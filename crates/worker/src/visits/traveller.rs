@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tessellate_figures::Doing;
 use tessellate_linux::Thread;
+use tessellate_policy::producer::Producer;
 use tessellate_policy::splitting::LOCK_APPROACH;
 use tessellate_policy::visits::{Budget, MEETING_PLACE, approaches_lock};
 use tessellate_sys::{Cause, PageFault, Vcpu};
@@ -96,6 +97,13 @@ impl Traveller {
         let Parts { link, meter, .. } = self.visits.parts;
         let began = link.now();
         self.budget.on_miss(began);
+        // Workers that are searching for tasks are as hungry as those that sleep.
+        if self.visits.swept.lock().is_being_swept(fault.addr.page(), began) {
+            faults.note(Producer::on_wake);
+        }
+        if faults.is_producer() {
+            return false;
+        }
         let journey = self.plan(thread, fault).filter(|_| !faults.is_forked_child());
         let Some(mut journey) = journey else { return false };
         let _span = trace::span(|| Event::Note { text: "visit".into(), value: fault.addr.0 });
@@ -188,6 +196,9 @@ impl Traveller {
             match end {
                 VisitEnd::Done(homecoming) => {
                     self.learn(journey, host, cost, &homecoming);
+                    if homecoming.has_signalled {
+                        faults.note(Producer::on_wake);
+                    }
                     return true;
                 }
                 VisitEnd::Elsewhere => {
