@@ -34,7 +34,7 @@ static uint64_t length_of(uint64_t run, uint64_t partition) {
     return job.slice_words * 3 / 4 + mix(job.seed + (run << 32) + partition) % (job.slice_words / 2 + 1);
 }
 
-/* A slice's words rise from this by one. */
+/* A slice's words are hashes of this and the numbers after it. */
 static uint64_t first_word(uint64_t run, uint64_t partition) { return mix(job.seed ^ (partition << 32 | run)); }
 
 static struct run make_run(uint64_t run) {
@@ -42,7 +42,7 @@ static struct run make_run(uint64_t run) {
     for (uint64_t p = 0; p < job.partitions; p++) starts[p + 1] = starts[p] + length_of(run, p);
     uint64_t *words = zeroed(starts[job.partitions], sizeof *words);
     for (uint64_t p = 0; p < job.partitions; p++)
-        for (uint64_t i = starts[p], word = first_word(run, p); i < starts[p + 1]; i++) words[i] = word++;
+        for (uint64_t i = starts[p], word = first_word(run, p); i < starts[p + 1]; i++) words[i] = mix(word++);
     return (struct run){starts, words};
 }
 
@@ -78,7 +78,8 @@ static void *work(void *number) {
         uint64_t sum = count(table, partition), words = 0;
         for (uint64_t run = 0; run < job.runs; run++) {
             uint64_t length = length_of(run, partition);
-            sum -= first_word(run, partition) * length + length * (length - 1) / 2, words += length;
+            for (uint64_t i = 0, word = first_word(run, partition); i < length; i++) sum -= mix(word + i);
+            words += length;
         }
         require(sum == 0, "shuffle: a partition is not what was written");
         shared.words += words;

@@ -10,6 +10,7 @@ use antidote::{Mutex, MutexGuard};
 use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
 use tessellate_policy::cohorts::{self, Load, Stretch, quorum};
+use tessellate_policy::prefetch::shuffles_are_sparse;
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Addr, Extent, JobTime, Tid};
 
@@ -116,6 +117,9 @@ impl Member {
 
     /// It has waited for a page that nodes do not fight over.
     pub fn on_miss(&mut self, instruction: Addr, waited: Duration, is_shared: bool) {
+        if !shuffles_are_sparse(self.all.link.plan.nodes) {
+            return;
+        }
         let last = self.all.site(instruction).last_miss.replace((instruction, self.thread));
         let is_in_company = last.is_some_and(|it| it.0 == instruction && it.1 != self.thread);
         self.stretch.on_miss(waited, is_in_company, is_shared);

@@ -36,8 +36,8 @@ pub enum Kind {
     Stream,
     /// Other pages of the extent will be used.
     Table,
-    /// Another thread is waiting for the very page that this instruction misses.
-    InStep,
+    /// This instruction reads this node's slices of memory that many nodes divide.
+    Shuffle,
     /// Running ahead of this instruction will find something.
     Runahead,
     /// This instruction will make the access that running ahead found.
@@ -125,9 +125,9 @@ impl Accuracy {
     }
 
     /// For what is seen at once to be right or wrong.
-    pub fn record(&mut self, source: Source, is_right: bool) {
+    pub fn record(&mut self, source: Source, is_right: bool, weight: f32) {
         let score = self.score(source);
-        score.right += (f32::from(is_right) - score.right) / AVERAGED;
+        score.right += (f32::from(is_right) - score.right) * weight / AVERAGED;
     }
 
     /// Acting on the guess would have done harm.
@@ -153,7 +153,7 @@ impl Accuracy {
         };
         // Thousands of pages may be fetched before a test's miss comes.
         let is_test = |it: Watch| it.page != page && it.action < action && it.is_of(it.page, now);
-        if self.watch(page).is_some_and(is_test) {
+        if self.watch(page).is_some_and(|it| it.source.1 == Kind::Found && is_test(it)) {
             return action == Action::Fetched;
         }
         let displaced = self.watch(page).replace(Watch { source, page, began: now, action });
@@ -175,6 +175,15 @@ impl Accuracy {
             Action::Fetched if is_here => {}
             Action::Fetched => raise(&mut score.futile),
             Action::Distrusted | Action::HeldBack => raise(&mut score.right),
+        }
+    }
+
+    /// The page is being fetched for another reason, so a test of it can show nothing.
+    pub fn void_test(&mut self, page: Page, now: JobTime) {
+        let is_test = |it: &mut Watch| it.is_of(page, now) && it.action != Action::Fetched;
+        if let Some(Watch { source, .. }) = self.watch(page).take_if(is_test) {
+            let score = self.score(source);
+            score.right = (score.right * AVERAGED / (AVERAGED - 1.0)).min(1.0);
         }
     }
 

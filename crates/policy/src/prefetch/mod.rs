@@ -22,7 +22,7 @@ use accuracy::{Accuracy, Kind};
 pub use history::History;
 pub use pointers::{PAGE_WORDS, Pointers, Words};
 pub use survey::Survey;
-use tessellate_types::{Access, Addr, EXTENT_PAGES, JobTime, Page};
+use tessellate_types::{Access, Addr, EXTENT_PAGES, Extent, JobTime, Page, PageSet};
 
 use crate::splitting::REACH;
 
@@ -39,8 +39,14 @@ const TO_READ: f32 = 0.25;
 const TO_WRITE: f32 = 0.5;
 /// And on a full link. A guess as good as this mostly moves what would have had to move anyway.
 const WHEN_FULL: f32 = 0.8;
-/// More of an instruction's misses than chance would bring to a page that another thread waits for.
-const IN_STEP: f32 = 0.1;
+/// The share of an instruction's misses that must look like a shuffle's.
+const BEYOND_CHANCE: f32 = 0.1;
+const SCANS_DOUBT: f32 = 0.125;
+
+/// With fewer nodes, each needs so much of what they shuffle that whole extents are quicker.
+pub fn shuffles_are_sparse(nodes: u16) -> bool {
+    1.0 / f32::from(nodes) < TO_READ
+}
 
 /// What a wasted page costs: nothing on an idle link, and 1 or more on a full one.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -132,9 +138,11 @@ impl Predictor {
         self.accuracy.on_fault(page, is_here, now);
     }
 
-    /// `is_awaited` if another thread is waiting for the same page.
-    pub fn on_miss(&mut self, instruction: Addr, is_awaited: bool) {
-        self.accuracy.record((instruction, Kind::InStep), is_awaited);
+    /// A shuffle shows in two ways. Threads with short slices wait for the same page, and running ahead finds long ones.
+    pub fn note_sign_of_shuffle(&mut self, instruction: Addr, is_seen: bool) {
+        // One that strides through arrays is seldom a look-up, so it is believed for longer.
+        let weight = if !is_seen && self.scans(instruction) { SCANS_DOUBT } else { 1.0 };
+        self.accuracy.record((instruction, Kind::Shuffle), is_seen, weight);
     }
 
     pub fn widen(
@@ -153,7 +161,7 @@ impl Predictor {
                 let share = (1.0 - pressure.load).max(TO_READ / 2.0);
                 (((come as f32 * share).ceil() as u64).min(pressure.window / 2), false)
             }
-            None if self.is_swept(fault.instruction) => (1, false),
+            None if self.shuffles(fault.instruction) => (1, false),
             None if self.is_table(fault, visit, pressure) => (1, true),
             None => (self.slice(fault, pressure, now), false),
         };
@@ -167,15 +175,16 @@ impl Predictor {
         touch.access == Access::Read
             && visit != Visit::Disturbed
             && !self.scans(touch.instruction)
-            && !self.is_swept(touch.instruction)
+            && !self.shuffles(touch.instruction)
     }
 
     /// Whether it is worth running ahead of a thread that waits at this instruction.
     pub fn runs_ahead(&mut self, instruction: Addr, is_core_wanted: bool) -> bool {
         // As with ownership, being wrong then costs somebody else.
         let required = if is_core_wanted { TO_WRITE } else { TO_READ };
-        // One run serves all the threads that are in step.
-        self.accuracy.tries((instruction, Kind::Runahead), required) || self.is_in_step(instruction)
+        // In a shuffle one run serves many threads.
+        self.accuracy.tries((instruction, Kind::Runahead), required)
+            || self.may_shuffle(instruction)
     }
 
     /// Running ahead of this instruction has saved a miss. One good run makes up for many poor ones.
@@ -201,15 +210,20 @@ impl Predictor {
         pressure: Pressure,
         now: JobTime,
     ) -> Option<Amount> {
-        self.accuracy.record((found.instruction, Kind::Stream), is_stream);
+        self.accuracy.record((found.instruction, Kind::Stream), is_stream, 1.0);
         let (source, required) =
             ((found.instruction, Kind::Found), pressure.required(found.access));
         let is_trusted = self.accuracy.trusts_page(source, found.page, required, now);
         is_trusted.then(|| {
             let is_table =
-                !self.is_swept(found.instruction) && self.is_table(found, visit, pressure);
+                !self.shuffles(found.instruction) && self.is_table(found, visit, pressure);
             if is_table { Amount::Extent } else { Amount::AsFound }
         })
+    }
+
+    /// These are being fetched along with a page that was missed or found.
+    pub fn on_fetching(&mut self, extent: Extent, pages: PageSet, now: JobTime) {
+        pages.slots().for_each(|slot| self.accuracy.void_test(extent.page(slot), now));
     }
 
     /// Ownership takes no more bytes than a copy, so pressure has no say.
@@ -252,14 +266,14 @@ impl Predictor {
         1 << (0..longest).find(is_doubtful).unwrap_or(longest)
     }
 
-    /// Threads go in step through pages that running ahead finds, so those that they skip are other nodes'.
-    fn is_swept(&mut self, instruction: Addr) -> bool {
-        self.is_in_step(instruction)
+    /// Running ahead finds its pages, and those that it skips are other nodes'.
+    fn shuffles(&mut self, instruction: Addr) -> bool {
+        self.may_shuffle(instruction)
             && (self.accuracy.of((instruction, Kind::Found)) >= TO_READ || self.scans(instruction))
     }
 
-    fn is_in_step(&mut self, instruction: Addr) -> bool {
-        self.accuracy.of((instruction, Kind::InStep)) >= IN_STEP
+    pub fn may_shuffle(&mut self, instruction: Addr) -> bool {
+        self.accuracy.of((instruction, Kind::Shuffle)) >= BEYOND_CHANCE
     }
 
     fn scans(&mut self, instruction: Addr) -> bool {

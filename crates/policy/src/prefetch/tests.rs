@@ -144,6 +144,32 @@ fn a_guess_that_is_often_wrong_stands_down_as_the_link_fills() {
 }
 
 #[test]
+fn pages_that_are_found_far_ahead_stay_trusted() {
+    let mut node = Node::default();
+    (1..100).for_each(|n| (node.foresee(n * 1000), node.read(n * 1000)).1);
+    for round in 1..20 {
+        let pages = (0..20_000).map(|n| (round * 20_000 + n) * 1000);
+        node.predictor.on_fault(Page(0), false, NOW);
+        let judge =
+            |&it: &u64| node.predictor.judge(load(it), true, Visit::First, IDLE, NOW).is_none();
+        let held_back = Vec::from_iter(pages.filter(judge));
+        assert!(held_back.len() <= 1, "{} in round {round}", held_back.len());
+        held_back.iter().for_each(|&it| node.predictor.on_fault(Page(it), false, NOW + 4 * RECENT));
+    }
+    assert!(node.predictor.accuracy.of((Addr(1), Kind::Found)) > WHEN_FULL);
+}
+
+#[test]
+fn a_shuffle_is_not_given_the_rest_of_a_dense_extent() {
+    let mut node = Node::default();
+    (1..100).for_each(|n| (node.foresee(n * 1000), node.read(n * 1000)).1);
+    let Node { predictor, history, .. } = &mut node;
+    assert!(predictor.widen(history, load(1), Visit::Dense, IDLE, NOW).is_table);
+    (0..3).for_each(|_| predictor.note_sign_of_shuffle(Addr(1), true));
+    assert!(!predictor.widen(history, load(500), Visit::Dense, IDLE, NOW).is_table);
+}
+
+#[test]
 fn a_load_gets_ownership_until_the_stores_stop() {
     let (mut predictor, mut history) = (Predictor::default(), History::default());
     let mut is_owned = |page, stores| {

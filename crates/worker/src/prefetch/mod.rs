@@ -17,7 +17,9 @@ use copier::{Copier, copy_along_chain};
 use pointers::Target;
 use runahead::{Interpreters, Runahead};
 use tessellate_figures::Doing;
-use tessellate_policy::prefetch::{History, Pointers, Predictor, Pressure, Touch, Visit};
+use tessellate_policy::prefetch::{
+    History, Pointers, Predictor, Pressure, Touch, Visit, shuffles_are_sparse,
+};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::PageFault;
 use tessellate_types::{
@@ -152,8 +154,8 @@ impl Prefetcher {
         let touch = Touch { instruction, page, access };
         let mut predictor = self.shared.predictor.lock();
         predictor.on_fault(page, is_here || is_on_its_way, now);
-        if !is_here {
-            predictor.on_miss(instruction, is_in_step);
+        if !is_here && shuffles_are_sparse(self.link.plan.nodes) {
+            predictor.note_sign_of_shuffle(instruction, is_in_step);
         }
         let guess = predictor.widen(&mut self.history, touch, visit, pressure, now);
         drop(predictor);

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use antidote::{Mutex, MutexGuard};
-use tessellate_policy::prefetch::{Amount, Predictor, Touch, Visit};
+use tessellate_policy::prefetch::{Amount, Predictor, Touch, Visit, shuffles_are_sparse};
 use tessellate_runahead::{Interpreter, LINE_SIZE, Miss, Paged, Pages, Present};
 use tessellate_sys::thread::current_core;
 use tessellate_types::{Access, Addr, Extent, PageSet, Registers};
@@ -22,6 +22,8 @@ const FRUITLESS_BATCHES: u32 = 12;
 /// However well it goes, the thread gets on with its work after about 5 ms.
 const MOST_BATCHES: u32 = 200;
 const BATCHES_PER_SEND: u32 = 16;
+/// In pages. A record may cross into a second.
+const LONG_SLICE: u32 = 3;
 
 /// One for each of the node's cores, made when it is first needed. Nobody waits for their locks.
 #[derive(Default)]
@@ -55,9 +57,12 @@ impl Runahead<'_> {
     /// Once the page is here, this goes on only while each batch saves a miss, and the page is not hot.
     pub fn run(&self, registers: &Registers, is_hot: bool) {
         let (instruction, admission) = (Addr(registers.rip), self.mailbox.admission());
-        if !self.predictor.lock().runs_ahead(instruction, admission.is_crowded()) {
+        let mut predictor = self.predictor.lock();
+        if !predictor.runs_ahead(instruction, admission.is_crowded()) {
             return;
         }
+        let is_shuffle = predictor.may_shuffle(instruction) && !is_hot;
+        drop(predictor);
         let Some(mut slot) = self.interpreters.take(self.link.cores.allowed()) else { return };
         let Some(interpreter) = &mut *slot else { return };
         let mut run = interpreter.start(registers, Pages::new(self.memory));
@@ -66,7 +71,7 @@ impl Runahead<'_> {
             let goes_on = run.advance(BATCH);
             fruitless += 1;
             for miss in run.peek().misses() {
-                if self.fetch(actions, miss) {
+                if self.fetch(actions, miss, is_shuffle) {
                     fruitless = 0;
                     self.predictor.lock().ran_ahead_usefully(instruction);
                 }
@@ -76,6 +81,7 @@ impl Runahead<'_> {
             admission.take_interrupt();
 
             let patience = match self.mailbox.has_mail() {
+                true if is_shuffle => FRUITLESS_BATCHES / 3,
                 true => u32::from(!is_hot),
                 false if admission.is_crowded() => FRUITLESS_BATCHES / 3,
                 false => FRUITLESS_BATCHES,
@@ -99,6 +105,7 @@ impl Runahead<'_> {
         &self,
         actions: &mut Actions,
         Miss { instruction, access, extent, pages, is_stream }: Miss,
+        is_shuffle: bool,
     ) -> bool {
         let (mut shard, now) = (self.memory.shard(extent), self.link.now());
         // Nodes queue for a hot page, so one that came too soon would have held them all up.
@@ -119,12 +126,19 @@ impl Runahead<'_> {
         let pressure = pressure_on(self.memory).with_memory(is_full);
         let found = Touch { instruction, page, access };
         let mut predictor = self.predictor.lock();
+        if is_stream && pages.count() >= LONG_SLICE && shuffles_are_sparse(self.link.plan.nodes) {
+            predictor.note_sign_of_shuffle(instruction, true);
+        }
         let amount = predictor.judge(found, is_stream, visit, pressure, now);
         let is_lookup = !is_stream && predictor.is_lookup(found, visit);
+        if amount.is_some() {
+            predictor.on_fetching(extent, pages - page.as_set(), now);
+        }
         drop(predictor);
         match amount {
             None => return false,
             _ if is_lookup && self.copier.is_copying(extent) => return false,
+            Some(Amount::Extent) if is_shuffle && is_stream => {}
             Some(Amount::AsFound) => {}
             Some(Amount::Extent) => pages |= PageSet::ALL - hot,
         }
