@@ -35,8 +35,6 @@ pub struct Receiver {
     spare_buffers: Mutex<Vec<Vec<u8>>>,
     /// Used only with a slow link.
     delay_line: Mutex<DelayLine>,
-    /// Held while delayed messages are handled, which keeps them in order.
-    releasing: Mutex<()>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -49,8 +47,8 @@ pub struct Polled {
 impl Receiver {
     pub(super) fn new(shared: Arc<Shared>, on_lost: OnLost) -> io::Result<Receiver> {
         let epoll = Arc::new(epoll::create(CreateFlags::CLOEXEC)?);
-        let (spare_buffers, delay_line, releasing) = Default::default();
-        Ok(Receiver { shared, on_lost, epoll, spare_buffers, delay_line, releasing })
+        let (spare_buffers, delay_line) = Default::default();
+        Ok(Receiver { shared, on_lost, epoll, spare_buffers, delay_line })
     }
 
     /// Reads once from each connection that is ready and that no other thread is reading.
@@ -61,8 +59,6 @@ impl Receiver {
     /// How soon to poll for the messages that a slow link is delaying.
     pub fn next_due(&self) -> Option<Duration> {
         self.shared.shaper.as_ref()?;
-        // Whoever is releasing them asks afterwards.
-        let _idle = self.releasing.try_lock().ok()?;
         self.delay_line.lock().next_due().map(|due| due.since(monotonic_now()))
     }
 
@@ -174,11 +170,13 @@ impl Receiver {
     /// Returns whether any were due.
     fn release_delayed(&self, on_message: &mut OnMessage) -> bool {
         let Some(shaper) = &self.shared.shaper else { return false };
-        let Ok(_releasing) = self.releasing.try_lock() else { return false };
         let next = || self.delay_line.lock().release(shaper).filter(|_| !self.shared.is_closed());
-        let deliver = |(peer, delivery)| match delivery {
-            Delivery::Message(bytes) => on_message(peer, &bytes),
-            Delivery::Farewell => self.report_farewell(peer),
+        let deliver = |(peer, delivery)| {
+            match delivery {
+                Delivery::Message(bytes) => on_message(peer, &bytes),
+                Delivery::Farewell => self.report_farewell(peer),
+            }
+            self.delay_line.lock().handled(peer);
         };
         std::iter::from_fn(next).map(deliver).count() > 0
     }

@@ -97,6 +97,8 @@ pub struct DelayLine {
     /// By when it is due, then by when it came.
     held: BTreeMap<(JobTime, u64), Held>,
     count: u64,
+    /// The peers of which a message is being handled. Their next must wait, as in a real connection.
+    busy: Vec<NodeId>,
 }
 
 impl DelayLine {
@@ -116,12 +118,15 @@ impl DelayLine {
         self.held.insert((arrival, self.count), Held { route, delivery, landed: false });
     }
 
-    /// The next delivery that is due.
+    /// The next delivery that is due. No other of its peer's follows until it is [`handled`](DelayLine::handled).
     pub fn release(&mut self, shaper: &Shaper) -> Option<(NodeId, Delivery)> {
-        while let Some(first) = self.held.first_entry().filter(|it| it.key().0 <= monotonic_now()) {
-            let ((arrival, order), held) = first.remove_entry();
+        while let Some((arrival, order)) = self.first().filter(|it| it.0 <= monotonic_now()) {
+            let held = self.held.remove(&(arrival, order))?;
             let bytes = match &held.delivery {
-                _ if held.landed => return Some((held.route.peer, held.delivery)),
+                _ if held.landed => {
+                    self.busy.push(held.route.peer);
+                    return Some((held.route.peer, held.delivery));
+                }
                 Delivery::Message(bytes) => bytes.len() + OVERHEAD_BYTES,
                 Delivery::Farewell => 0,
             };
@@ -131,8 +136,16 @@ impl DelayLine {
         None
     }
 
-    /// By the host's clock.
+    pub fn handled(&mut self, peer: NodeId) {
+        self.busy.retain(|&it| it != peer);
+    }
+
+    /// By the host's clock. Whoever is handling a peer's message asks again afterwards.
     pub fn next_due(&self) -> Option<JobTime> {
-        self.held.first_key_value().map(|(&(due, _), _)| due)
+        self.first().map(|(due, _)| due)
+    }
+
+    fn first(&self) -> Option<(JobTime, u64)> {
+        self.held.iter().find(|(_, held)| !self.busy.contains(&held.route.peer)).map(|it| *it.0)
     }
 }
