@@ -1,10 +1,11 @@
 //! One thread's side: the lines that it has asked for, and those that it has.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::hash_map::Entry;
 
 use tessellate_types::{Access, Span};
 
+use crate::map::Map;
 use crate::{Body, Bytes, Line, Post, Record};
 
 /// A thread never has more copies than this.
@@ -40,7 +41,7 @@ pub struct Borrower {
     number: u16,
     nodes: u16,
     /// From the request until the line goes back, or its refusal is collected.
-    loans: BTreeMap<Line, Loan>,
+    loans: Map<Line, Loan>,
     /// Answers that the thread has yet to collect. A refusal has no bytes.
     answers: Vec<(Line, Option<Bytes>)>,
     unanswered_guesses: usize,
@@ -172,7 +173,8 @@ impl Borrower {
 
     /// The thread may use `span` no longer, pinned or not, nor the lines there that it has asked for.
     pub fn revoke(&mut self, span: Span, copies: &mut dyn Copies, post: &mut Post) {
-        let lines = Vec::from_iter(self.loans.range(Line::covering(span)).map(|(line, _)| *line));
+        let range = Line::covering(span);
+        let lines = Vec::from_iter(self.loans.keys().copied().filter(|it| range.contains(it)));
         lines.into_iter().for_each(|it| self.repay(it, Debt::Unused, |it| copies.take(it), post));
     }
 
@@ -263,12 +265,12 @@ impl Borrower {
         copies: &mut dyn Copies,
         post: &mut Post,
     ) {
-        let mut stays = |&(line, loan): &(Line, Loan)| {
+        let mut loans = std::mem::take(&mut self.loans);
+        loans.retain(|&line, &mut loan| {
             let goes = loan.is_here && is_due(line, loan) && !self.is_pinned(line);
             goes.then(|| self.send(line, loan.end(copies.take(line)), post)).is_none()
-        };
-        let loans = self.loans.iter().map(|(line, loan)| (*line, *loan));
-        self.loans = loans.filter(&mut stays).collect();
+        });
+        self.loans = loans;
     }
 
     fn is_pinned(&self, line: Line) -> bool {

@@ -1,10 +1,11 @@
 //! The home's side: which pages are kept, and who has their lines.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 use tessellate_types::{Access, Extent, NodeId, Page, PageSet};
 
+use crate::map::Map;
 use crate::{Body, Bytes, Line, Post, Record};
 
 /// The content of the kept pages.
@@ -25,9 +26,9 @@ pub enum News {
 /// Extents are independent, so a node may have many keepers, each for some of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Keeper {
-    extents: BTreeMap<Extent, Kept>,
+    extents: Map<Extent, Kept>,
     /// A line that is at home has none.
-    loans: BTreeMap<Line, Loan>,
+    loans: Map<Line, Loan>,
     is_suspended: bool,
     news: Vec<News>,
 }
@@ -132,7 +133,7 @@ impl Keeper {
         assert!(kept.open().covers(pages));
         kept.closing |= pages;
         let mut displaced = Vec::new();
-        for (&line, loan) in self.loans.range_mut(Line::covering(extent.span())) {
+        for (&line, loan) in self.loans.iter_mut().filter(|it| it.0.extent() == extent) {
             if pages.contains(line.page().slot()) {
                 displaced.extend(loan.queue.drain(..).map(|claim| (line, claim)));
                 loan.recall(line, post);
@@ -145,7 +146,7 @@ impl Keeper {
     /// The closing pages whose lines are all at home. They are kept no longer.
     pub fn take_closed(&mut self, extent: Extent) -> PageSet {
         let Some(kept) = self.extents.get_mut(&extent) else { return PageSet::EMPTY };
-        let lent = self.loans.range(Line::covering(extent.span()));
+        let lent = self.loans.iter().filter(|it| it.0.extent() == extent);
         let closed = kept.closing - lent.map(|(line, _)| line.page().as_set()).collect();
         kept.pages -= closed;
         kept.closing -= closed;
@@ -158,7 +159,7 @@ impl Keeper {
     pub fn suspend(&mut self, post: &mut Post) -> bool {
         if !std::mem::replace(&mut self.is_suspended, true) {
             self.extents.values_mut().for_each(|kept| kept.is_frozen = true);
-            for (&line, loan) in &mut self.loans {
+            for (&line, loan) in self.loans.iter_mut() {
                 let kept = self.extents.get_mut(&line.extent()).expect("its page is kept");
                 loan.queue.drain(..).for_each(|claim| kept.wish(line, Some(claim)));
                 loan.recall(line, post);

@@ -25,6 +25,7 @@
 
 mod borrower;
 mod keeper;
+mod map;
 mod record;
 
 pub use borrower::{Borrower, Copies, MOST_GUESSES, MOST_LINES, Progress};

@@ -49,3 +49,11 @@ pub fn clear_pages(bytes: &mut [u8]) {
         unsafe { libc::madvise(bytes.as_mut_ptr().cast(), bytes.len(), libc::MADV_DONTNEED) };
     assert_eq!(result, 0, "cannot give memory back: {}", std::io::Error::last_os_error());
 }
+
+/// Starts to bring its first bytes into this core's cache.
+#[inline]
+pub fn prefetch<T>(value: &T) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: it is only a hint, and every CPU has it.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
+}

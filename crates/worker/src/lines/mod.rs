@@ -31,6 +31,8 @@ use crate::mailbox::Mailboxes;
 use crate::memory::KeptShard;
 use crate::messages::{LinesMessage, Peer, PeerReply};
 
+const PREFETCHED_LINES: usize = 64;
+
 pub struct LentLines {
     parts: Parts,
     mailboxes: &'static Mailboxes,
@@ -158,10 +160,14 @@ impl LentLines {
     }
 
     fn receive_as_keeper(&self, from: NodeId, records: &[Record], out: &mut Outbox) {
-        for record in records {
-            out.step(&mut self.parts.memory.kept.shard(record.line.extent()), |it, post| {
-                it.keeper.receive(from, record, &mut it.frames, post)
-            });
+        let shard = |record: &Record| self.parts.memory.kept.shard(record.line.extent());
+        for records in records.chunks(PREFETCHED_LINES) {
+            records[1..].iter().for_each(|record| shard(record).frames.prefetch(record.line));
+            for record in records {
+                out.step(&mut shard(record), |it, post| {
+                    it.keeper.receive(from, record, &mut it.frames, post)
+                });
+            }
         }
     }
 

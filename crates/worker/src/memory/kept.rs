@@ -95,6 +95,13 @@ impl KeptFrames {
         Content::from_parts(pages, bytes)
     }
 
+    /// A line is a miss of both the cache and the TLB, and those of one frame can overlap.
+    pub fn prefetch(&self, line: Line) {
+        if let Some(slot) = self.0.get(&line.extent()) {
+            tessellate_sys::memory::prefetch(&slot.bytes[index(line) * LINE_SIZE as usize]);
+        }
+    }
+
     /// The pages that have been needed whole since the extent last had none here.
     pub fn closed(&self, extent: Extent) -> PageSet {
         self.0.get(&extent).map_or(PageSet::EMPTY, |slot| slot.closed)
