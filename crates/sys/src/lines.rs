@@ -175,14 +175,15 @@ impl LockedLines<'_> {
         lines.as_flattened()[span.start.0 as usize % LINE_SIZE..].first_chunk().copied()
     }
 
-    /// The bytes lie in two lines. It does nothing unless both may be written.
+    /// It does nothing unless all of the bytes may be written.
     pub(crate) fn write_span(&mut self, start: Addr, bytes: &[u8]) -> Option<()> {
         let copy = |line| self.loan(line, Access::Write).map(|loan| loan.copy);
-        let copies = [copy(start)?, copy(start + LINE_SIZE as u64)?];
+        let copies = [copy(start)?, copy(start + (bytes.len() as u64 - 1))?];
         let mut lines = copies.map(|it| self.table.load(it));
         let skew = start.0 as usize % LINE_SIZE;
         lines.as_flattened_mut()[skew..][..bytes.len()].copy_from_slice(bytes);
-        copies.into_iter().zip(&lines).for_each(|(copy, line)| self.table.store(copy, line));
+        // If they are one line, the first has the bytes.
+        copies.into_iter().zip(&lines).rev().for_each(|(copy, line)| self.table.store(copy, line));
         Some(())
     }
 

@@ -54,6 +54,24 @@ fn lines_that_share_an_entry_are_both_used_and_a_read_one_is_not_written() {
 }
 
 #[test]
+fn an_operand_is_changed_only_if_all_its_lines_may_be() {
+    let (data, table) = (pages(1, Prot::READ_WRITE).start, Arc::new(LineTable::new(2).unwrap()));
+    let code = guest!("not qword ptr [rdi]", "ud2");
+    let mut vcpu = borrower(&mut Registers { rdi: data.0, ..code }, &table);
+    for (start, second, len) in
+        [(8, Access::Read, 8), (60, Access::Read, 0), (60, Access::Write, 8)]
+    {
+        table.lock().put(data, Access::Write, &[0; 64]);
+        table.lock().put(data + 64, second, &[0; 64]);
+        let mut registers = Registers { rdi: data.0 + start, ..code };
+        while registers.rip == code.rip && vcpu.step(window(), &mut registers) == Trap::Kicked {}
+        let due = (0..128).map(|at| if (start..start + len).contains(&at) { 0xff } else { 0 });
+        assert_eq!([data, data + 64].map(|it| table.lock().take(it)).concat(), Vec::from_iter(due));
+        assert_eq!(registers.rip == code.rip, len == 0);
+    }
+}
+
+#[test]
 fn no_store_is_lost_to_a_line_that_is_taken_while_its_thread_runs_and_is_kicked() {
     let (line, table) = (pages(1, Prot::READ_WRITE).start, Arc::new(LineTable::new(1).unwrap()));
     let code = guest!("2:", "add qword ptr [rdi], 1", "inc rbx", "jmp 2b");

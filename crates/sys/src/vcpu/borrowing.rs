@@ -47,13 +47,15 @@ impl Vcpu {
         window: &Window,
         registers: &mut Registers,
         fault: PageFault,
+        is_step: bool,
     ) -> Option<Next> {
         let lines = self.lines.clone()?;
         let may_have = matches!(fault.cause, Cause::Absent | Cause::Line { .. })
             && lines.lock().refill(fault.addr, fault.access);
         let (touch, next_rip) = may_have.then(|| self.operand(window, registers, fault))??;
         let old = lines.lock().read_span(touch)?;
-        if touch.is_in_one_line() {
+        // To step through a check would take a trap for each of its instructions.
+        if touch.is_in_one_line() && !is_step {
             return Some(Next::Enter(Entrance::Lent(registers.rip)));
         }
         // Only this thread adds lines, so if it still has both, nobody has changed them meanwhile.

@@ -52,7 +52,7 @@ impl Vcpu {
         trap: Trap,
     ) -> Trap {
         let start = (registers.rip, registers.rcx);
-        let next = self.use_parts(window, registers, trap);
+        let next = self.use_parts(window, registers, trap, true);
         self.go_on(window, registers, next, Some(&mut |_, now| (now.rip, now.rcx) == start))
     }
 
@@ -88,7 +88,7 @@ impl Vcpu {
                 Stay::Refused if watcher.is_some() => self.step_natively(window, registers),
                 Stay::Refused => self.run(registers),
             };
-            next = self.use_parts(window, registers, trap);
+            next = self.use_parts(window, registers, trap, false);
         }
     }
 
@@ -109,10 +109,16 @@ impl Vcpu {
         }
     }
 
-    fn use_parts(&mut self, window: &Window, registers: &mut Registers, trap: Trap) -> Next {
+    fn use_parts(
+        &mut self,
+        window: &Window,
+        registers: &mut Registers,
+        trap: Trap,
+        is_step: bool,
+    ) -> Next {
         let split = window.split();
         if let Trap::Fault(fault) = trap
-            && let Some(next) = self.use_lines(window, registers, fault)
+            && let Some(next) = self.use_lines(window, registers, fault, is_step)
         {
             return next;
         }
