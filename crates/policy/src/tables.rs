@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessellate_types::{Addr, JobTime, Page, Span};
+use tessellate_types::{Access, Addr, JobTime, Page, Span};
 
 /// Their ends then miss a table's by 1% of it.
 const SAMPLES: usize = 128;
@@ -108,10 +108,12 @@ pub struct Gaits([Gait; GAITS]);
 #[derive(Clone, Copy, Default)]
 pub struct Gait {
     instruction: Addr,
-    last: Addr,
+    pub last: Addr,
     /// Positive if it has mostly leapt, and negative if it has mostly gone on to a page nearby.
     conviction: i8,
     pub has_leapt: bool,
+    /// How the last look ahead from here saw the missed line used.
+    pub access: Option<Access>,
 }
 
 impl Gaits {
@@ -131,6 +133,10 @@ impl Gaits {
         }
         gait.last = addr;
         *gait
+    }
+
+    pub fn latest(&mut self) -> &mut Gait {
+        &mut self.0[0]
     }
 }
 

@@ -144,13 +144,19 @@ impl Foresight {
         suspect.is_table(room, outlook).then_some(suspect.span)
     }
 
-    /// Makes a new list. `held` has the lines of the last.
+    /// Makes a new list, for the miss that last wanted a line. `held` has the lines of the last.
     pub fn look(&mut self, vcpu: &Vcpu, registers: &Registers, held: &LineTable) {
         let mut lines = held.lock();
         let used = self.listed.iter().skip(1).filter(|it| lines.take_use(it.0.addr())).count();
         drop(lines);
-        let (most, known) = (self.reach.next(used, MOST_GUESSES), self.shared.known.read().clone());
+        let (most, gait) = (self.reach.next(used, MOST_GUESSES), *self.gaits.latest());
+        if let Some(access) = gait.access.filter(|_| most == 1) {
+            self.listed.clear();
+            return self.listed.push((Line::of(gait.last), access));
+        }
+        let known = self.shared.known.read().clone();
         self.scout(vcpu, registers, &known, Some(held), most);
+        self.gaits.latest().access = self.listed.first().map(|it| it.1);
     }
 
     fn scout(
