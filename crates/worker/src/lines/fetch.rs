@@ -143,6 +143,7 @@ impl Fetcher {
                     lent.iter().for_each(|(pages, bytes)| it.frames.insert(extent, *pages, bytes));
                     let gained = lent.map_or(PageSet::EMPTY, |(pages, _)| pages);
                     it.keeper.end_fetch(extent, [tried, gained], &it.frames, post);
+                    memory.frames.occupy(gained.count());
                     stats.pages_kept.add(gained.count());
                 });
             })

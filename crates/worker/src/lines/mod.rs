@@ -180,6 +180,7 @@ impl LentLines {
             if !pages.is_empty() {
                 let content = kept.frames.remove(extent, pages);
                 drop(kept);
+                memory.frames.vacate(pages.count());
                 pager.step(actions, |shard, host| shard.end_loan(host, extent, (pages, content)));
                 stats.pages_closed.add(pages.count());
             }
