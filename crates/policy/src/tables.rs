@@ -31,6 +31,9 @@ const OPTIMISM: f32 = 6.;
 /// A thread whose lists have been useless still tries a longer one this often.
 const RETRY_EVERY: u32 = 32;
 const RETRY_LINES: usize = 8;
+/// The longer all lists are, the more of their lines two threads want at once, and each of those costs a
+/// round trip. Beyond so many in a list, that outweighs the trips that its length saves.
+pub const MISSES_PER_LIST: usize = 8;
 
 #[derive(Default)]
 pub struct Finder(FxHashMap<Addr, Sample>);
@@ -151,22 +154,26 @@ impl Gait {
 pub struct Reach {
     /// A moving average, without the line that was missed.
     used: f32,
+    /// And of the lines that were listed and yet missed.
+    missed: f32,
     looks: u32,
 }
 
 impl Default for Reach {
     fn default() -> Reach {
-        Reach { used: 4., looks: 0 }
+        Reach { used: 4., missed: 0., looks: 0 }
     }
 }
 
 impl Reach {
     /// `used` counts the lines of the last list, but for its first, that the thread went on to use.
-    pub fn next(&mut self, used: usize, most: usize) -> usize {
+    pub fn next(&mut self, used: usize, missed: usize, most: usize) -> usize {
         self.used += (used as f32 - self.used) / 4.;
+        self.missed += (missed as f32 - self.missed) / 4.;
         self.looks = self.looks.wrapping_add(1);
         let least = if self.looks.is_multiple_of(RETRY_EVERY) { RETRY_LINES } else { 1 };
-        (1 + (self.used * OPTIMISM) as usize).clamp(least, most)
+        let factor = OPTIMISM.min(MISSES_PER_LIST as f32 / self.missed);
+        (1 + ((self.used + self.missed) * factor) as usize).clamp(least, most)
     }
 }
 
@@ -215,8 +222,10 @@ mod tests {
     #[test]
     fn lists_grow_while_they_are_used_and_all_but_end_in_a_walk() {
         let mut reach = Reach::default();
-        assert_eq!((0..10).fold(1, |listed, _| reach.next(listed - 1, 512)), 512);
-        assert!((0..200).map(|_| reach.next(0, 512)).skip(100).sum::<usize>() < 130);
-        assert_eq!((0..50).fold(1, |listed, _| reach.next(listed - 1, 512)), 512);
+        assert_eq!((0..10).fold(1, |listed, _| reach.next(listed - 1, 0, 512)), 512);
+        assert!((0..200).map(|_| reach.next(0, 0, 512)).skip(100).sum::<usize>() < 130);
+        assert_eq!((0..50).fold(1, |listed, _| reach.next(listed - 1, 0, 512)), 512);
+        let fought = |listed: usize, _| reach.next(listed - 1 - listed / 4, listed / 4, 512);
+        assert!((24..48).contains(&(0..50).fold(512, fought)));
     }
 }

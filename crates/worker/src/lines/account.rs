@@ -54,6 +54,11 @@ impl Accounts {
         self.vacant.lock().push(account);
     }
 
+    /// The most threads that have borrowed at once.
+    pub fn count(&self) -> usize {
+        self.all.read().len()
+    }
+
     pub fn get(&self, number: u16) -> &'static Account {
         self.all.read()[usize::from(number)]
     }

@@ -73,14 +73,16 @@ pub struct Foresight {
     mailbox: Rc<Mailbox>,
     gaits: Gaits,
     reach: Reach,
+    /// In tables, since the last look.
+    misses: usize,
     /// What the last look found, in order.
     pub listed: Vec<(Line, Access)>,
 }
 
 impl Foresight {
     pub fn new(parts: &'static Parts, shared: &'static Tables, mailbox: Rc<Mailbox>) -> Foresight {
-        let (gaits, reach, listed) = Default::default();
-        Foresight { parts, shared, mailbox, gaits, reach, listed }
+        let (gaits, reach, misses, listed) = Default::default();
+        Foresight { parts, shared, mailbox, gaits, reach, misses, listed }
     }
 
     /// For every miss in memory that could be lent.
@@ -99,6 +101,7 @@ impl Foresight {
         let table = table.inspect(|it| _ = is_scattered.then(|| it.1.store(now.0, Relaxed)));
         let table = table.map(|it| it.0);
         drop(known);
+        self.misses += usize::from(is_scattered && table.is_some());
         let news = match table {
             _ if !is_scattered => return false,
             Some(span) if has_borrowed && span.contains(addr) => return true,
@@ -149,7 +152,8 @@ impl Foresight {
         let mut lines = held.lock();
         let used = self.listed.iter().skip(1).filter(|it| lines.take_use(it.0.addr())).count();
         drop(lines);
-        let (most, gait) = (self.reach.next(used, MOST_GUESSES), *self.gaits.latest());
+        let missed = std::mem::take(&mut self.misses).min(self.listed.len()).saturating_sub(1);
+        let (most, gait) = (self.reach.next(used, missed, MOST_GUESSES), *self.gaits.latest());
         if let Some(access) = gait.access.filter(|_| most == 1) {
             self.listed.clear();
             return self.listed.push((Line::of(gait.last), access));

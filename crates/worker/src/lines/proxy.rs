@@ -1,16 +1,19 @@
 //! Visits to hot lines. A thread sends its registers to the line's keeper, where its next few
 //! instructions are interpreted, for as long as they touch nothing else.
 //!
-//! To the protocol that is only a borrower on the keeper's node: a *proxy*. It holds on to its last
-//! line, so guesses at that are refused, and the threads that made them come to visit too.
+//! To the protocol that is only a borrower on the keeper's node: a *proxy*. It holds on to a line that is
+//! visited often, so guesses at that are refused, and the threads that made them come to visit too.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use antidote::Mutex;
 use tessellate_interpreter::{Code, Exact, Refused};
 use tessellate_lines::{Borrower, Bytes, Copies, LINE_SIZE, Line, Post, Progress, Record};
+use tessellate_policy::tables::MISSES_PER_LIST;
 use tessellate_sys::per_core::PerCore;
 use tessellate_types::{Access, Addr, Extent, LONGEST_INSTRUCTION, Prot, Registers, Span};
 
@@ -31,6 +34,7 @@ pub struct Proxies {
     /// A line's hash picks one. They are made for the first visit.
     all: OnceLock<Vec<Mutex<Proxy>>>,
     code: PerCore<Mutex<Option<Code>>>,
+    visits_served: AtomicUsize,
 }
 
 struct Proxy {
@@ -39,6 +43,8 @@ struct Proxy {
     visits: VecDeque<Box<LineVisit>>,
     /// The borrower has been told what the first of them needs.
     has_need: bool,
+    /// Its last line, and how many visits the node had served by then.
+    last: (Line, usize),
 }
 
 struct OneCopy(Option<(Line, Bytes)>);
@@ -56,7 +62,13 @@ impl Proxies {
     pub fn on_visit(&self, lines: &LentLines, visit: Box<LineVisit>, out: &mut Outbox) {
         let new = |number| {
             let borrower = Borrower::new(FIRST_PROXY + number, lines.parts.link.plan.nodes);
-            Mutex::new(Proxy { borrower, copy: OneCopy(None), visits: [].into(), has_need: false })
+            Mutex::new(Proxy {
+                borrower,
+                copy: OneCopy(None),
+                visits: [].into(),
+                has_need: false,
+                last: (Line(0), 0),
+            })
         };
         let all = self.all.get_or_init(|| (0..PROXIES).map(new).collect());
         let mut proxy = all[(Extent(visit.line.0).hash() >> 32) as usize % all.len()].lock();
@@ -106,7 +118,7 @@ impl Proxies {
 
 impl Proxy {
     fn serve(&mut self, lines: &LentLines, out: &mut Outbox) {
-        let (Proxy { borrower, copy, visits, has_need }, memory) = (self, lines.parts.memory);
+        let (Proxy { borrower, copy, visits, has_need, last }, memory) = (self, lines.parts.memory);
         while let Some(line) = visits.front().map(|visit| visit.line) {
             if !std::mem::replace(has_need, true) {
                 // With any that is still to come, for a visit that was turned away.
@@ -125,12 +137,21 @@ impl Proxy {
                 return;
             }
             let may_run = progress == Progress::Pinned && lines.lease.is_valid();
+            let mut is_hot = false;
             while let Some(visit) = visits.pop_front_if(|visit| visit.line == line) {
+                let served = lines.proxies.visits_served.fetch_add(1, Relaxed);
+                // A node serves about this many while one loan lasts, so a guess would lose the line.
+                is_hot =
+                    last.0 == line && served - last.1 <= MISSES_PER_LIST * lines.accounts.count();
+                *last = (line, served);
                 let bytes = copy.0.as_mut().filter(|_| may_run);
                 let registers = bytes.and_then(|(_, it)| lines.proxies.run(memory, &visit, it));
                 out.homecomings.push((visit.asker, registers));
             }
             borrower.unpin(copy, &mut out.post);
+            if !is_hot {
+                borrower.release(line, copy, &mut out.post);
+            }
             *has_need = false;
         }
     }
