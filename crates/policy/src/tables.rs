@@ -19,8 +19,12 @@ const SMALLEST: u64 = 16 << 20;
 const WIDEST_GAP: u64 = 16;
 /// A written table that fits a node is far quicker gathered, so placement gets this long to do that.
 const GRACE: Duration = Duration::from_secs(2);
-/// A table is forgotten when no thread has borrowed from it for this long, and so is a sample.
+/// A table is forgotten when no thread has borrowed from it for this long.
 pub const LIFE: Duration = Duration::from_secs(3);
+/// An instruction's evidence is forgotten after a pause of this long, such as when the job was gathered.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// A thread that runs for longer between misses would lose more in translated code than lines saved it.
+const LONGEST_RUN: Duration = Duration::from_millis(1);
 /// No stream is fetched further ahead.
 const LONGEST_STRIDE: u64 = 8 << 20;
 /// A loop seldom has more instructions that miss.
@@ -41,7 +45,7 @@ pub struct Finder(FxHashMap<Addr, Sample>);
 #[derive(Default)]
 struct Sample {
     pages: Vec<u64>,
-    began: JobTime,
+    last: JobTime,
     /// Since when each of its samples has covered an area.
     since: Option<JobTime>,
 }
@@ -66,8 +70,8 @@ impl Finder {
     /// For a miss that is far from the last of its instruction and thread.
     pub fn on_leap(&mut self, instruction: Addr, page: Page, now: JobTime) -> Option<Suspect> {
         let sample = self.0.entry(instruction).or_default();
-        if now > sample.began + LIFE {
-            *sample = Sample { began: now, ..Sample::default() };
+        if now > std::mem::replace(&mut sample.last, now) + LONGEST_PAUSE {
+            *sample = Sample { last: now, ..Sample::default() };
         }
         if let Err(place) = sample.pages.binary_search(&page.0) {
             sample.pages.insert(place, page.0);
@@ -76,7 +80,7 @@ impl Finder {
             return None;
         }
         let span = main_area(&std::mem::take(&mut sample.pages));
-        (sample.began, sample.since) = (now, span.map(|_| sample.since.unwrap_or(now)));
+        sample.since = span.map(|_| sample.since.unwrap_or(now));
         Some(Suspect { span: span?, age: now.since(sample.since?) })
     }
 }
@@ -101,6 +105,21 @@ impl Suspect {
         (self.span.len() > room || is_written && self.age >= GRACE)
             && lines <= 4 * pages
             && 4 * missing_pages > pages
+    }
+}
+
+/// For how long one thread runs between its misses.
+#[derive(Default)]
+pub struct Tempo {
+    pub resumed: JobTime,
+    average: Duration,
+}
+
+impl Tempo {
+    /// Returns whether its misses are frequent enough to count towards a table.
+    pub fn on_miss(&mut self, now: JobTime) -> bool {
+        self.average = (7 * self.average + now.since(self.resumed).min(4 * LONGEST_RUN)) / 8;
+        self.average < LONGEST_RUN
     }
 }
 

@@ -285,6 +285,7 @@ impl Guest {
                     Err(interrupted) => Err(interrupted.into()),
                     Ok(()) => traveller.on_fault(faults, &mut host.vcpu, thread, fault),
                 };
+                self.borrowing.on_resume();
                 match served {
                     // If it was interrupted, the instruction faults again wherever it next runs.
                     Ok(()) | Err(Miss::Interrupted) => Flow::Resume,

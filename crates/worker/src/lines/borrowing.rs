@@ -66,12 +66,18 @@ impl Borrowing {
         let page = fault.addr.page();
         let may_borrow = may_borrow && self.refused.take() != Some(page);
         if let Some(borrowed) = may_borrow.then(|| self.borrow(vcpu, registers, fault)).flatten() {
+            self.on_resume();
             return borrowed;
         }
         let Cause::Line { .. } = fault.cause else { return Borrowed::Not };
         expect_whole(page, true);
         self.refused = Some(page);
         Borrowed::Ready
+    }
+
+    /// The thread's miss has been served.
+    pub fn on_resume(&mut self) {
+        self.foresight.on_resume();
     }
 
     fn unpin(&self) {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessellate_lines::{Bytes, LINE_SIZE, Line, MOST_GUESSES};
-use tessellate_policy::tables::{Finder, Gaits, LIFE, Outlook, Reach};
+use tessellate_policy::tables::{Finder, Gaits, LIFE, Outlook, Reach, Tempo};
 use tessellate_runahead::Paged;
 use tessellate_runahead::scout::{Scout, Sight, Terrain};
 use tessellate_sys::per_core::PerCore;
@@ -71,6 +71,7 @@ pub struct Foresight {
     parts: &'static Parts,
     shared: &'static Tables,
     mailbox: Rc<Mailbox>,
+    tempo: Tempo,
     gaits: Gaits,
     reach: Reach,
     /// In tables, since the last look.
@@ -81,8 +82,12 @@ pub struct Foresight {
 
 impl Foresight {
     pub fn new(parts: &'static Parts, shared: &'static Tables, mailbox: Rc<Mailbox>) -> Foresight {
-        let (gaits, reach, misses, listed) = Default::default();
-        Foresight { parts, shared, mailbox, gaits, reach, misses, listed }
+        let (tempo, gaits, reach, misses, listed) = Default::default();
+        Foresight { parts, shared, mailbox, tempo, gaits, reach, misses, listed }
+    }
+
+    pub fn on_resume(&mut self) {
+        self.tempo.resumed = self.parts.link.now();
     }
 
     /// For every miss in memory that could be lent.
@@ -102,11 +107,12 @@ impl Foresight {
         let table = table.map(|it| it.0);
         drop(known);
         self.misses += usize::from(is_scattered && table.is_some());
+        let is_frequent = self.tempo.on_miss(now);
         let news = match table {
             _ if !is_scattered => return false,
             Some(span) if has_borrowed && span.contains(addr) => return true,
             Some(span) => Some(hull(span, addr.page().span())),
-            None if gait.has_leapt => self.find_table(vcpu, registers, addr, now),
+            None if gait.has_leapt && is_frequent => self.find_table(vcpu, registers, addr, now),
             None => None,
         };
         news.inspect(|&span| self.shared.add(instruction, span, now))
