@@ -1,7 +1,7 @@
 //! The launching machine's files, as the kernel shows them. It knows nothing of jobs.
 //!
 //! - A file is an `inode` at a `location`, with `attributes`. Some names are `reserved`.
-//! - A `translation` lets a new inode pass for the one whose place it took.
+//! - A `translation` lets a new inode pass for the one whose place it took, and [`scratch`] a new `$TMPDIR`.
 //! - `unreadable` opens a file whatever its mode, and `settled` says when its times can be trusted.
 //! - [`disk`] has the syncs, and [`terminal`] shares standard error.
 //! - `machine` names this kernel, and starts the threads that wait for it.
@@ -12,6 +12,7 @@ mod inode;
 mod location;
 mod machine;
 mod reserved;
+pub mod scratch;
 mod settled;
 pub mod terminal;
 mod translation;

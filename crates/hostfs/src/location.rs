@@ -16,7 +16,7 @@ pub const MOST_LINKS: u32 = 40;
 
 /// A path that can be saved whatever its encoding. A directory sorts before what is in it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Location(OsString);
+pub struct Location(#[serde(with = "crate::scratch")] OsString);
 
 impl<T: Into<PathBuf>> From<T> for Location {
     fn from(path: T) -> Location {

@@ -96,7 +96,12 @@ impl Scheduler {
             Scheduler::GridEngine => ("qrsh", &["-inherit", "-nostdin", "-noshell"]),
         };
         let mut command = Command::new(program);
-        command.args(options).arg(&host.name).arg(executable);
+        command.args(options).arg(&host.name);
+        if self == Scheduler::GridEngine {
+            // It kills the whole job if a task dies of a signal.
+            command.args(["/bin/sh", "-c", r#"trap "" INT TERM USR1 USR2; "$0" "$@"; exit 0"#]);
+        }
+        command.arg(executable);
         command
     }
 }

@@ -38,6 +38,7 @@ pub use batch::Scheduler;
 pub use crew::{Crew, Failure};
 pub use hired::serve_hired;
 pub use interface::Interface;
+pub use mirror::is_here;
 pub use orders::{Daemon, Shelf};
 
 /// Whether this process is in a job of any scheduler that we know.
@@ -113,6 +114,12 @@ impl Venue {
     fn new(access: Access, hosts: Vec<Host>, memory_bytes: Option<u64>) -> Venue {
         let (spares, store, is_job_dir_replicated, former_hosts) = Default::default();
         Venue { access, hosts, spares, memory_bytes, store, is_job_dir_replicated, former_hosts }
+    }
+
+    /// This machine alone. Its disk can have the second copy of what is in a directory on another.
+    pub fn here() -> Venue {
+        let host = Host { name: own_name(), address: Some("127.0.0.1".into()), ..Host::default() };
+        Venue::new(Access::Here, vec![host], None)
     }
 
     /// Whether one copy is in the job's directory, and the other on the hosts' own disks.

@@ -4,6 +4,7 @@
 //! for the answer to things as they are, so it is also held to all else that the job saw.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
 use tessellate_hostfs::Location;
@@ -39,9 +40,17 @@ pub struct Circumstances<'a> {
     pub is_the_jobs: &'a dyn Fn(&Location) -> bool,
     pub is_launchers: &'a dyn Fn(&Location) -> bool,
     pub comparer: &'a Comparer<'a>,
+    /// Those that the checkpoint has copies of.
+    pub libraries: &'a BTreeSet<Location>,
 }
 
 impl Circumstances<'_> {
+    /// A command that is given again may mean the user's new library, but not the machine's.
+    fn keeps_own_copy(&self, name: &Location) -> bool {
+        self.libraries.contains(name)
+            && (self.occasion <= Occasion::Resumption || describes_machine(name))
+    }
+
     fn is_own(&self, name: &Location) -> bool {
         (self.is_the_jobs)(name) || is_within(name, self.changed_by_children)
     }
@@ -68,6 +77,28 @@ impl Inputs {
         }
     }
 
+    pub fn has_changed(&self, name: &Location, comparer: &Comparer) -> bool {
+        self.files.get(name).is_some_and(|it| comparer.complaint(&it.version, name).is_some())
+    }
+
+    /// One that the job has read, and that has been written with other bytes since that time.
+    pub fn rewritten_since(
+        &self,
+        time: SystemTime,
+        is_the_jobs: &dyn Fn(&Location) -> bool,
+    ) -> Option<&Location> {
+        let comparer = Comparer::new(false, is_the_jobs);
+        let is_recent =
+            |it: &Location| it.metadata().and_then(|it| it.modified()).is_ok_and(|it| it >= time);
+        let mut read = self.files.iter().filter(|it| it.1.usage == Usage::Read).map(|it| it.0);
+        read.find(|it| {
+            !describes_machine(it)
+                && !is_the_jobs(it)
+                && is_recent(it)
+                && self.has_changed(it, &comparer)
+        })
+    }
+
     /// For when the program has ended. If it was waiting for a name, it has looked again by now.
     pub fn check_awaited(&self) -> Result<()> {
         let is_overlooked = |it: &&Location| self.searches.finding(it) == Some(Finding::NotYet);
@@ -83,6 +114,7 @@ impl Inputs {
         let is_childs = |it: &Location| is_within(it, now.changed_by_children);
         let files = self.files.iter().filter_map(|(location, input)| {
             let is_excused = match input.usage {
+                _ if now.keeps_own_copy(location) => true,
                 _ if input.is_open => is_name_cache(location),
                 _ if describes_machine(location) || is_childs(location) => true,
                 Usage::ByChild => occasion != Occasion::Rerun,
@@ -102,6 +134,8 @@ impl Inputs {
             let is_excused = is_recovery || describes_machine(location) || is_childs(location);
             let is_excused =
                 is_excused || link.usage == Usage::ByChild && occasion < Occasion::Rerun;
+            let is_excused =
+                is_excused || link.end.as_ref().is_some_and(|it| now.keeps_own_copy(it));
             Some((location, link.complaint(location).filter(|_| !is_excused)?))
         });
         let changes = files.chain(links).filter(|it| !(now.is_launchers)(it.0));
@@ -165,7 +199,7 @@ impl Inputs {
     }
 
     /// Why there may be a difference that we cannot see.
-    fn doubt(&self) -> Option<String> {
+    pub fn doubt(&self) -> Option<String> {
         if let Some(pipe) = &self.named_pipe {
             return Some(format!("{} is a pipe, and may not be the same now", pipe.display()));
         }

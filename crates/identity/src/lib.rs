@@ -289,6 +289,30 @@ pub fn regular_file_at(location: &Location) -> Option<Stat> {
 fn describes_machine(path: &Path) -> bool {
     ["/etc", "/run/systemd", "/run/utmp"].iter().any(|it| path.starts_with(it))
         || is_name_cache(path)
+        || is_data_of_libc(path)
+        || is_under(path, "/lib /lib64 /usr/lib /usr/lib64") && has_name_of_library(path)
+}
+
+/// Whether a checkpoint keeps a copy of a file of that name, if the program only maps it.
+pub fn is_library(path: &Path, is_code: impl FnOnce() -> bool) -> bool {
+    is_data_of_libc(path) || has_name_of_library(path) && is_code()
+}
+
+fn has_name_of_library(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name.ends_with(".so") || name.contains(".so.")
+}
+
+/// What it reads behind the program's back.
+fn is_data_of_libc(path: &Path) -> bool {
+    is_under(
+        path,
+        "/usr/lib/locale /usr/share/locale /usr/share/zoneinfo /usr/lib64/gconv /usr/lib/x86_64-linux-gnu/gconv",
+    )
+}
+
+fn is_under(path: &Path, directories: &str) -> bool {
+    directories.split(' ').any(|it| path.starts_with(it))
 }
 
 /// sssd's library keeps these mapped. Each machine has its own, which changes with every look-up.

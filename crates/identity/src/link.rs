@@ -12,7 +12,7 @@ use crate::file::{Complaint, Usage};
 pub struct Link {
     text: Location,
     /// Where that led in the end. Other words for the same place do no harm.
-    end: Option<Location>,
+    pub end: Option<Location>,
     pub usage: Usage,
 }
 

@@ -108,7 +108,7 @@ impl Board {
             command: record.recipe.args.iter().map(|it| it.to_string_lossy().into()).collect(),
             script: record.recipe.script.clone(),
             launcher_host: crate::host_name(),
-            slurm_job: std::env::var("SLURM_JOB_ID").ok(),
+            slurm_job: tessellate_hosts::job_id(),
             time_s: UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs()),
         }
     }

@@ -125,7 +125,7 @@ impl Control {
             Request::Migrate(thread, node) => self.migrate(thread, node).map(|()| String::new()),
             Request::Place(nodes) => self.place(nodes).map(|()| String::new()),
             Request::Checkpoint => self.order(Ok(Operation::Checkpoint)),
-            Request::Drain(node) => self.order(self.drain_operation(node)),
+            Request::Drain(node) => self.drain(node),
             Request::Join(host) => self.order(self.join_operation(host)),
         };
         send(client, &outcome.map_err(|why| format!("{why:#}")))
@@ -141,10 +141,16 @@ impl Control {
         self.board.order(operation?).recv()?.map_err(|why| anyhow!(why))
     }
 
-    fn drain_operation(&self, node: NodeId) -> Result<Operation> {
-        let names = self.board.scene.lock().names.clone();
-        check_exists(node, names.len())?;
-        Ok(Operation::Drain(names[node.index()].clone()))
+    fn drain(&self, node: NodeId) -> Result<String> {
+        let scene = self.board.scene.lock();
+        check_exists(node, scene.names.len())?;
+        let (name, host) =
+            (scene.names[node.index()].clone(), scene.nodes[node.index()].host.clone());
+        drop(scene);
+        let answer = self.order(Ok(Operation::Drain(name.clone())))?;
+        // A store in the job's directory has a number, which need not be that of its host.
+        let is_plain = name.contains(&host) || host == crate::host_name();
+        Ok(if is_plain { answer } else { answer.replacen(&name, &host, 1) })
     }
 
     fn join_operation(&self, host: Option<String>) -> Result<Operation> {

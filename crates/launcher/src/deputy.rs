@@ -86,6 +86,7 @@ impl Succession {
         let job_dir = site.job_dir.clone().filter(|_| site.wants_deputy)?.into();
         let has_use = match nodes {
             Nodes::Local { .. } => false,
+            Nodes::Hired(venue) if matches!(venue.access, Access::Here) => false,
             Nodes::Hired(venue) if matches!(venue.access, Access::Srun) => {
                 slurm::Ending::requeue().is_none()
             }

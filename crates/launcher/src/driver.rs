@@ -15,6 +15,7 @@ use crate::pool::{Joiner, Member};
 use crate::record::{Deposed, Standing};
 use crate::signals::{self, is_forced};
 use crate::steward::examination;
+use crate::stopped::Stopped;
 use crate::{tell_user, warn_user};
 
 /// After this many epochs in a row without a checkpoint, the job is getting nowhere.
@@ -61,11 +62,17 @@ impl Driver {
                     if let Some(host) = &self.course.host {
                         host.hurry_when(signals::is_told_to_end(self.course.board.clone(), status));
                     }
+                    let outputs = origin.sync_outputs(self.course.board.keeper.is_durable())?;
+                    let tail = origin.tail()?;
+                    if self.course.keep_for_retry(status, &origin, &tail)? {
+                        return Ok(status);
+                    }
                     return commit::conclude(
                         &self.course.board.keeper,
                         &mut self.course.pool,
                         status,
                         &origin,
+                        (outputs, tail),
                     )
                     .map_err(|error| self.keep_undelivered(error, status));
                 }
@@ -205,7 +212,8 @@ impl Driver {
         }
         let applied = self.course.stop_rule.as_ref().zip(self.course.board.status_after_stop());
         let (rule, status) = applied.expect("it has been applied");
-        rule.verdict(&self.course.board, status).into()
+        let prospect = self.course.prospect().unwrap_or_default();
+        Stopped { prospect, ..rule.verdict(&self.course.board, status) }.into()
     }
 
     /// Blames whoever ended the epoch. Fails if another epoch would do no better.

@@ -53,6 +53,12 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
     let known = Vec::from_iter(former.iter().chain(&earlier).map(|it| it.job));
     refuse_other_job(job_dir, &known)?;
     let way = match earlier {
+        Some(it) if it.failed_with.is_some() => {
+            let version = register.swap(version, &record::blank())?;
+            forget(&it, site);
+            clear_up(job_dir, &it);
+            Way::Clear(version)
+        }
         // Only `resume` can use the rest of its output. A new reader wants that from the start.
         Some(it)
             if it.is_cut_off()
@@ -161,7 +167,9 @@ impl JobRecord {
     fn is_unfinished(&self) -> bool {
         // An adoption that was cut short has done nothing.
         let has_begun = self.recipe.adopted_spans.is_none() || self.standing.saved.is_some();
-        has_begun && self.recipe.checkpoint_every.is_some() && self.exit_status.is_none()
+        has_begun
+            && self.recipe.checkpoint_every.is_some()
+            && self.exit_status.or(self.failed_with).is_none()
     }
 }
 
@@ -229,6 +237,12 @@ pub fn is_its_job(job_dir: &Path, job: JobId) -> bool {
 
 fn is_last_job(job_dir: &Path, job: JobId) -> bool {
     last_status(job_dir).is_ok_and(|it| it.is_of(job))
+}
+
+/// Whether its program has failed, and `resume` could try again.
+pub fn is_kept_for_retry(job_dir: &Path) -> bool {
+    let found = record::open(job_dir, None).and_then(|register| record::read(&register));
+    found.is_ok_and(|it| it.is_some_and(|(_, record)| record.failed_with.is_some()))
 }
 
 pub fn has_finished(job_dir: &Path) -> bool {

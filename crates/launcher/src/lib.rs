@@ -5,7 +5,7 @@
 //!
 //! Each module uses only those that come before it here, and a test checks that.
 //!
-//! - The [`log`], the [`job_dir`] and the user's [`state_files`] are where a job leaves word of its [`status`].
+//! - The [`log`], the [`job_dir`] and the user's [`state_files`] are where a job leaves word that it has [`stopped`], and of its [`status`].
 //! - [`pace`] times checkpoints, [`slowness`] finds a slow node, and the [`signal_log`] outlasts rollbacks.
 //! - An [`adoptee`] is a native process that a job starts from. [`options`] and [`parameters`] say what else it is.
 //! - One launcher at a time holds the [`record`]. A [`client`] reaches it, and a [`deputy`] follows a lost one.
@@ -14,7 +14,7 @@
 //! - [`stats`] and [`watch`] keep what the nodes report, which they do to the [`live`] epoch.
 //! - The [`board`] outlasts the epochs. The [`monitor`] shows it, and [`signals`] and [`control`] put orders on it.
 //! - The [`steward`] changes the members as nodes come and go. A job that lacks too many waits, with [`backoff`].
-//! - The job's [`course`] passes through one [`epoch`] after another, which the [`driver`] runs.
+//! - The job's [`course`] passes through one [`epoch`] after another, and may be kept for a [`retry`]. The [`driver`] runs those.
 //! - [`outlets`] is what any launcher does once it has the record. First it asks whose is whatever [`earlier`] jobs have left.
 //! - [`remove`] discards a job, [`resume`] takes one over, and [`run`] starts one.
 
@@ -43,6 +43,7 @@ mod pool;
 mod record;
 mod remove;
 mod resume;
+mod retry;
 mod run;
 mod signal_log;
 mod signals;
@@ -51,6 +52,7 @@ mod state_files;
 mod stats;
 mod status;
 mod steward;
+mod stopped;
 mod watch;
 mod witness;
 
@@ -61,7 +63,7 @@ pub use client::{
 };
 pub use commit::room_in_mirrors;
 pub use deputy::serve_deputy;
-pub use earlier::refuse_other_format;
+pub use earlier::{is_kept_for_retry, refuse_other_format};
 pub use job_dir::{DEFAULT_JOB_DIRS, check_job_dir, is_job};
 pub use options::{Nodes, Recipe, Site, Watching, standing_address};
 pub use pace::Pace;
@@ -71,7 +73,8 @@ pub use remove::remove;
 pub use resume::{Resumption, Source, resume};
 pub use run::run;
 pub use signals::STOPPED;
-pub use status::{NodeStatus, State, Status, Stopped};
+pub use status::{NodeStatus, State, Status};
+pub use stopped::Stopped;
 
 /// The release, and a hash of the sources. Launcher and nodes must have the same one.
 pub const VERSION: &str = env!("TESSELLATE_VERSION");

@@ -1,11 +1,13 @@
 use std::ffi::OsString;
 use std::net::Ipv6Addr;
 use std::num::{NonZeroU16, NonZeroUsize};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tessellate_hostfs::scratch::{self, Move};
 use tessellate_hosts::{Host, Venue};
 use tessellate_net::{Credentials, Limits, SlowLink};
 use tessellate_types::{FanOut, Span};
@@ -74,8 +76,49 @@ impl Recipe {
     /// The same for two runs of one command. The environment is left out, since a scheduler's
     /// differs every time. Whether the files are still the same is checked when they are restored.
     pub fn identity(&self) -> Vec<u8> {
-        let command = (&self.program, &self.args, &self.working_directory, &self.redirected_inputs);
+        let scratch = self.own_scratch();
+        let general = |word: &OsString| {
+            OsString::from_vec(scratch::replace(
+                word.as_bytes(),
+                scratch.as_slice(),
+                "\0TMPDIR".as_ref(),
+            ))
+        };
+        let inputs =
+            Vec::from_iter(self.redirected_inputs.iter().map(|(number, it)| (number, general(it))));
+        let args = Vec::from_iter(self.args.iter().map(general));
+        let command = (general(&self.program), args, general(&self.working_directory), inputs);
         [&postcard::to_stdvec(&command).expect("it is plain data")[..], &self.instance].concat()
+    }
+
+    fn variable(&self, name: &str) -> Option<&OsString> {
+        self.env.iter().find(|it| it.0 == name).map(|it| &it.1)
+    }
+
+    /// `$TMPDIR`, if it is named after the scheduler's job.
+    fn own_scratch(&self) -> Option<PathBuf> {
+        let ids = ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"];
+        let (id, scratch) =
+            (ids.iter().find_map(|it| self.variable(it))?, self.variable("TMPDIR")?);
+        let is_other = |it: char| !it.is_ascii_digit();
+        let number = id.to_str()?.split(is_other).find(|it| !it.is_empty())?;
+        scratch.to_str()?.split(is_other).any(|it| it == number).then(|| scratch.into())
+    }
+
+    /// Whether our `$TMPDIR` is to take the place of the job's first. It does if the command names that,
+    /// since its script then looks there too, or if that has gone and cannot be made again.
+    pub(crate) fn move_of_scratch(&self) -> Option<Move> {
+        let (first, own) = (Path::new(self.variable("TMPDIR")?), self.own_scratch());
+        let inputs = self.redirected_inputs.iter().map(|it| &it.1);
+        let mut words =
+            self.args.iter().chain(inputs).chain([&self.program, &self.working_directory]);
+        let is_named = words.any(|it| {
+            scratch::replace(it.as_bytes(), own.as_slice(), "".as_ref()) != it.as_bytes()
+        });
+        let nearest = first.ancestors().find(|it| it.exists())?;
+        let is_lost =
+            nearest != first && rustix::fs::access(nearest, rustix::fs::Access::WRITE_OK).is_err();
+        (is_named || is_lost).then(|| Move::between(first, std::env::var_os("TMPDIR")?.as_ref()))?
     }
 }
 
@@ -147,6 +190,8 @@ pub struct Site {
     pub is_rerun: bool,
     /// The files in which the scheduler keeps this submission's output.
     pub scheduler_logs: Vec<PathBuf>,
+    /// When the script began of which this is one run, under `--binary`.
+    pub script_began: Option<SystemTime>,
     pub is_standby: bool,
     /// A node may take the job over if this machine is lost.
     pub wants_deputy: bool,
@@ -179,6 +224,7 @@ impl Site {
             output_is_log: false,
             is_rerun: false,
             scheduler_logs: Vec::new(),
+            script_began: None,
             is_standby: false,
             wants_deputy: false,
             max_wait: None,

@@ -21,7 +21,8 @@ use crate::record::{self, Deposed, JobRecord, Keeper};
 use crate::signals::{self, StopRule};
 use crate::state_files::StateFiles;
 use crate::stats::StatsFile;
-use crate::status::{State, Stopped};
+use crate::status::State;
+use crate::stopped::Stopped;
 use crate::{Site, tell_user, warn_user, witness};
 
 /// Where a launcher reports. They are opened first, so that a bad path does not come to light late.

@@ -8,6 +8,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
+use tessellate_hostfs::scratch;
 use tessellate_record::Version;
 use tessellate_types::JobId;
 
@@ -17,6 +18,8 @@ use crate::job_dir::JobDir;
 use crate::outlets::Outlets;
 use crate::pool::Pool;
 use crate::record::{self, Deposed, JobRecord, Keeper, Predecessor, Register};
+use crate::signals::STOPPED;
+use crate::witness;
 use crate::{Nodes, Recipe, Site, deputy, earlier, tell_user};
 
 const STANDBY_PAUSE: Duration = Duration::from_millis(200);
@@ -55,6 +58,12 @@ struct Claim {
     /// As this command would have it. It is recorded once the checkpoint has been found.
     recipe: Box<Recipe>,
     made_at: Instant,
+}
+
+pub(crate) enum Rerun {
+    Ended(u8),
+    /// The job has been given up, and the command is to begin another.
+    Superseded(Box<Outlets>),
 }
 
 /// Like [`run`](crate::run()), it returns the program's exit status.
@@ -125,6 +134,9 @@ fn take_over(resumption: &Resumption, site: &Site, has_waited: &mut bool) -> Res
         }
         return Ok(Takeover::TooLate(status));
     }
+    if let Some(status) = record.failed_with.filter(|_| site.is_standby) {
+        return Ok(Takeover::TooLate(status));
+    }
     let former = record.clone();
     let recipe = &mut record.recipe;
     ensure!(recipe.checkpoint_every.is_some(), "the job was run without checkpoints");
@@ -154,7 +166,7 @@ pub(crate) fn rerun(
     (version, mut record): (Version, JobRecord),
     now: Recipe,
     site: &Site,
-) -> Result<u8> {
+) -> Result<Rerun> {
     let job_dir = site.job_dir.as_ref().expect("a record needs one").display();
     let former = record.clone();
     let recipe = &mut record.recipe;
@@ -173,9 +185,11 @@ pub(crate) fn rerun(
         tell_user(format_args!("starting afresh, since the job in {job_dir} has no checkpoint"));
     }
     let site = &Site { is_rerun: true, ..site.clone() };
-    let outcome =
-        Claim::make(register, (version, former), record, now.nodes, site)?.lead(outlets, site);
-    outcome.map_err(|error| match error.is::<Unrestorable>() {
+    let mut claim = Claim::make(register, (version, former), record, now.nodes, site)?;
+    if claim.give_up_if_superseded(site)? {
+        return Ok(Rerun::Superseded(outlets.into()));
+    }
+    claim.lead(outlets, site).map(Rerun::Ended).map_err(|error| match error.is::<Unrestorable>() {
         true => anyhow!("{error:#}; to start afresh, run `tessellate remove {job_dir}`"),
         false => error,
     })
@@ -193,7 +207,10 @@ impl Claim {
         record.may_have_rival = predecessor.may_live();
         let recipe = std::mem::replace(&mut record.recipe, former.recipe.clone());
         let nodes = nodes.with_store_of(&recipe.nodes);
+        // A job that starts afresh has the present name, and its old files went with the old one.
+        scratch::set(recipe.move_of_scratch());
         let directory = Path::new(&recipe.working_directory);
+        let directory = &scratch::to_present(directory).unwrap_or(directory.into());
         env::set_current_dir(directory)
             .with_context(|| format!("cannot enter {}", directory.display()))?;
         let mut pool = Pool::start(&nodes, recipe.key.as_ref(), site, true)?;
@@ -204,6 +221,28 @@ impl Claim {
         let keeper = Keeper::claim(Some(register), version, record, site)?;
         let (pool, former, recipe) = (pool.into(), former.into(), recipe.into());
         Ok(Claim { keeper, pool, predecessor, former, recipe, made_at: Instant::now() })
+    }
+
+    /// A script that has itself rewritten an input of this run has no more use for its checkpoint.
+    fn give_up_if_superseded(&mut self, site: &Site) -> Result<bool> {
+        let Claim { keeper, pool, predecessor, made_at, .. } = self;
+        let Some(began) = site.script_began else { return Ok(false) };
+        let Some(manifest) = commit::peek(keeper, pool) else { return Ok(false) };
+        let Some(input) = manifest.origin.files().input_rewritten_since(began) else {
+            return Ok(false);
+        };
+        let opened = commit::try_reopen(keeper, pool)?;
+        sleep(predecessor.time_left(*made_at, opened.are_all_within_reach, opened.deserted_epoch));
+        commit::give_up(keeper, pool, STOPPED)?;
+        keeper.resign();
+        witness::report_outside(keeper);
+        manifest.origin.files().remove_own_files(began);
+        tell_user(format_args!(
+            "warning: the script has written {} anew, so that checkpoint no longer fits: this step \
+             starts afresh",
+            input.display()
+        ));
+        Ok(true)
     }
 
     fn lead(self, outlets: Outlets, site: &Site) -> Result<u8> {
@@ -230,7 +269,9 @@ impl Claim {
                 sleep(end.saturating_duration_since(Instant::now()));
             }
             let recipe = Recipe { nodes: pool.nodes(), ..*recipe };
-            keeper.update(|record| (record.recipe, record.may_have_rival) = (recipe, false))?;
+            keeper.update(|record| {
+                (record.recipe, record.may_have_rival, record.failed_with) = (recipe, false, None)
+            })?;
             Ok(opened)
         })
     }

@@ -14,8 +14,12 @@ use crate::record::{JobRecord, Keeper, Standing};
 use crate::{Recipe, Site, commit, resume, tell_user};
 
 /// Runs the program and returns its exit status. Call it on the main thread, and exit afterwards.
-pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
-    let outlets = Outlets::open(site, JobDir::claim)?;
+pub fn run(recipe: Recipe, site: &Site) -> Result<u8> {
+    run_with(Outlets::open(site, JobDir::claim)?, recipe, site)
+}
+
+fn run_with(outlets: Outlets, mut recipe: Recipe, site: &Site) -> Result<u8> {
+    tessellate_hostfs::scratch::set(None);
     // A container's volume is often such a place, and its user cannot change that.
     if let Some(Err(why)) = site.job_dir.as_deref().map(ours::check_above) {
         tell_user(format_args!("warning: another user could take the job's directory away: {why}"));
@@ -25,7 +29,16 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
         Some(job_dir) => match make_way(job_dir, &recipe, site)? {
             (register, Way::Clear(version)) => (Some(register), version),
             (register, Way::Unfinished(version, earlier)) => {
-                return resume::rerun(outlets, register, (version, *earlier), recipe, site);
+                return match resume::rerun(
+                    outlets,
+                    register,
+                    (version, *earlier),
+                    recipe.clone(),
+                    site,
+                )? {
+                    resume::Rerun::Ended(status) => Ok(status),
+                    resume::Rerun::Superseded(outlets) => run_with(*outlets, recipe, site),
+                };
             }
         },
     };
@@ -52,6 +65,7 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
         may_have_rival: false,
         may_lack_store: false,
         has_lost_reader: false,
+        failed_with: None,
         exit_status: None,
         outputs: Default::default(),
         originals: Originals::of_launcher(site.output_is_log)?,

@@ -16,7 +16,7 @@ use tessellate_types::{OWN_FAILURE, Tid};
 use crate::board::{Board, SIGNAL_SPREAD};
 use crate::order::Operation;
 use crate::record::Deposed;
-use crate::status::Stopped;
+use crate::stopped::Stopped;
 use crate::tell_user;
 
 /// Those that ask a process to end.
@@ -40,7 +40,13 @@ impl StopRule {
         let record = board.keeper.record();
         let at = record.standing.saved.map(|saved| saved.checkpoint);
         let was_adopted = record.recipe.adopted_spans.is_some();
-        Stopped { status, at, was_adopted, job_dir: self.job_dir.clone() }
+        Stopped {
+            status,
+            at,
+            was_adopted,
+            job_dir: self.job_dir.clone(),
+            prospect: Default::default(),
+        }
     }
 }
 
@@ -189,6 +195,7 @@ fn stop(board: &Board, rule: &StopRule, signal: i32) {
         thread::sleep(Duration::from_millis(10));
     }
     let Some(job) = board.job() else { return cut_short(board, rule, signal) };
+    job.origin().hide_ends_of_input();
     if board.check_bystanders(job.origin()).is_ok() {
         if signal == SIGINT {
             tell_user("taking a checkpoint before stopping; Ctrl-C again goes without it");

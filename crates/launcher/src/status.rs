@@ -1,12 +1,13 @@
 //! What `tessellate status` says of a job.
 
 use std::fmt;
-use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use tessellate_report::{counted, host_list};
-use tessellate_types::{Checkpoint, Epoch, JobId, Size, Tid};
+use tessellate_types::{Epoch, JobId, Size, Tid};
+
+use crate::stopped::Stopped;
 
 /// What `tessellate status` shows. Pipelines read its JSON: add fields freely, but rename none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,32 +72,6 @@ pub struct NodeStatus {
     #[serde(default)]
     pub is_store_left_out: bool,
 }
-
-/// The job was told to stop, and has.
-#[derive(Debug)]
-pub struct Stopped {
-    pub status: u8,
-    pub at: Option<Checkpoint>,
-    pub job_dir: PathBuf,
-    pub was_adopted: bool,
-}
-
-impl fmt::Display for Stopped {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let job_dir = self.job_dir.display();
-        let rerun = if self.was_adopted { "" } else { "the same command or " };
-        match self.at {
-            Some(at) => write!(
-                f,
-                "stopped at {at}, in {job_dir}: to go on, run {rerun}`tessellate \
-                 resume {job_dir}`; to discard it, `tessellate remove {job_dir}`"
-            ),
-            None => f.write_str("stopped before any checkpoint: the same command starts afresh"),
-        }
-    }
-}
-
-impl std::error::Error for Stopped {}
 
 impl Status {
     pub fn is_of(&self, job: JobId) -> bool {

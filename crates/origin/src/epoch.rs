@@ -14,13 +14,14 @@ use anyhow::{Context, Result};
 use tessellate_linux::Cluster;
 use tessellate_protocol::loan::Scope;
 use tessellate_rollback::{
-    FilesCut, Observer, Plan, Sink, Source, Tracker, begin_log, discard_undone,
+    FilesCut, Library, Observer, Plan, SavedLibraries, Sink, Source, Tracker, begin_log,
+    discard_undone,
 };
 use tessellate_streams::{FeedCut, HeldOutput, SavedInput, SavedStreams, Streams};
 use tessellate_sys::Disk;
-use tessellate_types::{Epoch, JobTime};
+use tessellate_types::{Epoch, JobTime, Segment};
 
-use crate::files::{BorrowedRoom, Files, SavedDescriptors};
+use crate::files::{BorrowedRoom, Description, Files, SavedDescriptors};
 use crate::image::{OriginImage, ProcessImage};
 use crate::{Events, Host, Origin};
 
@@ -54,6 +55,8 @@ pub struct Cut {
     outputs: BTreeMap<i32, (Arc<HeldOutput>, u64)>,
     inputs: BTreeMap<i32, SavedInput>,
     feeds: BTreeMap<u32, FeedCut>,
+    /// With the last checkpoint's, and the segments that it makes little use of.
+    libraries: (Vec<Library<Arc<Description>>>, SavedLibraries, BTreeSet<Segment>),
 }
 
 impl Cut {
@@ -67,8 +70,10 @@ impl Cut {
         }
         let feeds = self.feeds.into_iter().map(|(number, feed)| Ok((number, feed.save(sink)?)));
         let feeds = feeds.collect::<Result<_>>().context("saving a child's output")?;
+        let (libraries, last, sparse) = self.libraries;
+        let libraries = last.save_next(libraries, &sparse, sink).context("saving the libraries")?;
         let Cut { process, inputs, .. } = self;
-        Ok(OriginImage { process, files, outputs, inputs, feeds })
+        Ok(OriginImage { process, files, outputs, inputs, feeds, libraries })
     }
 }
 
@@ -146,7 +151,7 @@ impl Origin {
         let descriptors = image.map(|image| &image.process.descriptors);
         let sockets = descriptors.into_iter().flat_map(SavedDescriptors::endpoints);
         host.sockets.keep_only(sockets.clone());
-        let plan = Plan::read(host, &fence, image.map(|image| &image.files))?;
+        let mut plan = Plan::read(host, &fence, image.map(|image| &image.files))?;
         plan.check_traffic(descriptors.is_some_and(|it| it.has_used_network))?;
         let resets = host.sockets.check(sockets, host.settings.reset_connections)?;
         image.map_or(&Default::default(), |it| &it.process.table.semaphores).reserve_keys()?;
@@ -162,7 +167,21 @@ impl Origin {
                 feeds.insert(number, saved.load(&fence, source)?);
             }
         }
-        let mut restored = plan.carry_out(source, observer.clone())?;
+        plan.libraries = image.map(|it| it.libraries.names()).unwrap_or_default();
+        let mut restored = plan.carry_out(source.as_deref_mut(), observer.clone())?;
+        let mut libraries = BTreeMap::new();
+        if let Some((image, source)) = image.zip(source) {
+            for name in std::mem::take(&mut restored.replaced_libraries) {
+                libraries.insert(name.clone(), image.libraries.bring_back(&name, source)?);
+            }
+        }
+        if !libraries.is_empty() {
+            let names = Vec::from_iter(libraries.keys().map(|it| it.display().to_string()));
+            events.warn(&format!(
+                "the program keeps its own copy of {}, as it was",
+                names.join(", ")
+            ));
+        }
         let tracker = restored.tracker.clone();
         let origin = match image.zip(pipes) {
             None => {
@@ -179,6 +198,7 @@ impl Origin {
                     saved.table.job,
                     host,
                     (&pipes, feeds),
+                    libraries,
                     &mut restored,
                 )?;
                 restored.finish()?;
@@ -232,9 +252,13 @@ impl Origin {
         let program = job.program().into();
         let (usage, written_by_children) = (job.usage(), job.files.disks.names.lock().clone());
         let process = ProcessImage { table, program, usage, descriptors, written_by_children };
+        // Only a job with a directory can lie stopped.
+        let libraries = if tracker.fence.is_durable { job.files.libraries() } else { Vec::new() };
+        let sparse = tracker.ledger.lock().sparse.clone();
+        let libraries = (libraries, job.files.saved_libraries.lock().clone(), sparse);
         let files = tracker.cut(open)?;
         host.streams.let_flow(false);
-        Ok(Cut { process, files, outputs, inputs, feeds })
+        Ok(Cut { process, files, outputs, inputs, feeds, libraries })
     }
 
     /// For as long as a cut is being saved, and until what the stores do not need has been swept.
@@ -257,12 +281,18 @@ impl Origin {
     pub fn save_everything_again(&self) {
         self.0.files.rollback.iter().for_each(|it| it.tracker.save_everything_again());
         self.0.files.feeds.committed(&BTreeMap::new());
+        *self.0.files.saved_libraries.lock() = SavedLibraries::default();
     }
 
     pub fn has_had_child_since(&self, moment: Instant) -> bool {
         // No checkpoint is to be had while only orphans are left, either.
         let has_orphans = self.0.table.lock().vigil.is_some();
         has_orphans || self.0.has_had_descendant_since(moment)
+    }
+
+    /// For a job that has been told to stop, by a signal that may have killed the writers of its pipes.
+    pub fn hide_ends_of_input(&self) {
+        self.0.files.rollback.iter().for_each(|it| it.host.streams.hide_ends());
     }
 
     /// Whether a pipe or a connection from outside the job may have come to its end since then.
@@ -281,6 +311,8 @@ impl Origin {
         }
         host.streams.commit(&image.outputs, &image.inputs);
         self.0.files.feeds.committed(&image.feeds);
+        *self.0.files.saved_libraries.lock() = image.libraries.clone();
+        *host.prospect.lock() = image.prospect();
         self.0.files.room.note_commit();
     }
 

@@ -103,6 +103,23 @@ impl Tail {
         self.outputs.values().all(|(output, end)| output.released() == *end)
     }
 
+    /// Whether no reader but a log's would get any byte from after the last checkpoint.
+    pub fn is_only_for_logs(&self) -> bool {
+        let is_log = |number| {
+            self.host.as_ref().is_some_and(|host| tessellate_streams::is_log(host, number))
+        };
+        self.outputs
+            .iter()
+            .all(|(&number, (output, end))| output.committed() == *end || is_log(number))
+    }
+
+    /// Gives it to those logs, and commits nothing. So a job that goes on writes it again.
+    pub fn show(&self) -> Result<()> {
+        let outputs = self.outputs.values().map(|(output, _)| output);
+        self.host.as_ref().map_or(Ok(()), |host| host.streams.await_release(outputs))?;
+        self.outputs.values().try_for_each(|(output, end)| output.show_up_to(*end))
+    }
+
     pub fn save(&self, sink: &mut dyn Sink) -> Result<SavedTail> {
         let saved =
             self.outputs.iter().map(|(&number, (it, end))| Ok((number, it.save(*end, sink)?)));

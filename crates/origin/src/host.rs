@@ -8,13 +8,15 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Result;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tessellate_hostfs::Location;
 use tessellate_rollback::{Launch, Originals, Settings};
 use tessellate_streams::{Streams, Undelivered};
 use tessellate_tasks::{AdoptedProcess, Table, adopted_table, first_table};
-use tessellate_types::Tid;
+use tessellate_types::{Epoch, Tid};
 
 use crate::files::{KeptSockets, Start};
 use crate::process;
+use crate::prospect::Prospect;
 
 /// A launcher has one for all its epochs. A handle; clones share it.
 #[derive(Clone)]
@@ -24,6 +26,9 @@ pub struct Shared {
     launch: Launch,
     pub(crate) start: Start,
     pub(crate) streams: Streams,
+    pub(crate) piped_inputs: OnceLock<Vec<Location>>,
+    /// As of the last checkpoint.
+    pub(crate) prospect: Mutex<Prospect>,
     pub(crate) sockets: KeptSockets,
     pub(crate) named_places: OnceLock<Vec<PathBuf>>,
     /// Of the last epoch's forked children.
@@ -77,6 +82,8 @@ impl Host {
             start: Start::of_launcher()?,
             streams: Streams::default(),
             sockets: KeptSockets::default(),
+            piped_inputs: OnceLock::new(),
+            prospect: Mutex::default(),
             named_places: OnceLock::new(),
             placeholders: Mutex::default(),
             first_process,
@@ -95,6 +102,15 @@ impl Host {
     /// While this is true, a reader that takes none of its output is not waited for long.
     pub fn hurry_when(&self, is_told_to_end: impl Fn() -> bool + Send + 'static) {
         *self.streams.hurry.lock() = Some(Box::new(is_told_to_end));
+    }
+
+    /// For a job that has stopped. `epoch` is its latest.
+    pub fn prospect(&self, epoch: Epoch) -> Result<Prospect> {
+        let mut prospect = self.prospect.lock().clone();
+        let records = tessellate_rollback::seal_since(&self.raise_fence(epoch)?, prospect.mark)?;
+        records.into_iter().for_each(|record| prospect.note(record));
+        prospect.has_lost_input = self.streams.has_begun_input_since_commit();
+        Ok(prospect)
     }
 
     /// For a launcher whose last origin has retired, and that will write nothing more.

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::Location;
-use tessellate_rollback::{Names, SavedFiles};
+use tessellate_rollback::{Names, SavedFiles, SavedLibraries};
 use tessellate_streams::{SavedFeed, SavedInput, SavedOutput};
 use tessellate_tasks::Table;
 use tessellate_types::{Block, Segment, Usage};
 
 use crate::files::SavedDescriptors;
+use crate::prospect::Prospect;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct OriginImage {
@@ -19,6 +20,7 @@ pub struct OriginImage {
     pub(crate) outputs: BTreeMap<i32, SavedOutput>,
     pub(crate) inputs: BTreeMap<i32, SavedInput>,
     pub(crate) feeds: BTreeMap<u32, SavedFeed>,
+    pub(crate) libraries: SavedLibraries,
 }
 
 /// The part that is complete as soon as the cut is.
@@ -37,9 +39,37 @@ impl OriginImage {
         self.blocks().map(|block| block.segment).collect()
     }
 
+    pub(crate) fn prospect(&self) -> Prospect {
+        let unknown = self.inputs.iter().find(|(_, input)| !input.can_be_checked());
+        let unknown =
+            unknown.map(|(&number, it)| format!("{} cannot be checked", it.label(number)));
+        let is_open = |number| self.process.descriptors.uses_stream(number);
+        let unfinished =
+            self.inputs.iter().filter(|(number, it)| it.is_unfinished(is_open(**number)));
+        Prospect {
+            mark: self.files.mark,
+            needs_reset_connections: self
+                .process
+                .descriptors
+                .endpoints()
+                .any(|it| it.is_connection()),
+            doubt: self.files.inputs.doubt().or(unknown),
+            unfinished_inputs: unfinished.map(|(&number, it)| it.label(number)).collect(),
+            ..Prospect::default()
+        }
+    }
+
+    pub fn files(&self) -> &SavedFiles {
+        &self.files
+    }
+
     pub(crate) fn blocks(&self) -> impl Iterator<Item = &Block> {
         let outputs = self.outputs.values().flat_map(|output| &output.blocks);
-        self.files.blocks().chain(outputs).chain(self.feeds.values().flat_map(|feed| &feed.blocks))
+        self.files
+            .blocks()
+            .chain(self.libraries.blocks())
+            .chain(outputs)
+            .chain(self.feeds.values().flat_map(|feed| &feed.blocks))
     }
 }
 

@@ -19,6 +19,7 @@ mod image;
 mod pool;
 mod process;
 mod program;
+mod prospect;
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -34,6 +35,7 @@ pub use host::Host;
 pub use image::OriginImage;
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use program::{CannotRun, resolve_program};
+pub use prospect::Prospect;
 use tessellate_hostfs::start_thread;
 use tessellate_linux::calls::{Call, Caller, FileCall, ProcessCall, Reply};
 use tessellate_linux::{Cluster, Interrupted};

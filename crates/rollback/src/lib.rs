@@ -7,7 +7,7 @@
 //! Each module uses only those that come before it here, and a test checks that.
 //!
 //! - An [`observer`] is told of trouble, and [`bulk`] leads to the stores.
-//! - A file is read in [`blocks`], and [`saved`] describes it.
+//! - A file is read in [`blocks`], and [`saved`] describes it. [`libraries`] are saved whole.
 //! - The [`log`] is in the undo directory, behind a fence that keeps earlier launchers out.
 //! - [`output`] makes sure of what no image holds. [`given`] has the launcher's descriptors and settings.
 //! - The [`file`]s that the job has touched are followed by the [`tracker`], which also takes each cut.
@@ -18,6 +18,7 @@ mod bulk;
 mod file;
 mod given;
 mod launch;
+mod libraries;
 mod log;
 mod observer;
 mod output;
@@ -29,13 +30,16 @@ pub use bulk::{Sink, Source};
 pub use file::{EVERYTHING, Held};
 pub use given::{Given, Originals, Role, Settings, Trust, is_same, lacks};
 pub use launch::Launch;
+pub use libraries::{Library, SavedLibraries};
 pub use log::appends::Tail;
-pub use log::{Fence, OUTPUT_LIST, begin_log, discard_undone, frame, has_undo_log, unframe};
+pub use log::{
+    Fence, OUTPUT_LIST, Record, begin_log, discard_undone, frame, has_undo_log, seal_since, unframe,
+};
 pub use observer::Observer;
 pub use output::copies::{can_grow, drop_copies};
 pub use output::{Disks, Names, Outputs};
 pub use restore::{Plan, Restored};
-pub use saved::{Key, SavedFiles};
+pub use saved::{Key, Mark, SavedFiles};
 pub use tracker::Tracker;
 pub use tracker::cut::{FilesCut, OpenFile, OpenFiles};
 pub use tracker::ledger::Ledger;

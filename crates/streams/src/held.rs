@@ -3,6 +3,8 @@
 //! Positions count bytes since the job began: `released <= committed <= end`.
 
 use std::fmt::Display;
+use std::fs::File;
+use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
 
@@ -152,6 +154,20 @@ impl HeldOutput {
         self.state.lock().released
     }
 
+    pub fn committed(&self) -> u64 {
+        self.state.lock().committed
+    }
+
+    /// Writes what is not committed, and takes no note of that.
+    pub fn show_up_to(&self, end: u64) -> Result<()> {
+        let Some(real) = &self.real else { return Ok(()) };
+        let (mut real, state) = (File::from(real.try_clone()?), self.state.lock());
+        for at in (state.committed..end).step_by(BLOCK as usize) {
+            real.write_all(&state.spool.read(at, BLOCK.min(end - at))?)?;
+        }
+        Ok(())
+    }
+
     /// Returns the length of all that the guest has written. It must be stopped.
     pub fn cut(self: &Arc<Self>) -> Result<u64> {
         let mut state = self.state.lock();
@@ -269,7 +285,7 @@ fn collect(output: &Weak<HeldOutput>, inlet: &Weak<OwnedFd>) -> Option<()> {
     }
     let room = state.spool.make_room().map_err(|full| {
         output.give_up_archive(&mut state, &full.error);
-        alarm.tell_of(output.number, full);
+        alarm.tell_of(&stream_name(output.number), full);
     });
     let is_behind = state.committed - state.released > MOST_BEHIND;
     if room.is_err() || is_behind && state.release == Release::UnderWay {

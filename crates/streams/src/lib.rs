@@ -5,13 +5,16 @@
 //!
 //! - Output is `held` in a `spool` until a commit, and its `release` is noted as `progress`.
 //! - After a `takeover`, a new reader is served from the `archive`, and an emptied `log` from the `transcript`.
-//! - Input is looked at through a `tap`, and `replayed` after a rollback.
+//! - Input is looked at through a `tap`, and `replayed` after a rollback. So is a `named` pipe. A new
+//!   launcher reads it `again`.
 //! - A `feed` spools what a child writes to the guest, so that the child can finish before a checkpoint.
 
+mod again;
 mod archive;
 mod feed;
 mod held;
 mod log;
+mod named;
 mod progress;
 mod release;
 mod replayed;
@@ -26,16 +29,17 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use anyhow::{Error, Result, ensure};
+pub use again::SavedInput;
+use anyhow::{Error, Result};
 pub use feed::{Feed, FeedCut, LoadedFeed, SavedFeed, size_to_hold};
 pub use held::{HeldOutput, SavedOutput};
 use parking_lot::Mutex;
 pub use release::Undelivered;
-pub use replayed::{ReplayedInput, SavedInput};
+pub use replayed::ReplayedInput;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::fstat;
 pub use spool::Spool;
-pub use takeover::take_output_over;
+pub use takeover::{is_log, take_output_over};
 use tessellate_hostfs::Inode;
 use tessellate_rollback::{Fence, Launch, Observer, Role, Source};
 
@@ -54,7 +58,7 @@ pub struct SavedStreams<'a> {
     pub outputs: &'a BTreeMap<i32, SavedOutput>,
     pub inputs: &'a BTreeMap<i32, SavedInput>,
     /// Whether the guest still had a descriptor for that one.
-    pub is_open: &'a dyn Fn(i32) -> bool,
+    pub is_open: &'a (dyn Fn(i32) -> bool + Sync),
 }
 
 #[derive(Default)]
@@ -63,6 +67,7 @@ pub struct Streams {
     inputs: Mutex<BTreeMap<i32, Arc<ReplayedInput>>>,
     /// Of this epoch's pipes.
     numbers: Mutex<BTreeMap<Inode, i32>>,
+    alarm: Mutex<Alarm>,
     /// Says whether the launcher has been told to end.
     pub hurry: Mutex<Option<Box<dyn Fn() -> bool + Send>>>,
 }
@@ -81,9 +86,8 @@ impl Alarm {
     }
 
     /// A checkpoint lets the spool forget what it holds.
-    fn tell_of(&self, number: i32, Full { error, is_news }: Full) {
+    fn tell_of(&self, name: &str, Full { error, is_news }: Full) {
         if let Some(observer) = self.observer().filter(|_| is_news) {
-            let name = stream_name(number);
             observer.warn(&format!("{name} waits for room in the undo directory: {error}"));
             observer.wants_checkpoint();
         }
@@ -130,6 +134,20 @@ impl Streams {
         self.inputs.lock().values().any(|input| input.has_ended_since(moment))
     }
 
+    /// No checkpoint has a hash to check such a one by.
+    pub fn has_begun_input_since_commit(&self) -> bool {
+        self.inputs.lock().values().any(|input| input.has_begun_since_commit())
+    }
+
+    /// For a job that is stopping. From now on the guest learns of no input's end.
+    pub fn hide_ends(&self) {
+        self.inputs.lock().values().for_each(|input| input.hide_end());
+    }
+
+    fn is_attached(&self, number: i32) -> bool {
+        self.numbers.lock().values().any(|&it| it == number)
+    }
+
     /// The guest has shown an interest in this pipe. Until then, an input is not even looked at.
     pub fn is_wanted(&self, pipe: Inode) -> Result<()> {
         self.input(pipe).map_or(Ok(()), |input| input.start())
@@ -152,7 +170,7 @@ impl Streams {
     /// For when the job's command is to be run again. If it has a new pipe, then whatever is at the
     /// far end has started again too.
     pub fn forget(fence: &Fence, is_new: impl Fn(i32) -> bool) -> std::io::Result<()> {
-        for prefix in [replayed::WAS_TAKEN, progress::PREFIX, transcript::PREFIX, archive::PREFIX] {
+        for prefix in [again::WAS_TAKEN, progress::PREFIX, transcript::PREFIX, archive::PREFIX] {
             let number = |name: &String| name.split('-').next()?.parse().ok();
             for name in fence.list(prefix)?.iter().filter(|it| number(it).is_some_and(&is_new)) {
                 std::fs::remove_file(fence.own(format!("{prefix}{name}")))?;
@@ -175,24 +193,36 @@ impl Streams {
             None => (at_start(launch, Role::Held), at_start(launch, Role::Replayed)),
         };
         let (mut pipes, alarm) = (Pipes::new(), Alarm(Some(Arc::downgrade(observer))));
-        for (number, saved) in inputs {
-            let mut known = self.inputs.lock();
-            let input = match known.entry(number) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => {
-                    // A standby has not started again whatever wrote to the pipe.
-                    let real = launch.given.input(number).filter(|_| !launch.settings.is_standby);
-                    ensure!(
-                        !launch.settings.is_rerun || saved.is_true_of(real.as_deref()),
-                        "{} was a pipe, and may not be the same now: if it is, go on with \
-                         `tessellate resume`",
-                        stream_name(number)
-                    );
-                    let is_open = image.is_none_or(|it| (it.is_open)(number));
-                    entry.insert(ReplayedInput::new(number, real, fence, saved, is_open)?)
-                }
+        *self.alarm.lock() = alarm.clone();
+        let take_up = |(&number, saved): (&i32, &SavedInput)| {
+            let is_open = image.is_none_or(|it| (it.is_open)(number));
+            let is_rerun = launch.settings.is_rerun;
+            let real = match &saved.name {
+                // It has not started again whatever wrote to the pipe.
+                _ if launch.settings.is_standby => None,
+                None => launch.given.input(number),
+                Some(_) if !is_rerun && (!is_open || saved.is_exhausted) => None,
+                Some(name) => Some(named::open_again(name, is_rerun)?),
             };
-            pipes.insert(number, input.attach(alarm.clone(), saved.position)?);
+            let input = ReplayedInput::new(number, real, fence, saved, is_open, is_rerun)?;
+            if saved.name.is_some() && !is_open {
+                input.was_closed()?;
+            }
+            Ok((number, input))
+        };
+        // One writer may be filling several in turn.
+        let new = std::thread::scope(|scope| {
+            let new = inputs.iter().filter(|it| !self.inputs.lock().contains_key(it.0));
+            let threads = Vec::from_iter(new.map(|it| scope.spawn(move || take_up(it))));
+            threads
+                .into_iter()
+                .map(|it| it.join().expect("a panic ends the process"))
+                .collect::<Result<Vec<_>>>()
+        })?;
+        self.inputs.lock().extend(new);
+        self.check_lost_openings(fence, launch.settings.is_rerun)?;
+        for (number, saved) in &inputs {
+            pipes.insert(*number, self.inputs.lock()[number].attach(alarm.clone(), saved)?);
         }
         for (number, saved) in outputs {
             let mut known = self.outputs.lock();
@@ -216,7 +246,7 @@ impl Streams {
         for (&number, output) in self.outputs.lock().iter() {
             cuts.0.insert(number, (output.clone(), output.cut()?));
         }
-        for (&number, input) in self.inputs.lock().iter() {
+        for (&number, input) in self.inputs.lock().iter().filter(|it| self.is_attached(*it.0)) {
             cuts.1.insert(number, input.cut()?);
         }
         Ok(cuts)
@@ -227,7 +257,7 @@ impl Streams {
             output.commit(outputs[number].end);
         }
         for (number, input) in self.inputs.lock().iter() {
-            input.commit(inputs[number].position);
+            inputs.get(number).inspect(|saved| input.commit(saved.position));
         }
     }
 }

@@ -3,60 +3,53 @@
 //! The guest's pipe is fed with copies, and a byte is taken from the real one only when it has
 //! left the guest's. Positions count bytes since the job began.
 
-use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use blake3::Hasher;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::event::PollFlags;
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::pipe::{PipeFlags, pipe_with};
-use serde::{Deserialize, Serialize};
-use tessellate_hostfs::start_thread;
+use tessellate_hostfs::{Location, reopen, start_thread};
 use tessellate_rollback::Fence;
 
+use crate::again::{SavedInput, Skipped, Takings};
 use crate::spool::Spool;
 use crate::tap::{PIECE, SHORTEST_PAUSE, Tap};
-use crate::{Alarm, PAUSE, becomes_ready, stream_name};
+use crate::{Alarm, PAUSE, becomes_ready, events_now};
 
-pub const WAS_TAKEN: &str = "taken-";
-/// So many brief waits give a writer 10 s to close an empty pipe, as `srun` does.
-const WAITS_FOR_END: u32 = 200;
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct SavedInput {
-    /// How much the guest had read.
-    pub position: u64,
-    /// That was all.
-    is_exhausted: bool,
-}
-
-impl SavedInput {
-    /// Whether the guest has learnt nothing that might not be so of this new pipe.
-    pub fn is_true_of(self, real: Option<&OwnedFd>) -> bool {
-        let is_empty = |real| {
-            (0..WAITS_FOR_END).any(|_| becomes_ready(real, PollFlags::IN))
-                && ioctl_fionread(real) == Ok(0)
-        };
-        self.position == 0 && (!self.is_exhausted || real.is_none_or(is_empty))
-    }
-}
+/// A signal that stops the job may kill the writer a moment sooner. So the guest learns this late of the end
+/// of a long stream, and the stop can still take a checkpoint.
+const END_DELAY: Duration = Duration::from_millis(100);
+const LONG_STREAM: u64 = 1 << 20;
 
 pub struct ReplayedInput {
-    /// `None` if this launcher was not given it.
-    tap: Option<Tap>,
-    number: i32,
-    /// Not empty once any launcher has taken input.
-    was_taken: File,
+    label: String,
+    name: Option<Location>,
+    /// Whether this launcher was.
+    was_given: bool,
+    takings: Takings,
     started: Once,
     state: Mutex<State>,
     changed: Condvar,
 }
 
 struct State {
+    /// `None` if it was not given, or has been closed.
+    tap: Option<Arc<Tap>>,
+    is_in_takings: bool,
+    /// Of what the guest has read, of what it had at the last cut, and of what the spool has forgotten.
+    hashers: Option<[Hasher; 3]>,
+    /// Where this epoch began.
+    first: SavedInput,
+    /// The job is stopping, so an end may be the signal's work.
+    hides_end: bool,
+    /// A child may read on when the guest has closed it.
+    is_inherited: bool,
     /// It ends with the last byte that we have seen.
     spool: Spool,
     taken: u64,
@@ -79,23 +72,29 @@ impl ReplayedInput {
         number: i32,
         real: Option<Arc<OwnedFd>>,
         fence: &Fence,
-        saved: SavedInput,
+        saved: &SavedInput,
         is_open: bool,
+        is_rerun: bool,
     ) -> Result<Arc<ReplayedInput>> {
-        let mark = fence.own(format!("{WAS_TAKEN}{number}"));
-        let was_taken = File::options().create(true).write(true).truncate(false).open(mark)?;
-        fence.sync_directory()?;
-        let has_ended = saved.is_exhausted || !is_open;
-        let is_untouched = saved.position == 0 && was_taken.metadata()?.len() == 0;
-        ensure!(
-            has_ended || is_untouched,
-            "{} was a pipe that the job had not finished reading, and cannot be read again",
-            stream_name(number)
-        );
+        let (label, takings) = (saved.label(number), Takings::open(fence, number)?);
+        let tap = real.map(Tap::new).transpose()?;
+        let Skipped { hasher, surplus } =
+            saved.take_up((&label, tap.as_ref()), &takings, is_open, is_rerun)?;
+        let (mut spool, was_given) =
+            (Spool::new(fence.scratch_file()?, saved.position), tap.is_some());
+        spool.add(&surplus);
+        let is_in_takings = hasher.as_ref().is_some_and(|it| it.count() > 0);
+        tap.iter().filter(|_| is_in_takings).try_for_each(|it| takings.add(&it.real))?;
         let state = Mutex::new(State {
-            spool: Spool::new(fence.scratch_file()?, saved.position),
-            taken: saved.position,
-            has_ended,
+            tap: tap.map(Arc::new),
+            is_in_takings,
+            hashers: hasher.map(|it| [it.clone(), it.clone(), it]),
+            first: saved.clone(),
+            hides_end: false,
+            is_inherited: false,
+            taken: spool.end(),
+            spool,
+            has_ended: saved.is_exhausted || !is_open,
             ended_at: None,
             fed: saved.position,
             writer: None,
@@ -104,17 +103,19 @@ impl ReplayedInput {
             alarm: Alarm::default(),
             failure: None,
         });
-        let (tap, started, changed) =
-            (real.map(Tap::new).transpose()?, Once::new(), Condvar::new());
-        Ok(Arc::new(ReplayedInput { tap, number, was_taken, started, state, changed }))
+        let (name, started, changed) = (saved.name.clone(), Once::new(), Condvar::new());
+        Ok(Arc::new(ReplayedInput { label, name, was_given, takings, started, state, changed }))
     }
 
-    /// Returns the guest's end of a new pipe, which goes on from `position`.
-    pub fn attach(&self, alarm: Alarm, position: u64) -> Result<OwnedFd> {
+    /// Returns the guest's end of a new pipe, which goes on from where `saved` has it.
+    pub fn attach(&self, alarm: Alarm, saved: &SavedInput) -> Result<OwnedFd> {
         let (reader, writer) = pipe_with(PipeFlags::CLOEXEC)?;
         fcntl_setfl(&writer, OFlags::NONBLOCK)?;
         let mut state = self.state.lock();
-        (state.fed, state.writer) = (position, Some(Arc::new(writer)));
+        (state.fed, state.writer) = (saved.position, Some(Arc::new(writer)));
+        state.forget_before(saved.position);
+        state.hashers.iter_mut().for_each(|[read, _, forgotten]| read.clone_from(forgotten));
+        state.first = saved.clone();
         (state.reader, state.alarm) = (Some(reader.try_clone()?), alarm);
         self.changed.notify_all();
         Ok(reader)
@@ -123,10 +124,10 @@ impl ReplayedInput {
     /// The guest is about to wait for it.
     pub fn start(self: &Arc<Self>) -> Result<()> {
         ensure!(
-            self.tap.is_some() || self.state.lock().has_ended,
+            self.was_given || self.state.lock().has_ended,
             "{} was a pipe, and the program now wants it: go on with the job, and give it that \
              pipe again",
-            stream_name(self.number)
+            self.label
         );
         self.started.call_once(|| {
             let this = Arc::downgrade(self);
@@ -158,7 +159,7 @@ impl ReplayedInput {
         if let Some(why) = &state.failure {
             bail!("{why}");
         }
-        let outcome = act(state).with_context(|| format!("reading {}", stream_name(self.number)));
+        let outcome = act(state).with_context(|| format!("reading {}", self.label));
         outcome.inspect_err(|error| {
             state.failure = Some(format!("{error:#}"));
             state.alarm.halt(error);
@@ -169,18 +170,20 @@ impl ReplayedInput {
     fn take_read(&self, state: &mut State) -> Result<u64> {
         let Some(reader) = &state.reader else { return Ok(state.taken) };
         let position = state.fed - ioctl_fionread(reader)?;
-        if let Some(tap) = self.tap.as_ref().filter(|_| state.taken < position) {
-            self.will_take(state)?;
+        if let Some([read, ..]) = &mut state.hashers {
+            read.update(&state.spool.read(read.count(), position.saturating_sub(read.count()))?);
+        }
+        if let Some(tap) = state.tap.clone().filter(|_| state.taken < position) {
+            self.will_take(state, &tap)?;
             tap.take(&state.spool.read(state.taken, position - state.taken)?)?;
             (state.taken, state.pause) = (position, SHORTEST_PAUSE);
         }
         Ok(position)
     }
 
-    fn will_take(&self, state: &State) -> Result<()> {
-        if state.taken == 0 {
-            self.was_taken.set_len(1)?;
-            self.was_taken.sync_data()?;
+    fn will_take(&self, state: &mut State, tap: &Tap) -> Result<()> {
+        if !std::mem::replace(&mut state.is_in_takings, true) {
+            self.takings.add(&tap.real)?;
         }
         Ok(())
     }
@@ -200,10 +203,12 @@ impl ReplayedInput {
                 }
                 count => state.fed += count? as u64,
             }
+        } else if state.has_ended && state.is_end_in_doubt() {
+            self.pause(state);
         } else if state.has_ended {
             state.writer = None;
         } else if let Err(full) = state.spool.make_room() {
-            state.alarm.tell_of(self.number, full);
+            state.alarm.tell_of(&self.label, full);
             self.pause(state);
         } else if seen >= PIECE || !self.look(state, seen)? {
             self.pause(state);
@@ -213,12 +218,16 @@ impl ReplayedInput {
 
     /// False if it found nothing new, and has not waited either.
     fn look(&self, state: &mut MutexGuard<State>, seen: u64) -> Result<bool> {
-        let tap = self.tap.as_ref().expect("without one, the input has ended");
+        let tap = state.tap.clone();
+        let Some(tap) = tap else {
+            // It may yet be closed at the same place.
+            return Ok(false);
+        };
         if seen == 0 && !MutexGuard::unlocked(state, || becomes_ready(&tap.real, PollFlags::IN)) {
             return Ok(true);
         }
         if tap.is_blind() && ioctl_fionread(&tap.real) != Ok(0) {
-            self.will_take(state)?;
+            self.will_take(state, &tap)?;
         }
         match tap.look(seen)? {
             None => (state.has_ended, state.ended_at) = (true, Some(Instant::now())),
@@ -240,18 +249,101 @@ impl ReplayedInput {
     pub fn cut(&self) -> Result<SavedInput> {
         let mut state = self.state.lock();
         let position = self.or_halt(&mut state, |state| self.take_read(state))?;
-        Ok(SavedInput { position, is_exhausted: state.has_ended && position == state.spool.end() })
+        let has_seen_end =
+            state.ended_at.is_some() && state.writer.is_none() && position == state.spool.end();
+        let hash = state.hashers.as_mut().map(|[read, at_cut, _]| {
+            at_cut.clone_from(read);
+            read.finalize().into()
+        });
+        let first = Some(&state.first).filter(|it| it.position == position);
+        Ok(SavedInput {
+            position,
+            is_exhausted: has_seen_end || first.is_some_and(|it| it.is_exhausted),
+            hash: hash.or(first.and_then(|it| it.hash)),
+            name: self.name.clone(),
+        })
     }
 
     pub fn takes_room(&self) -> bool {
         self.state.lock().spool.takes_room()
     }
 
+    /// As far as the guest can know.
     pub fn has_ended_since(&self, moment: Instant) -> bool {
-        self.state.lock().ended_at.is_some_and(|ended| ended >= moment)
+        let state = self.state.lock();
+        state.writer.is_none() && state.ended_at.is_some_and(|ended| ended >= moment)
+    }
+
+    pub fn has_begun_since_commit(&self) -> bool {
+        let state = self.state.lock();
+        state.spool.start() == 0 && state.taken > 0
+    }
+
+    pub fn hide_end(&self) {
+        self.state.lock().hides_end = true;
     }
 
     pub fn commit(&self, position: u64) {
-        self.state.lock().spool.forget_before(position);
+        self.state.lock().forget_before(position);
+    }
+}
+
+/// For a named pipe, which unlike others may have one reader or writer after another.
+impl ReplayedInput {
+    pub fn will_be_inherited(&self) {
+        self.state.lock().is_inherited = true;
+    }
+
+    pub fn was_closed(&self) -> Result<()> {
+        self.settle()?;
+        let mut state = self.state.lock();
+        if !state.is_inherited {
+            state.tap = None;
+        }
+        Ok(())
+    }
+
+    /// The guest is about to read. Returns whether another writer has come after the end.
+    pub fn follow_writers(&self) -> Result<bool> {
+        self.or_halt(&mut self.state.lock(), |state| {
+            let is_at_end = self.take_read(state)? == state.spool.end();
+            ensure!(
+                state.tap.is_some() || state.has_ended || !is_at_end,
+                "the program had closed it before the rollback, and now reads on"
+            );
+            let has_writer =
+                |tap: &Arc<Tap>| events_now(&tap.real, PollFlags::IN) != PollFlags::HUP;
+            let goes_on = is_at_end && state.has_ended && state.tap.iter().any(has_writer);
+            if let Some(reader) = state.reader.as_ref().filter(|_| goes_on) {
+                state.writer = Some(reopen(reader, OFlags::WRONLY | OFlags::NONBLOCK)?.into());
+                (state.has_ended, state.ended_at, state.hashers) = (false, None, None);
+                state.first.is_exhausted = false;
+            }
+            Ok(goes_on)
+        })
+    }
+}
+
+impl State {
+    fn is_end_in_doubt(&self) -> bool {
+        let is_fresh = |at: Instant| at.elapsed() < END_DELAY && self.spool.end() >= LONG_STREAM;
+        self.ended_at.is_some_and(|at| self.hides_end || is_fresh(at))
+    }
+
+    /// `position` is that of a cut, and as a rule of the last.
+    fn forget_before(&mut self, position: u64) {
+        if let Some([_, at_cut, forgotten]) = &mut self.hashers {
+            if at_cut.count() == position {
+                forgotten.clone_from(at_cut);
+            }
+            let mut starts = (forgotten.count()..position).step_by(PIECE as usize);
+            let add = |at| {
+                self.spool.read(at, PIECE.min(position - at)).map(|it| _ = forgotten.update(&it))
+            };
+            if starts.try_for_each(add).is_err() {
+                self.hashers = None;
+            }
+        }
+        self.spool.forget_before(position);
     }
 }

@@ -17,6 +17,15 @@ use crate::progress::Progress;
 use crate::transcript::Transcript;
 use crate::{HeldOutput, SavedOutput, stream_name};
 
+/// Whether nobody needs that output in one piece.
+pub fn is_log(launch: &Launch, number: i32) -> bool {
+    let is_shown = |real: Arc<OwnedFd>| {
+        real.is_terminal() || fstat(real).is_ok_and(|it| Kind::of(&it) == Kind::Device)
+    };
+    launch.settings.output_is_log && number == libc::STDOUT_FILENO
+        || launch.given.output(number).is_some_and(is_shown)
+}
+
 pub fn take_output_over(
     launch: &Launch,
     number: i32,
@@ -25,13 +34,8 @@ pub fn take_output_over(
     source: Option<&mut (dyn Source + '_)>,
 ) -> Result<Arc<HeldOutput>> {
     let (name, real) = (stream_name(number), launch.given.output(number));
-    let is_shown = |real: &Arc<OwnedFd>| {
-        real.is_terminal() || fstat(real).is_ok_and(|it| Kind::of(&it) == Kind::Device)
-    };
     let is_whole = launch.given.get(number).is_ok_and(|it| it.is_uncuttable);
-    let is_log = is_whole
-        || launch.settings.output_is_log && number == libc::STDOUT_FILENO
-        || real.as_ref().is_some_and(is_shown);
+    let is_log = is_whole || is_log(launch, number);
     let archive = Archive::open(fence, number, saved.start, fence.is_durable && !is_log)?;
     let mut spool = saved.load(fence, source)?;
     archive.iter().for_each(|archive| spool.reach_back(archive.file.clone()));

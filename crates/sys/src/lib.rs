@@ -6,7 +6,7 @@
 //! - A [`LineTable`] holds the lines that it has borrowed.
 //! - [`stubs`] run its single instructions for the interpreter, and a [`sandbox`] whole blocks, without effects.
 //! - An [`interrupt`] borrows such a thread for messages and timers.
-//! - [`vdso`] lets it read the clock without trapping, and [`vsyscall`] makes the older way trap.
+//! - [`vdso`] lets it read the clock without trapping, and [`seccomp`] makes the older way trap.
 //! - [`cpu`] finds what the CPUs of a cluster have in common, and [`memory`] what this machine can spare.
 //! - [`child`] starts the real processes that a guest asks for.
 //! - [`trace`] follows a script that runs natively, and [`outsiders`] shields our other processes from signals.
@@ -48,6 +48,7 @@ pub mod process;
 pub mod resolver;
 mod revalidate;
 pub mod sandbox;
+pub mod seccomp;
 mod self_test;
 mod signals;
 mod slate;
@@ -60,7 +61,6 @@ mod timer;
 pub mod trace;
 mod vcpu;
 pub mod vdso;
-pub mod vsyscall;
 mod window;
 
 pub use alarm::Alarm;

@@ -72,6 +72,7 @@ impl Table {
         let mask = self.process(parent.process).affinities.get(&parent.thread);
         process.affinities.extend(mask.map(|mask| (parent.thread, mask.clone())));
         self.processes.insert(id, process);
+        self.segments.inherit(parent.process, id);
         let child = Child {
             parent: Some(parent.process),
             real_parent: None,
@@ -203,6 +204,7 @@ impl Table {
     pub fn end_child(&mut self, id: Tid, ending: Ending, cpu: CpuTimes) {
         self.children.get_mut(&id).expect("a child ends once").cpu = cpu;
         self.semaphores.undo(id);
+        self.segments.leave(id);
         self.send_death_signals(id, None);
         self.children.values_mut().for_each(|child| _ = child.real_parent.take_if(|it| *it == id));
         self.report(id, ChildEvent::Ended(ending));

@@ -2,7 +2,7 @@
 //! never waits: what others must do or hear goes into its outbox, as a [`Notice`].
 //!
 //! - The first `table` comes from the launcher's own process on this `host`, or from an `adopted` one.
-//! - A thread has `names` and `affinity`. A process has `signals`, `timers`, `semaphores` and `stopping`.
+//! - A thread has `names` and `affinity`. A process has `signals`, `timers`, `semaphores`, `segments` and `stopping`.
 //! - `send` finds whom a signal is for, and `outside` repeats those that a rollback would lose.
 //! - `children` may become `separate`, and then `orphans`, for which the job has limited `patience`.
 
@@ -14,6 +14,7 @@ mod names;
 mod orphans;
 mod outside;
 mod patience;
+mod segments;
 mod semaphores;
 mod send;
 mod separate;

@@ -16,6 +16,7 @@ use tessellate_types::{Addr, JobTime, Tid};
 use crate::children::Child;
 use crate::orphans::Vigil;
 use crate::outside::Repeat;
+use crate::segments::Segments;
 use crate::semaphores::Semaphores;
 use crate::signals::{Actions, Queue};
 use crate::timers::Timer;
@@ -49,6 +50,7 @@ pub struct Table {
     /// Mappings that the job keeps only because children share them.
     pub abandoned: Vec<Range<Addr>>,
     pub semaphores: Semaphores,
+    pub segments: Segments,
     /// A file has been mapped for writing. So the job ends as a separate child does: its threads are
     /// told to go, and the last saves the mappings.
     pub saves_at_end: bool,
@@ -192,6 +194,7 @@ impl Table {
             children: BTreeMap::new(),
             abandoned: Vec::new(),
             semaphores: Semaphores::default(),
+            segments: Segments::default(),
             saves_at_end: false,
             left_locks: Vec::new(),
             vigil: None,
@@ -392,6 +395,7 @@ impl Table {
 
     /// Resets what `execve` resets, if the other threads have gone.
     pub fn complete_exec(&mut self, thread: Tid) -> Option<()> {
+        self.segments.leave(self.job);
         let process = self.process(self.job);
         (process.departing == 0 && process.threads.len() == 1).then(|| {
             process.survivor = None;

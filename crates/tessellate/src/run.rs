@@ -7,11 +7,13 @@ use std::time::Duration;
 use std::{env, io, panic, process};
 
 use anyhow::{Context, Result, ensure};
+use tessellate_hosts::{Venue, is_here};
 use tessellate_launcher::{Adoptee, Nodes, Pace, Recipe, Resumption, Site, Source, tell_user};
 use tessellate_net::{Credentials, Key, Limits, SlowLink};
 use tessellate_origin::resolve_program;
 use tessellate_types::{FanOut, OWN_FAILURE};
 
+use crate::cli::values::Schedule;
 use crate::cli::{ResumeArguments, RunArguments, usage};
 use crate::{credentials, jobs, key_file, pipeline, venue, wrapper};
 
@@ -37,6 +39,7 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
 fn launch(arguments: RunArguments, run: Option<wrapper::Run>) -> Result<u8> {
     let binary = run.as_ref().map(|it| &it.binary);
     let mut site = site(&arguments)?;
+    site.script_began = run.as_ref().map(|it| it.script_began);
     let is_one_of_many = binary.is_some();
     // The script is lost with its machine, and nothing would use this run's result.
     site.wants_deputy &= !is_one_of_many;
@@ -223,8 +226,18 @@ fn recipe(arguments: RunArguments, program: OsString) -> Result<Recipe> {
     let (local, fan_out) = (local_nodes(&arguments), fan_out(&arguments));
     let limits = limits(&arguments);
     let named = hosts(arguments.hosts).or(arguments.nodes.map(|_| local.clone()));
-    let nodes = arguments.launching.nodes(named)?.unwrap_or(local);
-    let by_default = (nodes.count() > 1).then_some(Pace::Automatic);
+    let has_remote_dir = wants_checkpoints_on_another_machine(
+        &arguments.job_dir,
+        arguments.checkpoint_every.as_ref(),
+    );
+    let alone = if has_remote_dir && arguments.cores_per_node.is_none() {
+        Nodes::Hired(Venue::here())
+    } else {
+        local
+    };
+    let nodes = arguments.launching.nodes(named)?.unwrap_or(alone);
+    let has_two_machines = nodes.count() > 1 || has_remote_dir && matches!(nodes, Nodes::Hired(_));
+    let by_default = has_two_machines.then_some(Pace::Automatic);
     Ok(Recipe {
         program,
         args: arguments.command,
@@ -250,6 +263,16 @@ fn recipe(arguments: RunArguments, program: OsString) -> Result<Recipe> {
         consistency: arguments.consistency,
         migrate_every: arguments.migrate_every,
     })
+}
+
+fn wants_checkpoints_on_another_machine(
+    job_dir: &Option<PathBuf>,
+    schedule: Option<&Schedule>,
+) -> bool {
+    let is_remote =
+        |dir: PathBuf| dir.ancestors().find(|it| it.exists()).is_some_and(|it| !is_here(it));
+    schedule.map_or(job_dir.is_some(), |it| it.0.is_some())
+        && path::absolute(job_dir.as_deref().unwrap_or(".".as_ref())).is_ok_and(is_remote)
 }
 
 fn fan_out(arguments: &RunArguments) -> FanOut {

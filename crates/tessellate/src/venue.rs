@@ -117,6 +117,9 @@ pub fn discard(job_dir: &Path, status: Option<&u8>) {
     if check_job_dir(job_dir).is_err() || names.any(|name| is_set_aside(&name)) {
         return;
     }
+    if tessellate_launcher::is_kept_for_retry(job_dir) {
+        return;
+    }
     // Half of a record must never be found under its name.
     let doomed = job_dir.with_added_extension(format!("over-{}", std::process::id()));
     if fs::rename(job_dir, &doomed).is_ok()

@@ -6,8 +6,10 @@ use std::fs::File;
 use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
+use rustix::time::{ClockId, clock_gettime};
 use tessellate_launcher::{State, Status, status, tell_user};
 use tessellate_origin::resolve_program;
 use tessellate_report::fit;
@@ -27,6 +29,8 @@ struct Runs {
     /// The same whenever this command is given. Each run's job bears it.
     script: String,
     places: Places,
+    /// Since 1970, by the clock that stamps files.
+    began: Duration,
 }
 
 impl Runs {
@@ -40,7 +44,8 @@ impl Runs {
         arguments.command.iter().for_each(|word| _ = hasher.update(&[0]).update(word.as_bytes()));
         let (script, job_dir) =
             (hasher.finalize().to_hex()[..32].into(), arguments.job_dir.clone());
-        Ok(Runs { options, directory, job_dir, script, places: Places::default() })
+        let began = clock_gettime(ClockId::RealtimeCoarse).try_into()?;
+        Ok(Runs { began, options, directory, job_dir, script, places: Places::default() })
     }
 
     fn unfinished(&self) -> impl Iterator<Item = (PathBuf, Status)> {
@@ -72,7 +77,9 @@ impl StandIn for Runs {
         let (place, number) = (self.places.next(pid).into(), number.to_string().into());
         let (binary, directory) = (binary.into(), self.directory.clone().into());
         let script = self.script.clone().into();
-        let inner = ["--inside".into(), binary, directory, number, script, place, "--".into()];
+        let began = self.began.as_nanos().to_string().into();
+        let inner =
+            ["--inside".into(), binary, directory, number, script, place, began, "--".into()];
         [&self.options[..], &inner].concat()
     }
 
@@ -86,6 +93,7 @@ pub struct Run {
     pub binary: OsString,
     pub script: String,
     pub place: Vec<u8>,
+    pub script_began: SystemTime,
 }
 
 pub fn run(arguments: &RunArguments) -> Result<u8> {
@@ -111,7 +119,7 @@ pub fn run(arguments: &RunArguments) -> Result<u8> {
 
 /// For one run. Its script may have left the directory where paths were given.
 pub fn enter(arguments: &mut RunArguments) -> Option<Run> {
-    let [binary, directory, number, script, place] =
+    let [binary, directory, number, script, place, began] =
         std::mem::take(&mut arguments.inside).try_into().ok()?;
     let RunArguments { key, job_dir, stats, launching, watching, .. } = arguments;
     stats.iter_mut().for_each(|stats| _ = stats.add_extension(&number));
@@ -123,7 +131,13 @@ pub fn enter(arguments: &mut RunArguments) -> Option<Run> {
     {
         *path = path.take().map(|path| Path::new(&directory).join(path));
     }
-    Some(Run { binary, script: script.to_string_lossy().into(), place: place.into_encoded_bytes() })
+    let script_began = SystemTime::UNIX_EPOCH + Duration::from_nanos(began.to_str()?.parse().ok()?);
+    Some(Run {
+        binary,
+        script_began,
+        script: script.to_string_lossy().into(),
+        place: place.into_encoded_bytes(),
+    })
 }
 
 /// Otherwise only the interpreter is spread, and what it starts runs on this machine.

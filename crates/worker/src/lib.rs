@@ -74,7 +74,7 @@ use crate::node::{Surroundings, forever};
 pub fn run(mesh: Mesh, store: Home) -> ! {
     sys::interrupt::accept(false);
     // Where filters are forbidden, programs that need none still run.
-    let _ = sys::vsyscall::trap();
+    let _ = sys::seccomp::trap_vsyscalls();
     report_panics(mesh.clone());
     let inbox = start(&mesh, store).unwrap_or_else(|reason| {
         // The way to the launcher may have to be opened first.
@@ -146,7 +146,13 @@ fn report_panics(mesh: Mesh) {
     let print = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         let reason = if info.payload().is::<tessellate_sys::HostOutOfMemory>() {
-            "out of memory: its machine could not supply a page; lower --memory-per-node".into()
+            let cure = match sys::limits::has_address_limit() {
+                true => {
+                    &format!("if `ulimit -v` is the cause, {}", sys::limits::LIFT_ADDRESS_LIMIT)
+                }
+                false => "lower --memory-per-node",
+            };
+            format!("out of memory: its machine could not supply a page; {cure}")
         } else {
             print(info);
             format!("internal error: {info}").replace('\n', " ")

@@ -1,6 +1,6 @@
 //! From format 2 to format 3.
 
-use super::Step::{self, Add, Edit, Remove};
+use super::Step::{self, Add, Edit, Remove, Zeroes};
 use crate::value::Value::{self, Bool, Zero};
 use crate::value::{structure, variant};
 
@@ -8,6 +8,7 @@ pub const STEPS: &[Step] = &[
     // The record and the stores.
     Add("JobRecord", "lacks_facts", || Bool(true)),
     Add("JobRecord", "may_lack_store", || Bool(false)),
+    Zeroes("JobRecord", &["failed_with"]),
     Remove("Ledger", &["altered"]),
     Add("Recipe", "script", || Zero),
     Add("Shortcuts", "visits", || variant("Auto", [])),
@@ -20,7 +21,10 @@ pub const STEPS: &[Step] = &[
     Remove("SavedFeed", &["acted_at"]),
     Add("SavedFile", "is_own", || Bool(false)),
     Add("SavedFile", "was_read", || Bool(true)),
+    Zeroes("OriginImage", &["libraries"]),
+    Zeroes("Table", &["segments"]),
     // The job's inputs.
+    Zeroes("SavedInput", &["hash", "name"]),
     Edit("Version", version),
     Edit("Finding::There", |it| *it.at("0") = Zero),
     Add("Finding::There", "1", || Zero),

@@ -25,10 +25,14 @@ use crate::{Nodes, tell_user, warn_user};
 const PATIENCE: Duration = Duration::from_secs(2);
 const UNRELEASED: &str = "the program has ended, but its output cannot be released";
 
-/// Returns `status` once the program's files are on disk, and its held output has been released.
-pub fn conclude(keeper: &Arc<Keeper>, pool: &mut Pool, status: u8, origin: &Origin) -> Result<u8> {
-    let outputs = origin.sync_outputs(keeper.is_durable())?;
-    let tail = origin.tail()?;
+/// Returns `status` once the held output has been released. The program's files are on disk already.
+pub fn conclude(
+    keeper: &Arc<Keeper>,
+    pool: &mut Pool,
+    status: u8,
+    origin: &Origin,
+    (outputs, tail): (Outputs, Tail),
+) -> Result<u8> {
     let is_kept = match tail.is_empty() || !keeper.is_durable() {
         true => tail.is_empty(),
         false => unless_deposed(commit_tail(keeper, pool, status, &tail, &outputs))?.is_ok(),
@@ -63,6 +67,12 @@ pub fn conclude_for_another(
     close(keeper, pool, is_recorded)?;
     // Only now, since nothing could remedy it, and the held output would be lost.
     check_complete(&outputs, status).map(|()| status)
+}
+
+/// Ends a job that has not finished, and will not.
+pub fn give_up(keeper: &Keeper, pool: &mut Pool, status: u8) -> Result<()> {
+    keeper.update(|record| (record.exit_status, record.holder) = (Some(status), None))?;
+    close(keeper, pool, true)
 }
 
 /// Whoever saw the last launcher fail may have deleted or emptied them since.

@@ -15,12 +15,14 @@ mod salvage;
 pub use bulk::Stored;
 pub use coordinator::Coordinator;
 pub use ending::{
-    check_outputs, conclude, conclude_for_another, drop_copies, forget, is_closed, is_outdated,
-    warn_of_leftovers,
+    check_outputs, conclude, conclude_for_another, drop_copies, forget, give_up, is_closed,
+    is_outdated, warn_of_leftovers,
 };
 pub use errors::{Lost, is_dropped_connection, is_refusal};
 pub use manifest::{Ending, Manifest, SavedNode, Stage};
 pub use mirrors::{GENERATIONS, room_in_mirrors, room_of};
-pub use opening::{Opened, Patience, Unrestorable, begin, client, give_back, reopen};
-pub use roll_call::identify;
+pub use opening::{
+    Opened, Patience, Unrestorable, begin, client, give_back, peek, reopen, try_reopen,
+};
+pub use roll_call::{ask_during, identify};
 pub use salvage::salvage;

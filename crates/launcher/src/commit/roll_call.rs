@@ -1,6 +1,8 @@
 //! Finds out which stores answer, and who they are.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -52,11 +54,11 @@ pub fn identify(
             seen.insert(inventory.machine);
             members[node].store = inventory.identity;
         }
-        machines = seen.len();
+        machines = seen.len() + usize::from(pool.nodes().count() == 1 && pool.has_mirror());
     }
     let stores: BTreeSet<_> = members.iter().map(|member| &member.store).collect();
     Ok(match (machines < 2, stores.len() < members.len()) {
-        (true, _) => Some("they need nodes on two machines".into()),
+        (true, _) => Some("they need nodes on two machines, or a --job-dir on another machine and a disk on this one".into()),
         (_, true) => Some("two of its nodes share a store".into()),
         _ => None,
     })
@@ -69,7 +71,35 @@ pub struct Answers {
     pub diskless: BTreeMap<Name, Error>,
 }
 
+/// Asks the stores during a long `wait`, as for a lost node's lease. The next roll call then need not
+/// wait for those that are silent.
+pub fn ask_during<T>(client: Client, pool: &mut Pool, wait: impl FnOnce() -> T) -> T {
+    let stores = Vec::from_iter(pool.names().iter().map(|it| pool.locate(it).address));
+    let ((waiting, has_waited), (tell, told)) = (mpsc::channel::<()>(), mpsc::channel());
+    let ask = move || {
+        if has_waited.recv_timeout(HASTE) == Err(RecvTimeoutError::Timeout) {
+            at_each(&stores, |store| {
+                let mut client = client.clone();
+                client.patience = client.limits.stretch(PATIENCE);
+                let _ = client.list_or_find_stuck(store).map_err(|error| tell.send(error));
+                Ok::<(), Error>(())
+            });
+        }
+    };
+    // With no thread to spare, the roll call only takes longer.
+    let _ = thread::Builder::new().name("early-roll-call".into()).spawn(ask);
+    let outcome = wait();
+    drop(waiting);
+    let silence = |error| match error {
+        Error::At { store, cause: cause @ (Cause::Silent | Cause::Stuck) } => Some((store, cause)),
+        _ => None,
+    };
+    pool.just_waited_for = told.try_iter().filter_map(silence).collect();
+    outcome
+}
+
 pub fn roll_call(client: &Client, pool: &mut Pool, names: &BTreeSet<Name>) -> Answers {
+    let just_waited_for = std::mem::take(&mut pool.just_waited_for);
     let mut names = Vec::from_iter(names);
     names.sort_by_key(|name| !pool.is_candidate(name));
     // Not over the tree, which would vouch for a node that only we cannot reach.
@@ -84,7 +114,17 @@ pub fn roll_call(client: &Client, pool: &mut Pool, names: &BTreeSet<Name>) -> An
             mend_ledger(&client, &address, client.list_or_find_stuck(&address)?)
                 .map(|it| (address, it))
         };
-        ask(pool.locate(&name).address)
+        let store = pool.locate(&name).address;
+        // A daemon that has answered since is there after all.
+        let known = just_waited_for
+            .get(&store)
+            .filter(|it| **it == Cause::Stuck || pool.silent.contains(&name));
+        known
+            .cloned()
+            .map_or_else(
+                || ask(store.clone()),
+                |cause| Err(Error::At { store: store.clone(), cause }),
+            )
             .or_else(|error| pool.stand_in(&name).map_or(Err(error), ask))
     });
     pool.silent.clear();

@@ -19,7 +19,7 @@ use tessellate_wire::ToWorker;
 
 use self::fleet::Fleet;
 use self::supervisor::Supervisor;
-use crate::commit::Opened;
+use crate::commit::{Opened, ask_during};
 use crate::course::Course;
 use crate::live::{Event, LiveEpoch};
 use crate::order::Order;
@@ -69,7 +69,7 @@ impl Mishap {
 pub fn run(course: &mut Course, opened: Opened) -> Result<End> {
     // Not sooner, since the user may have named a key or a list of hosts as `/dev/fd/N`.
     tessellate_sys::process::first_thread::hide_descriptors()?;
-    let members = opened.coordinator.members.clone();
+    let (members, client) = (opened.coordinator.members.clone(), opened.coordinator.client.clone());
     let membership = Membership {
         job: opened.coordinator.client.job,
         epoch: opened.coordinator.client.epoch,
@@ -117,7 +117,7 @@ pub fn run(course: &mut Course, opened: Opened) -> Result<End> {
     course.end_running(has_exited);
     if !has_exited && course.can_recover() && !end.as_ref().is_err_and(|it| it.is::<Deposed>()) {
         job.origin.get().inspect(|origin| origin.retire());
-        let silent = fleet.put_down(&job.end_leases());
+        let silent = ask_during(client, &mut course.pool, || fleet.put_down(&job.end_leases()));
         course.pool.silent.extend(silent.iter().map(|node| members[node.index()].name.clone()));
     } else {
         drop(fleet);

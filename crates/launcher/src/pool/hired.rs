@@ -101,7 +101,7 @@ impl Hired {
             }
         }
         hired.check_addresses(&started)?;
-        // One host takes no checkpoints, and a job that has lost hosts is better off going on.
+        // One host may do without checkpoints, and a job that has lost hosts is better off going on.
         if started.len() > 1 && !site.may_lack_hosts {
             hired.check_mirrors()?;
         }
@@ -158,7 +158,8 @@ impl Hired {
         let all = Vec::from_iter(self.daemons.values());
         let beside = |(name, host): &(Name, Host)| {
             self.daemons
-                .get(name)?
+                .get(name)
+                .filter(|it| self.hosts.len() > 1 || !it.has_job_dir)?
                 .mirror_among(&all)
                 .map(|_| (name.clone(), mirror_of(&host.name)))
         };

@@ -59,6 +59,8 @@ pub struct Pool {
     pub silent: BTreeSet<Name>,
     /// That holds only while this is set.
     pub is_in_haste: bool,
+    /// The addresses of those that did not answer while a lease ran out.
+    pub just_waited_for: BTreeMap<String, tessellate_store::Cause>,
     /// These did not answer the last roll call.
     pub absent: BTreeSet<Name>,
     pub left_out: LeftOut,
@@ -137,6 +139,7 @@ impl Pool {
             succession: needs_stores.then(|| Succession::of(site, &nodes)).flatten(),
             veterans: candidates[..wanted].iter().cloned().collect(),
             conduct: BTreeMap::new(),
+            just_waited_for: BTreeMap::new(),
             expected: BTreeSet::new(),
             has_passed_over: false,
             credentials,
@@ -227,6 +230,15 @@ impl Pool {
                 self.hired.as_ref().and_then(|it| it.host(name)).map_or(name, |it| &it.name).into()
             }
         }
+    }
+
+    /// What its scheduler allows the job on that node.
+    pub fn granted_bytes(&self, name: &Name) -> Option<u64> {
+        self.hired.as_ref()?.host(name)?.memory_bytes
+    }
+
+    pub fn has_mirror(&self) -> bool {
+        self.hired.iter().flat_map(|it| &it.mirrors).any(|it| !it.is_empty())
     }
 
     /// Tells it from the job's other nodes too.

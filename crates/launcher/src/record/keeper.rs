@@ -118,6 +118,12 @@ impl Keeper {
         })
     }
 
+    /// From now on it changes nothing, so that this process can claim the record for another job.
+    pub fn resign(&self) {
+        let _no_swap = self.version.lock();
+        *self.lease.lock() = None;
+    }
+
     /// What is left of the lease, which may be nothing.
     pub fn lease_left(&self) -> Result<Duration, Deposed> {
         Ok(self.lease.lock().ok_or(Deposed)?.saturating_sub(uptime()))

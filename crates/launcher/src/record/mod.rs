@@ -53,6 +53,8 @@ pub struct JobRecord {
     pub may_lack_store: bool,
     /// The program has ended, and a reader has left part way through its output, as `head` does.
     pub has_lost_reader: bool,
+    /// The program has ended with this status, and its checkpoint is kept for `resume` alone.
+    pub failed_with: Option<u8>,
     /// What the program had written when it ended.
     pub outputs: Outputs,
     /// The descriptors that the program started with.

@@ -1,9 +1,15 @@
 //! Notices when the work is done by the program's children, which run natively on this machine.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use tessellate_origin::Origin;
 use tessellate_report::Children;
+use tessellate_sys::descriptor::with_own_table;
 use tessellate_sys::process::Stat;
 
 struct Process {
@@ -22,6 +28,7 @@ pub fn measure(origin: &Origin, children: &mut Children) {
     children.cpu_s = children.cpu_s.max(reaped_cpu.as_secs_f64() + live_cpu_s);
     for process in family {
         if process.own_cpu_s > children.busiest_cpu_s
+            && !runs_script(process.pid)
             && let Ok(binary) = fs::read_link(format!("/proc/{}/exe", process.pid))
             && let Some(name) = binary.file_name()
         {
@@ -29,6 +36,20 @@ pub fn measure(origin: &Origin, children: &mut Children) {
                 (name.display().to_string(), process.own_cpu_s);
         }
     }
+}
+
+/// Its interpreter is no binary to spread.
+fn runs_script(pid: i32) -> bool {
+    let command = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    command.split(|&byte| byte == 0).nth(1).is_some_and(|first| {
+        let (path, mut head) =
+            (Path::new(&format!("/proc/{pid}/cwd")).join(OsStr::from_bytes(first)), [0; 2]);
+        // Closing a file would release the program's locks on it.
+        let mut read =
+            || with_own_table(|| fs::File::open(&path)?.read_exact(&mut head).map(|()| head));
+        path.metadata().is_ok_and(|it| it.is_file() && it.mode() & 0o111 != 0)
+            && read().is_ok_and(|it| it == *b"#!")
+    })
 }
 
 fn with_descendants(pids: &[i32]) -> Vec<Process> {

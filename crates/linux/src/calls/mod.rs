@@ -3,6 +3,7 @@
 mod file;
 mod layout;
 mod process;
+mod segment;
 mod semaphore;
 mod signal;
 mod socket;
@@ -10,6 +11,7 @@ mod socket;
 pub use file::*;
 pub use layout::*;
 pub use process::*;
+pub use segment::*;
 pub use semaphore::*;
 use serde::{Deserialize, Serialize};
 pub use signal::*;

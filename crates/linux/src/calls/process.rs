@@ -5,7 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, JobTime, Span, Tid};
 
-use super::{ChildEvent, Ending, Layout, SemaphoreCall, SemaphoreSet, SigAction, SigInfo, SigSet};
+use super::{
+    ChildEvent, Ending, Layout, SegmentCall, SemaphoreCall, SemaphoreSet, SharedSegment, SigAction,
+    SigInfo, SigSet,
+};
 use crate::{Cluster, Errno};
 
 /// The length of a thread's name.
@@ -89,6 +92,7 @@ pub enum ProcessCall {
     TellClocks(CpuClocks),
 
     Semaphores(SemaphoreCall),
+    Segments(SegmentCall),
 
     /// Makes a child for the calling thread to play. Answers its [`Tid`].
     Fork {
@@ -158,6 +162,7 @@ replies! {
     Done(()),
     Truth(bool),
     SemaphoreSet(SemaphoreSet),
+    Segment(SharedSegment),
     Layout(Layout),
     Spans(Vec<Span>),
     Locks(Vec<RobustLocks>),

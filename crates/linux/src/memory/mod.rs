@@ -12,6 +12,7 @@ mod map;
 mod numa;
 mod protect;
 mod remap;
+mod segments;
 mod shared_files;
 
 pub use children::{own_regions, unmap_abandoned, unmap_program};
@@ -35,6 +36,10 @@ crate::table::syscall_table! {
     declined pkey_alloc => ENOSPC, "As on a CPU without protection keys.";
     declined pkey_free => EINVAL, "As on a CPU without protection keys.";
     declined mseal => ENOSYS, "As before Linux 6.10.";
+    partial shmget => segments::shmget, "The segments belong to the job and end with it. Other programs cannot see them, which is named if a key is used.";
+    partial shmat => segments::shmat, "A segment has one address, and is always writable. Only the process that made it, and children that it has forked since, can attach it.";
+    partial shmdt => segments::shmdt, "The memory stays mapped until the segment is removed.";
+    partial shmctl => segments::shmctl, "Not the commands that list the machine's segments.";
     full brk => heap::brk;
     partial madvise => advice::madvise, "`MADV_FREE` discards at once, and hints other than `MADV_HUGEPAGE` are ignored. `MADV_WIPEONFORK` and guard advice fail as on an older kernel. `MADV_DONTFORK` is refused, and so is `MADV_REMOVE` for files.";
     full msync => advice::msync;

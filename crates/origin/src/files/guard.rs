@@ -95,6 +95,13 @@ impl Files {
             && let Some(name) = Location::of(file)
         {
             file.named_pipe.get_or_init(|| self.named_pipes.open());
+            // As STAR has its decompressor write. To run that again repeats all that passes.
+            if host.settings.rerun_children
+                && tracker.has_made(&name)
+                && tracker.ledger.lock().child_ran
+            {
+                return Ok(());
+            }
             tracker.unrepeatable(format!("has used the named pipe {}", name.display()))?;
             // No checkpoint will release output, which its other end may be waiting for.
             host.streams.let_flow(true);
@@ -119,6 +126,7 @@ impl Files {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
         for file in open {
             self.will_read(file)?;
+            self.piped_input(file).inspect(|it| it.will_be_inherited());
             file.will_share_socket();
             self.ready_to_write(file)?;
         }

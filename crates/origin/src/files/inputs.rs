@@ -129,7 +129,12 @@ pub fn named_places(host: &Host) -> Vec<PathBuf> {
             && !Location::from(path).is_kernels()
             && path.metadata().is_ok_and(|it| it.mode() & libc::S_ISVTX == 0)
     };
-    names.map(before_wildcards).flat_map(|it| it.canonicalize()).filter(is_apart).collect()
+    let names = names.map(|it| tessellate_hostfs::scratch::to_present(it).unwrap_or(it.into()));
+    names
+        .map(|it| before_wildcards(&it))
+        .flat_map(|it| it.canonicalize())
+        .filter(is_apart)
+        .collect()
 }
 
 /// Some programs take a pattern, and look for its files themselves.

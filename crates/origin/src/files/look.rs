@@ -1,7 +1,9 @@
 //! Calls that learn about a file without changing it, and the working directory.
 
+use std::ffi::OsString;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStringExt;
 
 use rustix::fs::{self, Access, AtFlags, Mode, OFlags, StatxFlags, StatxTimestamp};
 use serde_bytes::ByteBuf;
@@ -93,7 +95,7 @@ impl Request<'_> {
                 fs::readlinkat(name.from, name.path, Vec::new())?.into_bytes()
             }
             Target::MadeUp(_, Node::Link(target)) => target,
-            Target::MadeUp(_, Node::Descriptor(file)) => file.shown_path()?,
+            Target::MadeUp(_, Node::Descriptor(file)) => as_first_named(file.shown_path()?),
             Target::MadeUp(..) => return Err(Errno::EINVAL.into()),
         };
         Ok(FileReply::Bytes(target.into()))
@@ -136,7 +138,7 @@ impl Request<'_> {
         if fs::fstat(&cwd)?.st_nlink == 0 {
             return Err(Errno::ENOENT.into());
         }
-        Ok(FileReply::Bytes(cwd.path()?.into()))
+        Ok(FileReply::Bytes(as_first_named(cwd.path()?).into()))
     }
 }
 
@@ -150,4 +152,8 @@ pub fn locate(name: &Name, flags: OFlags) -> Outcome<OwnedFd> {
 /// The inode number of a file that we make up.
 pub fn inode_of(path: &[u8]) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(path) >> 16 | 1
+}
+
+fn as_first_named(path: Vec<u8>) -> Vec<u8> {
+    tessellate_hostfs::scratch::to_first(OsString::from_vec(path)).into_vec()
 }

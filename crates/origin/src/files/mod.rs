@@ -56,6 +56,7 @@ use tessellate_hostfs::{Inode, Kind, disk};
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Image, Reply};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_rollback::Disks;
+use tessellate_rollback::SavedLibraries;
 use tessellate_types::Tid;
 
 use self::feeds::Feeds;
@@ -78,6 +79,8 @@ pub(crate) struct Files {
     sharers: sharers::Sharers,
     pub named_pipes: NamedPipes,
     pub feeds: Feeds,
+    /// The last checkpoint's.
+    pub saved_libraries: Mutex<SavedLibraries>,
     pub network: Network,
     pub loans: Arc<Loans>,
     pub room: Room,
@@ -133,6 +136,7 @@ impl Files {
             sharers: Default::default(),
             named_pipes: NamedPipes::default(),
             feeds: Feeds::default(),
+            saved_libraries: Mutex::default(),
             network: Network::default(),
             loans: Arc::default(),
             room: Room::default(),

@@ -47,6 +47,12 @@ impl Job {
                 if let (Use::Signal, Some(job)) = (sighting.usage, job.upgrade()) {
                     return job.expect_signal(sighting.thread);
                 }
+                if tessellate_hostfs::scratch::to_present(sighting.path.as_ref()).is_some() {
+                    tracker.halt(format!(
+                        "a child of the job wants {}, in the $TMPDIR of an earlier submission",
+                        sighting.path.display()
+                    ));
+                }
                 if !may_matter(sighting.path.as_ref()) {
                     return tracker.disks.child_may_write_anywhere();
                 }

@@ -54,6 +54,9 @@ impl Request<'_> {
         let file = match self.resolve(path, follow)? {
             Target::Real(name) => {
                 self.files.refuse_name_cache(&name)?;
+                if let Some(pipe) = self.open_piped_input(&name, how)? {
+                    return self.install(pipe, flags & CLOSE_ON_EXEC != 0);
+                }
                 if !how.intersects(OFlags::WRONLY | OFlags::CREATE) {
                     self.files.will_look_for(&name, Look::Read);
                 }
@@ -190,6 +193,7 @@ impl Request<'_> {
         let flushes =
             is_written && (unlocks || !may_be_locked(&self.files.tables.read(), slot.file.inode));
         self.will_close_socket(&slot.file);
+        self.files.has_closed_pipe(&slot.file);
         let file = match self.caller.process == self.job.pid {
             true => Some(slot.file),
             false => self.files.spare_locks(slot.file),

@@ -61,6 +61,10 @@ impl Files {
         self.will_move_offset(file)?;
         self.will_use_content(file)?;
         self.feeds.top_up(file);
+        if self.piped_input(file).map_or(Ok(false), |it| it.follow_writers()).or(Err(Errno::EIO))? {
+            tracker
+                .unrepeatable("has read from one writer of a named pipe after another".into())?;
+        }
         if file.kind == Kind::Stream {
             host.streams
                 .is_wanted(file.inode)

@@ -4,11 +4,13 @@
 //! symbolic link, as `/dev/stdout` does. So we walk each path first. If it never enters the tree
 //! that we make up, the kernel gets it unchanged, and is the only judge of it.
 
+use std::ffi::OsStr;
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::Arc;
 
 use rustix::fs::{AtFlags, Mode, OFlags, openat, readlink, readlinkat_raw};
-use tessellate_hostfs::{MOST_LINKS, magic_link};
+use tessellate_hostfs::{MOST_LINKS, magic_link, scratch};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, Path, Subject};
 
@@ -86,7 +88,7 @@ impl Request<'_> {
     pub fn resolve(&self, path: &Path, follow: bool) -> Outcome<Target> {
         let is_absolute = path.text.starts_with(b"/");
         let from = self.start(if is_absolute { Fd::CWD } else { path.from })?;
-        if !is_absolute && is_plainly_below(&from, &path.text) {
+        if !is_absolute && !scratch::has_moved() && is_plainly_below(&from, &path.text) {
             return Ok(Target::Real(Name::new(from, path.text.to_vec(), follow)));
         }
         // A directory too deep to have a path is not in `/proc`.
@@ -95,6 +97,9 @@ impl Request<'_> {
         walk.splice(&path.text)?;
         let mut is_diverted = from.made_up.is_some();
         while walk.step() {
+            if let Some(present) = scratch::to_present(OsStr::from_bytes(&walk.at).as_ref()) {
+                (walk.at, is_diverted) = (present.into_os_string().into_vec(), true);
+            }
             let node = self.look_up(&walk.at)?;
             is_diverted |= node.is_some();
             match node {

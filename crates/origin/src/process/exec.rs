@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::process::{Resource, getrlimit};
+use tessellate_hostfs::scratch::text_to_present;
 use tessellate_linux::calls::{Caller, Command, SigSet, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
@@ -118,7 +119,9 @@ fn recipe(
     command: Command,
     blocked: SigSet,
 ) -> Result<Recipe<Arc<Description>>, Errno> {
-    let c_string = |bytes: Vec<u8>| CString::new(bytes).expect("it was read up to its first NUL");
+    let c_string = |bytes: Vec<u8>| {
+        CString::new(text_to_present(bytes)).expect("it was read up to its first NUL")
+    };
     let path = c_string(real_path(job, &command.path).into_os_string().into_vec());
     let inheritance = job.files.inheritance(played)?;
     let table = job.table.lock();

@@ -106,6 +106,10 @@ pub(crate) fn serve(
             outside::log_if_outside(job, caller, target, message)
                 .and_then(|()| job.update(|table| send(table, caller, target, message))),
         ),
+        ProcessCall::Segments(call) => {
+            let (ids, now) = (tessellate_tasks::effective_ids(), job.events.now());
+            reply(job.table.lock().segments.serve(call, caller.process, ids, now))
+        }
         ProcessCall::Semaphores(call) => serve_semaphores(job, caller, call, cancel)?,
         ProcessCall::ProcessGone(_) if own == job.pid => {
             job.end_program()?;

@@ -230,6 +230,16 @@ pub fn is_same(one: impl AsFd, other: impl AsFd) -> io::Result<bool> {
     Ok(before != after)
 }
 
+/// For a file that is neither the job's nor empty.
+pub fn is_other_file(number: i32) -> String {
+    let cure = if number == libc::STDOUT_FILENO {
+        ": add --stdout-is-log if it is only a new log"
+    } else {
+        ""
+    };
+    format!("descriptor {number} must be that same file, or an empty one{cure}")
+}
+
 pub fn lacks(number: i32) -> String {
     format!(
         "the job needs descriptor {number}, which is not open as it was: go on with the job, and \

@@ -189,7 +189,7 @@ impl Original {
             Some(own) if self.is_behind(&own) => own,
             Some(own) if !self.can_be_read() || self.len == 0 => {
                 let is_empty = fstat(&own.file)?.st_size == 0;
-                ensure!(is_empty, "descriptor {number} must be that same file, or an empty one");
+                ensure!(is_empty, super::is_other_file(number));
                 return Ok(own);
             }
             _ => {

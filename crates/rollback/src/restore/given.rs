@@ -68,7 +68,7 @@ impl Plan<'_> {
         let had_name = is_new_to_us && wanted.names.iter().any(|name| name.once_led_to(&slot.file));
         ensure!(
             !is_new_to_us || is_same || had_name || status.stx_size == 0,
-            "descriptor {number} must be that same file, or an empty one"
+            crate::given::is_other_file(number)
         );
         let is_unwritten = self.is_unwritten(wanted);
         let may_have_rival =

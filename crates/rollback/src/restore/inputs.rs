@@ -14,13 +14,14 @@ use crate::saved::SavedFiles;
 use crate::tracker::Tracker;
 
 impl Plan<'_> {
-    /// `awaited` is the last epoch's, if that was this launcher's.
+    /// `awaited` is the last epoch's, if that was this launcher's. Returns the saved libraries that
+    /// are no longer at their names.
     pub(super) fn check_inputs(
         &self,
         image: &SavedFiles,
         tracker: &Tracker,
         awaited: Option<BTreeSet<Location>>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Location>> {
         let (settings, given) = (&self.launch.settings, self.launch.given.slots());
         // The launcher has held a job that noted none to the submission in its first environment.
         let is_same_submission = settings.submission == image.inputs.submission
@@ -42,7 +43,10 @@ impl Plan<'_> {
             is_the_jobs: &is_the_jobs,
             is_launchers: &|it| self.launch.is_launchers(it),
             comparer: &comparer,
+            libraries: &self.libraries,
         })?;
+        let is_replaced = |it: &&Location| image.inputs.has_changed(it, &comparer);
+        let replaced = self.libraries.iter().filter(is_replaced).cloned().collect();
         tracker.with_inputs(|inputs, doings| {
             inputs.update(&comparer);
             inputs.accept_childrens(&self.changed_by_children, doings);
@@ -50,7 +54,7 @@ impl Plan<'_> {
                 inputs.awaited = awaited.unwrap_or(appeared);
             }
         });
-        Ok(())
+        Ok(replaced)
     }
 
     /// The job has linked an input to a name of its own, and the user has since put another file at

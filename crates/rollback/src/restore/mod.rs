@@ -58,6 +58,8 @@ pub struct Plan<'a> {
     offsets: BTreeMap<i32, u64>,
     child_ran: bool,
     changed_by_children: BTreeSet<Location>,
+    /// The inputs that the checkpoint has copies of.
+    pub libraries: BTreeSet<Location>,
     has_log: bool,
     tails: BTreeMap<Key, Tail>,
     scratch: Scratch,
@@ -157,7 +159,7 @@ impl<'a> Plan<'a> {
                     state.status.1.apply(way.open()?)?;
                 }
             }
-            self.check_inputs(image, &restored.tracker, awaited)?;
+            restored.replaced_libraries = self.check_inputs(image, &restored.tracker, awaited)?;
             let mut translation = image.translation.carried_over(&image.mounts)?;
             restored.tracker.ledger.lock().inputs.translate(&image.translation, &mut translation);
             restored.translation = Some(translation);

@@ -115,6 +115,7 @@ impl<'a> Plan<'a> {
             offsets,
             child_ran,
             changed_by_children,
+            libraries: BTreeSet::new(),
             has_log: floor.is_some() || image.is_none(),
             tails: appends::read(fence)?,
             scratch: Scratch::new(fence),

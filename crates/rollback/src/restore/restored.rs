@@ -20,6 +20,7 @@ use crate::tracker::ledger::Ledger;
 /// Modes are not set yet: the guest may have a file open in a directory that it has since locked.
 pub struct Restored {
     pub tracker: Arc<Tracker>,
+    pub replaced_libraries: Vec<Location>,
     pub(super) files: BTreeMap<Key, (Arc<Tracked>, Way, Attributes)>,
     others: Vec<(Location, Attributes)>,
     /// `None` at the job's start, when the guest knows no file yet.
@@ -99,7 +100,16 @@ impl Plan<'_> {
         let left_alone = self.files.iter().filter(|(_, it)| self.is_left_alone(it));
         let left_alone = left_alone.map(|(&key, it)| (key, it.saved.len)).collect();
         let (others, late_warnings) = (others.collect(), self.late_warnings().clone());
-        Ok(Restored { tracker, files, others, translation: None, moved, left_alone, late_warnings })
+        Ok(Restored {
+            replaced_libraries: Vec::new(),
+            tracker,
+            files,
+            others,
+            translation: None,
+            moved,
+            left_alone,
+            late_warnings,
+        })
     }
 }
 

@@ -188,10 +188,15 @@ impl Tracker {
     }
 
     pub fn will_read_named_pipe(&self, name: &Location) {
-        let Ledger { inputs, names, touched, .. } = &mut *self.ledger.lock();
-        if !names.contains_key(name) && !touched.contains(name) && !inputs.is_childs(name) {
-            inputs.named_pipe.get_or_insert(name.clone());
+        if !self.has_made(name) {
+            self.ledger.lock().inputs.named_pipe.get_or_insert(name.clone());
         }
+    }
+
+    /// Whether the job or a child may have made what is at that name.
+    pub fn has_made(&self, name: &Location) -> bool {
+        let Ledger { inputs, names, touched, .. } = &*self.ledger.lock();
+        names.contains_key(name) || touched.contains(name) || inputs.is_childs(name)
     }
 
     pub fn add_links(&self, links: Vec<Location>, usage: Usage) {

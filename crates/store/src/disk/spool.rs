@@ -105,8 +105,7 @@ impl Disk {
         if len >= SMALL_BYTES && self.lacks_room_for(len) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        bypass_cache(&self.file, !is_last);
-        self.file.write_all_at(bytes, self.written)?;
+        past_cache(&self.file, !is_last, || self.file.write_all_at(bytes, self.written))?;
         self.written += len;
         if is_last || self.written.is_multiple_of(SYNC_EVERY_BYTES) {
             self.file.sync_data()?;
@@ -123,7 +122,18 @@ impl Disk {
     }
 }
 
-/// While it does, the file takes and gives only whole, aligned pages. Some file systems decline.
-pub fn bypass_cache(file: &File, bypasses: bool) {
-    let _ = fcntl_setfl(file, if bypasses { OFlags::DIRECT } else { OFlags::empty() });
+/// Makes a `transfer` bypass the cache if it is of whole, aligned pages. Some file systems decline: at
+/// once, or like overlayfs only when it is tried.
+pub fn past_cache<T>(
+    file: &File,
+    is_aligned: bool,
+    mut transfer: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let _ = fcntl_setfl(file, if is_aligned { OFlags::DIRECT } else { OFlags::empty() });
+    match transfer() {
+        Err(error) if is_aligned && error.kind() == io::ErrorKind::InvalidInput => {
+            past_cache(file, false, transfer)
+        }
+        outcome => outcome,
+    }
 }

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use tessellate_types::PAGE_SIZE;
 
-use super::spool::bypass_cache;
+use super::spool::past_cache;
 use crate::Buffer;
 
 const PAGE: usize = PAGE_SIZE as usize;
@@ -31,8 +31,8 @@ impl Fetched {
             self.buffer = Buffer::with_room(pages);
         }
         while done < wanted {
-            bypass_cache(file, done.is_multiple_of(PAGE));
-            match file.read_at(&mut self.buffer.room()[done..pages], from + done as u64) {
+            let read = || file.read_at(&mut self.buffer.room()[done..pages], from + done as u64);
+            match past_cache(file, done.is_multiple_of(PAGE), read) {
                 Ok(0) => break,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 count => done += count?,

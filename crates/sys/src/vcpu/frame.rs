@@ -16,7 +16,7 @@ use tessellate_types::Registers;
 use super::call;
 use super::switch::{self, Switch};
 use crate::split::runners::{self, Runner};
-use crate::{arch, checked, signals, vsyscall};
+use crate::{arch, checked, seccomp, signals};
 
 thread_local!(static IN_USE: Cell<bool> = const { Cell::new(false) });
 
@@ -55,7 +55,7 @@ impl Frame {
         // A new thread inherits GS from its creator, which may have been running a guest.
         frame.set_gs_base(0);
         frame.make_first().map_err(|error| format!("cannot set up a signal stack: {error}"))?;
-        frame.trap_syscalls().or_else(|_| vsyscall::trap_guests_calls())?;
+        frame.trap_syscalls().or_else(|_| seccomp::trap_guests_calls())?;
         Ok(frame)
     }
 

@@ -23,7 +23,7 @@ use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState};
 use crate::cpu::host;
 use crate::mapped::Mapped;
 use crate::window::is_guests;
-use crate::{LineTable, PageFault, Window, fault, signals, vdso, vsyscall};
+use crate::{LineTable, PageFault, Window, fault, seccomp, signals, vdso};
 pub use deadline::{CpuTicker, Deadline, uptime};
 use decode::Instruction;
 use frame::Frame;
@@ -210,7 +210,7 @@ impl Vcpu {
         match signal {
             signals::KICK => Trap::Kicked,
             signals::INTERRUPT | signals::ARRIVAL => Trap::Interrupted,
-            libc::SIGSYS if vsyscall::is_vsyscall(info) => {
+            libc::SIGSYS if seccomp::is_vsyscall(info) => {
                 // The kernel has returned from the call. It is put back, as if it had faulted.
                 (registers.rip, registers.rsp) = (fault::address_in(info).0, registers.rsp - 8);
                 Trap::Exception(refusal(libc::SIGSEGV))

@@ -68,7 +68,7 @@ pub struct RunArguments {
     #[arg(long, action = ArgAction::HelpLong)]
     help_all: Option<bool>,
     /// This is one run of a `--binary`, started from inside its script
-    #[arg(long, hide = true, num_args = 5, value_names = ["BINARY", "DIR", "NUMBER", "SCRIPT", "PLACE"])]
+    #[arg(long, hide = true, num_args = 6, value_names = ["BINARY", "DIR", "NUMBER", "SCRIPT", "PLACE", "BEGAN"])]
     pub inside: Vec<OsString>,
     /// Try it on N nodes of this one machine
     ///
@@ -122,7 +122,7 @@ pub struct RunArguments {
     pub job_dir: Option<PathBuf>,
     /// A time, `never` or `auto` (the default)
     ///
-    /// A job on one node takes none unless this is given.
+    /// A job on one machine takes them only if this or --job-dir is given, and its directory is on another.
     #[arg(long, value_name = "TIME", value_parser = values::schedule)]
     #[arg(help_heading = "Checkpoints")]
     pub checkpoint_every: Option<values::Schedule>,

@@ -6,6 +6,7 @@ use tessellate_sys::Disk;
 use super::Coordinator;
 use crate::commit::layout::{Pair, Share, Site};
 use crate::commit::ring::Ring;
+use crate::options::Nodes;
 use crate::pool::Member;
 
 /// Fewer bytes would not earn a lane its connection and its syncs.
@@ -62,6 +63,9 @@ impl Coordinator {
             let others = (0..places.len()).filter(|&it| machines[it] != machines[first]);
             let other = match ring.partner(first, others) {
                 Some(other) => (places[other], &self.members[places[other]]),
+                None if self.mirrors.is_some() && self.has_one_host() => {
+                    (index, &self.members[index])
+                }
                 None => {
                     let is_elsewhere =
                         |it: &&Member| self.machines.get(&it.store) != machines[first];
@@ -73,6 +77,11 @@ impl Coordinator {
                 Some(mirrors) => mirrors.for_member(index, self.turn).map(|it| (it.0, &it.1)),
             }
         }
+    }
+
+    /// Such a one offers its mirror only if the job's directory is on another machine.
+    fn has_one_host(&self) -> bool {
+        matches!(self.keeper.record().recipe.nodes, Nodes::Hired(venue) if venue.hosts.len() == 1)
     }
 
     /// For members with this many `cores` each, and these `bytes` to save. Each one's stripes come

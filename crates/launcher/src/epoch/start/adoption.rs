@@ -34,7 +34,7 @@ pub fn adopt(
     coordinator: &mut Coordinator,
 ) -> Result<(Plan, Vec<Hand>)> {
     ensure!(coordinator.check_machines()?, "a checkpoint needs nodes on two machines");
-    let (mut plan, models) = plan::gather(&course.recipe, job, supervisor, coordinator, None)?;
+    let (mut plan, models) = plan::gather(course, job, supervisor, coordinator, None)?;
     fit(&mut plan.cluster, &image, &models)?;
     let (needed, room) = (image.pages.resident_bytes(), plan::room(&plan));
     ensure!(needed <= room, "it has {}, and the nodes have room for {}", Size(needed), Size(room));

@@ -85,7 +85,7 @@ fn restore(
     Opened { coordinator, catalog, manifest, damaged, .. }: &mut Opened,
 ) -> Result<(Plan, Option<Vec<Hand>>, Damaged)> {
     let former = manifest.as_ref().map(|manifest| &manifest.cluster);
-    let (plan, _) = plan::gather(&course.recipe, job, supervisor, coordinator, former)?;
+    let (plan, _) = plan::gather(course, job, supervisor, coordinator, former)?;
     if let Some(manifest) = &manifest {
         let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), plan::room(&plan) >> 20);
         ensure!(

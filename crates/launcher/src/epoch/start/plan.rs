@@ -10,13 +10,14 @@ use tessellate_types::{Capacity, CpuModel, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, Lending, NodeReport, Order, Plan};
 
 use crate::commit::Coordinator;
+use crate::course::Course;
 use crate::epoch::supervisor::Supervisor;
 use crate::live::{Event, LiveEpoch};
 use crate::{Nodes, Recipe, tell_user};
 
 /// Waits to hear what each node offers. Also returns their CPUs.
 pub fn gather(
-    recipe: &Recipe,
+    Course { recipe, pool, .. }: &Course,
     job: &LiveEpoch,
     supervisor: &mut Supervisor,
     coordinator: &Coordinator,
@@ -27,13 +28,15 @@ pub fn gather(
         _ => None,
     })?;
     let addresses: Vec<_> = coordinator.members.iter().map(|it| it.address.clone()).collect();
-    let plan = make(recipe, &addresses, &reports, job.mesh.now(), former, job.is_traced())?;
+    let grants = Vec::from_iter(coordinator.members.iter().map(|it| pool.granted_bytes(&it.name)));
+    let plan =
+        make(recipe, &addresses, &grants, &reports, job.mesh.now(), former, job.is_traced())?;
     if former.is_none() {
         warn_of_overreach(recipe, &addresses, &reports);
         if let Some((_, address)) = reports.iter().zip(&addresses).find(|it| !it.0.can_reserve) {
             tell_user(format_args!(
-                "warning: {address} has a `ulimit -d` or strict overcommit, so the job runs without \
-                 our allocator and split pages, and may be slower"
+                "warning: {address} has a `ulimit -d`, a `ulimit -v` or strict overcommit, so the job \
+                 runs without our allocator and split pages, and may be slower"
             ));
         }
     }
@@ -55,6 +58,7 @@ pub fn room(plan: &Plan) -> u64 {
 fn make(
     recipe: &Recipe,
     addresses: &[String],
+    grants: &[Option<u64>],
     reports: &[NodeReport],
     now: JobTime,
     former: Option<&Cluster>,
@@ -65,9 +69,10 @@ fn make(
         Nodes::Hired(venue) => venue.memory_bytes.map(guest_share),
         _ => None,
     };
-    let budgets: Vec<u64> = (addresses.iter().zip(reports))
-        .map(|(address, report)| {
+    let budgets: Vec<u64> = (addresses.iter().zip(reports).zip(grants))
+        .map(|((address, report), grant)| {
             let fair = || fair_share(report.available_memory_bytes, address, addresses);
+            let allowed = grant.map(guest_share).or(allowed);
             recipe.memory_per_node.or(allowed).unwrap_or_else(fair) / PAGE_SIZE * PAGE_SIZE
         })
         .collect();

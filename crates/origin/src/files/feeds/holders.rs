@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::OsStringExt;
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -21,22 +21,22 @@ pub fn keep_only_written(pipes: &mut Vec<Arc<Description>>, mark: Mark) -> io::R
     let is_whole = BTreeSet::from_iter(mark.living()?).is_subset(&living);
     let ends = ends.ok().filter(|_| is_whole).unwrap_or_default().concat();
     pipes.retain(|pipe| {
-        let mut own = ends.iter().filter(|(number, _)| *number == pipe.inode.number).peekable();
+        let path = pipe.path().unwrap_or_default();
+        let mut own = ends.iter().filter(|(target, _)| *target == path).peekable();
         own.peek().is_some() && own.all(|&(_, only_writes)| only_writes)
     });
     Ok(())
 }
 
-/// The number of each pipe's inode, and whether this end only writes plain bytes.
-fn ends_of(pid: i32) -> io::Result<Vec<(u64, bool)>> {
+/// What `/proc` calls each of its files, and whether that end only writes plain bytes.
+fn ends_of(pid: i32) -> io::Result<Vec<(Vec<u8>, bool)>> {
     let mut ends = Vec::new();
     for entry in fs::read_dir(format!("/proc/{pid}/fd"))? {
         let entry = entry?;
-        let target = fs::read_link(entry.path())?;
-        let Some(number) = pipe_number(target.as_os_str().as_bytes()) else { continue };
+        let target = fs::read_link(entry.path())?.into_os_string().into_vec();
         let mode =
             open_flags(pid, entry.file_name().display())? & (libc::O_ACCMODE | libc::O_DIRECT);
-        ends.push((number, mode == libc::O_WRONLY));
+        ends.push((target, mode == libc::O_WRONLY));
     }
     Ok(ends)
 }
@@ -46,8 +46,4 @@ fn open_flags(pid: i32, number: impl Display) -> io::Result<i32> {
     let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{number}"))?;
     let flags = info.lines().find_map(|line| line.strip_prefix("flags:\t"));
     flags.and_then(|it| i32::from_str_radix(it, 8).ok()).ok_or(io::ErrorKind::InvalidData.into())
-}
-
-fn pipe_number(target: &[u8]) -> Option<u64> {
-    str::from_utf8(target.strip_prefix(b"pipe:[")?.strip_suffix(b"]")?).ok()?.parse().ok()
 }

@@ -17,7 +17,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl, fstatvfs};
 use rustix::pipe::{PipeFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with};
-use tessellate_hostfs::{Attributes, Inode, examine, reopen};
+use tessellate_hostfs::{Attributes, Inode, Location, examine, reopen};
 use tessellate_rollback::OpenFile;
 use tessellate_streams::{Feed, FeedCut, LoadedFeed, SavedFeed, size_to_hold};
 use tessellate_sys::child::Mark;
@@ -97,7 +97,7 @@ impl Files {
 
     /// Those of the job's own that it has open only for reading, and in no epoll set, by inode.
     fn pipes_only_read(&self) -> Result<Vec<Arc<Description>>> {
-        let Rollback { host, .. } = self.rollback.as_ref().expect("checkpoints are on");
+        let Rollback { host, tracker } = self.rollback.as_ref().expect("checkpoints are on");
         let mut open = Vec::new();
         for table in self.tables.read().values() {
             open.extend(table.lock().iter().map(|(_, slot)| slot.file.clone()));
@@ -108,7 +108,8 @@ impl Files {
             open.iter().map(|it| it.watched_inodes()).collect::<Result<Vec<_>>>()?.concat();
         let is_meant = |file: &Description| {
             file.file_type.is_fifo()
-                && file.path().is_ok_and(|it| it.starts_with(b"pipe:"))
+                && (file.path().is_ok_and(|it| it.starts_with(b"pipe:"))
+                    || Location::of(file).is_some_and(|it| tracker.has_made(&it)))
                 && fcntl_getfl(file).is_ok_and(|it| !it.intersects(OFlags::ACCMODE | OFlags::PATH))
                 && host.given.slots().into_iter().all(|(_, it)| it.inode != file.inode)
                 && host.streams.number_of(file.inode).is_none()

@@ -22,9 +22,11 @@ use std::time::SystemTime;
 use parking_lot::{Condvar, Mutex, RwLock};
 use rustix::fs::{MemfdFlags, OFlags, SealFlags, fcntl_get_seals, fcntl_getfl, memfd_create};
 use tessellate_hostfs::disk::may_be_remote;
-use tessellate_hostfs::{Inode, Kind, reopen, reopen_as_owner};
+use tessellate_hostfs::{Inode, Kind, Location, reopen, reopen_as_owner};
+use tessellate_identity::is_library;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::FileReply;
+use tessellate_rollback::Library;
 use tessellate_types::{FileId, Tid};
 
 pub use self::baselines::Baselines;
@@ -314,6 +316,20 @@ fn copy(file: &Description) -> Outcome<Arc<Description>> {
 }
 
 impl Files {
+    /// One that the program has open too may be its input, which it would go on reading by that name.
+    pub fn libraries(&self) -> Vec<Library<Arc<Description>>> {
+        let mut open = HashSet::new();
+        for table in self.tables.read().values() {
+            open.extend(table.lock().iter().map(|(_, slot)| slot.file.inode));
+        }
+        let library = |Mapped { reader, writer, .. }| {
+            let name = Location::of(&reader).filter(|it| is_library(it, || is_code(&reader)))?;
+            (writer.is_none() && !open.contains(&reader.inode))
+                .then(|| Library::new(name, reader))?
+        };
+        self.mapped.all().0.into_values().filter_map(library).collect()
+    }
+
     pub fn mapped_code(&self) -> Vec<PathBuf> {
         let path = |Mapped { reader, was_shared, .. }: &Mapped| {
             reader.path().ok().filter(|_| is_code(reader) && !was_shared)

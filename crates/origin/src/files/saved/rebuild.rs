@@ -19,7 +19,7 @@ use tessellate_types::Tid;
 use super::{Lock, Object, SavedDescription, SavedDescriptors, SavedTable};
 use crate::Host;
 use crate::epoch::Rollback;
-use crate::files::description::Made;
+use crate::files::description::{Former, Made};
 use crate::files::made_up::MadeUpFile;
 use crate::files::mapped::Mapped;
 use crate::files::{Description, Files, Table};
@@ -59,6 +59,8 @@ struct Builder<'a> {
     host: &'a Host,
     restored: &'a mut Restored,
     streams: &'a Pipes,
+    /// Copies of those that have been replaced.
+    libraries: BTreeMap<Location, OwnedFd>,
     /// How many descriptions of each pipe are still to be opened.
     ends_left: BTreeMap<u64, usize>,
     pipes: BTreeMap<u64, OwnedFd>,
@@ -72,12 +74,13 @@ impl SavedDescriptors {
         job: Tid,
         host: &Host,
         (streams, feeds): (&Pipes, BTreeMap<u32, LoadedFeed>),
+        libraries: BTreeMap<Location, OwnedFd>,
         restored: &mut Restored,
     ) -> Result<Files> {
         let tracker = &restored.tracker.clone();
         let (ends_left, pipes, sockets) = Default::default();
         let mut builder =
-            Builder { saved: self, host, restored, streams, ends_left, pipes, sockets };
+            Builder { saved: self, host, restored, streams, libraries, ends_left, pipes, sockets };
         for saved in &self.descriptions {
             if let Object::Pipe(id) = saved.object {
                 *builder.ends_left.entry(id).or_default() += 1;
@@ -140,6 +143,12 @@ impl Builder<'_> {
         let (real, made) = match saved.object {
             Object::Input(number, ref name) if self.can_serve(number, name, saved.offset)? => {
                 return describe_given(self.host, number);
+            }
+            Object::Named(ref name) if self.libraries.contains_key(name) => {
+                let copy = Description::new(reopen(&self.libraries[name], access)?)?;
+                let path = Some(name.as_os_str().as_encoded_bytes().to_vec().into());
+                let _ = copy.former.set(Former { path, ..saved.former });
+                return Ok(copy);
             }
             Object::Named(ref name) | Object::Input(_, ref name) => {
                 let how = OFlags::PATH | OFlags::CLOEXEC | flags & OFlags::NOFOLLOW;

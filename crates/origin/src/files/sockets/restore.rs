@@ -38,6 +38,10 @@ impl Endpoint {
 }
 
 impl SavedEndpoint {
+    pub fn is_connection(&self) -> bool {
+        self.endpoint.is_known_outside
+    }
+
     pub fn of(file: &Description) -> Result<SavedEndpoint> {
         let endpoint = file.endpoint().expect("it leads outside").lock().clone();
         let own = Address::from(&file.socket_address(false)?);

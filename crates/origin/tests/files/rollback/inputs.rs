@@ -81,7 +81,11 @@ fn piped_input_is_replayed() {
         assert_eq!(job.bytes(read(STDIN, 100)), b"");
         job.recover().unwrap();
     }
-    assert_fails(job.resume(piped(b"onetwothree")), "standard input was a pipe");
+    for other in [&b"twothree"[..], b"on", b""] {
+        assert_fails(job.resume(piped(other)), "standard input was a pipe");
+    }
+    job.resume(piped(b"onetwothree")).unwrap();
+    assert_eq!(job.bytes(read(STDIN, 100)), b"twothree");
 }
 
 #[test]

@@ -3,7 +3,9 @@
 mod batch;
 mod container;
 mod files;
+mod housekeeping;
 mod networks;
+mod piped_input;
 mod slurm;
 mod ssh;
 mod stopping;

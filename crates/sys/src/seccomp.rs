@@ -17,7 +17,7 @@ const TRAP: sock_filter = step(BPF_RET, libc::SECCOMP_RET_TRAP, 0, 0);
 const ALLOW: sock_filter = step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0);
 
 /// The kernel answers calls of the vsyscall page itself, and only a filter can stop that.
-pub fn trap() -> io::Result<()> {
+pub fn trap_vsyscalls() -> io::Result<()> {
     // The number comes first, so that the kernel need not run the filter for any other call.
     install(&mut [
         load(NUMBER),

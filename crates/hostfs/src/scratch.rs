@@ -1,0 +1,113 @@
+//! A scheduler's `$TMPDIR`, which has another name in each submission.
+//!
+//! The program knows only the first name, and that is the one in all that is stored. A launcher works
+//! with the present one. So paths are changed as they are loaded and saved, and as they pass to and from the guest.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use parking_lot::RwLock;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+static MOVE: RwLock<Option<Move>> = RwLock::new(None);
+
+pub struct Move {
+    /// As the program was told, and without links.
+    first: [PathBuf; 2],
+    present: PathBuf,
+}
+
+impl Move {
+    /// `None` unless the two differ in one part only, which has a number in it.
+    pub fn between(first: &Path, present: &Path) -> Option<Move> {
+        let is_numbered =
+            |part: &std::ffi::OsStr| part.as_encoded_bytes().iter().any(u8::is_ascii_digit);
+        let unlike = Vec::from_iter(first.iter().zip(present).filter(|(a, b)| a != b));
+        let is_alike = matches!(unlike[..], [(a, b)] if is_numbered(a) && is_numbered(b));
+        (is_alike && first.is_absolute() && first.iter().count() == present.iter().count())
+            .then_some(())?;
+        let without_links =
+            |left: &Path| Some(join(&left.canonicalize().ok()?, first.strip_prefix(left).ok()?));
+        let first = [first.components().collect(), first.ancestors().find_map(without_links)?];
+        Some(Move { present: present.canonicalize().ok().filter(|it| *it != first[1])?, first })
+    }
+}
+
+/// Call it before any checkpoint or undo log is read.
+pub fn set(new: Option<Move>) {
+    *MOVE.write() = new;
+}
+
+pub fn has_moved() -> bool {
+    MOVE.read().is_some()
+}
+
+/// `None` if it is not in the first directory.
+pub fn to_present(path: &Path) -> Option<PathBuf> {
+    let known = MOVE.read();
+    let Move { first, present } = known.as_ref()?;
+    first.iter().find_map(|first| Some(join(present, path.strip_prefix(first).ok()?)))
+}
+
+pub fn to_first(path: OsString) -> OsString {
+    let known = MOVE.read();
+    let first =
+        |it: &Move| Some(join(&it.first[1], Path::new(&path).strip_prefix(&it.present).ok()?));
+    known.as_ref().and_then(first).map_or(path, Into::into)
+}
+
+/// For an argument or a variable of a child, which may have such paths anywhere in it.
+pub fn text_to_present(text: Vec<u8>) -> Vec<u8> {
+    let known = MOVE.read();
+    let Some(Move { first, present }) = known.as_ref() else { return text };
+    replace(&text, first, present)
+}
+
+/// Wherever the text has one of the `first` as a path, or as the start of one.
+pub fn replace(text: &[u8], first: &[PathBuf], present: &Path) -> Vec<u8> {
+    let is_of_name = |byte: &u8| byte.is_ascii_alphanumeric() || b"._-".contains(byte);
+    let (mut result, mut rest) = (Vec::new(), text);
+    while let [byte, after_byte @ ..] = rest {
+        let after =
+            first.iter().find_map(|it| rest.strip_prefix(it.as_os_str().as_encoded_bytes()));
+        let is_whole = |after: &&[u8]| {
+            !after.first().is_some_and(is_of_name) && !result.last().is_some_and(is_of_name)
+        };
+        let (piece, after) = match after.filter(is_whole) {
+            Some(after) => (present.as_os_str().as_encoded_bytes(), after),
+            None => (std::slice::from_ref(byte), after_byte),
+        };
+        result.extend(piece);
+        rest = after;
+    }
+    result
+}
+
+/// With no slash at its end if the rest is empty.
+fn join(directory: &Path, rest: &Path) -> PathBuf {
+    directory.iter().chain(rest).collect()
+}
+
+pub(crate) fn serialize<S: Serializer>(path: &OsString, serializer: S) -> Result<S::Ok, S::Error> {
+    match has_moved() {
+        true => to_first(path.clone()).serialize(serializer),
+        false => path.serialize(serializer),
+    }
+}
+
+pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<OsString, D::Error> {
+    let path = OsString::deserialize(deserializer)?;
+    Ok(to_present(path.as_ref()).map_or(path, Into::into))
+}
+
+#[test]
+fn only_a_numbered_sibling_takes_a_directorys_place() {
+    let top = std::env::temp_dir().join(format!("scratch-{}", rand::random::<u64>()));
+    std::fs::create_dir_all(top.join("18/tmp")).unwrap();
+    let moves = |first: &str| Move::between(&top.join(first), &top.join("18/tmp")).is_some();
+    let found = ["17/tmp", "18/tmp", "17", "mine/tmp", "17/other"].map(moves);
+    std::fs::remove_dir_all(&top).unwrap();
+    assert_eq!(found, [true, false, false, false, false]);
+}

@@ -1,0 +1,129 @@
+//! System V shared memory. A segment is the job's own, so that it returns to a checkpoint with it.
+//!
+//! It is a shared mapping that `shmget` makes, and that lasts until the segment has gone. So a page has
+//! one address, however often it is attached.
+
+use libc::{IPC_CREAT, IPC_EXCL, IPC_PRIVATE};
+use tessellate_types::{Addr, JobTime, Span};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::map::{mmap, munmap};
+use crate::Errno;
+use crate::calls::{Description, Permissions, ProcessCall, SegmentCall, SharedSegment};
+use crate::context::{Context, SysResult};
+
+/// Old C libraries add this to a command.
+const IPC_64: i32 = 0x100;
+const SHM_DEST: u32 = 0o1000;
+
+/// `struct shmid64_ds`.
+#[derive(Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Record {
+    key: i32,
+    owner: [u32; 2],
+    creator: [u32; 2],
+    mode: u32,
+    unused: [u64; 3],
+    len: u64,
+    times: [u64; 3],
+    processes: [i32; 2],
+    attachments: u64,
+    spare: [u64; 2],
+}
+
+fn ask(cx: &mut Context, call: SegmentCall) -> Result<SharedSegment, Errno> {
+    cx.query(ProcessCall::Segments(call))
+}
+
+pub fn shmget(cx: &mut Context, key: i32, len: u64, flags: i32) -> SysResult {
+    if key != IPC_PRIVATE {
+        cx.machine.warn(
+            "shmget: sharing memory with other programs is not supported: only this job knows its \
+             keys, and its segments end with it",
+        );
+        match ask(cx, SegmentCall::Find { key }) {
+            Ok(_) if flags & IPC_CREAT != 0 && flags & IPC_EXCL != 0 => {
+                return Err(Errno::EEXIST.into());
+            }
+            Ok(found) if len > found.bytes.len() => return Err(Errno::EINVAL.into()),
+            Err(Errno::ENOENT) if flags & IPC_CREAT != 0 => {}
+            found => return Ok(found?.id as u64),
+        }
+    }
+    let mut how = libc::MAP_SHARED | libc::MAP_ANONYMOUS;
+    how |= if flags & libc::SHM_NORESERVE != 0 { libc::MAP_NORESERVE } else { 0 };
+    how |= if flags & libc::SHM_HUGETLB != 0 { libc::MAP_HUGETLB } else { 0 };
+    let start =
+        Addr(mmap(cx, Addr::NULL, len, (libc::PROT_READ | libc::PROT_WRITE) as u32, how, -1, 0)?);
+    match ask(cx, SegmentCall::Add { key, bytes: Span::at(start, len), mode: flags as u32 & 0o777 })
+    {
+        Ok(made) => Ok(made.id as u64),
+        Err(Errno::EEXIST) => munmap(cx, start, len).and_then(|_| shmget(cx, key, len, flags)),
+        Err(errno) => munmap(cx, start, len).and(Err(errno.into())),
+    }
+}
+
+pub fn shmat(cx: &mut Context, id: i32, at: Addr, flags: i32) -> SysResult {
+    if at != Addr::NULL && ask(cx, SegmentCall::Describe(id))?.bytes.start != at {
+        return cx.refuse("choosing a segment's address", Errno::EINVAL);
+    } else if flags & libc::SHM_EXEC != 0 {
+        return cx.refuse("code in a segment", Errno::EACCES);
+    }
+    match ask(cx, SegmentCall::Attach(id)) {
+        Err(Errno::EACCES) => {
+            cx.refuse("a segment that this process neither made nor inherited", Errno::EACCES)
+        }
+        attached => Ok(attached?.bytes.start.0),
+    }
+}
+
+pub fn shmdt(cx: &mut Context, start: Addr) -> SysResult {
+    change(cx, SegmentCall::Detach { start: start.0 })
+}
+
+pub fn shmctl(cx: &mut Context, id: i32, command: i32, place: Addr) -> SysResult {
+    match command & !IPC_64 {
+        libc::IPC_RMID => change(cx, SegmentCall::Remove(id)),
+        libc::SHM_LOCK | libc::SHM_UNLOCK => change(cx, SegmentCall::Describe(id)),
+        libc::IPC_SET => {
+            let Record { owner: [uid, gid], mode, .. } = cx.machine.read_value(place)?;
+            change(
+                cx,
+                SegmentCall::SetPermissions(id, Permissions { uid, gid, mode: mode & 0o777 }),
+            )
+        }
+        libc::IPC_STAT => {
+            let segment = ask(cx, SegmentCall::Describe(id))?;
+            let record = record(cx, &segment)?;
+            cx.machine.write_value(place, &record)?;
+            Ok(0)
+        }
+        _ => Err(Errno::EINVAL.into()),
+    }
+}
+
+fn change(cx: &mut Context, call: SegmentCall) -> SysResult {
+    let segment = ask(cx, call)?;
+    match segment.is_gone() && segment.holders.contains_key(&cx.caller().process) {
+        true => munmap(cx, segment.bytes.start, segment.bytes.len()),
+        false => Ok(0),
+    }
+}
+
+fn record(cx: &mut Context, segment: &SharedSegment) -> SysResult<Record> {
+    let process: Box<Description> = cx.query(ProcessCall::Describe)?;
+    let zero = cx.machine.cluster().realtime_at_zero;
+    let Permissions { uid, gid, mode } = segment.permissions;
+    Ok(Record {
+        key: segment.key,
+        owner: [uid, gid],
+        creator: [process.uids[1], process.gids[1]],
+        mode: mode | if segment.is_removed { SHM_DEST } else { 0 },
+        len: segment.bytes.len(),
+        times: segment.times.map(|it| it.map_or(0, |it| (zero + it.since(JobTime(0))).as_secs())),
+        processes: segment.processes.map(|it| it.0),
+        attachments: segment.attachments(),
+        ..Record::default()
+    })
+}

@@ -1,0 +1,111 @@
+//! System V shared memory. Only the list of segments is here: their bytes are the guest's own memory.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{Permissions, SegmentCall, SharedSegment};
+use tessellate_types::{JobTime, Tid};
+
+/// `SHMMNI`.
+const MOST: usize = 4096;
+/// Linux's ids begin with an index, in these bits, that stays below that. So another program that is
+/// given one of ours finds no segment.
+const UNUSED_INDEX: i32 = 0x7fff;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Segments {
+    all: BTreeMap<i32, SharedSegment>,
+    serial: u16,
+}
+
+impl Segments {
+    /// For a `process` with these effective ids.
+    pub fn serve(
+        &mut self,
+        call: SegmentCall,
+        process: Tid,
+        [uid, gid]: [u32; 2],
+        now: JobTime,
+    ) -> Result<SharedSegment, Errno> {
+        let segment = match call {
+            SegmentCall::Find { key } => self.with_key(key).ok_or(Errno::ENOENT)?,
+            SegmentCall::Add { key, .. } if self.with_key(key).is_some() => {
+                return Err(Errno::EEXIST);
+            }
+            SegmentCall::Add { .. } if self.all.len() == MOST => return Err(Errno(libc::ENOSPC)),
+            SegmentCall::Add { key, bytes, mode } => {
+                let id = self.new_id();
+                self.all.entry(id).or_insert(SharedSegment {
+                    id,
+                    key,
+                    bytes,
+                    permissions: Permissions { uid, gid, mode },
+                    processes: [process, Tid(0)],
+                    times: [None, None, Some(now)],
+                    holders: [(process, 0)].into(),
+                    is_removed: false,
+                })
+            }
+            SegmentCall::Describe(id) => self.get(id)?,
+            SegmentCall::Attach(id) => {
+                let segment = self.get(id)?;
+                *segment.holders.get_mut(&process).ok_or(Errno::EACCES)? += 1;
+                (segment.times[0], segment.processes[1]) = (Some(now), process);
+                segment
+            }
+            SegmentCall::Detach { start } => {
+                let is_it = |it: &&mut SharedSegment| {
+                    it.bytes.start.0 == start && it.holders.get(&process) > Some(&0)
+                };
+                let segment = self.all.values_mut().find(is_it).ok_or(Errno::EINVAL)?;
+                segment.holders.entry(process).and_modify(|count| *count -= 1);
+                (segment.times[1], segment.processes[1]) = (Some(now), process);
+                segment
+            }
+            SegmentCall::SetPermissions(id, new) => {
+                let segment = self.get(id)?;
+                (segment.permissions, segment.times[2]) = (new, Some(now));
+                segment
+            }
+            SegmentCall::Remove(id) => {
+                let segment = self.get(id)?;
+                (segment.key, segment.is_removed) = (libc::IPC_PRIVATE, true);
+                segment
+            }
+        };
+        let answer = segment.clone();
+        self.all.retain(|_, it| !it.is_gone());
+        Ok(answer)
+    }
+
+    pub fn inherit(&mut self, parent: Tid, child: Tid) {
+        for SharedSegment { holders, .. } in self.all.values_mut() {
+            holders.extend(holders.get(&parent).map(|&count| (child, count)));
+        }
+    }
+
+    /// For a process that has ended, or has started another program.
+    pub fn leave(&mut self, process: Tid) {
+        self.all.values_mut().for_each(|it| _ = it.holders.remove(&process));
+        self.all.retain(|_, it| !it.is_gone());
+    }
+
+    fn get(&mut self, id: i32) -> Result<&mut SharedSegment, Errno> {
+        self.all.get_mut(&id).ok_or(Errno::EINVAL)
+    }
+
+    fn with_key(&mut self, key: i32) -> Option<&mut SharedSegment> {
+        self.all.values_mut().find(|it| it.key == key && key != libc::IPC_PRIVATE)
+    }
+
+    fn new_id(&mut self) -> i32 {
+        loop {
+            self.serial = self.serial.wrapping_add(1);
+            let id = i32::from(self.serial) * (UNUSED_INDEX + 1) + UNUSED_INDEX;
+            if !self.all.contains_key(&id) {
+                return id;
+            }
+        }
+    }
+}
