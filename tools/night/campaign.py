@@ -44,10 +44,13 @@ CAMPAIGN = {
     "dead-disk disk=stuck": "standing,ssh",
     "dead-disk disk=slow": "standing,ssh",
     "dead-disk-then-neighbour": "standing",
+    "stuck-disk-then-loss": "standing",
     "dead-disk-then-stop": "store",
     "file-server-outage": EVERYWHERE,
     "loss-in-recovery": "standing",
     "two-neighbours": OWN_DISKS,
+    "two-neighbours nodes=32 which=8,9,10,11,12,13,14,15": "standing",
+    "rack-out-of-order": "store",
     "where-the-copies-are": OWN_DISKS,
 }
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+from pathlib import Path
 from signal import SIGTERM
 from time import sleep
 
@@ -31,6 +32,34 @@ def dead_disk_then_neighbour() -> None:
     job.nodes[2].disk.die()
     job.run_for(setting("seconds", 120))
     job.verdict(job.lose(job.nodes[3]), f"it has {len(job.members())} nodes")
+
+
+def stuck_disk_then_loss() -> None:
+    """A disk sticks, and then another node is lost, whose lease must be waited out. Threads run again within 10 s."""
+    job = Job(odd_disk=2).start("--checkpoint-every 5s")
+    job.checkpoint()
+    job.nodes[2].disk.freeze()
+    assert job.wait(lambda: any("left out" in line for line in job.said), 120), "the disk was not left out"
+    job.checkpoint()
+    began = now()
+    job.nodes[1].cut()
+    goes_on, stall = job.lose(job.nodes[1]), job.longest_stall(began)
+    job.verdict(goes_on and stall < setting("limit", 10), f"it stood still for {stall:.1f} s")
+
+
+def rack_out_of_order() -> None:
+    """Eight machines stand in two racks in turn, as the host file says. All of one rack is lost, and it goes on."""
+    job = Job(8)
+    hostfile = Path(job.where[job.where.index("--hostfile") + 1])
+    lines = hostfile.read_text().splitlines()
+    hostfile.write_text("".join(f"{line} domain=rack{number % 2}\n" for number, line in enumerate(lines)))
+    job.start(threads=8).checkpoint()
+    for node in job.nodes[::2]:
+        node.cut()
+    for node in job.nodes[::2]:
+        node.power_off()
+    sleep(2)
+    job.verdict(job.goes_on(200), f"it has {len(job.members())} nodes")
 
 
 def dead_disk_then_stop() -> None:
