@@ -34,7 +34,7 @@ pub struct Shortcuts {
     #[arg(long, value_enum, default_value_t = Visiting::Auto, hide = true, overrides_with = "visits")]
     pub visits: Visiting,
     /// When a thread borrows 64 bytes of a page, in place of fetching it all
-    #[arg(long, value_enum, default_value_t = Lending::Never, hide = true, overrides_with = "lines")]
+    #[arg(long, value_enum, default_value_t = Lending::Auto, hide = true, overrides_with = "lines")]
     pub lines: Lending,
 }
 
