@@ -24,7 +24,8 @@ pub struct Room {
 }
 
 impl Room {
-    /// A heap that `has_needed_all` nodes keeps them when it shrinks, since it is likely to grow again.
+    /// A heap that `has_needed_all` nodes keeps them when it shrinks, since it is likely to grow again,
+    /// and is not left with a node that it does not fit.
     /// One whose `growth` in a second is small may fill the first node until that begins to evict.
     pub fn of(heap_bytes: u64, growth: f64, nodes: &[Capacity], has_needed_all: bool) -> Room {
         let soon = heap_bytes + (NOTICE * growth) as u64;
@@ -40,7 +41,8 @@ impl Room {
             bytes if 2 * few <= nodes.len() && bytes as f64 <= share(few) * room(few) as f64 => few,
             _ => nodes.len(),
         };
-        let most_paged = if narrowest <= PAGED_NODES { 1.0 / PAGING_SPEED } else { 1.0 };
+        let most_paged =
+            if narrowest <= PAGED_NODES && !has_needed_all { 1.0 / PAGING_SPEED } else { 1.0 };
         Room { narrowest, may_page: heap_bytes as f64 <= most_paged * room(1) as f64 }
     }
 
