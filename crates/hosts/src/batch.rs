@@ -59,6 +59,11 @@ impl Scheduler {
         }
     }
 
+    /// Whether it may copy the job's log over the last submission's.
+    pub fn may_replace_log(self) -> bool {
+        self == Scheduler::Pbs && !crate::slurm::is_in_allocation()
+    }
+
     /// `None` if it lists none, as for a job of one slot.
     fn hosts(self) -> Result<Option<Vec<Host>>> {
         let list = match self {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use tessellate_hosts::Scheduler;
 use tessellate_origin::Host;
 use tessellate_rollback::{Settings, Trust, has_undo_log};
 use tessellate_types::OWN_FAILURE;
@@ -156,7 +157,8 @@ fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {
         output_is_log: site.output_is_log,
         is_rerun: site.is_rerun,
         scheduler_logs: site.scheduler_logs.clone(),
-        submission: std::env::var_os("SLURM_JOB_ID"),
+        may_replace_log: Scheduler::current().is_some_and(Scheduler::may_replace_log),
+        submission: tessellate_hosts::job_id().map(Into::into),
         is_requeued: std::env::var_os("SLURM_RESTART_COUNT").is_some_and(|it| it != "0"),
         trust: if site.keep_new_files { Trust::Vouched } else { trust },
         is_standby: site.is_standby,

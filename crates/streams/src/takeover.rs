@@ -57,8 +57,8 @@ pub fn take_output_over(
     }
 
     let released = Progress::find_released(fence, number, saved, &spool, &launch.settings)?;
-    let is_slurms = is_log && launch.settings.submission.is_some();
-    let transcript = match real.as_ref().filter(|_| is_slurms || is_whole) {
+    let is_schedulers = is_log && launch.settings.submission.is_some();
+    let transcript = match real.as_ref().filter(|_| is_schedulers || is_whole) {
         Some(log) => refill_log(launch, fence, number, log, released, is_whole)?,
         None => None,
     };
@@ -96,7 +96,8 @@ fn refill_log(
     released: u64,
     is_whole: bool,
 ) -> Result<Option<Transcript>> {
-    let Some(mut transcript) = Transcript::open(fence, number, log, is_whole)? else {
+    let needs_all = is_whole || launch.settings.may_replace_log;
+    let Some(mut transcript) = Transcript::open(fence, number, log, needs_all)? else {
         return Ok(None);
     };
     let lacking = transcript.refill(log, released)?;

@@ -1,4 +1,4 @@
-//! A copy of what Slurm's log has been given. Unless it is told to append, Slurm empties that file
+//! A copy of what a scheduler's log has been given. Unless told to append, Slurm empties that file
 //! when it starts the script again, and the program's result may be what it held.
 
 use std::fs::File;

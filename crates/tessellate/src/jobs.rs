@@ -84,7 +84,7 @@ fn table(jobs: &[Job]) -> String {
             fit(&status.command.join(" "), 60),
         ]
     };
-    let headings = ["STATE", "SLURM ID", "LAST RAN", "NODES", "ON DISK", "DIRECTORY", "COMMAND"];
+    let headings = ["STATE", "BATCH ID", "LAST RAN", "NODES", "ON DISK", "DIRECTORY", "COMMAND"];
     let rows = Vec::from_iter([headings.map(String::from)].into_iter().chain(jobs.iter().map(row)));
     tessellate_types::columns(&rows)
 }
@@ -158,7 +158,7 @@ impl Wanted {
     }
 }
 
-/// The directory of the job that `name` stands for: its own, one above it, or its Slurm id. Without
+/// The directory of the job that `name` stands for: its own, one above it, or its batch id. Without
 /// a name it is the only job here, or else the only one anywhere.
 ///
 /// A name that stands for no job is returned as it is, and the command says what is wrong with it.
@@ -167,7 +167,7 @@ pub fn find(name: Option<PathBuf>, wanted: Wanted) -> Result<PathBuf> {
     let mut jobs = match &name {
         Some(name) if is_job(name) => return Ok(name.clone()),
         Some(name) if name.exists() => examine(in_or_under(name)),
-        Some(name) => with_slurm_id(&name.to_string_lossy())?,
+        Some(name) => with_batch_id(&name.to_string_lossy())?,
         None => Some(examine(in_or_under(".".as_ref()))).filter(any_suits).unwrap_or_else(all),
     };
     if any_suits(&jobs) || name.is_none() && wanted != Wanted::Any {
@@ -201,31 +201,34 @@ pub fn of_script(script: &str, job_dir: Option<&Path>) -> Vec<(PathBuf, Status)>
     jobs.filter(|(_, status)| status.script.as_deref() == Some(script)).collect()
 }
 
-/// None if it is not a number.
-fn with_slurm_id(id: &str) -> Result<Vec<Job>> {
-    let Ok(_) = id.parse::<u64>() else { return Ok(Vec::new()) };
+/// None if it is not a number. PBS adds its server's name, after a dot.
+fn with_batch_id(id: &str) -> Result<Vec<Job>> {
+    let number = |id: &str| id.split('.').next()?.parse::<u64>().ok();
+    let Some(wanted) = number(id) else { return Ok(Vec::new()) };
     let mut jobs = all();
-    jobs.retain(|job| job.status.slurm_job.as_deref() == Some(id));
+    jobs.retain(|job| job.status.slurm_job.as_deref().and_then(number) == Some(wanted));
     ensure!(
         !jobs.is_empty(),
-        "no unfinished job has the Slurm id {id}: `tessellate jobs` lists yours"
+        "no unfinished job has the batch id {id}: `tessellate jobs` lists yours"
     );
     Ok(jobs)
 }
 
 /// For a new directory whose name was made from its command. A command that differs by one argument
-/// is another job, and its user may think that it is going on with the last.
-pub fn warn_of_stopped_siblings(job_dir: &Path, command: &[OsString]) {
+/// is another job, and its user may think that it is going on with the last. But a script's run
+/// with another first argument is only another of its steps.
+pub fn warn_of_stopped_siblings(job_dir: &Path, command: &[OsString], is_step: bool) {
+    let command = Vec::from_iter(command.iter().map(|it| it.to_string_lossy().into_owned()));
     let program = |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
     let mut siblings = job_dir.parent().map(in_or_under).unwrap_or_default();
     siblings.retain(|other| program(other) == program(job_dir));
     let is_unfinished =
         |job: &&Job| Wanted::Stopped.suits(job) && job.status.checkpoints_committed > 0;
-    let jobs = examine(siblings);
+    let mut jobs = examine(siblings);
+    jobs.retain(|job| !is_step || job.status.command.get(1) == command.get(1));
     let Some(Job { directory, status }) = jobs.iter().rfind(is_unfinished) else {
         return;
     };
-    let command = Vec::from_iter(command.iter().map(|it| it.to_string_lossy().into_owned()));
     tell_user(format_args!(
         "warning: starting afresh, since {}. That leaves the job which stopped {}, and its {} in {}: \
          `tessellate resume {name}` goes on with it, and `tessellate remove {name}` discards it",

@@ -69,7 +69,7 @@ fn launch(arguments: RunArguments, run: Option<wrapper::Run>) -> Result<u8> {
         return tessellate_launcher::run(recipe, &site);
     }
     if !job_dir.exists() {
-        jobs::warn_of_stopped_siblings(&job_dir, &recipe.args);
+        jobs::warn_of_stopped_siblings(&job_dir, &recipe.args, is_one_of_many);
     }
     site.job_dir = Some(job_dir.clone());
     let status = tessellate_launcher::run(recipe, &site)?;

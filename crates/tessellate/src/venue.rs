@@ -34,10 +34,13 @@ impl Launching {
             None => None,
         };
         let Some(mut venue) = venue else {
-            ensure!(self.store.is_none(), "--store is only for --hostfile and Slurm: leave it out");
+            ensure!(
+                self.store.is_none(),
+                "--store is only for --hostfile and batch jobs: leave it out"
+            );
             ensure!(
                 !self.job_dir_is_replicated,
-                "--job-dir-is-replicated is only for --hostfile and Slurm: leave it out"
+                "--job-dir-is-replicated is only for --hostfile and batch jobs: leave it out"
             );
             if self.interface.is_some() && matches!(named, Some(Nodes::Hosts { .. })) {
                 tell_user(
@@ -63,7 +66,7 @@ impl Launching {
     fn with_standing_spares(&self, mut nodes: Option<Nodes>) -> Result<Option<Nodes>> {
         let Some(Nodes::Hosts { addresses, spares }) = &mut nodes else {
             let has_none = self.spare.is_empty() && self.spares.is_none();
-            ensure!(has_none, "spares are only for --hosts, --hostfile and Slurm");
+            ensure!(has_none, "spares are only for --hosts, --hostfile and batch jobs");
             return Ok(nodes);
         };
         let members = addresses.len().saturating_sub(self.spares.unwrap_or(0));
@@ -93,7 +96,7 @@ impl Stopping {
         !self.no_standby && launching.agent.is_none()
     }
 
-    /// Slurm's log has the script's own lines too, and each submission has a new one.
+    /// A scheduler's log has the script's own lines too, and each submission has a new one.
     pub fn output_is_log(&self, logs: &[PathBuf]) -> bool {
         let output = Path::new("/proc/self/fd/1");
         let is_output = |log: &PathBuf| slurm::is_log(log, output);

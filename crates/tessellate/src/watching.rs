@@ -40,7 +40,7 @@ pub struct WatchingArguments {
 
 #[derive(Args)]
 pub struct ReportArguments {
-    /// The page that `run --report` wrote, or a running job's directory or Slurm id [default: the only job]
+    /// The page that `run --report` wrote, or a running job's directory or batch id [default: the only job]
     #[arg(value_name = "FILE|JOB")]
     source: Option<PathBuf>,
     /// How long the same input takes without Tessellate, on as many cores as one node had

@@ -34,6 +34,8 @@ pub struct Settings {
     pub is_requeued: bool,
     /// The files in which the scheduler keeps that job's output.
     pub scheduler_logs: Vec<PathBuf>,
+    /// They may take the place of the last submission's, so they need its output too.
+    pub may_replace_log: bool,
     pub trust: Trust,
     /// This launcher was started to wait for another's death.
     pub is_standby: bool,

@@ -17,8 +17,8 @@ use crate::jobs::JobsArguments;
 use crate::trace::TraceArguments;
 use crate::watching::ReportArguments;
 
-const JOB: &str = "The job's directory, or its Slurm id";
-const ANY_JOB: &str = "The job's directory, or its Slurm id [default: the only job]";
+const JOB: &str = "The job's directory, or its batch id";
+const ANY_JOB: &str = "The job's directory, or its batch id [default: the only job]";
 
 /// Runs an unmodified Linux program with its threads spread over many machines.
 #[derive(Parser)]

@@ -2,6 +2,7 @@
 
 use rustix::process::Signal;
 
+use super::housekeeping::{PAUSE, RUN};
 use super::{ACCOUNTS, Desk};
 use crate::live::{DAEMON, signal};
 use crate::support::eventually;
@@ -69,4 +70,20 @@ fn a_pbs_job_outlives_a_daemon_and_goes_on_in_the_next_submissions_log() {
     desk.close_accounts();
     desk.assert_ends(launcher, 0);
     assert!(desk.read("asm.o8").starts_with("the script's line\n"));
+}
+
+#[test]
+fn a_log_that_takes_the_place_of_the_last_gets_its_output() {
+    let pbs = |id| (format!("PBS_JOBID={id}.head PBS_JOBNAME=asm"), format!("{id}.head.OU"));
+    let lsf = |id| (format!("LSB_JOBID={id} LSB_OUTPUTFILE=out"), "out".to_owned());
+    for [first, second] in [[7, 8].map(pbs), [7, 8].map(lsf)] {
+        let desk = Desk::new();
+        let submit = |(variables, log): &(String, String)| {
+            desk.write(log, &format!("{variables}\n"));
+            format!("env {variables} {RUN} -- perl -e '$| = 1; print 1; {PAUSE} print 2' >> {log}")
+        };
+        desk.stop(desk.start_until_pause(&submit(&first)));
+        desk.succeed(&submit(&second));
+        assert_eq!(desk.read(&second.1), format!("{}\n12", second.0));
+    }
 }

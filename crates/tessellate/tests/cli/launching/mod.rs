@@ -41,7 +41,8 @@ impl Desk {
         fs::set_permissions(desk.path(""), Permissions::from_mode(0o777)).unwrap();
         desk.succeed("mkdir bin");
         desk.install(TESSELLATE.as_ref(), "tessellate");
-        desk.install(&guest("accounts"), "accounts");
+        // A link would share its time of change with other tests', and so seem to have changed.
+        desk.succeed(&format!("cp '{}' bin/accounts", guest("accounts").display()));
         desk
     }
 
