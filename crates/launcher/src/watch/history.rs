@@ -1,5 +1,6 @@
 //! All that the nodes have reported, in a size that does not grow with the job's length.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::path::PathBuf;
@@ -128,9 +129,10 @@ impl History {
             .for_each(|(way, it)| *self.traffic.entry(way).or_default() += it);
         for layout in figures.layouts {
             let at_s = layout.at.since(start).as_secs_f64();
-            let (kind, verb) = match layout.nodes > self.width {
-                true => (EventKind::Spread, "spread"),
-                false => (EventKind::Gather, "gathered"),
+            let (kind, verb) = match layout.nodes.cmp(&self.width) {
+                Ordering::Greater => (EventKind::Spread, "spread"),
+                Ordering::Equal => (EventKind::Spread, "still"),
+                Ordering::Less => (EventKind::Gather, "gathered"),
             };
             self.set_width(layout.nodes, at_s);
             let nodes = counted(layout.nodes.into(), "node");

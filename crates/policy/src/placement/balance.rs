@@ -9,6 +9,7 @@ use super::{Site, WINDOW};
 const SATURATED: f64 = 1.5;
 /// So few threads may be the stages of a pipeline, which make teams of their own.
 const STAGES: u64 = 3;
+const LARGE_TEAM: u64 = 64;
 /// Brief teams that follow each other closely pass for one large team, and must still be spread.
 const LONGEST_ROW: u64 = 8;
 
@@ -46,10 +47,19 @@ impl Team {
         if self.size == 0 || site != self.site || now.since(self.at) >= WINDOW {
             *self =
                 Team { site, last_size: self.size, ordinal, latest: ordinal, ..Team::default() };
+            if self.last_size > first.cores.into() {
+                self.start_at_first_node();
+            }
         }
         self.strangers += ordinal.saturating_sub(self.latest + 1);
         (self.size, self.latest, self.at) = (self.size + 1, ordinal, now);
         self.size == u64::from(first.cores).max(STAGES) + 1
+    }
+
+    /// Whether it has just become so large that its maker had better be on the first node. Each thread
+    /// costs it a call to the launcher, and what they leave is listed there.
+    pub fn sends_maker_home(&self) -> bool {
+        self.size == LARGE_TEAM && self.strangers == 0
     }
 
     /// The job has been spread for this team, whose threads so far are on the first node.
@@ -67,6 +77,10 @@ impl Team {
             return deal(self.latest, nodes);
         }
         let seats = |nodes: &[Capacity]| nodes.iter().map(|it| u64::from(it.cores)).sum::<u64>();
+        // What follows a large team may be a pipeline, whose stages belong beside its files.
+        if self.size <= STAGES && self.last_size >= LARGE_TEAM.max(4 * seats(nodes)) {
+            return NodeId(0);
+        }
         let first = seats(&nodes[..deal(self.ordinal, nodes).index()]);
         let per_core = if self.size <= self.last_size { self.last_size / seats(nodes) } else { 1 };
         let longest = (LONGEST_ROW / u64::from(nodes[0].cores)).max(1);

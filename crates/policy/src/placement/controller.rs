@@ -35,6 +35,9 @@ const TELLING: f64 = 0.1;
 /// Scouts may misjudge a phase. Each party stakes more than the last, and after so many all threads go.
 const MOST_SCOUTINGS: i32 = 4;
 const BETWEEN_TEAMS: f64 = 3.0;
+/// Each gathering that is undone at once multiplies the stake by this, up to so many times.
+const REGRET: f64 = 3.0;
+const MOST_REGRETS: i32 = 2;
 /// A new team goes to the heap if that would take longer than this to come to it.
 const LONG_WAY: f64 = 5.0;
 
@@ -50,6 +53,9 @@ pub struct Controller {
     search: Search,
     scouts: Option<Scouts>,
     turnover: Turnover,
+    /// Since a large crowd was gathered, and how many such gatherings in a row were undone at once.
+    gathered_for: Option<f64>,
+    regrets: i32,
     /// Their number falls slowly, since a team that is ending may be followed by another.
     threads: f64,
     /// The heap, and how much it has lately grown in a second.
@@ -93,6 +99,7 @@ impl Controller {
         self.has_needed_all |= now.all.is_borrowing && !room.fits_one();
         self.threads =
             (self.threads * (1.0 - now.seconds / BETWEEN_TEAMS)).max(now.all.movable.into());
+        self.gathered_for.iter_mut().for_each(|time| *time += now.seconds);
         self.outlay.on_tick(now);
         self.keep_score(now, room);
         self.way_home = room.fits_one().then(|| self.fetch_time(now, 1));
@@ -142,6 +149,10 @@ impl Controller {
     }
 
     fn begin_trial(&mut self, index: usize) {
+        if let Some(time) = self.gathered_for.take() {
+            self.regrets =
+                if time < BETWEEN_TEAMS { MOST_REGRETS.min(self.regrets + 1) } else { 0 };
+        }
         let phase = &mut self.phases[index];
         phase.savings = (phase.savings / 2.0 + phase.gain).max(0.0);
         (phase.tried_at, phase.gain, self.tried) = (Some(phase.age), 0.0, Some(index));
@@ -275,7 +286,8 @@ impl Controller {
         let moves = LASTING_WEIGHT * MOVE * f64::from(away);
         let failures = self.tried.map_or(0, |it| self.phases[it].scoutings - 1).max(0);
         let first_stake = FIRST_STAKE * (self.cores(self.width) / self.cores(1)).sqrt() + moves;
-        (first_stake * f64::from(1 + failures)).max(STAKED_SHARE * (age + gain.max(0.0)))
+        (first_stake * f64::from(1 + failures) * REGRET.powi(self.regrets))
+            .max(STAKED_SHARE * (age + gain.max(0.0)))
     }
 
     fn gather_if_behind(&mut self, now: &Reading, room: Room) -> Option<(usize, String)> {
@@ -293,6 +305,7 @@ impl Controller {
             }
             _ => return None,
         };
+        self.gathered_for = is_large(&(self.threads as u32)).then_some(0.0);
         let gain = self.end_trial();
         let verb = if gain > 0.0 { "gained" } else { "lost" };
         Some((width, format!("{state}; in all, spreading {verb} {:.2} s", gain.abs())))
@@ -357,7 +370,7 @@ impl Controller {
             .filter(|_| start == Start::OneNode && !is_known && phase.scoutings < MOST_SCOUTINGS);
         let moves = |threads: u32| MOVE * f64::from(threads) / haste.sqrt();
         let first_wait = moves(scouts.unwrap_or(all.movable)) * urgency
-            + DEBT_WEIGHT * self.debt / haste.powi(2);
+            + scouts.map_or(DEBT_WEIGHT, |_| 1.0) * self.debt / haste.powi(2);
         phase.age += crowded.seconds * urgency;
         let was_just_gathered = std::mem::take(&mut self.was_just_gathered);
         let is_due = match phase.tried_at {

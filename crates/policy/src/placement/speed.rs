@@ -53,7 +53,14 @@ impl Gauge {
         };
         // A few threads would spin or make system calls just as much if they were gathered.
         let crowd = ((awake + stalled) / cores).max(1.0);
-        let worth = if crowd > 1.0 { useful_beside(self.wasted) / WORTHWHILE } else { 1.0 };
+        let worth = match () {
+            () if crowd > 1.0 => useful_beside(self.wasted) / WORTHWHILE,
+            // But they would not be passing pages to each other.
+            () if now.has_threads_away && all.busy > 1 && all.send_rate > 0.0 => {
+                useful_beside(self.wasted)
+            }
+            () => 1.0,
+        };
         let now = unstalled * worth;
         // Threads that have yet to get their copies show little useful time, but will not wait for ever.
         let copying = if self.copy_waits > MOSTLY * self.repeat_waits { 1.0 } else { 0.0 };

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use tessellate_policy::placement::{Move, Sample};
 use tessellate_types::{NodeId, Tid};
 
+use crate::mailbox::Status;
 use crate::threads::{ThreadHandle, ThreadTable};
 
 pub struct Census(pub &'static ThreadTable);
@@ -35,6 +36,11 @@ impl Census {
         alike.sort_unstable_by_key(|(tid, _)| *tid);
         let leaving = alike.iter().rev().take(order.threads as usize);
         leaving.for_each(|(_, thread)| thread.send(order.to));
+    }
+
+    pub fn send_one(&self, status: &Arc<Status>, to: NodeId) {
+        let found = self.movable().into_iter().find(|(_, it)| Arc::ptr_eq(&it.status, status));
+        found.inspect(|(_, thread)| thread.send(to));
     }
 
     pub fn send_all(&self, to: impl Fn(Tid) -> NodeId) {

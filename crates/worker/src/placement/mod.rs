@@ -123,6 +123,10 @@ impl Placer {
                 team.start_at_first_node();
             }
         }
+        let is_auto = self.link.plan.placement == Placement::Auto;
+        if is_auto && self.link.id != DIRECTOR && team.sends_maker_home() {
+            self.census.send_one(&parent.status, DIRECTOR);
+        }
         match self.link.plan.placement {
             Placement::Auto if self.has_scouts_out.load(SeqCst) => DIRECTOR,
             Placement::Auto => team.deal(&nodes[..self.width.load(SeqCst).into()]),

@@ -470,3 +470,25 @@ fn small_blocks_are_copied_only_while_a_serial_stretch_misses_here_and_there() {
     assert!(verdicts(solo, 150e6, 0).is_empty());
     assert_eq!(verdicts(solo, 2e6, 8), [false]);
 }
+
+#[test]
+fn a_crowd_that_has_gained_and_then_stalls_is_not_moved_to_and_fro() {
+    let (mut job, crowd) = (Job::on(32), Phase { threads: 1024.0, ..COMPUTE });
+    job.run(Phase { seconds: 200.0, ..crowd });
+    for _ in 0..3000 {
+        job.run(Phase { efficiency: 0.005, repeats: true, seconds: 1e-6, ..crowd });
+    }
+    let gatherings = job.widths.iter().filter(|&&width| width == 1).count();
+    assert!(gatherings <= 2, "{:?} in a minute", job.widths);
+}
+
+#[test]
+fn a_pipeline_that_follows_a_large_team_starts_on_the_first_node() {
+    let (nodes, mut team) = (with_cores([1; 8]), Team::default());
+    let mut make = |site, ordinal| {
+        team.add(Site::at(site), ordinal, nodes[0], Default::default());
+        team.deal(&nodes).0
+    };
+    (1..=100).for_each(|ordinal| _ = make(1, ordinal));
+    assert_eq!([101, 102, 103].map(|ordinal| make(2, ordinal)), [0; 3]);
+}
