@@ -1,7 +1,7 @@
 //! Which misses are served by lines, and how far to look ahead of them.
 //!
 //! A node [`Finder`] samples each instruction's scattered misses. The area that they cover becomes a *table*
-//! if no node could copy it, or if it is written and keeps being missed. A look ahead must also show that most
+//! if no node could copy it, or if it is written and keeps being missed, or is missed beside another table. A look ahead must also show that most
 //! of the pages to come are absent and barely used, which is not so when threads append to bins.
 //!
 //! In a table, every instruction borrows lines unless its [`Gait`] shows that it streams.
@@ -9,12 +9,14 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessellate_types::{Access, Addr, JobTime, Page, Span};
+use tessellate_types::{Access, Addr, JobTime, PAGE_SIZE, Span};
 
 /// Their ends then miss a table's by 1% of it.
 const SAMPLES: usize = 128;
-/// A smaller table's lines would be fought over, as its pages are.
+/// Sharing in less is left to split pages and visits, unless it goes with a table, as an array of its locks does.
 const SMALLEST: u64 = 16 << 20;
+const SMALLEST_COMPANION: u64 = 128 << 10;
+const LINE: u64 = 64;
 /// A gap of so many times the median ends an area. One in 65,000 does so by chance.
 const WIDEST_GAP: u64 = 16;
 /// A written table that fits a node is far quicker gathered, so placement gets this long to do that.
@@ -44,7 +46,8 @@ pub struct Finder(FxHashMap<Addr, Sample>);
 
 #[derive(Default)]
 struct Sample {
-    pages: Vec<u64>,
+    /// In order.
+    lines: Vec<u64>,
     last: JobTime,
     /// Since when each of its samples has covered an area.
     since: Option<JobTime>,
@@ -68,43 +71,43 @@ pub struct Outlook {
 
 impl Finder {
     /// For a miss that is far from the last of its instruction and thread.
-    pub fn on_leap(&mut self, instruction: Addr, page: Page, now: JobTime) -> Option<Suspect> {
+    pub fn on_leap(&mut self, instruction: Addr, addr: Addr, now: JobTime) -> Option<Suspect> {
         let sample = self.0.entry(instruction).or_default();
         if now > std::mem::replace(&mut sample.last, now) + LONGEST_PAUSE {
             *sample = Sample { last: now, ..Sample::default() };
         }
-        if let Err(place) = sample.pages.binary_search(&page.0) {
-            sample.pages.insert(place, page.0);
+        if let Err(place) = sample.lines.binary_search(&(addr.0 / LINE)) {
+            sample.lines.insert(place, addr.0 / LINE);
         }
-        if sample.pages.len() < SAMPLES {
+        if sample.lines.len() < SAMPLES {
             return None;
         }
-        let span = main_area(&std::mem::take(&mut sample.pages));
+        let span = main_area(&std::mem::take(&mut sample.lines));
         sample.since = span.map(|_| sample.since.unwrap_or(now));
         Some(Suspect { span: span?, age: now.since(sample.since?) })
     }
 }
 
-/// The pages are in order.
-fn main_area(pages: &[u64]) -> Option<Span> {
-    let mut gaps = Vec::from_iter(pages.windows(2).map(|pair| pair[1] - pair[0]));
+fn main_area(lines: &[u64]) -> Option<Span> {
+    let mut gaps = Vec::from_iter(lines.windows(2).map(|pair| pair[1] - pair[0]));
     let widest = *gaps.select_nth_unstable(SAMPLES / 2).1 * WIDEST_GAP;
-    let area = pages.chunk_by(|a, b| b - a <= widest).max_by_key(|area| area.len())?;
-    let span = Span { start: Page(area[0]).addr(), end: Page(area.last()? + 1).addr() };
-    (area.len() >= SAMPLES / 4 && span.len() >= SMALLEST).then_some(span)
+    let area = lines.chunk_by(|a, b| b - a <= widest).max_by_key(|area| area.len())?;
+    let span = Span { start: Addr(area[0] * LINE), end: Addr((area.last()? + 1) * LINE) };
+    (area.len() >= SAMPLES / 4 && span.len() >= SMALLEST_COMPANION)
+        .then(|| Span { start: span.start.page_floor(), end: span.end.page_ceil() })
 }
 
 impl Suspect {
     /// `room` is the most bytes that the node could copy.
-    pub fn is_worth_a_look(&self, room: u64) -> bool {
-        self.span.len() > room || self.age >= GRACE
+    pub fn is_worth_a_look(&self, room: u64, has_table: bool) -> bool {
+        let len = self.span.len();
+        has_table || len >= SMALLEST && (len > room || self.age >= GRACE)
     }
 
+    /// If it was worth a look.
     pub fn is_table(&self, room: u64, outlook: Outlook) -> bool {
         let Outlook { lines, pages, missing_pages, is_written } = outlook;
-        (self.span.len() > room || is_written && self.age >= GRACE)
-            && lines <= 4 * pages
-            && 4 * missing_pages > pages
+        (self.span.len() > room || is_written) && lines <= 4 * pages && 4 * missing_pages > pages
     }
 }
 
@@ -134,6 +137,7 @@ pub struct Gait {
     /// Positive if it has mostly leapt, and negative if it has mostly gone on to a page nearby.
     conviction: i8,
     pub has_leapt: bool,
+    went_down: bool,
     /// How the last look ahead from here saw the missed line used.
     pub access: Option<Access>,
 }
@@ -148,8 +152,12 @@ impl Gaits {
             *gait = Gait { instruction, last: addr, ..Gait::default() };
         }
         let stride = table.map_or(LONGEST_STRIDE, |it| LONGEST_STRIDE.min(it.len() / 32));
-        gait.has_leapt = addr.0.abs_diff(gait.last.0) > stride;
+        let (distance, goes_down) = (addr.0.abs_diff(gait.last.0), addr < gait.last);
+        // A stream seldom turns round.
+        gait.has_leapt =
+            distance > if goes_down == gait.went_down { stride } else { 2 * PAGE_SIZE };
         if addr.page() != gait.last.page() {
+            gait.went_down = goes_down;
             let conviction = gait.conviction + if gait.has_leapt { 1 } else { -1 };
             gait.conviction = conviction.clamp(-MOST_CONVICTION, MOST_CONVICTION);
         }
@@ -212,7 +220,7 @@ mod tests {
         let mut finder = Finder::default();
         let suspects = (0..milliseconds).filter_map(|nth| {
             let addr = if nth % 8 == 0 { Addr(nth << 20) } else { scattered(nth) };
-            finder.on_leap(Addr(1), addr.page(), JobTime(nth * 1_000_000))
+            finder.on_leap(Addr(1), addr, JobTime(nth * 1_000_000))
         });
         *Vec::from_iter(suspects).last().unwrap()
     }
@@ -223,8 +231,10 @@ mod tests {
         assert!(TABLE.covers(young.span) && young.span.len() > TABLE.len() / 10 * 9);
         let (small, large) = (TABLE.len() / 2, TABLE.len() * 2);
         let written = Outlook { is_written: true, ..SPARSE };
-        assert!(young.is_table(small, SPARSE) && old.is_table(large, written));
-        assert!(!old.is_table(large, SPARSE) && !young.is_table(large, written));
+        assert!(young.is_worth_a_look(small, false) && young.is_table(small, SPARSE));
+        assert!(old.is_worth_a_look(large, false) && old.is_table(large, written));
+        assert!(!old.is_table(large, SPARSE));
+        assert_eq!([false, true].map(|it| young.is_worth_a_look(large, it)), [false, true]);
         assert!(!old.is_table(small, Outlook { missing_pages: 2, ..written }));
         assert!(!old.is_table(small, Outlook { pages: 4, missing_pages: 4, ..written }));
     }

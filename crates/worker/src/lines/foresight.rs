@@ -133,10 +133,11 @@ impl Foresight {
         now: JobTime,
     ) -> Option<Span> {
         let (instruction, memory) = (Addr(registers.rip), self.parts.memory);
-        let suspect = self.shared.finder.try_lock()?.on_leap(instruction, addr.page(), now)?;
+        let suspect = self.shared.finder.try_lock()?.on_leap(instruction, addr, now)?;
         let (marks, reserved) = (memory.frames.marks, memory.frames.reserved());
         let room = PAGE_SIZE * if reserved < marks.low() { marks.tight() } else { marks.roomy() };
-        suspect.is_worth_a_look(room).then_some(())?;
+        let has_table = self.shared.known.read().living(now).next().is_some();
+        suspect.is_worth_a_look(room, has_table).then_some(())?;
 
         self.look_in(suspect.span, vcpu, registers);
         let lines = std::mem::take(&mut self.listed);
