@@ -3,6 +3,7 @@
 //! A thread that works for `g` between visits of `v` is busy for `g / (g + v)` of its time. If the page
 //! went round the `n` nodes that want it, each would work for `1 / n` of the time at best. So visits
 //! pay while `g (n - 1) > v`. Each thread measures both times, and keeps the difference in its [`Budget`].
+//! With several threads away for each core, only a core's share of `v` counts. A busy host lengthens `v` for all.
 //! The host counts the nodes, in [`Crowds`]. A node's [`Habits`] say which pages are worth a try.
 
 mod crowds;

@@ -17,7 +17,7 @@ mod luggage;
 mod traveller;
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::fence;
+use std::sync::atomic::{AtomicU32, fence};
 use std::sync::{Arc, OnceLock, mpsc};
 
 use antidote::Mutex;
@@ -46,6 +46,8 @@ pub struct Visits {
     /// No other lock is taken while either of these is held.
     habits: Mutex<Habits>,
     swept: Mutex<SweptPages>,
+    /// How many of this node's threads are on visits.
+    away: AtomicU32,
     /// Its lock comes before all others.
     host: Mutex<Host>,
     /// For whoever has the host's lock, so that no handler waits for it.
@@ -69,8 +71,20 @@ impl Visits {
         placer: &'static Placer,
         lease: Arc<Lease>,
     ) -> Visits {
-        let (habits, swept, host, inbox, errands, relief) = Default::default();
-        Visits { parts, mailboxes, placer, lease, habits, swept, host, inbox, errands, relief }
+        let (habits, swept, away, host, inbox, errands, relief) = Default::default();
+        Visits {
+            parts,
+            mailboxes,
+            placer,
+            lease,
+            habits,
+            swept,
+            away,
+            host,
+            inbox,
+            errands,
+            relief,
+        }
     }
 
     /// One from another node waits for [`Visits::work`], so that a poll's visits make one batch.

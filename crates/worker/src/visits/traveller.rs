@@ -1,6 +1,7 @@
 //! A thread's side of its visits.
 
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tessellate_figures::Doing;
@@ -53,6 +54,8 @@ struct Journey {
     /// Its page is swept, or is about to be.
     is_swept: bool,
     to_fetch: Vec<Page>,
+    /// How many of the node's threads were away during its last attempt.
+    company: u32,
 }
 
 impl Traveller {
@@ -139,7 +142,8 @@ impl Traveller {
             sweep,
         };
         let is_swept = sweep.leads_to(word) || self.visits.is_swept(word.page());
-        let journey = Journey { terms, instruction: rip, unit, is_swept, to_fetch: Vec::new() };
+        let journey =
+            Journey { terms, instruction: rip, unit, is_swept, to_fetch: Vec::new(), company: 1 };
 
         let shard = memory.shard(unit.extent());
         let is_withdrawn = shard.protocol.withdrawn(unit.extent()).contains(unit.slot());
@@ -191,7 +195,9 @@ impl Traveller {
             let known = next.or_else(|| habits.lock().host(unit));
             let Some(host) = known.or_else(|| self.locate(journey)) else { return false };
             let began = link.now();
+            self.visits.away.fetch_add(1, Relaxed);
             let end = self.attempt(vcpu, thread, journey, host);
+            journey.company = self.visits.away.fetch_sub(1, Relaxed);
             let (now, cost) = (link.now(), link.now().since(began));
             match end {
                 VisitEnd::Done(homecoming) => {
@@ -354,7 +360,8 @@ impl Traveller {
         if journey.is_swept {
             return habits.set_host(journey.unit, host, now);
         }
-        self.budget.on_visit(cost, news.crowd);
+        let cores = link.cores.allowed().len() as u32;
+        self.budget.on_visit(cost * cores / journey.company.max(cores), news.crowd);
         habits.strays.on_visit(journey.instruction, news.came_for_lock);
         match () {
             () if news.is_bystander => habits.on_bystander(journey.terms.word, now),
