@@ -119,6 +119,7 @@ fn cluster_visiting_at_random() {
     let churn = "--migrate-every 20ms --memory-per-node 4M --checkpoint-every 500ms";
     let stats = passes_on_cluster(&format!("--nodes 4 --placement spread --visits random {churn}"));
     assert!(stats.visits > 0 && stats.checkpoints_committed > 0, "{stats:?}");
+    assert!(stats.remote_additions > 0, "{stats:?}");
 }
 
 #[test]
@@ -127,5 +128,4 @@ fn cluster_splitting_pages_at_random() {
     let stats =
         passes_on_cluster(&format!("--nodes 4 --placement spread --split-at-random {churn}"));
     assert!(stats.part_misses > 0 && stats.checkpoints_committed > 0, "{stats:?}");
-    assert!(stats.remote_additions > 0, "{stats:?}");
 }

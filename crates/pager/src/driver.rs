@@ -181,10 +181,6 @@ impl<M: Machine, P: Policy<M>> Host for Driver<'_, M, P> {
         M::word_in(content, word)
     }
 
-    fn add(&mut self, word: Addr, len: u8, amount: u64) -> Option<u64> {
-        self.machine.add(word, len, amount)
-    }
-
     fn mark_split(&mut self, extent: Extent, pages: PageSet, is_marked: bool) {
         self.machine.mark_split(extent, pages, is_marked);
         for page in pages.slots().map(|slot| extent.page(slot)) {

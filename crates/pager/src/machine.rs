@@ -39,7 +39,6 @@ pub trait Machine {
     fn copy(&mut self, extent: Extent, pages: PageSet) -> Self::Content;
     fn load(&mut self, word: Addr) -> u32;
     fn word_in(content: &Self::Content, word: Addr) -> u32;
-    fn add(&mut self, word: Addr, len: u8, amount: u64) -> Option<u64>;
     fn preserve(&mut self, extent: Extent, pages: PageSet);
     fn doubts_copies(&self) -> bool;
 

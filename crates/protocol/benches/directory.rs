@@ -26,9 +26,6 @@ impl Host for Post {
     fn word_in(_: &(), _: Addr) -> u32 {
  0
  }
-    fn add(&mut self, _: Addr, _: u8, _: u64) -> Option<u64> {
-        None
-    }
     fn load(&mut self, _: Addr) -> u32 { 0 }
     fn mark_split(&mut self, _: Extent, _: PageSet, _: bool) {}
     fn parts_from_page(_: &(), _: Extent) {}

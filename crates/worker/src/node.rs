@@ -98,7 +98,7 @@ impl Node {
         let forks = forever(Forks::new(link));
         let accounting = forever(Accounting::new(memory, threads));
         let (loans, lines) = (Loans::new(link, mailboxes), Lines::new(mesh));
-        let origin = forever(Origin { link, stats, threads, sections, loans, lines });
+        let origin = forever(Origin { link, stats, threads, loans, lines });
         let sampler = forever(Sampler::new(link, stats));
         let placer = forever(Placer::new(link, memory, threads));
         let (predictors, meter) = (forever(Predictors::default()), placer.meter.as_ref());

@@ -68,15 +68,6 @@ pub enum Mark {
     FutexMissedOwner,
     WaitersMovedWithPage,
 
-    OwnerGuessed,
-    OwnerMisguessed,
-    AddedToPage,
-    AddedToPart,
-    AddedAtStoppedNode,
-    AddedWhileSaving,
-    AdditionDeclined,
-    AdditionWithoutRights,
-
     VisitedPage,
     VisitedPart,
     VisitedWithLoan,

@@ -10,14 +10,12 @@
 //! the one that could unlock it queued behind them all. Nearly all mutexes are a futex word that is
 //! 0 when free, 1 when locked and 2 when also wanted, and that is how they are recognised.
 
-mod remote;
 mod streak;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
-pub use remote::{Counter, Pace};
 pub use streak::Streak;
 use tessellate_types::{Access, Addr, Extent, JobTime, Page, PageSet, Span};
 
@@ -72,7 +70,6 @@ struct Record {
     mutexes: [Option<Mutex>; 2],
     vain_waits: u8,
     distrusted_until: JobTime,
-    counter: Counter,
 }
 
 #[derive(Clone, Copy)]
@@ -224,18 +221,6 @@ impl Contention {
         picked.map(|record| record.page.as_set()).collect()
     }
 
-    /// Whether to send an atomic addition to the owner of this page or part. A mutex is to be fetched.
-    pub fn sends(&mut self, place: Page, now: JobTime) -> bool {
-        let has_mutex = self.has_hot_mutex(place);
-        let Some(record) = self.find(place) else { return false };
-        record.missed_at = now;
-        record.is_hot() && !has_mutex && record.counter.sends()
-    }
-
-    pub fn counter(&mut self, page: Page) -> Option<&mut Counter> {
-        self.find(page).map(|record| &mut record.counter)
-    }
-
     /// A copy of such a page would be of use only to look at the mutex before locking it.
     pub fn has_hot_mutex(&self, page: Page) -> bool {
         let is_mutex = |it: &Record| it.page == page && it.is_hot() && it.mutexes[0].is_some();
@@ -293,7 +278,6 @@ impl Record {
             mutexes: [None; 2],
             vain_waits: 0,
             distrusted_until: JobTime(0),
-            counter: Counter::default(),
         }
     }
 

@@ -20,20 +20,6 @@ impl<C> Shard<C> {
         self.with_extent(host, word.page().extent(), |state, cx| state.run_futex(cx, request));
     }
 
-    /// The same, for a word that is named by its page or by its part. It goes first to the node that
-    /// is thought to be the owner. If that is wrong, it goes on by the home.
-    pub fn send_to_owner(
-        &mut self,
-        host: &mut impl Host<Content = C>,
-        ticket: Ticket,
-        word: Addr,
-        op: Op,
-        guess: Option<NodeId>,
-    ) {
-        let request = FutexRequest { node: self.me, ticket, word, op };
-        self.cx(host, word.page().extent()).send(guess.unwrap_or(self.me), Body::Futex(request));
-    }
-
     /// Whether this node owns the word at `place`, and a thread of another sleeps on it.
     pub fn has_sleepers_elsewhere(&self, place: Addr) -> bool {
         let state = self.active.get(&place.page().extent());
@@ -101,16 +87,6 @@ impl<C> ExtentState<C> {
                 });
                 cx.answer(node, ticket, Answer::Woke(woken));
             }
-            Op::Add { amount, len } => {
-                // Any other copy would go stale.
-                let is_sole = (self.has.writable & self.has.framed()).contains(request.slot());
-                let old = is_sole.then(|| {
-                    self.stop_tracking(cx);
-                    cx.host.add(word, len, amount)
-                });
-                let added = old.flatten().map(|old| Answer::Added { old, owner: cx.me });
-                cx.answer(node, ticket, added.unwrap_or(Answer::Declined));
-            }
             Op::Locate => {
                 let is_dirty = self.has.dirty().contains(request.slot());
                 cx.answer(node, ticket, Answer::Owner(cx.me, is_dirty));
@@ -159,7 +135,7 @@ impl FutexRequest {
             _ if cx.extent.is_parts() => cx.pass_across(self),
             Op::Wait { .. } => cx.answer(self.node, self.ticket, Answer::Unpopulated),
             Op::Wake { .. } => cx.answer(self.node, self.ticket, Answer::Woke(0)),
-            Op::Add { .. } | Op::Locate => cx.answer(self.node, self.ticket, Answer::Declined),
+            Op::Locate => cx.answer(self.node, self.ticket, Answer::Declined),
             Op::Cancel => {}
         }
     }

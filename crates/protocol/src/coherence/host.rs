@@ -34,8 +34,6 @@ pub trait Host {
     /// The word is in an installed page or [part](Addr::in_parts).
     fn load(&mut self, word: Addr) -> u32;
     fn word_in(content: &Self::Content, word: Addr) -> u32;
-    /// Adds atomically to such a word, which is writable, and returns what it was. The host may refuse.
-    fn add(&mut self, word: Addr, len: u8, amount: u64) -> Option<u64>;
 
     /// The markers of these split pages come or go. Each takes up a frame that was reserved.
     fn mark_split(&mut self, extent: Extent, pages: PageSet, is_marked: bool);

@@ -161,15 +161,12 @@ impl<C> ExtentState<C> {
         cx: &mut Context<H>,
         request: FutexRequest,
     ) -> bool {
-        let (page, reads_word) =
-            (request.slot(), matches!(request.op, Op::Wait { .. } | Op::Add { .. }));
+        let (page, reads_word) = (request.slot(), matches!(request.op, Op::Wait { .. }));
         let must_wait = request.op != Op::Locate && self.withdrawn.out.contains(page)
             || reads_word && self.withdrawn.lent.pages.contains(page);
         if must_wait {
             self.withdrawn.deferred.push(request);
             self.close(cx, PageSet::single(page));
-        } else if matches!(request.op, Op::Add { .. }) {
-            self.map_kept(cx, PageSet::single(page));
         }
         must_wait
     }

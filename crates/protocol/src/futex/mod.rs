@@ -25,8 +25,6 @@ pub enum Op {
     Wake { count: u32, bitset: u32, whom: Whom },
     /// Takes back the wait with the same ticket. Answered only if it was still queued.
     Cancel,
-    /// The program's own atomic addition to `len` bytes, which takes the same way to the owner.
-    Add { amount: u64, len: u8 },
     /// Answered by `Owner`, or by `Declined` if there is none.
     Locate,
 }
@@ -59,13 +57,9 @@ pub enum Answer {
     },
     /// How many waiters a wake found.
     Woke(u32),
-    Added {
-        old: u64,
-        owner: NodeId,
-    },
     /// And whether the page has been stored to.
     Owner(NodeId, bool),
-    /// Nothing was added, since the owner cannot write the word itself.
+    /// The page has no owner.
     Declined,
 }
 

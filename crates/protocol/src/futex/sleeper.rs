@@ -46,7 +46,7 @@ impl Sleeper {
             Answer::Cancelled { .. } => Step::End(End::Cancelled),
             Answer::Mismatch => Step::End(End::Mismatch),
             Answer::Unpopulated => Step::End(End::Unpopulated),
-            Answer::Woke(_) | Answer::Added { .. } | Answer::Owner(..) | Answer::Declined => {
+            Answer::Woke(_) | Answer::Owner(..) | Answer::Declined => {
                 panic!("a wait was answered with {answer:?}")
             }
         }

@@ -164,13 +164,6 @@ impl SplitPages {
         })
     }
 
-    pub(crate) fn try_add(&self, word: Span, amount: u64) -> Option<Result<u64, PageFault>> {
-        self.access(word, Access::Write, |shadows| match word.len() {
-            8 => shadows.long_word(word.start).fetch_add(amount, Ordering::SeqCst),
-            _ => shadows.word(word.start).fetch_add(amount as u32, Ordering::SeqCst).into(),
-        })
-    }
-
     /// Why these bytes of one page cannot be used now, if it is split.
     pub(crate) fn refusal(&self, span: Span, access: Access) -> Option<PageFault> {
         self.in_use()?.verdict(span, access)?.err()

@@ -113,12 +113,6 @@ impl Shadows {
         unsafe { AtomicU32::from_ptr(self.frames.at(self.offset_of(Span::at(addr, 4)), 4).cast()) }
     }
 
-    pub fn long_word(&self, addr: Addr) -> &AtomicU64 {
-        assert!(addr.0.is_multiple_of(8), "{addr:?} is not aligned");
-        // SAFETY: as for `word`.
-        unsafe { AtomicU64::from_ptr(self.frames.at(self.offset_of(Span::at(addr, 8)), 8).cast()) }
-    }
-
     fn shadow_of(&self, start: Addr, len: usize) -> Span {
         let len = len as u64;
         Span::at(Addr(self.frames.at(self.offset_of(Span::at(start, len)), len) as u64), len)

@@ -10,7 +10,7 @@ use tessellate_types::{Access, Addr, Span};
 use crate::{PageFault, PartialCopy};
 
 global_asm!(
-    ".globl tessellate_copy, tessellate_load, tessellate_exchange, tessellate_add, tessellate_access_end",
+    ".globl tessellate_copy, tessellate_load, tessellate_exchange, tessellate_access_end",
     ".globl tessellate_exchange_wide",
     "tessellate_copy:",
     "    xchg rcx, rdx",
@@ -44,14 +44,6 @@ global_asm!(
     "    lock cmpxchg [rdi], rdx",
     "    mov rcx, rax",
     "    jmp tessellate_access_end",
-    "tessellate_add:",
-    "    mov rcx, rsi",
-    "    cmp edx, 8",
-    "    je 2f",
-    "    lock xadd [rdi], ecx",
-    "    jmp tessellate_access_end",
-    "2:  lock xadd [rdi], rcx",
-    "    jmp tessellate_access_end",
     "tessellate_exchange:",
     "    mov eax, esi",
     "    lock cmpxchg [rdi], edx",
@@ -71,7 +63,6 @@ unsafe extern "C" {
     fn tessellate_load(word: u64, _: u64, _: u64, _: u64, fault: &mut Outcome) -> u32;
     fn tessellate_exchange(word: u64, expected: u32, new: u32, _: u64, fault: &mut Outcome) -> u32;
     fn tessellate_exchange_wide(word: u64, old: u64, new: u64, _: u64, fault: &mut Outcome) -> u64;
-    fn tessellate_add(word: u64, amount: u64, len: u64, _: u64, fault: &mut Outcome) -> u64;
     fn tessellate_access_end();
 }
 
@@ -130,17 +121,6 @@ pub unsafe fn exchange_wide(
     on_word(window, word, Access::Write, |fault| {
         // SAFETY: the word is in the window, and a fault is recovered.
         unsafe { tessellate_exchange_wide(word.0, old, new, 0, fault) }
-    })
-}
-
-/// The word has four or eight bytes, and is aligned.
-///
-/// # Safety
-/// No Rust object may live in `window`.
-pub unsafe fn add(window: Span, word: Span, amount: u64) -> Result<u64, PageFault> {
-    on_word(window, word.start, Access::Write, |fault| {
-        // SAFETY: the word is in the window, since that ends with a page, and a fault is recovered.
-        unsafe { tessellate_add(word.start.0, amount, word.len(), 0, fault) }
     })
 }
 

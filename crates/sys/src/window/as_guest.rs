@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tessellate_types::{Access, Addr, Span};
+use tessellate_types::{Access, Addr};
 
 use super::{Window, access};
 use crate::{Cause, PageFault, PartialCopy, rest_of_page};
@@ -55,14 +55,6 @@ impl Window {
         }
         // SAFETY: no Rust object lives in the reservation.
         unsafe { access::exchange_wide(self.span_at(word), word, expected, new) }
-    }
-
-    /// Atomically, to four or eight aligned bytes. Returns the value that it found.
-    pub fn try_add(&self, word: Span, amount: u64) -> Outcome<u64> {
-        assert!(matches!(word.len(), 4 | 8) && word.start.0.is_multiple_of(word.len()), "{word:?}");
-        // SAFETY: no Rust object lives in the reservation.
-        let whole = || unsafe { access::add(self.span_at(word.start), word, amount) };
-        self.split.try_add(word, amount).unwrap_or_else(whole)
     }
 
     /// The first or last byte of a word, if that is on a split page.

@@ -20,13 +20,13 @@ fn spread(options: &str, command: &str) -> Stats {
     outcome.stats().unwrap()
 }
 
-/// Runs it with cuts and migrations, as the policy would have it, and then with `count` forced up.
-fn assert_survives(command: &str, count: fn(&Stats) -> u64) {
+/// Runs it with cuts and migrations, as the policy would have it, and then with options that force `count` up.
+fn assert_survives(command: &str, forcing: &str, count: fn(&Stats) -> u64) {
     let options = "--checkpoint-every 200ms --migrate-every 20ms";
     let stats = spread(options, command);
     assert!(stats.checkpoints_committed > 0, "{stats:?}");
     policy::expect(count(&stats) > 0, stats);
-    let stats = spread(&format!("{options} --split-at-random"), command);
+    let stats = spread(&format!("{options} {forcing}"), command);
     assert!(stats.checkpoints_committed > 0 && count(&stats) > 0, "{stats:?}");
 }
 
@@ -54,7 +54,7 @@ fn a_page_of_counters_is_split_and_then_hardly_missed() {
 
 #[test]
 fn arrays_of_results_survive_cuts_and_migrations() {
-    assert_survives("results 16 8000 1000", |stats| stats.split_pages);
+    assert_survives("results 16 8000 1000", "--split-at-random", |stats| stats.split_pages);
 }
 
 #[test]
@@ -77,7 +77,9 @@ fn unaligned_stores_do_not_spread_a_split_through_an_array() {
 
 #[test]
 fn additions_at_a_counters_owner_are_made_once_through_cuts_and_migrations() {
-    assert_survives("tasks 16 3 1000", |stats| stats.remote_additions);
+    assert_survives("tasks 16 3 1000", "--split-at-random --visits random", |stats| {
+        stats.remote_additions
+    });
 }
 
 #[test]

@@ -10,7 +10,6 @@ pub mod direct;
 mod leaps;
 mod miss;
 mod pins;
-mod remote;
 mod split;
 mod stall;
 mod undo;
@@ -31,7 +30,6 @@ pub use stall::step_once;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_pager::Form;
-use tessellate_policy::contention::Pace;
 use tessellate_policy::leaps::Leaps;
 use tessellate_policy::producer::Producer;
 use tessellate_policy::spin::has_pause;
@@ -97,7 +95,6 @@ pub struct Faults {
     stall: Stall,
     strides: Strides,
     sweep: Sweep,
-    pace: Pace,
     leaps: Leaps,
     /// Of the thread's own code, the last that faulted.
     last_instruction: Addr,
@@ -126,7 +123,6 @@ impl Faults {
             stall: Stall::default(),
             strides: Strides::default(),
             sweep: Sweep::default(),
-            pace: Pace::default(),
             leaps: Leaps::default(),
             last_instruction: Addr::NULL,
             undo: UndoLog::default(),
@@ -135,20 +131,14 @@ impl Faults {
     }
 
     /// Serves a fault of the guest's own code.
-    pub fn on_fault(&mut self, registers: &mut Registers, fault: PageFault) -> Result<(), Miss> {
+    pub fn on_fault(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
         (self.pinner.last_fault, self.last_instruction) = (fault.addr, Addr(registers.rip));
         let mut code = [0; 2 * CODE_REACH];
         let around = Addr(registers.rip) - CODE_REACH as u64;
-        if self.parts.memory.window.try_read(around, &mut code).is_ok()
-            && remote::try_add(self, registers, fault, &code[CODE_REACH..])
-        {
-            self.stall.reset();
-            return Ok(());
-        }
+        let _ = self.parts.memory.window.try_read(around, &mut code);
         // Nothing has changed since the thread's last fault, or it is next to a `pause`.
         let is_spinning = self.stall.is_repeat(registers) || has_pause(&code);
         let wait = Wait { patience: Patience::UntilWanted, is_spinning };
-        self.parts.sections.on_miss(fault.addr.page());
         let served = self.serve(registers, fault, wait);
         if !fault.fetch && jumps_through_slot(&code[CODE_REACH..]) {
             self.parts.splitter.on_jump_slot_miss(fault.addr);
@@ -207,7 +197,7 @@ impl Faults {
         plan: &FaultPlan,
         wait: Wait,
     ) -> Result<Pins, Miss> {
-        let (Parts { memory, splitter, sections, .. }, page) = (self.parts, fault.addr.page());
+        let (Parts { memory, splitter, .. }, page) = (self.parts, fault.addr.page());
         let pins = match self.needs_whole_page(fault) {
             true => self.pinner.pin_while(&[plan.need], Form::Whole, wait, &|| ())?,
             false => self.pinner.pin_while(&[plan.need], Form::Filled, wait, &|| {
@@ -216,10 +206,9 @@ impl Faults {
         };
         if !pins.waited.is_zero() && !memory.window.split().contains(page) {
             let purpose = match pins.are_fought {
-                true => self.note_fight(fault, plan),
+                true => self.note_fight(fault),
                 false => Purpose::Word(fault.addr),
             };
-            sections.on_arrival(page, |file| self.parts.origin.loans.expect_write(file));
             splitter.on_page_wait(fault.addr, purpose, pins.waited, pins.are_fought);
         }
         if fault.access == Access::Write {
@@ -230,10 +219,9 @@ impl Faults {
     }
 
     /// The thread has waited for a whole page that keeps coming back.
-    fn note_fight(&self, fault: PageFault, plan: &FaultPlan) -> Purpose {
+    fn note_fight(&self, fault: PageFault) -> Purpose {
         let Parts { memory, sections, .. } = self.parts;
-        if let Some(word) = sections.held_by(self.pinner.caller.thread) {
-            sections.on_miss_inside(word, fault.addr.page(), access_of(plan));
+        if sections.held_by(self.pinner.caller.thread).is_some() {
             return Purpose::Section;
         }
         let mut code = [0; LOCK_APPROACH];

@@ -150,7 +150,6 @@ pub fn pin_parts(
         {
             splitter.on_swept(page);
         }
-        faults.parts.sections.on_arrival(page, |file| faults.parts.origin.loans.expect_write(file));
     }
     Ok((!pins.were_unpopulated()).then_some(pins))
 }

@@ -6,7 +6,7 @@ use tessellate_pager::Glimpse;
 use tessellate_policy::contention::FREE;
 use tessellate_protocol::coherence::{Action, Message, NoRoom, Shootdown};
 use tessellate_trace::Work;
-use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet, Span};
+use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet};
 
 use super::Memory;
 use super::arrivals::shoot_down;
@@ -113,14 +113,6 @@ impl tessellate_pager::Machine for Machine<'_> {
 
     fn word_in(content: &Content, word: Addr) -> u32 {
         content.word(word)
-    }
-
-    fn add(&mut self, word: Addr, len: u8, amount: u64) -> Option<u64> {
-        let (window, span) = (self.memory.window, Span::at(word.in_guest(), len.into()));
-        if word.page().is_part() {
-            window.split().allow(span, Access::Write);
-        }
-        window.try_add(span, amount).ok()
     }
 
     fn mark_split(&mut self, _: Extent, pages: PageSet, is_marked: bool) {

@@ -41,12 +41,6 @@ impl Loans {
         waiting.into_iter().for_each(|ticket| self.mailboxes.deliver(ticket, Mail::Loan));
     }
 
-    pub fn expect_write(&self, file: Descriptor) {
-        if self.link.plan.shortcuts.file_loans {
-            self.with_loan(file, |state| state.borrower.expect_write(file));
-        }
-    }
-
     /// After `Wait`, `mailbox` gets mail when its thread should try again.
     pub fn try_on_loan(
         &self,

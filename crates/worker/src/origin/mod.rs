@@ -12,10 +12,8 @@ pub use lines::Lines;
 pub use loans::{HeldLoans, Loans};
 use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
-use tessellate_linux::calls::{
-    Call, Caller, FileCall, FileReply, Located, Position, ProcessCall, Reply,
-};
-use tessellate_protocol::loan::{Attempt, Descriptor};
+use tessellate_linux::calls::{Call, Caller, FileReply, Located, ProcessCall, Reply};
+use tessellate_protocol::loan::Attempt;
 use tessellate_types::{Addr, NodeId, Tid};
 use tessellate_wire::{CallId, ToLauncher};
 
@@ -23,7 +21,6 @@ use crate::cores::Wake;
 use crate::link::Link;
 use crate::mailbox::{Mail, Mailbox, Patience};
 use crate::messages::unpack;
-use crate::sections::Sections;
 use crate::stats::Stats;
 use crate::threads::ThreadTable;
 
@@ -35,7 +32,6 @@ pub struct Origin {
     pub link: &'static Link,
     pub stats: &'static Stats,
     pub threads: &'static ThreadTable,
-    pub sections: &'static Sections,
     pub loans: Loans,
     pub lines: Lines,
 }
@@ -71,13 +67,10 @@ impl OriginClient {
         call: Call,
         patience: Patience,
     ) -> Result<Reply, Interrupted> {
-        let Origin { link, stats, threads, sections, loans, lines } = self.origin;
+        let Origin { link, stats, threads, loans, lines } = self.origin;
         let _shown = self.mailbox.status.show(Doing::Call, Addr::NULL);
         // Node 0 is where threads are gathered, so its calls take no longer than they must.
         let stall = || (link.id != NodeId(0)).then(|| self.mailbox.status.stall());
-        if let Call::File(FileCall::Write { fd, at: Position::Current, .. }) = call {
-            sections.on_write(caller.thread, Descriptor { process: caller.process, number: fd.0 });
-        }
         while let Call::File(call) = &call {
             match loans.try_on_loan(&self.mailbox, caller, call) {
                 Attempt::Served(reply) => {

@@ -9,7 +9,7 @@ use tessellate_linux::Thread;
 use tessellate_policy::producer::Producer;
 use tessellate_policy::splitting::LOCK_APPROACH;
 use tessellate_policy::visits::{Budget, MEETING_PLACE, approaches_lock};
-use tessellate_sys::{Cause, PageFault, Vcpu};
+use tessellate_sys::{Addition, Cause, PageFault, Vcpu};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, NodeId, PAGE_SIZE, Page, Registers, Span};
 use tessellate_visit::{Patch, Sweep, Terms, Visitor};
@@ -49,6 +49,7 @@ pub struct Traveller {
 struct Journey {
     terms: Terms,
     instruction: Addr,
+    is_addition: bool,
     /// The word's page or part, as this node knows it.
     unit: Page,
     /// Its page is swept, or is about to be.
@@ -74,7 +75,7 @@ impl Traveller {
     ) -> Result<(), Miss> {
         let served = match self.try_visit(faults, vcpu, thread, fault) {
             true => Ok(()),
-            false => faults.on_fault(&mut thread.registers, fault).inspect(|()| self.on_fetched()),
+            false => faults.on_fault(&thread.registers, fault).inspect(|()| self.on_fetched()),
         };
         self.budget.on_resume(self.visits.parts.link.now());
         served
@@ -142,8 +143,16 @@ impl Traveller {
             sweep,
         };
         let is_swept = sweep.leads_to(word) || self.visits.is_swept(word.page());
-        let journey =
-            Journey { terms, instruction: rip, unit, is_swept, to_fetch: Vec::new(), company: 1 };
+        let journey = Journey {
+            terms,
+            instruction: rip,
+            is_addition: code.starts_with(&[0xf0])
+                && Addition::decode(code, &thread.registers).is_some(),
+            unit,
+            is_swept,
+            to_fetch: Vec::new(),
+            company: 1,
+        };
 
         let shard = memory.shard(unit.extent());
         let is_withdrawn = shard.protocol.withdrawn(unit.extent()).contains(unit.slot());
@@ -349,6 +358,7 @@ impl Traveller {
         }
         if host != link.id {
             stats.remote_fault(cost);
+            stats.remote_additions.add(journey.is_addition.into());
         }
         self.luggage.on_visit(|page| visitor.lent.iter().any(|it| it.0 == page));
         if let Some(addr) = news.lacked.filter(|&addr| is_own(&visitor.registers, addr)) {

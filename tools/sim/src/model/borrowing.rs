@@ -51,7 +51,7 @@ impl Step<'_> {
     pub(super) fn begin_need(&mut self, id: ThreadId, words: &[(Addr, Access)]) -> bool {
         let (op, thread) = (self.op(id), &self.threads[id]);
         let suits = words.len() <= 2
-            && !(op.is_futex() || matches!(op, Op::Visit(_) | Op::RemoteIncrement(..)))
+            && !(op.is_futex() || matches!(op, Op::Visit(_)))
             && !thread.must_fetch
             && thread.fault.is_none();
         let Some(guesses) = self.plan.borrowers.get(&id).filter(|_| suits) else { return false };

@@ -1,14 +1,14 @@
-//! A thread's futex calls, and its additions that take the same way.
+//! A thread's futex calls.
 
 use tessellate_protocol::Ticket;
 use tessellate_protocol::futex::{self, Answer, End, Op, Requeue, Sleeper, Whom};
-use tessellate_types::{Addr, NodeId};
+use tessellate_types::Addr;
 
 use super::thread::{State, owner_of, ticket};
 use super::{Cluster, Event, Step, ThreadId};
 use crate::coverage::Mark;
 
-/// A wake or an addition has one answer, so its ticket can be used again. A wait's cannot.
+/// A wake has one answer, so its ticket can be used again. A wait's cannot.
 const ONE_ANSWER: u32 = u32::MAX;
 
 impl Cluster {
@@ -44,35 +44,6 @@ impl Step<'_> {
         // No program relies on a wake of two, so such a wake may pass over some waiters.
         let whom = if count == 2 && id.is_multiple_of(3) { Whom::OneOfEachOther } else { whom };
         self.futex(ticket(id, ONE_ANSWER), word, Op::Wake { count, bitset, whom });
-    }
-
-    pub(super) fn send_increment(&mut self, id: ThreadId, word: Addr, guess: Option<NodeId>) {
-        let (node, ticket) = (self.threads[id].node, ticket(id, ONE_ANSWER));
-        let is_split = self.nodes[node.index()].pager.protocol.uses_parts(word.page());
-        let place = if is_split { word.in_parts() } else { word };
-        // There may be fewer nodes after a restart.
-        let guess = guess.filter(|guess| guess.0 < self.node_count());
-        if let Some(guess) = guess {
-            let has = self.nodes[guess.index()].pager.holdings(place.page().extent());
-            let is_right = has.owned.contains(place.page().slot());
-            self.driver.note(if is_right { Mark::OwnerGuessed } else { Mark::OwnerMisguessed });
-        }
-        self.threads[id].state = State::Adding;
-        let add = Op::Add { amount: 1, len: 4 };
-        self.oracle.on_futex(node, ticket, word, add);
-        self.call(node, &[place.page().extent()], |shard, host| {
-            shard.send_to_owner(host, ticket, place, add, guess)
-        });
-    }
-
-    fn end_increment(&mut self, id: ThreadId, answer: Answer) {
-        if let Answer::Added { old, .. } = answer {
-            self.threads[id].register = old as u32;
-            return self.retire(id);
-        }
-        self.driver.note(Mark::AdditionDeclined);
-        self.threads[id].must_fetch = true;
-        self.make_ready(id);
     }
 
     pub(super) fn requeue(&mut self, id: ThreadId, requeue: Requeue, to: Addr) {
@@ -113,7 +84,6 @@ impl Step<'_> {
         let is_current = answered == self.wait_ticket(id);
         match &mut self.threads[id].state {
             State::Waking if answered == ticket(id, ONE_ANSWER) => self.retire(id),
-            State::Adding if answered == ticket(id, ONE_ANSWER) => self.end_increment(id, answer),
             State::Sleeping { sleeper, .. } if is_current => {
                 let step = sleeper.on_answer(answer);
                 let moved = matches!(answer, Answer::Queued { hops: 1.., .. });

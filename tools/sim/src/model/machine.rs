@@ -171,22 +171,6 @@ impl Machine for ModelMachine<'_> {
         unit.expect("it is the content of that word").1[index_of(word.in_guest())]
     }
 
-    fn add(&mut self, place: Addr, _: u8, amount: u64) -> Option<u64> {
-        let (word, frame) = (place.in_guest(), self.memory.frames.get(&place.page()));
-        let is_writable = frame.is_some_and(|frame| frame.access == Access::Write);
-        require!(self.oracle, is_writable, "{} added to {word:?}, which it cannot write", self.me);
-        if frame.is_none() || !self.memory.has_right(word, Access::Write) {
-            self.driver.note(Mark::AdditionWithoutRights);
-            return None;
-        }
-        self.driver.note(if word == place { Mark::AddedToPage } else { Mark::AddedToPart });
-        self.driver.note_if(self.memory.halted, Mark::AddedAtStoppedNode);
-        self.driver.note_if(self.memory.saving.is_some(), Mark::AddedWhileSaving);
-        let old = self.memory.access(self.oracle, word, |old| Some(old + amount as u32));
-        self.oracle.on_addition(word, old);
-        Some(old.into())
-    }
-
     fn mark_split(&mut self, extent: Extent, pages: PageSet, is_marked: bool) {
         for page in pages_of(extent, pages) {
             let markers = &mut self.memory.markers;

@@ -11,8 +11,6 @@ pub enum Op {
     Swap(Addr, u32),
     CompareSwap(Addr, u32, u32),
     Increment(Addr),
-    /// The same, but if it faults it is sent to the word's owner, by way of a guess at who that is.
-    RemoteIncrement(Addr, Option<NodeId>),
     /// Stores one more than the register: the second half of an increment that needs a lock.
     StoreNext(Addr),
     /// Loads some words and increments others, all at one moment.
@@ -62,7 +60,6 @@ impl Op {
             Op::Swap(word, _)
             | Op::CompareSwap(word, ..)
             | Op::Increment(word)
-            | Op::RemoteIncrement(word, _)
             | Op::StoreNext(word) => vec![(word, Access::Write)],
             Op::Wide(ref words) | Op::Visit(Visit { accesses: ref words, .. }) => words.clone(),
             Op::Requeue(requeue, to) => vec![(requeue.from, Access::Read), (to, Access::Read)],

@@ -24,7 +24,7 @@ pub struct Thread {
     pub needs_lines: bool,
     /// How many futex waits it has ended.
     pub waits: u32,
-    /// Its wait was answered `Unpopulated`, or its addition, visit or need of a line was turned away.
+    /// Its wait was answered `Unpopulated`, or its visit or need of a line was turned away.
     pub must_fetch: bool,
 }
 
@@ -42,7 +42,6 @@ pub enum State {
         bound_for: Option<NodeId>,
     },
     Waking,
-    Adding,
     Visiting,
     Changing(Change),
     Parked,
@@ -110,12 +109,6 @@ impl<'a> Step<'a> {
         }
         let thread = &self.threads[id];
         let has_pins = thread.fault.is_some();
-        if let Op::RemoteIncrement(word, guess) = *op
-            && faults
-            && !thread.must_fetch
-        {
-            return self.send_increment(id, word, guess);
-        }
         if let Op::Visit(visit) = op
             && faults
             && !thread.must_fetch

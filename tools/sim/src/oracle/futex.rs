@@ -26,8 +26,6 @@ pub(super) struct Futexes {
     uncounted: BTreeSet<Ticket>,
     /// How waits ended, until their threads hear of it.
     ends: BTreeMap<Ticket, End>,
-    /// An addition that has been made and not yet answered, with what its word held.
-    added: Option<(Addr, u64)>,
 }
 
 impl Futexes {
@@ -79,11 +77,6 @@ impl Oracle {
         }
     }
 
-    pub fn on_addition(&mut self, word: Addr, old: u32) {
-        let earlier = self.futexes.added.replace((word, old.into()));
-        require!(self, earlier.is_none(), "an addition was made and not answered: {earlier:?}");
-    }
-
     pub fn on_answer(&mut self, ticket: Ticket, answer: Answer) {
         match (self.futexes.calls.remove(&ticket), answer) {
             (Some((node, word, Op::Wait { expected, bitset })), Answer::Queued { .. }) => {
@@ -101,14 +94,6 @@ impl Oracle {
             }
             (Some((node, word, Op::Wake { count, bitset, whom })), Answer::Woke(woken)) => {
                 self.check_wake(word, bitset, count, (whom, node), woken);
-            }
-            (Some((_, word, Op::Add { .. })), Answer::Added { old, .. }) => {
-                let made = self.futexes.added.take();
-                require!(self, made == Some((word, old)), "{made:?} was answered with {old}");
-            }
-            (Some((.., Op::Add { .. })), Answer::Declined) => {
-                let made = self.futexes.added.take();
-                require!(self, made.is_none(), "{made:?} was added to, and then declined");
             }
             (None, Answer::Queued { hops: 1.., .. }) => {}
             (None, Answer::Woken) => {

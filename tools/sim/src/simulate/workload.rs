@@ -225,12 +225,9 @@ impl<'a> Writer<'a> {
     }
 
     fn increment(&mut self) -> Op {
-        let guess = NodeId(self.random.random_range(0..self.plan.budgets.len() as u16));
-        let guess = self.random.random_bool(0.7).then_some(guess);
         match self.random.random_range(0..5) {
-            0 | 1 => Op::Increment(self.counted_word()),
-            2 => Op::RemoteIncrement(self.scratch_word(), guess),
-            _ => Op::RemoteIncrement(self.counted_word(), guess),
+            0 => Op::Increment(self.scratch_word()),
+            _ => Op::Increment(self.counted_word()),
         }
     }
 

@@ -2,7 +2,6 @@
 //!
 //! It matters little where a page has its home, since messages to oneself are reordered too.
 
-mod additions;
 mod checkpoints;
 mod crowds;
 mod lines;
@@ -41,7 +40,6 @@ pub fn scenarios() -> Vec<Scenario> {
         shootdowns::all(),
         checkpoints::all(),
         split_pages::all(),
-        additions::all(),
         visits::all(),
         lines::all(),
     ]

@@ -8,7 +8,7 @@ use super::split_pages::{in_parts, join, whole};
 use super::{O, P, Scenario};
 use crate::coverage::Mark::*;
 use crate::model::Fate;
-use crate::model::program::Op::{self, Change, Increment, Load, RemoteIncrement, Swap};
+use crate::model::program::Op::{self, Change, Increment, Load, Swap};
 use crate::model::program::{Visit, wait, wake};
 
 pub fn all() -> Vec<Scenario> {
@@ -31,7 +31,7 @@ pub fn all() -> Vec<Scenario> {
         whole("visits-beside-futex-operations", 2)
             .thread(1, [visit(&[]), visit(&[]), wake(P, 1)])
             .thread(0, [wait(P, 0)])
-            .thread(1, [RemoteIncrement(P, Some(NodeId(0)))])
+            .thread(1, [Increment(P)])
             .total(P, 3)
             .reaching([WokenByVisitor, KeptPageUsed]),
         in_parts("visit-in-a-join", 2)
