@@ -1,5 +1,6 @@
 //! Compression, for bytes that are about to wait for a link or a disk.
 
+use std::array;
 use std::cell::RefCell;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use crate::Error;
 const LEVEL: i32 = 1;
 /// Records of 2, 4, 8, 12, 16 and 24 bytes all repeat at this distance.
 const STRIDE: usize = 48;
+const TILE: usize = size_of::<u64>();
 /// Each way of packing is tried on this much, from the middle.
 const SAMPLE_BYTES: usize = 128 * STRIDE;
 /// Less than one part in this many is not worth saving.
@@ -62,21 +64,47 @@ fn compress(bytes: &[u8]) -> Vec<u8> {
 
 /// What follows the last whole record stays where it is.
 fn to_columns(bytes: &[u8]) -> Vec<u8> {
-    let (records, rest) = bytes.as_chunks::<STRIDE>();
-    let mut columns = Vec::with_capacity(bytes.len());
-    (0..STRIDE).for_each(|column| columns.extend(records.iter().map(|record| record[column])));
-    columns.extend_from_slice(rest);
-    columns
+    transpose(bytes, bytes.len() / STRIDE, STRIDE)
 }
 
 fn from_columns(columns: &[u8]) -> Vec<u8> {
-    let mut bytes = columns.to_vec();
-    let (records, _) = bytes.as_chunks_mut::<STRIDE>();
-    for column in 0..STRIDE {
-        let values = &columns[column * records.len()..];
-        records.iter_mut().zip(values).for_each(|(record, value)| record[column] = *value);
+    transpose(columns, STRIDE, columns.len() / STRIDE)
+}
+
+fn transpose(from: &[u8], rows: usize, columns: usize) -> Vec<u8> {
+    let mut to = from.to_vec();
+    let (tiled_rows, tiled_columns) = (rows - rows % TILE, columns - columns % TILE);
+    for row in (0..tiled_rows).step_by(TILE) {
+        let lines: [&[[u8; TILE]]; TILE] =
+            array::from_fn(|it| from[(row + it) * columns..][..columns].as_chunks().0);
+        let bands = to[..tiled_columns * rows].chunks_exact_mut(TILE * rows);
+        for (index, band) in bands.enumerate() {
+            let tile = transpose_tile(array::from_fn(|it| u64::from_le_bytes(lines[it][index])));
+            for (line, word) in tile.into_iter().enumerate() {
+                band[line * rows + row..][..TILE].copy_from_slice(&word.to_le_bytes());
+            }
+        }
     }
-    bytes
+    for row in 0..rows {
+        let left = if row < tiled_rows { tiled_columns } else { 0 }..columns;
+        left.for_each(|column| to[column * rows + row] = from[row * columns + column]);
+    }
+    to
+}
+
+/// Swaps squares of one byte across the diagonal, then of two, then of four.
+fn transpose_tile(mut words: [u64; TILE]) -> [u64; TILE] {
+    let mut swap = |side: usize, mask: u64, uppers: [usize; TILE / 2]| {
+        for upper in uppers {
+            let difference = (words[upper] >> (8 * side) ^ words[upper + side]) & mask;
+            words[upper] ^= difference << (8 * side);
+            words[upper + side] ^= difference;
+        }
+    };
+    swap(1, 0x00ff_00ff_00ff_00ff, [0, 2, 4, 6]);
+    swap(2, 0x0000_ffff_0000_ffff, [0, 1, 4, 5]);
+    swap(4, 0x0000_0000_ffff_ffff, [0, 1, 2, 3]);
+    words
 }
 
 #[cfg(test)]
@@ -93,6 +121,19 @@ mod tests {
         assert!(unpack(packing, packed.clone(), bytes.len() + 1).is_err());
         assert_eq!(unpack(packing, packed, bytes.len()).unwrap(), bytes);
         (packing, percent)
+    }
+
+    /// Checkpoints keep this order.
+    #[test]
+    fn columns_are_each_records_first_byte_then_its_second() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for len in (0..1000).chain([99_999]) {
+            let bytes: Vec<u8> = (0..len).map(|_| rng.random()).collect();
+            let (records, rest) = bytes.as_chunks::<STRIDE>();
+            let columns = (0..STRIDE).flat_map(|column| records.iter().map(move |it| it[column]));
+            let columns = Vec::from_iter(columns.chain(rest.iter().copied()));
+            assert!(to_columns(&bytes) == columns && from_columns(&columns) == bytes, "{len}");
+        }
     }
 
     #[test]
