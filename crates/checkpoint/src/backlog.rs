@@ -136,6 +136,10 @@ impl Backlog {
         }
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.state.lock().is_complete()
+    }
+
     pub fn is_abandoned(&self) -> bool {
         self.state.lock().is_abandoned
     }

@@ -62,6 +62,10 @@ impl Node for Cut {
         self.spare_bytes.load(Relaxed)
     }
 
+    fn idle_cores(&self) -> usize {
+        2
+    }
+
     fn wants_link(&self) -> bool {
         false
     }
