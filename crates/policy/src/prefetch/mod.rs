@@ -52,6 +52,8 @@ pub fn shuffles_are_sparse(nodes: u16) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Pressure {
     load: f32,
+    /// The same, but for memory.
+    link_load: f32,
     window: u64,
 }
 
@@ -59,7 +61,8 @@ impl Pressure {
     const OVERLOADED: f32 = 4.0;
 
     pub const fn of_link(pages_on_their_way: u64, window: u64) -> Pressure {
-        Pressure { load: Pressure::OVERLOADED * pages_on_their_way as f32 / window as f32, window }
+        let load = Pressure::OVERLOADED * pages_on_their_way as f32 / window as f32;
+        Pressure { load, link_load: load, window }
     }
 
     /// If memory is full, a wasted page pushes out another, which costs as much as on a full link.
@@ -259,7 +262,7 @@ impl Predictor {
             let (source, next) = ((fault.instruction, Kind::Slice(power)), 1 << power);
             // Only the first page of each step is tested, and the rest may be wasted.
             let required = pressure.required(fault.access);
-            let required = if power > 0 { required.max(2.0 * pressure.load) } else { required };
+            let required = if power > 0 { required.max(2.0 * pressure.link_load) } else { required };
             !self.accuracy.trusts_page(source, Page(fault.page.0 + next), required, now)
         };
         let longest = EXTENT_PAGES.ilog2() as u8;
