@@ -18,6 +18,10 @@ impl Unsent {
     pub fn new(channels: usize) -> Unsent {
         Unsent((0..channels.div_ceil(WORD)).map(|_| 0.into()).collect())
     }
+
+    fn add(&self, index: usize) {
+        self.0[index / WORD].fetch_or(1 << (index % WORD), SeqCst);
+    }
 }
 
 impl Mesh {
@@ -25,8 +29,20 @@ impl Mesh {
     pub fn queue(&self, to: NodeId, lane: Lane, message: &impl Serialize) {
         let route = Route { peer: to, lane };
         drop(self.append(route, message));
-        let index = self.0.index(route);
-        self.0.unsent.0[index / WORD].fetch_or(1 << (index % WORD), SeqCst);
+        self.0.unsent.add(self.0.index(route));
+    }
+
+    /// The same, and nor need it leave before somebody has called [`Mesh::queue_held`].
+    pub fn hold(&self, to: NodeId, lane: Lane, message: &impl Serialize) {
+        let route = Route { peer: to, lane };
+        drop(self.append(route, message));
+        self.0.held.add(self.0.index(route));
+    }
+
+    pub fn queue_held(&self) {
+        for (held, unsent) in self.0.held.0.iter().zip(&self.0.unsent.0) {
+            unsent.fetch_or(held.swap(0, SeqCst), SeqCst);
+        }
     }
 
     /// Writes once to each route on which any thread has queued anything.

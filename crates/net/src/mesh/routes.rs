@@ -49,6 +49,7 @@ impl Shared {
             credentials,
             clock,
             unsent: Unsent::new(channels.len()),
+            held: Unsent::new(channels.len()),
             channels,
             newly_used: Mutex::default(),
             credits,

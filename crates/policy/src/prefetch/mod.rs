@@ -262,7 +262,8 @@ impl Predictor {
             let (source, next) = ((fault.instruction, Kind::Slice(power)), 1 << power);
             // Only the first page of each step is tested, and the rest may be wasted.
             let required = pressure.required(fault.access);
-            let required = if power > 0 { required.max(2.0 * pressure.link_load) } else { required };
+            let required =
+                if power > 0 { required.max(2.0 * pressure.link_load) } else { required };
             !self.accuracy.trusts_page(source, Page(fault.page.0 + next), required, now)
         };
         let longest = EXTENT_PAGES.ilog2() as u8;

@@ -6,11 +6,13 @@
 //! slow network. The queues are bounded by the frames that requesters have reserved.
 
 mod intake;
+mod pacing;
 
 use std::collections::VecDeque;
 
 use antidote::Mutex;
 use intake::Intake;
+use pacing::Pacing;
 use tessellate_protocol::coherence::Message;
 use tessellate_types::NodeId;
 
@@ -25,6 +27,7 @@ type Received = (NodeId, Message<Content>);
 
 pub struct BulkQueue {
     pub intake: Intake,
+    pub pacing: Pacing,
     link: &'static Link,
     stats: &'static Stats,
     queues: Mutex<Queues>,
@@ -59,6 +62,7 @@ impl BulkQueue {
     pub fn new(link: &'static Link, stats: &'static Stats) -> BulkQueue {
         BulkQueue {
             intake: Intake::new(link.cores.allowed().len()),
+            pacing: Pacing::new(link.plan.nodes),
             link,
             stats,
             queues: Mutex::default(),
