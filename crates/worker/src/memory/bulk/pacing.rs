@@ -14,8 +14,10 @@ use tessellate_types::JobTime;
 use super::LEAST_PAGES;
 use crate::link::Link;
 
-const PERIOD: Duration = Duration::from_millis(32);
+const PERIOD: Duration = Duration::from_millis(64);
 const LEAST_UNDER_WAY: u64 = 64;
+/// The first requests of a burst are those that threads are waiting for.
+const MOST_URGENT: i64 = 8;
 /// Of a transfer's time, which has three messages.
 const HOLD_SHARE: u32 = 6;
 /// Beyond this, the packets are too few to matter.
@@ -83,6 +85,7 @@ impl Pacing {
         let goal = match &message.body {
             _ if self.hold.load(Relaxed) == 0 || message.extent.is_parts() => return None,
             _ if message.content_pages() >= LEAST_PAGES => return None,
+            Body::Request(_) if self.counts.under_way.load(Relaxed) <= MOST_URGENT => return None,
             Body::Request(request) => request.goal,
             Body::Recall(recall) | Body::Supply { recall, .. } => recall.grant.goal,
             Body::Branch(branch) => branch.grant.goal,
