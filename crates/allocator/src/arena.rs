@@ -13,6 +13,7 @@ use crate::{Advice, PAGE, limits, mixed, system};
 const TOLERATED_ROOM: usize = 2 << 20;
 /// In pages.
 const LARGEST_LEGACY: usize = 1024;
+pub const SERIES_PAGES: usize = 4;
 
 /// Slabs with room.
 struct Lists {
@@ -45,6 +46,9 @@ pub struct Arena {
     given_bytes: Cell<usize>,
     apart_pages: Cell<usize>,
     pub pages_since_collection: Cell<usize>,
+    /// The mixed slab that a [series](crate::series) is filling, which counts as a block of it, and how far it has got.
+    series: Link,
+    series_offset: Cell<usize>,
     pub runs: Runs,
     slabs: [Slabs; CLASSES],
 }
@@ -80,6 +84,7 @@ impl Arena {
 
     /// Returns the next thread's generation.
     pub fn on_exit(&'static self) -> u8 {
+        self.series.take().inspect(|slab| self.release(slab, None));
         for Slabs { open, inherited, .. } in &self.slabs {
             for (from, to) in [(&open.dense, &inherited.dense), (&open.sparse, &inherited.sparse)] {
                 while let Some(slab) = from.get() {
@@ -145,6 +150,31 @@ impl Arena {
         &self.slabs[Class::of(tier.largest()).expect("slabs have small blocks").index()].mixed
     }
 
+    pub fn continue_series(&self, class: Class) -> Option<usize> {
+        let slab = self.series.get()?;
+        let block = mixed::take_at(slab, self.series_offset.get(), class)?;
+        self.series_offset.update(|offset| offset + class.size());
+        slab.given.update(|given| given + 1);
+        self.given_bytes.update(|bytes| bytes + class.size());
+        Some(block)
+    }
+
+    /// Unless too much room is unused already.
+    pub fn renew_series(&'static self) {
+        self.series.take().inspect(|slab| self.release(slab, None));
+        let label = Label { owner: self.id.get(), tier: Tier::of(0) };
+        if !self.is_wasteful()
+            && let Some((slab, _)) = self.runs.take(label, SERIES_PAGES)
+        {
+            slab.usage.set(Use::Mixed);
+            slab.enter(0..SERIES_PAGES, Class::MIXED, 0);
+            slab.given.set(1);
+            self.slab_bytes.update(|bytes| bytes + SERIES_PAGES * PAGE);
+            self.series.set(Some(slab));
+            self.series_offset.set(0);
+        }
+    }
+
     /// A small block with pages to itself, unless too many have those.
     pub fn take_apart(&'static self, class: Class) -> Option<usize> {
         if self.apart_pages.get() >= limits::apart_pages() {
@@ -200,8 +230,15 @@ impl Arena {
             }
             _ => invalid(),
         };
-        run.given.update(|given| given - 1);
         self.given_bytes.update(|bytes| bytes - size);
+        self.release(run, list);
+        size
+    }
+
+    /// The slab has one block fewer. Unless that was its last, it moves to `list`.
+    #[inline]
+    fn release(&'static self, run: &'static Run, list: Option<&'static Link>) {
+        run.given.update(|given| given - 1);
         if run.given.get() == 0 {
             if run.usage.get() == Use::Apart {
                 self.apart_pages.update(|pages| pages - run.pages());
@@ -212,7 +249,6 @@ impl Arena {
         } else if let Some(list) = list {
             run.move_to(list);
         }
-        size
     }
 
     /// Returns the list that the slab must move to, if any.

@@ -27,18 +27,20 @@ pub fn take_cached(size: usize, site: Site) -> Option<usize> {
 pub fn allocate(size: usize, alignment: usize, site: Site) -> Option<Block> {
     match Class::aligned(with_slack(size), alignment) {
         Some(class) => {
-            Some(Block { addr: allocate_small(class, site)?, dirty_bytes: class.size() })
+            Some(Block { addr: allocate_small(class, alignment, site)?, dirty_bytes: class.size() })
         }
         None => allocate_large(with_slack(size), alignment, 0),
     }
 }
 
-fn allocate_small(class: Class, site: Site) -> Option<usize> {
+fn allocate_small(class: Class, alignment: usize, site: Site) -> Option<usize> {
     match thread::access()? {
         Access::Own(heap) => {
             let is_apart = heap.credits.spend(site, class);
             let apart = is_apart.then(|| heap.take_apart(class)).flatten();
-            apart.or_else(|| heap.take_cached(class)).or_else(|| {
+            let in_series =
+                || (alignment <= NATURAL_ALIGNMENT).then(|| heap.take_in_series(class))?;
+            apart.or_else(|| heap.take_cached(class)).or_else(in_series).or_else(|| {
                 heap.refill(class);
                 heap.take_cached(class)
             })

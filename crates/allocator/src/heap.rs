@@ -5,7 +5,7 @@
 use core::cell::Cell;
 use core::sync::atomic::AtomicU32;
 
-use crate::arena::{Arena, invalid};
+use crate::arena::{Arena, SERIES_PAGES, invalid};
 use crate::classes::{CLASSES, Class, MOST_CACHED};
 use crate::collector::send_all;
 use crate::inbox::{Inbox, Posted};
@@ -13,6 +13,7 @@ use crate::layout::{self, HeapId, Label, Segment};
 use crate::limits;
 use crate::lock::Lock;
 use crate::remote::Outbox;
+use crate::series::Series;
 use crate::sites::Credits;
 use crate::system::Situation;
 
@@ -25,6 +26,8 @@ const UNCOLLECTED_SHARE: usize = 64;
 #[repr(C)]
 struct Cache {
     len: Cell<usize>,
+    /// See [`Series::takes`].
+    refills: Cell<u8>,
     blocks: [Cell<usize>; MOST_CACHED],
 }
 
@@ -40,6 +43,7 @@ pub struct Heap {
     is_for_stages: Cell<bool>,
     next_in_pool: AtomicU32,
     arena: Lock<Arena>,
+    series: Series,
     pub credits: Credits,
     outbox: Outbox,
 }
@@ -207,6 +211,19 @@ impl Heap {
         Some(block)
     }
 
+    /// For when the cache is empty.
+    pub fn take_in_series(&'static self, class: Class) -> Option<usize> {
+        let take = |arena: &'static Arena| {
+            arena.continue_series(class).or_else(|| {
+                collect_before(arena, SERIES_PAGES);
+                arena.renew_series();
+                arena.continue_series(class)
+            })
+        };
+        (self.credits.is_parent() && self.series.takes(class, &self.caches[class.index()].refills))
+            .then(|| self.with_arena(take))?
+    }
+
     pub fn refill(&'static self, class: Class) {
         let cache = &self.caches[class.index()];
         let half = &cache.blocks[..usize::from(class.shape().cached).div_ceil(2)];
@@ -225,6 +242,7 @@ impl Heap {
         }
         let cache = &self.caches[class.index()];
         let len = cache.len.get();
+        cache.refills.set(0);
         if cache.blocks.get(len.wrapping_sub(1)).is_some_and(|top| top.get() == block) {
             invalid();
         }
@@ -254,7 +272,8 @@ impl Heap {
 
     #[inline(never)]
     fn free_uncached(&'static self, block: usize) {
-        self.with_arena(|arena| arena.free(block));
+        let class = Class::of(self.with_arena(|arena| arena.free(block)));
+        class.inspect(|class| self.caches[class.index()].refills.set(0));
     }
 
     /// Makes room for `block`, by giving the older half of a full cache to the arena.

@@ -8,7 +8,7 @@
 //!   batches ([`remote`]) to the owner's [`inbox`]. A [`collector`] deals with many owners at once.
 //! - Small blocks are cut from slabs ([`arena`]). A new thread is not given the spare room in an old one's slabs.
 //! - Once much room is unused, sparse slabs take blocks of other sizes ([`mixed`]).
-//! - What a parent makes for its workers gets a page for each block ([`sites`]).
+//! - What a parent makes for its workers gets a page for each block ([`sites`]). The tiny blocks of a task lie together ([`series`]).
 //! - Slabs and larger blocks are runs of pages ([`runs`]), and the largest are mappings ([`huge`]).
 //!
 //! All of its state is guest memory, so checkpoints and migration need nothing from it. It also
@@ -33,6 +33,7 @@ mod mixed;
 mod pool;
 mod remote;
 mod runs;
+mod series;
 mod sites;
 mod spans;
 mod system;

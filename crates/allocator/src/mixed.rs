@@ -48,6 +48,15 @@ pub fn take(slab: &Run, class: Class, into: &[Cell<usize>]) -> usize {
     count
 }
 
+/// Gives out the block that begins `offset` bytes into the slab, if all of that is free.
+pub fn take_at(slab: &Run, offset: usize, class: Class) -> Option<usize> {
+    let (segment, at) = (slab.segment(), (slab.start() + offset) / UNIT);
+    let end = at + class.size() / UNIT;
+    let is_free =
+        end <= units_of(slab).end && find(segment, at..end, |it| it.used.load(Relaxed)) == end;
+    is_free.then(|| flip(segment, at..end)).map(|()| at * UNIT)
+}
+
 /// Returns its size, or nothing if no block begins there.
 pub fn free(slab: &Run, block: usize) -> Option<usize> {
     let (segment, units, at) = (slab.segment(), units_of(slab), block / UNIT);

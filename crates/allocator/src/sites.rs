@@ -51,6 +51,10 @@ impl Credits {
         self.left.iter().for_each(|left| left.set(if is_new || left.get() > 0 { full } else { 0 }));
     }
 
+    pub fn is_parent(&self) -> bool {
+        self.is_parent.get()
+    }
+
     pub fn withdraw(&self) {
         self.is_parent.set(false);
     }

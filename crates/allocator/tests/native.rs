@@ -53,6 +53,12 @@ fn a_thread_gets_no_page_with_an_earlier_threads_blocks() {
 }
 
 #[test]
+fn the_blocks_of_a_task_lie_together_and_their_room_is_used_again() {
+    let peak = peak_mib("handing_out", true);
+    assert!(peak < 32.0, "{peak} MiB");
+}
+
+#[test]
 fn passing_blocks_and_passing_threads_do_not_make_the_heap_grow() {
     for pattern in ["producer_and_consumer", "short_lived_threads"] {
         let peak = peak_mib(pattern, true);

@@ -206,6 +206,45 @@ static char *fill(char *block, long slot) { return memset(block, slot | 1, mallo
 
 static void check_fill(char *block, size_t size, char mark) { FOR(at, size) CHECK(block[at] == mark); }
 
+#define TASKS 20000
+static const size_t task_sizes[] = {72, 16, 32};
+static char *task_blocks[TASKS][3];
+
+static void finish_task(long task, long part) {
+    char *block = task_blocks[task][part];
+    check_fill(block, malloc_usable_size(block), 6 * task + 2 * part + 1);
+    if (task % 16 == 0) check_fill(block = realloc(block, 200), task_sizes[part], 6 * task + 2 * part + 1);
+    free(block);
+}
+
+static void *run_tasks(void *index) {
+    for (long task = (long)index; task < TASKS; task += 4) FOR(part, 2) finish_task(task, part);
+    return NULL;
+}
+
+static void *join_pool(void *index) {
+    free(touched(8));
+    pthread_barrier_wait(&barrier);
+    return index;
+}
+
+// A parent makes three blocks for each task. Its workers free two, and it frees the third.
+static void handing_out(void) {
+    pthread_barrier_init(&barrier, NULL, 8);
+    together(8, join_pool);
+    FOR(round, 20) {
+        long close = 0;
+        FOR(task, TASKS) {
+            char **blocks = task_blocks[task];
+            FOR(part, 3) blocks[part] = fill(malloc(task_sizes[part]), 6 * task + 2 * part + 1);
+            close += labs(blocks[1] - blocks[0]) < 256 && labs(blocks[2] - blocks[0]) < 256;
+        }
+        CHECK(round > 0 || close > TASKS / 2);
+        together(4, run_tasks);
+        FOR(task, TASKS) finish_task(task, 2);
+    }
+}
+
 static char *_Atomic survivors[20000];
 
 // Makes many blocks of about one size. A few survive it, in the place of other threads' and other sizes.
@@ -285,6 +324,7 @@ int main(int argc, char **argv) {
     PATTERN(forking);
     PATTERN(remote_frees);
     PATTERN(successive_threads);
+    PATTERN(handing_out);
     PATTERN(sifting);
     PATTERN(phases);
     PATTERN(smallest_stack);
