@@ -29,12 +29,6 @@ pub struct Heat {
     lent: PageSet,
     lent_at: JobTime,
     regretted: PageSet,
-    /// Ever given up to a guess.
-    guessed: PageSet,
-    /// Those of them that had to be won back for a store, such as a worker's buffers between its results.
-    /// No guess gets them again, unless another node has turned out to need them.
-    scratch: PageSet,
-    needed_elsewhere: PageSet,
 }
 
 impl Heat {
@@ -44,7 +38,6 @@ impl Heat {
         self.demanded |= pages;
         if access == Access::Write {
             self.written |= pages;
-            self.scratch |= (pages & self.guessed) - self.needed_elsewhere;
         }
         if self.lent.overlaps(pages) && now.since(self.lent_at) < TOO_SOON {
             self.regretted |= std::mem::take(&mut self.lent);
@@ -53,8 +46,6 @@ impl Heat {
 
     /// Another node has taken these pages, or the right to write them.
     pub fn on_taken(&mut self, pages: PageSet, now: JobTime) {
-        self.needed_elsewhere |= pages & self.scratch;
-        self.scratch -= pages;
         // One page that keeps bouncing says nothing about its neighbours.
         if pages == self.bouncing {
             (self.demanded, self.hot) = (self.demanded - pages, pages);
@@ -99,7 +90,7 @@ impl Heat {
         if now.since(self.lent_at) > RECENT {
             self.regretted = PageSet::EMPTY;
         }
-        let kept = wanted & (self.warm(now) | self.regretted | self.hot | self.scratch);
+        let kept = wanted & (self.warm(now) | self.regretted | self.hot);
         if kept != wanted {
             (self.lent, self.lent_at) = (wanted - kept, now);
         }
