@@ -17,7 +17,7 @@ use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use core::sync::atomic::{AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
 use crate::PAGE;
-use crate::classes::{Class, LARGEST_SMALL, MOST_IN_SLAB, UNIT};
+use crate::classes::{CLASSES, Class, LARGEST_SMALL, MOST_IN_SLAB, UNIT};
 use crate::pool::Pool;
 use crate::system::{self, Commit};
 
@@ -65,6 +65,16 @@ pub fn is_given_out(start: u64, end: u64, mut read: impl FnMut(u64) -> u16) -> b
 pub fn has_small_blocks(addr: u64) -> bool {
     let at = addr.wrapping_sub(HEAPS_START) as usize;
     at < HALF && Tier((at / SEGMENT % TIERS) as u8).largest() <= LARGEST_SMALL
+}
+
+/// The size of a block in a slab, going by the byte that `read` finds at an address.
+pub fn small_block_len(block: u64, read: impl FnOnce(u64) -> Option<u8>) -> Option<u64> {
+    const CLASS_AT: usize = 2;
+    (HEAPS_START..HEAPS_START + crate::HEAPS_BYTES).contains(&block).then_some(())?;
+    let offset = block as usize % SEGMENT;
+    let entry = TABLE_AT + offset / PAGE * size_of::<AtomicU32>();
+    let class = Class(read(block - offset as u64 + (entry + CLASS_AT) as u64)?);
+    (1..CLASSES).contains(&class.index()).then(|| class.size() as u64)
 }
 
 /// Blocks of very different sizes never share a segment. So a freed address tells roughly how much

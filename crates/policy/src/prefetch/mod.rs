@@ -20,7 +20,8 @@ use std::time::Duration;
 
 use accuracy::{Accuracy, Kind};
 pub use history::History;
-pub use pointers::{PAGE_WORDS, Pointers, Words};
+use pointers::Trails;
+pub use pointers::{Foreseen, PAGE_WORDS, Pointers, Words};
 pub use survey::Survey;
 use tessellate_types::{Access, Addr, EXTENT_PAGES, Extent, JobTime, Page, PageSet};
 
@@ -133,6 +134,7 @@ pub enum Amount {
 #[derive(Default)]
 pub struct Predictor {
     accuracy: Accuracy,
+    pub trails: Trails,
 }
 
 impl Predictor {
@@ -196,12 +198,22 @@ impl Predictor {
     }
 
     /// Whether it is worth searching for the pointer that has led this instruction to its miss.
-    pub fn follows_pointers(&mut self, instruction: Addr, pressure: Pressure) -> bool {
-        pressure.load < 1.0 && self.accuracy.tries((instruction, Kind::Pointers), TO_READ)
+    pub fn follows_pointers(
+        &mut self,
+        instruction: Addr,
+        pressure: Pressure,
+        now: JobTime,
+    ) -> bool {
+        pressure.load < 1.0
+            && (self.accuracy.tries((instruction, Kind::Pointers), TO_READ)
+                || self.trails.is_wide_search_due(now))
     }
 
-    pub fn found_list(&mut self, instruction: Addr) {
-        self.accuracy.confirm((instruction, Kind::Pointers));
+    pub fn on_search(&mut self, instruction: Addr, found: &Foreseen) {
+        found.source.inspect(|&source| self.trails.on_source(instruction, source));
+        if found.is_confirmed {
+            self.accuracy.confirm((instruction, Kind::Pointers));
+        }
     }
 
     /// What to fetch for a miss that running ahead has found.

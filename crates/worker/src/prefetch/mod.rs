@@ -320,12 +320,20 @@ impl Prefetcher {
         let Some(target) = plan.target else { return };
         let (predictor, pointers) = (&self.shared.predictor, &mut *self.pointers.borrow_mut());
         let (instruction, pressure) = (Addr(registers.rip), pressure_on(self.memory));
-        let is_due = pointers.expects(target.addr.page())
-            || predictor.lock().follows_pointers(instruction, pressure);
-        if is_due && pointers::follow(self.memory, pointers, registers, target, plan.need.goal) {
-            predictor.lock().found_list(instruction);
+        let is_expected = pointers.expects(instruction, target.addr.page());
+        let (mut shared, now) = (predictor.lock(), self.link.now());
+        shared.trails.on_miss(instruction, target.addr.page());
+        if !is_expected && !shared.follows_pointers(instruction, pressure, now) {
+            return;
         }
-        pointers.on_miss(target.addr.page());
+        let trails = shared.trails.choose(instruction, now);
+        drop(shared);
+        let found =
+            pointers::follow(self.memory, pointers, registers, target, &trails, plan.need.goal);
+        if found.is_confirmed || found.source.is_some() && !is_expected {
+            pointers.begin_trial(instruction);
+        }
+        predictor.lock().on_search(instruction, &found);
     }
 
     /// The fault's page is here. `was_unpopulated` says whether that was its first touch.

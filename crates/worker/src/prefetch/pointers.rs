@@ -1,8 +1,8 @@
 //! Fetching what a list's [pointers](Pointers) lead to.
 
-use tessellate_policy::prefetch::{PAGE_WORDS, Pointers, Words};
+use tessellate_policy::prefetch::{Foreseen, PAGE_WORDS, Pointers, Words};
 use tessellate_protocol::coherence::Goal;
-use tessellate_types::{Addr, PAGE_SIZE, Page, Prot, Registers, Span};
+use tessellate_types::{Addr, Extent, PAGE_SIZE, Page, Prot, Registers, Span};
 
 use super::arrival::by_extent;
 use crate::memory::Memory;
@@ -21,15 +21,21 @@ struct View {
     goal: Goal,
 }
 
-/// Returns whether the miss went on with a list.
 pub fn follow(
     memory: &'static Memory,
     pointers: &mut Pointers,
     registers: &Registers,
     Target { addr, mapping }: Target,
+    trails: &[Extent],
     goal: Goal,
-) -> bool {
-    let found = pointers.follow(registers, addr, &mut View { memory, mapping, goal });
+) -> Foreseen {
+    let mut view = View { memory, mapping, goal };
+    let mut found = pointers.follow(registers, addr, trails, &mut view);
+    for &input in &found.inputs {
+        let len = view.block_len(input, &mut found.records).unwrap_or(1);
+        let last = Span::at(input, len).intersect(mapping).end - 1;
+        found.targets.extend((input.page().0..=last.page().0).map(Page));
+    }
     memory.with_actions(|actions| {
         for (pages, goal) in [(&found.records, Goal::Read), (&found.targets, goal)] {
             for (extent, pages) in by_extent(pages) {
@@ -38,7 +44,22 @@ pub fn follow(
             }
         }
     });
-    found.is_confirmed
+    found
+}
+
+impl View {
+    /// By our allocator's records. If those are away, their page is added to `wanted` for the next time.
+    fn block_len(&self, block: Addr, wanted: &mut Vec<Page>) -> Option<u64> {
+        tessellate_allocator::small_block_len(block.0, |at| {
+            let (page, mut byte) = (Addr(at).page(), [0]);
+            self.mapping.contains(Addr(at)).then_some(())?;
+            if !self.memory.holdings(page.extent()).resident.contains(page.slot()) {
+                wanted.push(page);
+                return None;
+            }
+            self.memory.window.try_read(Addr(at), &mut byte).ok().map(|()| byte[0])
+        })
+    }
 }
 
 impl Words for View {
@@ -55,8 +76,12 @@ impl Words for View {
         Some(std::array::from_fn(|nth| u64::from_le_bytes(bytes.as_chunks().0[nth])))
     }
 
+    fn may_fetch(&self, addr: Addr) -> bool {
+        self.mapping.contains(addr)
+    }
+
     fn is_away(&mut self, page: Page) -> bool {
-        self.mapping.contains(page.addr()) && {
+        self.may_fetch(page.addr()) && {
             let (extent, shard) = (page.extent(), self.memory.shard(page.extent()));
             let has = shard.holdings(extent);
             !(has.meeting(self.goal) | has.split | shard.protocol.asked(extent))
