@@ -1,23 +1,22 @@
 //! Finding the node's tables, and the lines of them that a thread is about to use.
 
 use std::rc::Rc;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tessellate_lines::{Bytes, LINE_SIZE, Line, MOST_GUESSES};
-use tessellate_policy::tables::{Finder, Gaits, LIFE, Outlook, Reach, Tempo};
+use tessellate_policy::tables::{Gaits, Outlook, Reach, Tempo};
 use tessellate_runahead::Paged;
 use tessellate_runahead::scout::{Scout, Sight, Terrain};
-use tessellate_sys::per_core::PerCore;
 use tessellate_sys::{LineTable, Vcpu};
 use tessellate_types::{Access, Addr, Extent, JobTime, PAGE_SIZE, Page, PageSet, Registers, Span};
 
+use super::tables::{Known, Tables, hull};
 use crate::faults::Parts;
 use crate::mailbox::Mailbox;
 use crate::memory::Memory;
+use crate::messages::{LinesMessage, Peer};
 
 /// How many lines a look at a suspected table lists.
 const TRIAL_LINES: usize = 64;
@@ -25,46 +24,6 @@ const TRIAL_LINES: usize = 64;
 const MOST_PATIENCE: usize = 16;
 /// However well it goes, the thread gets on with its work after about 3 ms.
 const MOST_STRETCHES: usize = 300;
-
-/// What all of a node's threads learn together.
-#[derive(Default)]
-pub struct Tables {
-    known: RwLock<Arc<Known>>,
-    finder: Mutex<Finder>,
-    scouts: PerCore<Mutex<Option<Scout>>>,
-}
-
-#[derive(Clone, Default)]
-struct Known {
-    /// Each with the time at which it was last borrowed from.
-    tables: Vec<(Span, Arc<AtomicU64>)>,
-    borrowers: FxHashSet<Addr>,
-}
-
-impl Known {
-    fn living(&self, now: JobTime) -> impl Iterator<Item = &(Span, Arc<AtomicU64>)> {
-        self.tables.iter().filter(move |it| now <= JobTime(it.1.load(Relaxed)) + LIFE)
-    }
-
-    /// Tables that overlap become one.
-    fn with(&self, instruction: Addr, span: Span, now: JobTime) -> Known {
-        let (met, mut tables): (Vec<_>, _) =
-            self.living(now).cloned().partition(|it| it.0.overlaps(span));
-        tables.push((met.iter().map(|it| it.0).fold(span, hull), Arc::new(now.0.into())));
-        Known { tables, borrowers: self.borrowers.iter().copied().chain([instruction]).collect() }
-    }
-}
-
-fn hull(a: Span, b: Span) -> Span {
-    Span { start: a.start.min(b.start), end: a.end.max(b.end) }
-}
-
-impl Tables {
-    fn add(&self, instruction: Addr, span: Span, now: JobTime) {
-        let mut known = self.known.write();
-        *known = Arc::new(known.with(instruction, span, now));
-    }
-}
 
 /// One thread's.
 pub struct Foresight {
@@ -107,16 +66,26 @@ impl Foresight {
         let table = table.map(|it| it.0);
         drop(known);
         self.misses += usize::from(is_scattered && table.is_some());
-        let is_frequent = self.tempo.on_miss(now);
-        let news = match table {
+        let (last_wait, is_frequent) = (self.tempo.last_wait(), self.tempo.on_miss(now));
+        match table {
             _ if !is_scattered => return false,
-            Some(span) if has_borrowed && span.contains(addr) => return true,
-            Some(span) => Some(hull(span, addr.page().span())),
-            None if gait.has_leapt && is_frequent => self.find_table(vcpu, registers, addr, now),
-            None => None,
-        };
-        news.inspect(|&span| self.shared.add(instruction, span, now))
-            .is_some_and(|span| span.contains(addr))
+            Some(span) if has_borrowed && span.contains(addr) => {
+                self.shared.review(self.parts, instruction, span, now)
+            }
+            Some(span) => self.shared.add(instruction, hull(span, addr.page().span()), now),
+            None if gait.has_leapt && is_frequent && !self.shared.are_banned(now) => {
+                let link = self.parts.link;
+                let Some(span) = self.find_table(vcpu, registers, addr, last_wait) else {
+                    return false;
+                };
+                link.all().for_each(|to| {
+                    link.tell(to, Peer::Lines(LinesMessage::Table(instruction, span)))
+                });
+                return span.contains(addr);
+            }
+            None => return false,
+        }
+        true
     }
 
     /// Makes a new list, as if `span` were a table.
@@ -130,12 +99,19 @@ impl Foresight {
         vcpu: &Vcpu,
         registers: &Registers,
         addr: Addr,
-        now: JobTime,
+        last_wait: Duration,
     ) -> Option<Span> {
-        let (instruction, memory) = (Addr(registers.rip), self.parts.memory);
-        let suspect = self.shared.finder.try_lock()?.on_leap(instruction, addr, now)?;
+        let (instruction, memory, now) =
+            (Addr(registers.rip), self.parts.memory, self.parts.link.now());
+        let suspect = self.shared.finder.try_lock()?.on_leap(instruction, addr, now, last_wait)?;
         let (marks, reserved) = (memory.frames.marks, memory.frames.reserved());
-        let room = PAGE_SIZE * if reserved < marks.low() { marks.tight() } else { marks.roomy() };
+        // Threads' heaps lie far apart, so the size of an area is believed only of a node that is filling.
+        let is_filling = reserved > marks.roomy()
+            || !memory.shard(addr.page().extent()).has_room_for_whole_extents(Access::Read);
+        let room = match is_filling {
+            true => PAGE_SIZE * if reserved < marks.low() { marks.tight() } else { marks.roomy() },
+            false => u64::MAX,
+        };
         let has_table = self.shared.known.read().living(now).next().is_some();
         suspect.is_worth_a_look(room, has_table).then_some(())?;
 
@@ -151,7 +127,11 @@ impl Foresight {
             missing_pages: pages.iter().filter(is_missing).count(),
             is_written: lines.iter().any(|it| it.1 == Access::Write),
         };
-        suspect.is_table(room, outlook).then_some(suspect.span)
+        self.shared
+            .finder
+            .lock()
+            .vote(instruction, suspect.is_table(room, outlook))
+            .then_some(suspect.span)
     }
 
     /// Makes a new list, for the miss that last wanted a line. `held` has the lines of the last.

@@ -12,15 +12,16 @@ mod borrowing;
 mod fetch;
 mod foresight;
 mod proxy;
+mod tables;
 
 use std::sync::Arc;
 
 use account::Accounts;
 pub use borrowing::{Borrowed, Borrowing};
 use fetch::Fetchers;
-use foresight::Tables;
 use proxy::{FIRST_PROXY, Proxies};
-use tessellate_lines::{News, Post, Record};
+use tables::Tables;
+use tessellate_lines::{Body, News, Post, Record};
 use tessellate_net::Lane;
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Backing, Extent, NodeId, Prot, Region, Registers, Span};
@@ -72,7 +73,14 @@ impl LentLines {
     pub fn on_message(&'static self, from: NodeId, message: LinesMessage) {
         self.with_outbox(|out| match message {
             LinesMessage::Frame(records) => self.receive(from, &records, out),
-            LinesMessage::Visit(visit) => self.proxies.on_visit(self, visit, out),
+            LinesMessage::Visit(visit) => {
+                self.tables.lines_written.add(1);
+                self.proxies.on_visit(self, visit, out)
+            }
+            LinesMessage::Table(instruction, span) => {
+                self.tables.add(instruction, span, self.parts.link.now())
+            }
+            LinesMessage::NoTables(until) => self.tables.forget(until),
             LinesMessage::Close(extent, pages) => out
                 .step(&mut self.parts.memory.kept.shard(extent), |it, post| {
                     it.keeper.close(extent, pages, &it.frames, post)
@@ -161,6 +169,10 @@ impl LentLines {
 
     fn receive_as_keeper(&self, from: NodeId, records: &[Record], out: &mut Outbox) {
         let shard = |record: &Record| self.parts.memory.kept.shard(record.line.extent());
+        let count =
+            |is_of_kind: fn(&&Record) -> bool| records.iter().filter(is_of_kind).count() as u32;
+        self.tables.lines_read.add(count(|it| matches!(it.body, Body::Back)));
+        self.tables.lines_written.add(count(|it| matches!(it.body, Body::Written(_))));
         for records in records.chunks(PREFETCHED_LINES) {
             records[1..].iter().for_each(|record| shard(record).frames.prefetch(record.line));
             for record in records {

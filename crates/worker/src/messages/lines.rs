@@ -3,13 +3,17 @@
 use serde::{Deserialize, Serialize};
 use tessellate_lines::{Line, Record};
 use tessellate_protocol::mapping::Asker;
-use tessellate_types::{Extent, PageSet, Registers};
+use tessellate_types::{Addr, Extent, JobTime, PageSet, Registers, Span};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LinesMessage {
     Frame(Vec<Record>),
     /// To the line's keeper. Answered by `Registers`.
     Visit(Box<LineVisit>),
+    /// This instruction borrows lines there.
+    Table(Addr, Span),
+    /// Forget them all, and find none until then.
+    NoTables(JobTime),
     /// From this node's pager, which needs these kept pages whole.
     Close(Extent, PageSet),
 }

@@ -6,8 +6,11 @@
 //!
 //! In a table, every instruction borrows lines unless its [`Gait`] shows that it streams.
 
+mod review;
+
 use std::time::Duration;
 
+pub use review::{Review, Tally};
 use rustc_hash::FxHashMap;
 use tessellate_types::{Access, Addr, JobTime, PAGE_SIZE, Span};
 
@@ -19,13 +22,16 @@ const SMALLEST_COMPANION: u64 = 128 << 10;
 const LINE: u64 = 64;
 /// A gap of so many times the median ends an area. One in 65,000 does so by chance.
 const WIDEST_GAP: u64 = 16;
+/// So many more looks must speak for a table than against, where one against counts twice.
+const VOTES: i8 = 2;
+const MOST_DOUBT: i8 = 8;
 /// A written table that fits a node is far quicker gathered, so placement gets this long to do that.
 const GRACE: Duration = Duration::from_secs(2);
 /// A table is forgotten when no thread has borrowed from it for this long.
 pub const LIFE: Duration = Duration::from_secs(3);
 /// An instruction's evidence is forgotten after a pause of this long, such as when the job was gathered.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
-/// A thread that runs for longer between misses would lose more in translated code than lines saved it.
+/// A thread that runs for longer between misses, and for longer than it waits, would lose more in translated code than lines saved it.
 const LONGEST_RUN: Duration = Duration::from_millis(1);
 /// No stream is fetched further ahead.
 const LONGEST_STRIDE: u64 = 8 << 20;
@@ -51,6 +57,7 @@ struct Sample {
     last: JobTime,
     /// Since when each of its samples has covered an area.
     since: Option<JobTime>,
+    votes: i8,
 }
 
 /// An area that may be a table.
@@ -70,10 +77,16 @@ pub struct Outlook {
 }
 
 impl Finder {
-    /// For a miss that is far from the last of its instruction and thread.
-    pub fn on_leap(&mut self, instruction: Addr, addr: Addr, now: JobTime) -> Option<Suspect> {
+    /// For a miss that is far from the last of its instruction and thread. That thread's `last_wait` is no pause.
+    pub fn on_leap(
+        &mut self,
+        instruction: Addr,
+        addr: Addr,
+        now: JobTime,
+        last_wait: Duration,
+    ) -> Option<Suspect> {
         let sample = self.0.entry(instruction).or_default();
-        if now > std::mem::replace(&mut sample.last, now) + LONGEST_PAUSE {
+        if now > std::mem::replace(&mut sample.last, now) + LONGEST_PAUSE + last_wait {
             *sample = Sample { last: now, ..Sample::default() };
         }
         if let Err(place) = sample.lines.binary_search(&(addr.0 / LINE)) {
@@ -85,6 +98,13 @@ impl Finder {
         let span = main_area(&std::mem::take(&mut sample.lines));
         sample.since = span.map(|_| sample.since.unwrap_or(now));
         Some(Suspect { span: span?, age: now.since(sample.since?) })
+    }
+
+    /// For the verdict on the instruction's last suspect. Returns whether that settles it.
+    pub fn vote(&mut self, instruction: Addr, is_table: bool) -> bool {
+        let votes = &mut self.0.entry(instruction).or_default().votes;
+        *votes = (*votes + if is_table { 1 } else { -2 }).clamp(-MOST_DOUBT, VOTES);
+        *votes == VOTES
     }
 }
 
@@ -115,14 +135,23 @@ impl Suspect {
 #[derive(Default)]
 pub struct Tempo {
     pub resumed: JobTime,
-    average: Duration,
+    missed: JobTime,
+    /// Moving averages.
+    run: Duration,
+    wait: Duration,
 }
 
 impl Tempo {
+    pub fn last_wait(&self) -> Duration {
+        self.resumed.since(self.missed)
+    }
+
     /// Returns whether its misses are frequent enough to count towards a table.
     pub fn on_miss(&mut self, now: JobTime) -> bool {
-        self.average = (7 * self.average + now.since(self.resumed).min(4 * LONGEST_RUN)) / 8;
-        self.average < LONGEST_RUN
+        self.run = (7 * self.run + now.since(self.resumed).min(LONGEST_PAUSE)) / 8;
+        self.wait = (7 * self.wait + self.last_wait().min(LONGEST_PAUSE)) / 8;
+        self.missed = now;
+        self.run < LONGEST_RUN.max(self.wait)
     }
 }
 
@@ -220,7 +249,7 @@ mod tests {
         let mut finder = Finder::default();
         let suspects = (0..milliseconds).filter_map(|nth| {
             let addr = if nth % 8 == 0 { Addr(nth << 20) } else { scattered(nth) };
-            finder.on_leap(Addr(1), addr, JobTime(nth * 1_000_000))
+            finder.on_leap(Addr(1), addr, JobTime(nth * 1_000_000), Duration::ZERO)
         });
         *Vec::from_iter(suspects).last().unwrap()
     }
