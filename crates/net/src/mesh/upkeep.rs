@@ -42,7 +42,7 @@ const DEAF_TICKS: u32 = 3;
 const TRICKLE_PERIODS: u64 = 4;
 
 #[derive(Default)]
-struct Vigil {
+struct Liveness {
     heard: u64,
     acknowledged: u64,
     /// Ticks since anything was heard.
@@ -88,18 +88,18 @@ pub fn start(shared: &Arc<Shared>, on_lost: &OnLost) -> io::Result<()> {
     let (shared, on_lost) = (shared.clone(), on_lost.clone());
     let keep = move || {
         // Only for the routes that are in use, by index.
-        let mut vigils = FxHashMap::<usize, Vigil>::default();
+        let mut watched = FxHashMap::<usize, Liveness>::default();
         while !shared.is_closed() {
             thread::sleep(TICK);
-            vigils.extend(shared.newly_used.lock().drain(..).map(|it| (it, Vigil::default())));
-            vigils.retain(|&index, vigil| {
+            watched.extend(shared.newly_used.lock().drain(..).map(|it| (it, Liveness::default())));
+            watched.retain(|&index, liveness| {
                 let channel = &shared.channels[index];
-                if let Some(loss) = shared.tick(channel, vigil) {
+                if let Some(loss) = shared.tick(channel, liveness) {
                     on_lost(channel.route.peer, loss);
                 }
                 channel.outbox.lock().stays_in_use(&channel.tally)
             });
-            shared.close_the_idlest(&vigils);
+            shared.close_the_idlest(&watched);
         }
     };
     thread::Builder::new().name("net-upkeep".into()).spawn(keep).map(drop)
@@ -109,56 +109,60 @@ impl Shared {
     fn tick(
         &self,
         Channel { route, outbox, tally, .. }: &Channel,
-        vigil: &mut Vigil,
+        liveness: &mut Liveness,
     ) -> Option<Loss> {
         let (mut outbox, heard) = (outbox.lock(), tally.heard.load(Relaxed));
         outbox.trim(tally);
         let acknowledged = tally.acknowledged.load(Relaxed);
-        let has_heard = std::mem::replace(&mut vigil.heard, heard) < heard;
-        let has_advanced = std::mem::replace(&mut vigil.acknowledged, acknowledged) < acknowledged;
+        let has_heard = std::mem::replace(&mut liveness.heard, heard) < heard;
+        let has_advanced =
+            std::mem::replace(&mut liveness.acknowledged, acknowledged) < acknowledged;
         let is_unheard = self.id == NodeId::LAUNCHER
             && tally.is_peer_deaf.load(Relaxed)
             && outbox.is_waiting(tally)
             && !has_advanced;
-        outbox.is_deaf = !has_heard && vigil.silent >= DEAF_TICKS;
+        outbox.is_deaf = !has_heard && liveness.silent >= DEAF_TICKS;
         outbox.acknowledge(tally);
-        if vigil.unfinished.tick(tally) {
+        if liveness.unfinished.tick(tally) {
             outbox.hang_up();
         }
-        vigil.quiet = if has_heard { 0 } else { vigil.quiet.saturating_add(1) };
+        liveness.quiet = if has_heard { 0 } else { liveness.quiet.saturating_add(1) };
         if has_heard && !is_unheard {
-            (vigil.silent, outbox.dial.is_suspect) = (0, false);
+            (liveness.silent, outbox.dial.is_suspect) = (0, false);
             return None;
         }
         if !outbox.is_waiting(tally) {
-            if vigil.quiet == 1 {
+            if liveness.quiet == 1 {
                 outbox.shrink(tally);
             }
             let is_child = self.id == NodeId::LAUNCHER && self.is_neighbour(route.peer);
-            if is_child && vigil.quiet >= PROBE_TICKS {
+            if is_child && liveness.quiet >= PROBE_TICKS {
                 outbox.signal(tally, Kind::Ping);
             }
             return None;
         }
-        vigil.silent += 1;
-        if vigil.silent.is_multiple_of(REDIAL_TICKS) {
+        liveness.silent += 1;
+        if liveness.silent.is_multiple_of(REDIAL_TICKS) {
             outbox.dial.is_suspect = true;
             outbox.dial.is_under_way &= route.peer != NodeId::LAUNCHER;
             self.demand(*route, &mut outbox);
         }
-        vigil.silent.is_multiple_of(REPORT_TICKS).then(|| Loss::Unreachable(TICK * vigil.silent))
+        liveness
+            .silent
+            .is_multiple_of(REPORT_TICKS)
+            .then(|| Loss::Unreachable(TICK * liveness.silent))
     }
 
     /// The tree's own connections stay, since a death is noticed by their breaking.
-    fn close_the_idlest(&self, vigils: &FxHashMap<usize, Vigil>) {
+    fn close_the_idlest(&self, watched: &FxHashMap<usize, Liveness>) {
         let limit = self.membership.limits.connections;
-        let excess = vigils.len().saturating_sub(limit.into());
+        let excess = watched.len().saturating_sub(limit.into());
         if excess == 0 {
             return;
         }
         let ticks = u32::from(limit) / CONNECTIONS_PER_QUIET_TICK;
-        let mut idle: Vec<_> = (vigils.iter())
-            .map(|(&index, vigil)| (vigil.quiet, &self.channels[index]))
+        let mut idle: Vec<_> = (watched.iter())
+            .map(|(&index, liveness)| (liveness.quiet, &self.channels[index]))
             .filter(|(quiet, channel)| *quiet > ticks && !self.is_neighbour(channel.route.peer))
             .collect();
         idle.sort_unstable_by_key(|&(quiet, _)| Reverse(quiet));
