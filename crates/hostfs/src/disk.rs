@@ -3,14 +3,18 @@
 //! A network file system takes a write into the cache, and may refuse it later. It says so only at
 //! a sync or a close, and from then on reads give zeroes.
 
+mod mounts;
+
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
+pub use mounts::{Mount, mounts};
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, fgetxattr, fstatfs, fsync, syncfs};
 use rustix::io::Errno;

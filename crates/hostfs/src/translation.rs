@@ -6,15 +6,15 @@
 //! look alike, and nobody has to notice when one is deleted.
 
 use std::collections::{BTreeMap, HashMap};
+use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::{fs, io};
 
-use rustix::fs::{Statx, StatxTimestamp, makedev};
+use rustix::fs::{Statx, StatxTimestamp};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::{Inode, examine};
+use crate::{Inode, disk, examine};
 
 /// In seconds and nanoseconds.
 pub type Time = (i64, i64);
@@ -109,12 +109,7 @@ pub fn is_unmounted(path: &Path, before: &Mounts) -> io::Result<bool> {
 }
 
 fn mounts() -> io::Result<Mounts> {
-    let parse = |line: &[u8]| {
-        let mut words = line.split(|&byte| byte == b' ');
-        let (major, minor) = str::from_utf8(words.nth(2)?).ok()?.split_once(':')?;
-        Some((words.nth(1)?.to_vec().into(), makedev(major.parse().ok()?, minor.parse().ok()?)))
-    };
-    Ok(fs::read("/proc/self/mountinfo")?.split(|&byte| byte == b'\n').filter_map(parse).collect())
+    Ok(disk::mounts()?.into_iter().map(|it| (it.spelling.into(), it.device)).collect())
 }
 
 /// Holds only what it moves.
@@ -172,7 +167,7 @@ mod tests {
 
     #[test]
     fn a_mount_keeps_its_device_on_another_machine() {
-        let (root, known) = (mounts().unwrap()[&ByteBuf::from("/")], makedev(200, 1));
+        let (root, known) = (mounts().unwrap()[&ByteBuf::from("/")], rustix::fs::makedev(200, 1));
         let moved =
             Translation::default().carried_over(&[("/".as_bytes().to_vec().into(), known)].into());
         let inode = moved.unwrap().inode(Inode { device: root, number: 7 });

@@ -21,12 +21,13 @@ use std::sync::Arc;
 use std::{env, fs};
 
 use anyhow::{Context, Result};
+pub use choice::Choice;
 use parking_lot::Mutex;
 use rustix::process::{self, Pid, Signal, WaitOptions};
+use tessellate_sys::process::Stat;
 use tessellate_sys::trace::{self, Stop, Tracee};
 
-pub use choice::Choice;
-use signals::Audience;
+use crate::signals::Audience;
 
 const STOPPED: u8 = 128 + libc::SIGTERM as u8;
 
@@ -157,5 +158,5 @@ fn divert(tracee: Tracee, tessellate: &Path, arguments: &[OsString]) -> Result<(
 }
 
 fn is_stopped(tracee: Tracee) -> bool {
-    fs::read_to_string(format!("/proc/{}/stat", tracee.0)).is_ok_and(|stat| stat.contains(") t "))
+    Stat::of(tracee.0).is_some_and(|it| it.is_stopped_by_tracer())
 }

@@ -2,6 +2,7 @@ use std::sync::LazyLock;
 use std::{fs, process};
 
 use serde::{Deserialize, Serialize};
+use tessellate_sys::process::is_gone;
 
 /// The launcher that holds the record.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,11 +21,7 @@ impl Holder {
 
     /// False if that cannot be told from here.
     pub fn is_known_dead(&self) -> bool {
-        let is_gone = match fs::read_to_string(format!("/proc/{}/stat", self.pid)) {
-            Ok(stat) => stat.contains(") Z "),
-            Err(error) => error.kind() == std::io::ErrorKind::NotFound,
-        };
-        self.home.is_some() && self.home == home() && is_gone
+        self.home.is_some() && self.home == home() && is_gone(self.pid)
     }
 }
 

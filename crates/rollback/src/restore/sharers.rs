@@ -13,6 +13,7 @@ use anyhow::Result;
 use rustix::fs::StatxAttributes;
 use rustix::process::{Pid, Signal, geteuid, pidfd_send_signal};
 use tessellate_hostfs::{Inode, Location, is_left_by_restore};
+use tessellate_sys::process::Stat;
 
 use super::survey::regular;
 use super::{Plan, Wanted};
@@ -73,9 +74,7 @@ impl Descriptor {
 }
 
 fn parent_of(process: Pid) -> Option<Pid> {
-    let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
-    let number = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
-    Pid::from_raw(number.trim().parse().ok()?)
+    Pid::from_raw(Stat::of(process)?.relatives()[0])
 }
 
 fn own_number() -> Option<Pid> {

@@ -65,7 +65,7 @@ fn has_ended(directory: &OwnedFd) -> bool {
 
     let (mut bytes, file) = (Vec::new(), openat(directory, "stat", OFlags::CLOEXEC, Mode::empty()));
     match file.map_err(Into::into).and_then(|it| fs::File::from(it).read_to_end(&mut bytes)) {
-        Ok(_) => Stat::parse(&bytes).is_some_and(|it| (it.field(3), it.field(20)) == ("Z", "1")),
+        Ok(_) => Stat::parse(&bytes).is_some_and(|it| (it.0.state, it.0.num_threads) == ('Z', 1)),
         Err(error) => matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)),
     }
 }

@@ -13,8 +13,7 @@ use std::{fs, io, process};
 pub use handle::Handle;
 use rustix::process::getuid;
 
-/// The fields of a process's `stat` that follow its name, which may hold any bytes.
-pub struct Stat(String);
+pub struct Stat(procfs::process::Stat);
 
 impl Stat {
     /// `process` is a pid, or "self".
@@ -23,28 +22,27 @@ impl Stat {
     }
 
     fn parse(bytes: &[u8]) -> Option<Stat> {
-        Some(Stat(String::from_utf8_lossy(bytes.rsplit(|&it| it == b')').next()?).into()))
-    }
-
-    /// By its number in proc(5).
-    fn field(&self, number: usize) -> &str {
-        self.0.split_whitespace().nth(number - 3).unwrap_or_default()
+        procfs::FromRead::from_read(bytes).ok().map(Stat)
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.field(3) == "T"
+        self.0.state == 'T'
+    }
+
+    pub fn is_stopped_by_tracer(&self) -> bool {
+        self.0.state == 't'
     }
 
     /// Its parent, process group and session. Each is zero if it is outside our pid namespace.
     pub fn relatives(&self) -> [i32; 3] {
-        [4, 5, 6].map(|number| self.field(number).parse().unwrap_or(0))
+        [self.0.ppid, self.0.pgrp, self.0.session]
     }
 
     /// Its own, and that of the children that it has waited for.
     pub fn cpu_times(&self) -> [Duration; 2] {
         const TICK_MS: u64 = 10;
-        let ticks = |number| self.field(number).parse().unwrap_or(0_u64);
-        [14, 16].map(|user| Duration::from_millis(TICK_MS * (ticks(user) + ticks(user + 1))))
+        let ticks = [self.0.utime + self.0.stime, (self.0.cutime + self.0.cstime).max(0) as u64];
+        ticks.map(|ticks| Duration::from_millis(TICK_MS * ticks))
     }
 }
 
@@ -59,9 +57,13 @@ pub fn pid_space() -> Option<u64> {
 
 /// False if that cannot be told from here.
 pub fn is_known_dead(pid: u32, space: Option<u64>) -> bool {
-    let is_gone = match fs::read_to_string(format!("/proc/{pid}/stat")) {
-        Ok(stat) => stat.contains(") Z "),
+    is_gone(pid) && space.is_some() && space == pid_space()
+}
+
+/// Whether our `/proc` lacks it, or has it as a zombie.
+pub fn is_gone(pid: u32) -> bool {
+    match fs::read(format!("/proc/{pid}/stat")) {
+        Ok(bytes) => Stat::parse(&bytes).is_some_and(|it| it.0.state == 'Z'),
         Err(error) => error.kind() == io::ErrorKind::NotFound,
-    };
-    is_gone && space.is_some() && space == pid_space()
+    }
 }

@@ -1,0 +1,57 @@
+//! This machine's mounts. `procfs` would not do, since it fails at a name that is not UTF-8.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
+use std::{fs, io};
+
+use rustix::fs::makedev;
+
+pub struct Mount {
+    pub device: u64,
+    pub place: PathBuf,
+    /// The same, with the kernel's escapes.
+    pub spelling: Vec<u8>,
+    pub is_writable_disk: bool,
+}
+
+pub fn mounts() -> io::Result<Vec<Mount>> {
+    let lines = fs::read("/proc/self/mountinfo")?;
+    Ok(lines.split(|&byte| byte == b'\n').filter_map(mount).collect())
+}
+
+/// From a line of `mountinfo`.
+fn mount(line: &[u8]) -> Option<Mount> {
+    let mut words = line.split(|&byte| byte == b' ');
+    let (device, place, options) = (words.nth(2)?, words.nth(1)?, words.next()?);
+    let kind = words.skip_while(|word| *word != b"-").nth(1)?;
+    let is_disk = !device.starts_with(b"0:") || matches!(kind, b"btrfs" | b"zfs" | b"overlay");
+    let (high, low) = str::from_utf8(device).ok()?.split_once(':')?;
+    Some(Mount {
+        device: makedev(high.parse().ok()?, low.parse().ok()?),
+        place: unescape(place),
+        spelling: place.into(),
+        is_writable_disk: is_disk && options.starts_with(b"rw"),
+    })
+}
+
+/// A backslash is followed by three octal digits.
+fn unescape(word: &[u8]) -> PathBuf {
+    let mut pieces = word.split(|&byte| byte == b'\\');
+    let mut path = pieces.next().unwrap_or_default().to_vec();
+    for (digits, rest) in pieces.filter_map(|piece| piece.split_at_checked(3)) {
+        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        path.extend(rest);
+    }
+    OsString::from_vec(path).into()
+}
+
+#[test]
+fn only_disks_that_can_be_written_are_taken_from_the_mounts() {
+    let disk =
+        |line: &str| mount(line.as_bytes()).filter(|it| it.is_writable_disk).map(|it| it.place);
+    assert_eq!(disk(r"3 1 8:1 / /a\040b rw shared:1 - ext4 /dev/sda1 rw"), Some("/a b".into()));
+    assert_eq!(disk("3 1 0:30 / /b rw - btrfs /dev/sdb rw"), Some("/b".into()));
+    assert_eq!(disk("3 1 8:1 / /c ro - ext4 /dev/sda1 rw"), None);
+    assert_eq!(disk("3 1 0:31 / /d rw - nfs4 server:/ rw"), None);
+}
