@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_sys::process::Handle;
 use tessellate_sys::{ours, outsiders};
 
-use crate::crew::{Answers, Terms, Tethers};
+use crate::crew::{Answers, Sessions, Terms};
 use crate::{Host, Search, Shelf, Venue};
 
 const AFTER_FAILURE: Duration = Duration::from_millis(10);
@@ -102,7 +102,7 @@ fn serve(client: &UnixStream) -> Result<()> {
         let reply = match request {
             Request::Find(search) => search.here().map(Reply::Found),
             Request::Hire(terms, posts) => {
-                crew.get_or_insert_with(|| Tethers::new(terms)).hire(&posts).map(Reply::Hired)
+                crew.get_or_insert_with(|| Sessions::new(terms)).hire(&posts).map(Reply::Hired)
             }
         };
         send(client, &reply.unwrap_or_else(|error| Reply::Failed(format!("{error:#}"))))?;

@@ -16,7 +16,7 @@ use crate::callback::Callback;
 use crate::munge::Munge;
 use crate::orders::{Daemon, Orders, Shelf};
 use crate::proof::Proof;
-use crate::tether::{Greeting, Tether};
+use crate::session::{Greeting, Session};
 use crate::{Access, Host, slurm, ssh};
 
 /// A busy Slurm controller, or a cold shared file system, can take much of this.
@@ -29,7 +29,7 @@ const SSH_AT_ONCE: usize = 8;
 pub struct Crew(Keeper);
 
 enum Keeper {
-    Here(Tethers),
+    Here(Sessions),
     Outside(Agent, Terms),
 }
 
@@ -44,9 +44,9 @@ pub(crate) struct Terms {
 pub type Answers = Vec<Result<Daemon, Failure>>;
 
 /// A crew, in the process that runs `srun` or `ssh`.
-pub(crate) struct Tethers {
+pub(crate) struct Sessions {
     terms: Terms,
-    tethers: Vec<Tether>,
+    sessions: Vec<Session>,
 }
 
 /// Why a host has no daemon, and what to do about it.
@@ -71,7 +71,7 @@ impl Crew {
         let terms = Terms { access, credentials, signals, places };
         Ok(Crew(match Agent::connect()? {
             Some(agent) => Keeper::Outside(agent, terms),
-            None => Keeper::Here(Tethers::new(terms)),
+            None => Keeper::Here(Sessions::new(terms)),
         }))
     }
 
@@ -80,15 +80,15 @@ impl Crew {
         let posts =
             Vec::from_iter(posts.iter().map(|(host, shelf)| ((*host).clone(), shelf.clone())));
         match &mut self.0 {
-            Keeper::Here(tethers) => tethers.hire(&posts),
+            Keeper::Here(sessions) => sessions.hire(&posts),
             Keeper::Outside(agent, terms) => agent.hire(terms.clone(), posts),
         }
     }
 }
 
-impl Tethers {
-    pub fn new(terms: Terms) -> Tethers {
-        Tethers { terms, tethers: Vec::new() }
+impl Sessions {
+    pub fn new(terms: Terms) -> Sessions {
+        Sessions { terms, sessions: Vec::new() }
     }
 
     pub fn hire(&mut self, posts: &[(Host, Shelf)]) -> Result<Answers> {
@@ -120,8 +120,8 @@ impl Tethers {
             );
         }
         if is_slurm {
-            let new = self.tethers.iter_mut().rev().zip(answers.iter().rev());
-            new.filter(|(_, answer)| answer.is_ok()).for_each(|(tether, _)| tether.deafen());
+            let new = self.sessions.iter_mut().rev().zip(answers.iter().rev());
+            new.filter(|(_, answer)| answer.is_ok()).for_each(|(session, _)| session.deafen());
         }
         Ok(answers)
     }
@@ -152,18 +152,18 @@ impl Tethers {
             signals: self.terms.signals.clone(),
         };
         let credentials = self.terms.credentials.clone();
-        let (tether, greeting) =
-            Tether::start(command, &orders, credentials, proof.clone(), callback)?;
-        self.tethers.push(tether);
+        let (session, greeting) =
+            Session::start(command, &orders, credentials, proof.clone(), callback)?;
+        self.sessions.push(session);
         Ok(greeting)
     }
 }
 
-impl Drop for Tethers {
+impl Drop for Sessions {
     fn drop(&mut self) {
-        self.tethers.iter_mut().for_each(Tether::release);
+        self.sessions.iter_mut().for_each(Session::release);
         let deadline = Instant::now() + END_PATIENCE;
-        self.tethers.iter_mut().for_each(|tether| tether.await_end(deadline));
+        self.sessions.iter_mut().for_each(|session| session.await_end(deadline));
     }
 }
 

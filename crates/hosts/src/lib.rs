@@ -23,9 +23,9 @@ mod mirror;
 mod munge;
 mod orders;
 mod proof;
+mod session;
 pub mod slurm;
 mod ssh;
-mod tether;
 
 use std::ffi::OsString;
 use std::path::PathBuf;

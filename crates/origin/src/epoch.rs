@@ -14,14 +14,13 @@ use anyhow::{Context, Result};
 use tessellate_linux::Cluster;
 use tessellate_protocol::loan::Scope;
 use tessellate_rollback::{
-    FilesCut, Library, Observer, Plan, SavedLibraries, Sink, Source, Tracker, begin_log,
-    discard_undone,
+    FilesCut, Library, Observer, Plan, SavedLibraries, Sink, Source, begin_log, discard_undone,
 };
 use tessellate_streams::{FeedCut, HeldOutput, SavedInput, SavedStreams, Streams};
 use tessellate_sys::Disk;
 use tessellate_types::{Epoch, JobTime, Segment};
 
-use crate::files::{BorrowedRoom, Description, Files, SavedDescriptors};
+use crate::files::{BorrowedRoom, Description, Files, Rollback, SavedDescriptors};
 use crate::image::{OriginImage, ProcessImage};
 use crate::{Events, Host, Origin};
 
@@ -39,12 +38,6 @@ impl From<anyhow::Error> for NotNow {
     fn from(error: anyhow::Error) -> NotNow {
         NotNow(format!("{error:#}"))
     }
-}
-
-/// What an origin has only if checkpoints are on.
-pub(crate) struct Rollback {
-    pub host: Host,
-    pub tracker: Arc<Tracker>,
 }
 
 /// The origin at one instant. The guest can start no child until it is saved or dropped.
@@ -286,7 +279,7 @@ impl Origin {
 
     pub fn has_had_child_since(&self, moment: Instant) -> bool {
         // No checkpoint is to be had while only orphans are left, either.
-        let has_orphans = self.0.table.lock().vigil.is_some();
+        let has_orphans = self.0.table.lock().grace.is_some();
         has_orphans || self.0.has_had_descendant_since(moment)
     }
 

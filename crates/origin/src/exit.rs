@@ -10,7 +10,7 @@ use tessellate_rollback::{Outputs, Sink, Source};
 use tessellate_streams::{HeldOutput, SavedOutput, take_output_over};
 use tessellate_types::{Epoch, Segment};
 
-use crate::epoch::Rollback;
+use crate::files::Rollback;
 use crate::{Host, Origin};
 
 const SYNCING: &str = "syncing the job's output";

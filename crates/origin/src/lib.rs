@@ -3,11 +3,15 @@
 //! The launcher feeds it [`Call`]s and passes on its [`Events`]. To it, a node is only
 //! where a call came from.
 //!
-//! - `files` has the descriptors and sockets. `process` serves calls from the table of
+//! Each module uses only those that come before it here, and a test checks that.
+//!
+//! - A call that may block runs in the [`pool`], and its thread can [`cancel`] it.
+//! - A job starts from a [`program`] or an [`adopted`] process. Its [`prospect`] is what it needs after a stop.
+//! - [`files`] has the descriptors and sockets. [`process`] serves calls from the table of
 //!   [`tessellate_tasks`], and starts real children.
-//! - An `epoch` starts from the `program`, from a checkpoint's `image`, or from an `adopted` process.
-//!   It has [`tessellate_rollback`] return the files, and [`tessellate_streams`] the pipes.
-//! - The `host` is what outlasts epochs, and `exit` makes the output count.
+//! - A checkpoint holds an [`image`] of those, and the [`host`] outlasts each [`epoch`].
+//!   That has [`tessellate_rollback`] return the files, and [`tessellate_streams`] the pipes.
+//! - [`exit`] makes the output count.
 
 mod adopted;
 mod cancel;
@@ -70,9 +74,9 @@ pub struct CallKey(pub NodeId, pub u64);
 
 /// A handle; clones share one origin.
 #[derive(Clone)]
-pub struct Origin(Arc<Job>);
+pub struct Origin(Arc<OriginState>);
 
-pub(crate) struct Job {
+pub(crate) struct OriginState {
     pub pid: Tid,
     pub cluster: Cluster,
     pub events: Arc<dyn Events>,
@@ -116,7 +120,7 @@ impl Origin {
         mark: Mark,
     ) -> Origin {
         let pid = table.job;
-        let job = Arc::new(Job {
+        let job = Arc::new(OriginState {
             table: Mutex::new(table),
             table_changed: Condvar::new(),
             deadlines_changed: Condvar::new(),
@@ -139,7 +143,7 @@ impl Origin {
         let timekeeper = job.clone();
         start_thread("origin-time", move || timekeeper.keep_time());
         let watcher = Arc::downgrade(&job);
-        start_thread("origin-mappings", move || Job::watch_mapped_files(watcher));
+        start_thread("origin-mappings", move || OriginState::watch_mapped_files(watcher));
         Origin(job)
     }
 
@@ -214,7 +218,7 @@ impl Origin {
     /// Returns once every loan has come back, or fails when the origin retires. Only a call on a
     /// file leads to a new one.
     pub fn recall_loans(&self) -> Result<(), Interrupted> {
-        self.0.files.loans.embargo(Scope::Everything).map(drop)
+        self.0.files.loans.exclude(Scope::Everything).map(drop)
     }
 
     /// Asks a blocked call to reply now. Does nothing if it has replied already.
@@ -254,14 +258,14 @@ enum Served {
     WouldWait(Call),
 }
 
-impl Job {
+impl OriginState {
     /// The origin must not be retired, or retire meanwhile. From now on that waits for the call.
     fn admit(&self, key: CallKey) -> Arc<Cancel> {
         self.in_flight.lock().entry(key).or_default().clone()
     }
 
     fn serve_admitted(
-        self: &Arc<Job>,
+        self: &Arc<OriginState>,
         key: CallKey,
         asker: Asker,
         caller: Caller,
@@ -278,7 +282,7 @@ impl Job {
 
     /// Only a call that can be cancelled may wait.
     fn serve(
-        self: &Arc<Job>,
+        self: &Arc<OriginState>,
         asker: Asker,
         caller: Caller,
         call: Call,
@@ -288,22 +292,22 @@ impl Job {
             return Served::Done(Ok(Reply::Unsaved(call.into())));
         }
         let (loans, news) = (&self.files.loans, self.files.news_in(caller, &call));
-        let bearing = self.bearing_of(caller, &call, news);
-        if cancel.is_none() && (bearing.is_some() || news.is_some() && loans.has_read_ahead()) {
+        let relevance = self.relevance_of(caller, &call, news);
+        if cancel.is_none() && (relevance.is_some() || news.is_some() && loans.has_read_ahead()) {
             return Served::WouldWait(call);
         }
         let mut served = self.carry_out(asker, caller, call, cancel);
         if let Some(news) = news.filter(|_| cancel.is_some()) {
             loans.recall_stale(news);
         }
-        if let (Some(bearing), Served::Done(Ok(reply))) = (bearing, &mut served) {
-            self.follow_up(caller.thread, bearing, reply);
+        if let (Some(relevance), Served::Done(Ok(reply))) = (relevance, &mut served) {
+            self.follow_up(caller.thread, relevance, reply);
         }
         served
     }
 
     fn carry_out(
-        self: &Arc<Job>,
+        self: &Arc<OriginState>,
         asker: Asker,
         caller: Caller,
         call: Call,
@@ -316,8 +320,8 @@ impl Job {
         }
         let call = match call {
             Call::File(call) => return self.files.serve(self, asker, caller, call, None, cancel),
-            Call::FileAgain(groundwork, call) => {
-                return self.files.serve(self, asker, caller, *call, Some(groundwork), cancel);
+            Call::FileAgain(prerequisite, call) => {
+                return self.files.serve(self, asker, caller, *call, Some(prerequisite), cancel);
             }
             Call::Process(call) => call,
         };
@@ -326,7 +330,7 @@ impl Job {
             if cancel.is_none() {
                 return Served::WouldWait(Call::Process(call));
             }
-            if let Err(interrupted) = self.files.loans.embargo(Scope::Writes) {
+            if let Err(interrupted) = self.files.loans.exclude(Scope::Writes) {
                 return Served::Done(Err(interrupted));
             }
         }

@@ -11,7 +11,8 @@ use crate::signals::Queue;
 use crate::table::{Fate, Process, Role, Table};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Vigil {
+#[serde(rename = "Vigil")]
+pub struct GracePeriod {
     next_look: JobTime,
     pub patience: Patience,
     /// That of the last look.
@@ -49,7 +50,7 @@ impl Table {
     /// For when the program's last thread has gone. `cpu` is what the job's threads have used.
     pub fn await_orphans(&mut self, now: JobTime, cpu: Duration) {
         let patience = Patience::new(self.has_succeeded(), self.cpu_time(cpu));
-        self.vigil = Some(Vigil { next_look: now + LOOK, patience, verdict: Verdict::Wait });
+        self.grace = Some(GracePeriod { next_look: now + LOOK, patience, verdict: Verdict::Wait });
         self.semaphores.undo(self.job);
         self.send_death_signals(self.job, None);
         self.orphan_children(self.job);
@@ -73,7 +74,8 @@ impl Table {
         cpu: Duration,
         family: &impl Descendants,
     ) -> Option<JobTime> {
-        let Vigil { next_look, mut patience, .. } = self.vigil.filter(|_| !self.is_finished)?;
+        let GracePeriod { next_look, mut patience, .. } =
+            self.grace.filter(|_| !self.is_finished)?;
         if self.processes.len() > 1 {
             if now < next_look {
                 return Some(next_look);
@@ -84,7 +86,7 @@ impl Table {
             }
             // They may be waiting for commands.
             let verdict = patience.look(self.cpu_time(cpu) + family.cpu_time());
-            self.vigil = Some(Vigil { next_look: now + LOOK, patience, verdict });
+            self.grace = Some(GracePeriod { next_look: now + LOOK, patience, verdict });
             if verdict == Verdict::Wait {
                 self.warn(WAITING);
                 return Some(now + LOOK);

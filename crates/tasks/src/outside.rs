@@ -72,7 +72,7 @@ impl Table {
             return false;
         }
         // Whoever wants the job to end need not know that only orphans are left of it.
-        if id == self.job && self.vigil.is_some() {
+        if id == self.job && self.grace.is_some() {
             let is_ending =
                 [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM].contains(&sent.signal);
             if is_ending && !self.process(id).actions.get(sent.signal).is_sig_ign() {

@@ -12,7 +12,7 @@ use crate::table::{Fate, Notice, Table};
 pub fn send(table: &mut Table, from: Caller, to: Target, message: Message) -> Result<(), Errno> {
     let (process, thread) = match to {
         Target::Process(Tid(id @ ..=0)) => return send_to_group(table, from, id, message),
-        Target::Process(id) if id == table.job && table.vigil.is_some() => {
+        Target::Process(id) if id == table.job && table.grace.is_some() => {
             return Err(Errno::ESRCH);
         }
         Target::Process(id) if table.is_guest(id) => (id, None),

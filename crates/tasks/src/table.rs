@@ -14,7 +14,7 @@ use tessellate_linux::calls::{
 use tessellate_types::{Addr, JobTime, Tid};
 
 use crate::children::Child;
-use crate::orphans::Vigil;
+use crate::orphans::GracePeriod;
 use crate::outside::Repeat;
 use crate::segments::Segments;
 use crate::semaphores::Semaphores;
@@ -56,7 +56,8 @@ pub struct Table {
     pub saves_at_end: bool,
     pub left_locks: Vec<RobustLocks>,
     /// Set once the program has ended, if forked children have not.
-    pub vigil: Option<Vigil>,
+    #[serde(rename = "vigil")]
+    pub grace: Option<GracePeriod>,
     pub is_finished: bool,
     pub outbox: Vec<Notice>,
     /// The thread that is working on shared mappings of files, once for each nested turn.
@@ -197,7 +198,7 @@ impl Table {
             segments: Segments::default(),
             saves_at_end: false,
             left_locks: Vec::new(),
-            vigil: None,
+            grace: None,
             is_finished: false,
             outbox: Vec::new(),
             turns: Vec::new(),
@@ -346,7 +347,7 @@ impl Table {
             panic!("the job has lost its threads for no reason")
         };
         // Children that have run on may have stored since. They save that as they go.
-        if self.saves_at_end && self.vigil.is_some() && self.processes.len() > 1 {
+        if self.saves_at_end && self.grace.is_some() && self.processes.len() > 1 {
             return self.kill_orphans();
         }
         self.finish(ending.shell_status());

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use tessellate_harness::repository;
 
-const CRATES: [&str; 2] = ["launcher", "rollback"];
+/// Each with the further names that all its modules may use. The origin's host keeps parts of its
+/// files and processes for the next epoch, and they reach those through it.
+const CRATES: [(&str, &[&str]); 3] = [("launcher", &[]), ("origin", &["Host"]), ("rollback", &[])];
 
 /// A path below `src`, and its text.
 type Source = (PathBuf, String);
@@ -41,7 +43,7 @@ fn named_after<'a>(code: &'a str, prefix: &str) -> Vec<&'a str> {
     paths.map(first_word).filter(|word| !word.is_empty()).collect()
 }
 
-fn breaches(sources: &[Source]) -> Vec<String> {
+fn breaches(sources: &[Source], common: &[&str]) -> Vec<String> {
     let (_, root) = sources.iter().find(|(path, _)| path == "lib.rs").unwrap();
     let head: String = root.lines().take_while(|it| it.starts_with("//!")).collect();
     let (layers, root) = (named_after(&head, "[`"), without_comments(root));
@@ -59,7 +61,7 @@ fn breaches(sources: &[Source]) -> Vec<String> {
         };
         let way_up = "super::".repeat(path.trim_end_matches("/mod.rs").split('/').count());
         let used = [named_after(&code, "crate::"), named_after(&code, &way_up)].concat();
-        let higher = used.into_iter().filter(|it| layer(it) > Some(own));
+        let higher = used.into_iter().filter(|it| layer(it) > Some(own) && !common.contains(it));
         breaches.extend(higher.map(|it| format!("{path} uses {it}")));
     }
     breaches
@@ -67,8 +69,8 @@ fn breaches(sources: &[Source]) -> Vec<String> {
 
 #[test]
 fn each_module_uses_only_lower_ones() {
-    for name in CRATES {
-        let breaches = breaches(&sources(&repository().join(format!("crates/{name}/src"))));
+    for (name, common) in CRATES {
+        let breaches = breaches(&sources(&repository().join(format!("crates/{name}/src"))), common);
         assert!(breaches.is_empty(), "in {name}: {breaches:#?}");
     }
 }
@@ -83,7 +85,7 @@ fn each_way_up_is_noticed() {
         ("stray.rs", ""),
     ];
     assert_eq!(
-        breaches(&sources.map(|(path, text)| (path.into(), text.into()))),
+        breaches(&sources.map(|(path, text)| (path.into(), text.into())), &[]),
         ["low/mod.rs uses B", "low/inner.rs uses high", "stray.rs is in no layer"]
     );
 }

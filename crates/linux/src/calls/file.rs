@@ -256,7 +256,7 @@ pub enum FileCall {
 
 /// What the origin asked for when it handed a call back.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Groundwork {
+pub enum Prerequisite {
     /// Answers [`FileReply::Overlaps`]: that part of the file is now up to date.
     Settled(Overlap),
     /// Answers [`FileReply::NeedsSurvey`].

@@ -30,7 +30,7 @@ pub enum Call {
     File(FileCall),
     Process(ProcessCall),
     /// A second attempt. It is no kind of `FileCall`, so that messages cannot nest without limit.
-    FileAgain(Groundwork, Box<FileCall>),
+    FileAgain(Prerequisite, Box<FileCall>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

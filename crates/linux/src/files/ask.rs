@@ -3,7 +3,7 @@
 use tessellate_types::USER_SPACE;
 
 use super::mapped;
-use crate::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Reply, Survey};
+use crate::calls::{Call, Caller, Fd, FileCall, FileReply, Prerequisite, Reply, Survey};
 use crate::context::{Context, Stop, SysResult};
 use crate::memory::own_regions;
 use crate::restart::{Progress, Restart};
@@ -58,7 +58,7 @@ pub fn conclude(
                 regions: own_regions(machine, USER_SPACE),
                 heap: machine.heap(),
             };
-            let reply = machine.call(caller, Call::FileAgain(Groundwork::Surveyed(survey), call));
+            let reply = machine.call(caller, Call::FileAgain(Prerequisite::Surveyed(survey), call));
             conclude(machine, caller, reply, sequel)
         }
         reply => Ok(reply),
@@ -83,7 +83,7 @@ impl Context<'_> {
     ) -> SysResult<FileReply> {
         let (is_cut_short, deadline) = (call.is_cut_short(), self.progress.socket_deadline);
         let reply = self.call_blocking(match self.progress.is_cut_short || is_rest {
-            true => Call::FileAgain(Groundwork::Resumed { deadline, is_rest }, call.into()),
+            true => Call::FileAgain(Prerequisite::Resumed { deadline, is_rest }, call.into()),
             false => Call::File(call),
         });
         let reply = reply.map(|reply| conclude(self.machine, self.thread.caller(), reply, sequel));

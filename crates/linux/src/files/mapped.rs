@@ -21,7 +21,7 @@ use tessellate_types::{Addr, Backing, FileId, PAGE_SIZE, Prot, Region, Sharing, 
 
 use super::ask::{Sequel, answer, ask, ask_number, conclude};
 use crate::calls::{
-    Call, Caller, Change, Copies, Fd, FileCall, FileReply, Groundwork, Occasion, Overlap,
+    Call, Caller, Change, Copies, Fd, FileCall, FileReply, Occasion, Overlap, Prerequisite,
     ProcessCall, Reply, Subject,
 };
 use crate::context::query;
@@ -224,7 +224,7 @@ pub(super) fn settle(
         touched.iter().filter(|view| view.writable).for_each(|view| view.fill(machine));
     }
     let drops_stores = drops_private_stores(machine, caller, &call);
-    let reply = machine.call(caller, Call::FileAgain(Groundwork::Settled(overlap.clone()), call));
+    let reply = machine.call(caller, Call::FileAgain(Prerequisite::Settled(overlap.clone()), call));
     let reply = sequel(callers, reply);
     let machine = callers.job();
     for view in touched {

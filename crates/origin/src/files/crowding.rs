@@ -15,7 +15,7 @@ use tessellate_hostfs::start_thread;
 
 use super::Files;
 use super::observed::may_matter;
-use crate::Job;
+use crate::OriginState;
 
 /// A file system refuses writes a little before it says that it has no room.
 const SLACK: u64 = 1 << 20;
@@ -54,9 +54,9 @@ impl Gauge {
     }
 }
 
-impl Job {
+impl OriginState {
     /// Watches from before `start` starts a child, until the last descendant has ended.
-    pub(crate) fn watching_room<T>(self: &Arc<Job>, start: impl FnOnce() -> T) -> T {
+    pub(crate) fn watching_room<T>(self: &Arc<OriginState>, start: impl FnOnce() -> T) -> T {
         if self.files.rollback.is_none() {
             return start();
         }

@@ -16,8 +16,7 @@ use tessellate_sys::descriptor::truncate_by_path;
 use super::look::locate;
 use super::request::Outcome;
 use super::resolve::Name;
-use super::{Description, Files};
-use crate::epoch::Rollback;
+use super::{Description, Files, Rollback};
 
 /// What a call does with a name.
 #[derive(Clone, Copy, PartialEq)]

@@ -14,9 +14,8 @@ use tessellate_rollback::Role;
 use tessellate_sys::child::Settings;
 
 use super::resolve::Name;
-use super::{Description, Files};
+use super::{Description, Files, Rollback};
 use crate::Host;
-use crate::epoch::Rollback;
 
 /// The machine's own programs differ between machines, and the rest would mean the launcher's files.
 const NEVER_GUESSED: [&str; 6] = ["/bin", "/sbin", "/usr/bin", "/usr/sbin", "/dev/fd", "/proc"];

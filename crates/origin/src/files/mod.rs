@@ -45,7 +45,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::Context;
 pub(crate) use description::Description;
-pub(crate) use loans::Embargo;
+pub(crate) use loans::Exclusion;
 use parking_lot::{Mutex, RwLock};
 pub use room::BorrowedRoom;
 use rustix::fs::{FlockOperation, Mode, OFlags, flock};
@@ -53,10 +53,9 @@ use rustix::process::{Resource, getrlimit};
 pub(crate) use saved::SavedDescriptors;
 pub(crate) use sockets::KeptSockets;
 use tessellate_hostfs::{Inode, Kind, disk};
-use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Image, Reply};
+use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Image, Prerequisite, Reply};
 use tessellate_linux::{Errno, Interrupted};
-use tessellate_rollback::Disks;
-use tessellate_rollback::SavedLibraries;
+use tessellate_rollback::{Disks, SavedLibraries, Tracker};
 use tessellate_types::Tid;
 
 use self::feeds::Feeds;
@@ -68,8 +67,13 @@ use self::room::Room;
 use self::sockets::Network;
 use self::table::Table;
 use crate::cancel::Cancel;
-use crate::epoch::Rollback;
-use crate::{Asker, Job, Served};
+use crate::{Asker, Host, OriginState, Served};
+
+/// What an origin has only if checkpoints are on.
+pub(crate) struct Rollback {
+    pub host: Host,
+    pub tracker: Arc<Tracker>,
+}
 
 /// The descriptor tables, working directories and umasks of the job's process and of the children
 /// that have not yet called `execve`.
@@ -170,20 +174,20 @@ impl Files {
     /// May block, until `cancel` says otherwise. A call that is cancelled has had no effect.
     pub fn serve(
         &self,
-        job: &Job,
+        job: &OriginState,
         asker: Asker,
         caller: Caller,
         call: FileCall,
-        groundwork: Option<Groundwork>,
+        prerequisite: Option<Prerequisite>,
         cancel: Option<&Cancel>,
     ) -> Served {
-        let is_resumed = matches!(groundwork, Some(Groundwork::Resumed { .. }));
-        let is_rest = matches!(groundwork, Some(Groundwork::Resumed { is_rest: true, .. }));
+        let is_resumed = matches!(prerequisite, Some(Prerequisite::Resumed { .. }));
+        let is_rest = matches!(prerequisite, Some(Prerequisite::Resumed { is_rest: true, .. }));
         let kept = self.files_of(caller, &call, is_resumed);
-        let (settled, survey, deadline) = match groundwork {
-            Some(Groundwork::Settled(overlap)) => (Some(overlap), None, None),
-            Some(Groundwork::Surveyed(survey)) => (None, Some(survey), None),
-            Some(Groundwork::Resumed { deadline, .. }) => (None, None, deadline),
+        let (settled, survey, deadline) = match prerequisite {
+            Some(Prerequisite::Settled(overlap)) => (Some(overlap), None, None),
+            Some(Prerequisite::Surveyed(survey)) => (None, Some(survey), None),
+            Some(Prerequisite::Resumed { deadline, .. }) => (None, None, deadline),
             None => (None, None, None),
         };
         // Nobody may move the offset between checking the overlap and making the call.
@@ -197,7 +201,7 @@ impl Files {
             caller,
             cancel: cancel.unwrap_or(&never),
             may_wait: cancel.is_some(),
-            embargoes: Mutex::default(),
+            exclusions: Mutex::default(),
             settled,
             survey,
             deadline,
@@ -208,7 +212,7 @@ impl Files {
         if !self.writes.lock().contains_key(&caller.thread) {
             self.mapped.end_change(caller.thread);
         }
-        request.embargoes.lock().clear();
+        request.exclusions.lock().clear();
         let may_go_on = matches!(outcome, Ok(_) | Err(Stop::Interrupted | Stop::Paused(_)));
         if !request.kept.is_empty()
             && may_go_on

@@ -19,8 +19,7 @@ use tessellate_linux::Errno;
 use tessellate_rollback::Tracker;
 
 use super::resolve::Name;
-use super::{Description, Files};
-use crate::epoch::Rollback;
+use super::{Description, Files, Rollback};
 
 const PAUSE: Duration = Duration::from_millis(50);
 const REMEDY: &str = "go on with the job at a terminal, or pipe in what it is to read";

@@ -10,18 +10,18 @@ use tessellate_identity::{Finding, Look, Usage, links_along};
 use tessellate_rollback::Disks;
 use tessellate_sys::child::{Observer, Sighting, Use};
 
+use super::Rollback;
 use super::inputs::{mark, named_places, note_input};
-use crate::Job;
-use crate::epoch::Rollback;
+use crate::OriginState;
 
 /// These differ between machines, or would mean the launcher's own files.
 const OF_THE_MACHINE: &str = "/bin /dev /etc /lib /lib32 /lib64 /proc /run /sbin /sys /usr/bin /usr/lib \
     /usr/lib32 /usr/lib64 /usr/libexec /usr/sbin /usr/share/locale /usr/share/zoneinfo /var/lib/sss /var/run";
 
-impl Job {
+impl OriginState {
     /// Follows a process that is about to get its program. Only a job with a directory can be given
     /// its command again, so no other pays for that.
-    pub(crate) fn observe(self: &Arc<Job>, pid: i32) {
+    pub(crate) fn observe(self: &Arc<OriginState>, pid: i32) {
         let Some(Rollback { tracker, .. }) = &self.files.rollback else {
             return self.files.disks.lose_sight();
         };

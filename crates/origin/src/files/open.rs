@@ -178,7 +178,7 @@ impl Request<'_> {
     fn release(&self, slot: Slot) -> Outcome {
         // Another process may be waiting for this, to read a file that is still being written.
         if slot.file.kind == Kind::Stream || self.files.has_locks.load(Relaxed) {
-            self.embargo(Scope::Writes)?;
+            self.exclude(Scope::Writes)?;
         }
         // Closing even a duplicate releases these, but the real descriptor then stays open.
         let unlocks = self.with_table(|table| Ok(table.has_posix_locks))?;

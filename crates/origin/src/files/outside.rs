@@ -9,8 +9,7 @@ use tessellate_linux::calls::Fd;
 use tessellate_rollback::lacks;
 use tessellate_types::Tid;
 
-use super::{Description, Files};
-use crate::epoch::Rollback;
+use super::{Description, Files, Rollback};
 
 /// The minor numbers of `/dev/null`, `/dev/zero`, `/dev/full`, `/dev/random`, `/dev/urandom` and `/dev/kmsg`.
 const HARMLESS_DEVICES: [u32; 6] = [3, 5, 7, 8, 9, 11];

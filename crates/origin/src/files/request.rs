@@ -11,8 +11,8 @@ use tessellate_linux::calls::{Caller, Fd, FileCall, FileReply, Overlap, Survey};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::{JobTime, NodeId};
 
-use super::{Description, Embargo, Files, Table};
-use crate::Job;
+use super::{Description, Exclusion, Files, Table};
+use crate::OriginState;
 use crate::cancel::Cancel;
 
 pub type Outcome<T = FileReply> = Result<T, Stop>;
@@ -63,12 +63,12 @@ pub fn done<E: Into<Stop>>(result: Result<(), E>) -> Outcome {
 
 pub struct Request<'a> {
     pub files: &'a Files,
-    pub job: &'a Job,
+    pub job: &'a OriginState,
     pub caller: Caller,
     pub node: NodeId,
     pub cancel: &'a Cancel,
     pub may_wait: bool,
-    pub embargoes: Mutex<Vec<Embargo>>,
+    pub exclusions: Mutex<Vec<Exclusion>>,
     /// On a second attempt, what the first one asked for.
     pub settled: Option<Overlap>,
     pub survey: Option<Survey>,

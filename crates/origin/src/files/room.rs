@@ -20,8 +20,7 @@ use tessellate_linux::calls::{Change, FileCall};
 use tessellate_sys::Disk;
 
 use super::request::{Outcome, Request, Stop};
-use super::{Description, Files};
-use crate::epoch::Rollback;
+use super::{Description, Files, Rollback};
 
 /// What a store has dropped takes a moment to be free.
 const FREEING_TIME: Duration = Duration::from_secs(2);

@@ -8,7 +8,7 @@ use tessellate_hostfs::disk;
 use tessellate_sys::lease::Lease;
 
 use super::Description;
-use crate::Job;
+use crate::OriginState;
 
 /// On these a store to a page that has been written out alters the file's times.
 const TELLING_FILE_SYSTEMS: [libc::c_long; 9] = [
@@ -38,7 +38,7 @@ pub fn has_writer(file: &Description) -> Option<bool> {
 }
 
 /// Makes anybody's next store through a mapping alter the file's times. Returns whether it could.
-pub fn show_next_store(job: &Job, file: &Description) -> bool {
+pub fn show_next_store(job: &OriginState, file: &Description) -> bool {
     let sync = || match fdatasync(file) {
         Ok(()) | Err(Errno::INVAL | Errno::ROFS) => true,
         Err(error) => {

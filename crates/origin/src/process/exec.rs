@@ -16,14 +16,14 @@ use tessellate_tasks::{Table, longest_play};
 use tessellate_types::Tid;
 
 use super::placeholder::Placeholder;
-use crate::Job;
+use crate::OriginState;
 use crate::cancel::Cancel;
-use crate::files::{Description, Embargo};
+use crate::files::{Description, Exclusion};
 
 /// Makes a child for `parent` to play. Its id is that of a real process, in which its program will
 /// run, so it is the same before and after `execve`, to the guest and to the kernel.
 pub fn fork(
-    job: &Arc<Job>,
+    job: &Arc<OriginState>,
     (parent, blocked): (Caller, SigSet),
     clear_handlers: bool,
     stops_job: bool,
@@ -63,11 +63,11 @@ pub fn fork(
 }
 
 pub fn spawn(
-    job: &Arc<Job>,
+    job: &Arc<OriginState>,
     caller: Caller,
     command: Command,
     blocked: SigSet,
-    embargo: Embargo,
+    exclusion: Exclusion,
 ) -> Result<(), Errno> {
     let path = String::from_utf8_lossy(&command.path).into_owned();
     warn_of_names_of_descriptors(job, &command);
@@ -77,7 +77,7 @@ pub fn spawn(
     job.files.offer_input_of(job.pid);
     job.files.note_named_inputs(&recipe.cwd, &recipe.settings);
     job.files.expect_writes_by(&recipe);
-    job.watching_room(|| start(job, caller, recipe, embargo)).map_err(|failure| match failure {
+    job.watching_room(|| start(job, caller, recipe, exclusion)).map_err(|failure| match failure {
         Failure::Refused(errno) => Errno(errno),
         // The program would take an errno for the command's own failure, and go on without it.
         Failure::Unfit(why) => {
@@ -88,7 +88,7 @@ pub fn spawn(
 }
 
 /// To the kernel, `/proc/PID/fd` is the launcher's, and has none of the program's files.
-fn warn_of_names_of_descriptors(job: &Job, command: &Command) {
+fn warn_of_names_of_descriptors(job: &OriginState, command: &Command) {
     let own_files = format!("/proc/{}/fd/", job.pid.0);
     let mut strings = command.args.iter().chain(&command.env);
     if strings.any(|it| String::from_utf8_lossy(it).contains(&own_files)) {
@@ -100,21 +100,21 @@ fn warn_of_names_of_descriptors(job: &Job, command: &Command) {
 }
 
 fn start(
-    job: &Arc<Job>,
+    job: &Arc<OriginState>,
     caller: Caller,
     mut recipe: Recipe<Arc<Description>>,
-    embargo: Embargo,
+    exclusion: Exclusion,
 ) -> Result<(), Failure> {
     let unfit = |error: std::io::Error| Failure::Unfit(error.to_string());
     if !job.family.mark.put_in(&mut recipe.settings.limits) {
         return Err(Failure::Unfit("the limit on file locks must be unlimited".into()));
     }
     job.family.will_grow().map_err(unfit)?;
-    Placeholder::of(job, caller.process).map_err(unfit)?.start(caller, recipe, embargo)
+    Placeholder::of(job, caller.process).map_err(unfit)?.start(caller, recipe, exclusion)
 }
 
 fn recipe(
-    job: &Job,
+    job: &OriginState,
     played: Tid,
     command: Command,
     blocked: SigSet,
@@ -148,13 +148,13 @@ fn recipe(
 }
 
 /// To the kernel, `/proc/self/exe` is the launcher.
-fn real_path(job: &Job, path: &[u8]) -> PathBuf {
+fn real_path(job: &OriginState, path: &[u8]) -> PathBuf {
     if path == b"/proc/self/exe" { job.program() } else { OsStr::from_bytes(path).into() }
 }
 
 /// Clears the way for a program that the loader has already checked.
 pub fn replace(
-    job: &Job,
+    job: &OriginState,
     caller: Caller,
     path: &[u8],
     cancel: &Cancel,
@@ -163,7 +163,7 @@ pub fn replace(
         Ok(program) => program,
         Err(errno) => return Ok(Err(errno)),
     };
-    let _embargo = job.files.loans.embargo(Scope::Everything)?;
+    let _exclusion = job.files.loans.exclude(Scope::Everything)?;
     job.update(|table| table.begin_exec(caller.thread));
     job.wait_until(cancel, |table| table.complete_exec(caller.thread))?;
     job.table.lock().process(job.pid).name_after(OsStr::from_bytes(path).as_ref());
@@ -172,7 +172,7 @@ pub fn replace(
     Ok(Ok(()))
 }
 
-fn locate(job: &Job, path: &[u8]) -> Result<PathBuf, Errno> {
+fn locate(job: &OriginState, path: &[u8]) -> Result<PathBuf, Errno> {
     let cwd = job.files.inheritance(job.pid)?.cwd;
     let cwd_link = Path::new("/proc/thread-self/fd").join(cwd.as_raw_fd().to_string());
     Ok(cwd_link.join(real_path(job, path)).canonicalize()?)

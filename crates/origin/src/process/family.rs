@@ -15,7 +15,7 @@ use tessellate_sys::process::Stat;
 use tessellate_tasks::{Descendants, LOOK, Patience, Verdict, WAITING};
 use tessellate_types::OWN_FAILURE;
 
-use crate::Job;
+use crate::OriginState;
 
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -68,7 +68,7 @@ impl Descendants for Family {
     }
 }
 
-impl Job {
+impl OriginState {
     pub(crate) fn has_descendant(&self) -> bool {
         if self.table.lock().has_running_child() {
             return true;
@@ -91,7 +91,7 @@ impl Job {
 
     /// Whether its children are to find that it has. Its files are closed by then.
     pub(crate) fn has_program_gone(&self) -> bool {
-        let has_orphans = self.table.lock().vigil.is_some();
+        let has_orphans = self.table.lock().grace.is_some();
         has_orphans || self.family.state.lock().is_awaited
     }
 
@@ -100,7 +100,7 @@ impl Job {
     }
 
     /// Asks for a checkpoint once the last has gone.
-    pub(super) fn watch_descendants(self: &Arc<Job>) {
+    pub(super) fn watch_descendants(self: &Arc<OriginState>) {
         if std::mem::replace(&mut self.family.state.lock().is_watched, true) {
             return;
         }
@@ -153,8 +153,8 @@ impl Job {
         self.reserved.lock().clear();
         self.family.state.lock().is_awaited = true;
         // The time that was spent on forked children counts, and so does what became of them.
-        let (mut patience, of_forked) = match self.table.lock().vigil {
-            Some(vigil) => (vigil.patience, vigil.verdict),
+        let (mut patience, of_forked) = match self.table.lock().grace {
+            Some(grace) => (grace.patience, grace.verdict),
             None => (Patience::new(status == 0, Duration::ZERO), Verdict::Wait),
         };
         let (mut last_look, mut verdict) = (Instant::now(), Verdict::Wait);

@@ -23,7 +23,7 @@ use tessellate_protocol::loan::Scope;
 use tessellate_tasks::{Fate, Notice, Table, describe, effective_ids, random, send};
 use tessellate_types::Tid;
 
-use crate::Job;
+use crate::OriginState;
 use crate::cancel::Cancel;
 
 /// Timers that are due sooner than this expire together, so that a short period cannot hog the lock.
@@ -49,7 +49,7 @@ pub(crate) fn may_block(call: &ProcessCall) -> bool {
 }
 
 pub(crate) fn serve(
-    job: &Arc<Job>,
+    job: &Arc<OriginState>,
     caller: Caller,
     call: ProcessCall,
     cancel: &Cancel,
@@ -81,8 +81,8 @@ pub(crate) fn serve(
             if let Some(tracker) = job.files.tracker() {
                 tracker.await_save(|| cancel.check())?;
             }
-            let embargo = job.files.loans.embargo(Scope::Everything)?;
-            reply(exec::spawn(job, caller, command, blocked, embargo))
+            let exclusion = job.files.loans.exclude(Scope::Everything)?;
+            reply(exec::spawn(job, caller, command, blocked, exclusion))
         }
         ProcessCall::Exec(path) => reply(exec::replace(job, caller, &path, cancel)?),
         ProcessCall::ExitProcess(ending) => {
@@ -130,7 +130,7 @@ pub(crate) fn serve(
 }
 
 fn serve_from_table(
-    job: &Job,
+    job: &OriginState,
     table: &mut Table,
     caller: Caller,
     call: ProcessCall,
@@ -195,7 +195,7 @@ fn serve_from_table(
 }
 
 fn serve_semaphores(
-    job: &Job,
+    job: &OriginState,
     caller: Caller,
     call: SemaphoreCall,
     cancel: &Cancel,
@@ -252,7 +252,7 @@ fn reply(result: Result<impl Into<ProcessReply>, Errno>) -> ProcessReply {
     result.map_or_else(ProcessReply::Failed, Into::into)
 }
 
-impl Job {
+impl OriginState {
     /// Changes the table, acts on its outbox, and wakes whatever waits on it.
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Table) -> T) -> T {
         let mut table = self.table.lock();
@@ -283,7 +283,7 @@ impl Job {
         self.table_changed.notify_all();
         let has_timers =
             table.processes.values().any(|it| !it.timers.is_empty() || !it.repeats.is_empty());
-        if has_timers || table.processes.len() > 1 || table.vigil.is_some() || table.is_finished {
+        if has_timers || table.processes.len() > 1 || table.grace.is_some() || table.is_finished {
             self.deadlines_changed.notify_all();
         }
     }

@@ -4,9 +4,9 @@ use tessellate_linux::Interrupted;
 use tessellate_protocol::loan::Scope;
 use tessellate_tasks::{Fate, Table};
 
-use crate::Job;
+use crate::OriginState;
 
-impl Job {
+impl OriginState {
     /// For when the program's last thread has gone, and again for one that was playing a child then.
     pub(super) fn end_program(&self) -> Result<(), Interrupted> {
         let table = self.table.lock();
@@ -17,7 +17,7 @@ impl Job {
             self.update(Table::finish_saved);
             return Ok(());
         }
-        let _embargo = self.files.loans.embargo(Scope::Everything)?;
+        let _exclusion = self.files.loans.exclude(Scope::Everything)?;
         self.files.close_every_descriptor(self.pid);
         self.update(|table| table.await_orphans(self.events.now(), self.usage().cpu));
         Ok(())

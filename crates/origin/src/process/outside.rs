@@ -9,7 +9,7 @@ use tessellate_sys::child::{Sent, kill};
 use tessellate_tasks::{Repeat, Stance, is_known};
 use tessellate_types::Tid;
 
-use crate::{Job, Origin};
+use crate::{Origin, OriginState};
 
 /// A signal may be heard this long after its sender has ended.
 const LATEST_NEWS: Duration = Duration::from_secs(2);
@@ -57,7 +57,7 @@ impl Origin {
     }
 }
 
-impl Job {
+impl OriginState {
     pub(super) fn note_sender(&self, sender: Sender) {
         let mut senders = self.senders.lock();
         senders.retain(|it| it.pid != sender.pid && it.is_recent());
@@ -98,7 +98,12 @@ impl Job {
 }
 
 /// A signal for a process outside the job cannot be unsent, any more than a socket's traffic.
-pub fn log_if_outside(job: &Job, from: Caller, to: Target, message: Message) -> Result<(), Errno> {
+pub fn log_if_outside(
+    job: &OriginState,
+    from: Caller,
+    to: Target,
+    message: Message,
+) -> Result<(), Errno> {
     let (Some(tracker), Target::Process(id), Message::Plain { signal: signal @ 1.., .. }) =
         (job.files.tracker(), to, message)
     else {

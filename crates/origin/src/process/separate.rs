@@ -6,12 +6,12 @@ use tessellate_linux::calls::Fd;
 use tessellate_tasks::Role;
 use tessellate_types::Tid;
 
-use crate::Job;
+use crate::OriginState;
 
 /// After each step of a loop that closes every descriptor, which is a sure sign of `execve`.
 const SWEEP_PATIENCE: Duration = Duration::from_secs(1);
 
-impl Job {
+impl OriginState {
     pub(super) fn has_room_for_copy(&self) -> bool {
         2 * self.usage().resident_bytes < self.cluster.memory_bytes
     }

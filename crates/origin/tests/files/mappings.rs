@@ -1,13 +1,13 @@
 //! The files behind mappings.
 
-use tessellate_linux::calls::{Groundwork, Occasion, Overlap};
+use tessellate_linux::calls::{Occasion, Overlap, Prerequisite};
 use tessellate_types::FileId;
 
 use super::*;
 
 impl Guest {
     fn call_again(&self, settled: Overlap, call: Box<FileCall>) -> FileReply {
-        let call = Call::FileAgain(Groundwork::Settled(settled), call);
+        let call = Call::FileAgain(Prerequisite::Settled(settled), call);
         self.submit(self.origin.pid(), call).wait().unwrap()
     }
 

@@ -67,35 +67,35 @@ pub struct Loan<T> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct EmbargoId(u64);
+pub struct ExclusionId(u64);
 
 pub struct Lender<T> {
     /// Oldest first.
     loans: Vec<Loan<T>>,
-    embargoes: Vec<(EmbargoId, Scope)>,
-    embargoes_imposed: u64,
+    exclusions: Vec<(ExclusionId, Scope)>,
+    exclusions_imposed: u64,
     /// To be sent in this order.
     pub outbox: Vec<(NodeId, Descriptor, ToBorrower)>,
 }
 
 impl<T> Default for Lender<T> {
     fn default() -> Lender<T> {
-        Lender { loans: vec![], embargoes: vec![], embargoes_imposed: 0, outbox: vec![] }
+        Lender { loans: vec![], exclusions: vec![], exclusions_imposed: 0, outbox: vec![] }
     }
 }
 
 impl<T> Lender<T> {
     /// The caller may go on once the scope [is clear](Lender::is_clear). It then stays so.
-    pub fn impose(&mut self, scope: Scope) -> EmbargoId {
+    pub fn impose(&mut self, scope: Scope) -> ExclusionId {
         self.recall(|loan| scope.covers(&loan.pledge));
-        self.embargoes_imposed += 1;
-        let id = EmbargoId(self.embargoes_imposed);
-        self.embargoes.push((id, scope));
+        self.exclusions_imposed += 1;
+        let id = ExclusionId(self.exclusions_imposed);
+        self.exclusions.push((id, scope));
         id
     }
 
-    pub fn lift(&mut self, embargo: EmbargoId) {
-        self.embargoes.retain(|(id, _)| *id != embargo);
+    pub fn lift(&mut self, exclusion: ExclusionId) {
+        self.exclusions.retain(|(id, _)| *id != exclusion);
     }
 
     pub fn is_clear(&self, scope: &Scope) -> bool {
@@ -105,7 +105,7 @@ impl<T> Lender<T> {
     pub fn may_lend(&self, node: NodeId, pledge: &Pledge) -> bool {
         let writes_elsewhere = |loan: &Loan<T>| loan.pledge.writes && loan.node != node;
         self.is_clear(&pledge.scope())
-            && !self.embargoes.iter().any(|(_, it)| it.covers(pledge))
+            && !self.exclusions.iter().any(|(_, it)| it.covers(pledge))
             && !(pledge.writes && self.loans.iter().any(writes_elsewhere))
     }
 

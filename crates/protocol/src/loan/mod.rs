@@ -8,8 +8,8 @@
 //! - A loan for **writing** lets the node answer a `write` first and store its bytes later. All
 //!   such loans are with one node, which keeps one queue. So writes land in order, across files too.
 //!
-//! Whatever else could see or change what a loan covers first imposes an *embargo*. That recalls
-//! the loans in its [`Scope`], and bars new ones until it is lifted. An embargo waits only for
+//! Whatever else could see or change what a loan covers first imposes an *exclusion*. That recalls
+//! the loans in its [`Scope`], and bars new ones until it is lifted. An exclusion waits only for
 //! borrowers, and a borrower only for its one request, so nothing waits in a circle.
 //!
 //! A node has at most one request in flight for each loan for reading, and one for all those for
@@ -28,7 +28,7 @@ mod tests;
 mod write_behind;
 
 pub use borrower::{Attempt, Borrower};
-pub use lender::{EmbargoId, Lender, Loan, Pledge, Scope};
+pub use lender::{ExclusionId, Lender, Loan, Pledge, Scope};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_types::Tid;

@@ -85,7 +85,7 @@ struct Pending {
 enum Stage {
     AtNode,
     Sent,
-    Embargoed(EmbargoId, Scope),
+    Exclusioned(ExclusionId, Scope),
 }
 
 struct World {
@@ -98,8 +98,8 @@ struct World {
     orders: [VecDeque<(Descriptor, ToBorrower)>; NODES],
     answers: Vec<(usize, Descriptor, ToBorrower)>,
     requests: Vec<(usize, Descriptor, ToLender)>,
-    /// Each waits for its embargo to clear.
-    asks: Vec<(usize, usize, EmbargoId)>,
+    /// Each waits for its exclusion to clear.
+    asks: Vec<(usize, usize, ExclusionId)>,
     lent_on_request: u64,
     /// What most calls are, for a while: from which node, on which descriptor, and whether writes.
     fashion: (usize, usize, bool),
@@ -205,10 +205,10 @@ impl World {
 
     fn answer_an_ask(&mut self) {
         let is_clear = |it: &mut (_, usize, _)| self.lender.is_clear(&Scope::Change(inode(it.1)));
-        let Some((node, number, embargo)) = self.asks.extract_if(.., is_clear).next() else {
+        let Some((node, number, exclusion)) = self.asks.extract_if(.., is_clear).next() else {
             return;
         };
-        self.lender.lift(embargo);
+        self.lender.lift(exclusion);
         match self.maybe_lend(node, number, true) {
             true => self.lent_on_request += 1,
             false => self.lender.decline(NodeId(node as u16), descriptor(number)),
@@ -234,11 +234,11 @@ impl World {
                     Call::Replace(_) => Scope::Numbers(number as i32..=number as i32),
                     _ => Scope::Use { description, inode: INODE },
                 };
-                Stage::Embargoed(self.lender.impose(scope.clone()), scope)
+                Stage::Exclusioned(self.lender.impose(scope.clone()), scope)
             }
-            Stage::Embargoed(_, scope) if !self.lender.is_clear(scope) => return Some(pending),
-            Stage::Embargoed(embargo, scope) => {
-                self.lender.lift(*embargo);
+            Stage::Exclusioned(_, scope) if !self.lender.is_clear(scope) => return Some(pending),
+            Stage::Exclusioned(exclusion, scope) => {
+                self.lender.lift(*exclusion);
                 // The origin would go on with the description that it found. Here it starts again.
                 if matches!(*scope, Scope::Use { description: old, .. } if old != description) {
                     return Some(Pending { stage: Stage::Sent, ..pending });
@@ -300,8 +300,8 @@ impl World {
             }
             ToLender::Ask => {
                 let number = file.number as usize;
-                let embargo = self.lender.impose(Scope::Change(inode(number)));
-                return self.asks.push((node, number, embargo));
+                let exclusion = self.lender.impose(Scope::Change(inode(number)));
+                return self.asks.push((node, number, exclusion));
             }
             ToLender::Store { runs, returned } => {
                 assert!(runs.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= LARGEST_PIECE);

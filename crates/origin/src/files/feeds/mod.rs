@@ -23,8 +23,7 @@ use tessellate_streams::{Feed, FeedCut, LoadedFeed, SavedFeed, size_to_hold};
 use tessellate_sys::child::Mark;
 
 use super::description::Former;
-use super::{Description, Files};
-use crate::epoch::Rollback;
+use super::{Description, Files, Rollback};
 
 /// A spool may take this part of its disk's free space. The stores may need two copies of it.
 const DISK_SHARE: u64 = 8;

@@ -13,7 +13,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tessellate_hostfs::{Kind, start_thread};
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, ProcessCall, Subject};
-use tessellate_protocol::loan::{Descriptor, EmbargoId, Lender, Scope, Terms, ToBorrower};
+use tessellate_protocol::loan::{Descriptor, ExclusionId, Lender, Scope, Terms, ToBorrower};
 use tessellate_types::{NodeId, Tid};
 
 use self::habit::RecentWrites;
@@ -47,9 +47,9 @@ struct Lent {
 }
 
 /// While it lasts, no loan in its scope is out.
-pub struct Embargo(Arc<Loans>, EmbargoId);
+pub struct Exclusion(Arc<Loans>, ExclusionId);
 
-impl Drop for Embargo {
+impl Drop for Exclusion {
     fn drop(&mut self) {
         self.0.state.lock().lender.lift(self.1);
     }
@@ -57,19 +57,19 @@ impl Drop for Embargo {
 
 impl Loans {
     /// Waits for the loans to come home. Fails only if the epoch ends first.
-    pub fn embargo(self: &Arc<Loans>, scope: Scope) -> Result<Embargo, Interrupted> {
-        let embargo = self.impose(scope.clone());
+    pub fn exclude(self: &Arc<Loans>, scope: Scope) -> Result<Exclusion, Interrupted> {
+        let exclusion = self.impose(scope.clone());
         let mut state = self.state.lock();
         self.changed.wait_while(&mut state, |state| !state.lender.is_clear(&scope));
         let is_abandoned = state.is_abandoned;
         drop(state);
-        if is_abandoned { Err(Interrupted) } else { Ok(embargo) }
+        if is_abandoned { Err(Interrupted) } else { Ok(exclusion) }
     }
 
     /// For the threads that receive messages, which must not wait for one.
-    pub fn try_embargo(self: &Arc<Loans>, scope: Scope) -> Option<Embargo> {
-        let embargo = self.impose(scope.clone());
-        self.is_clear(&scope).then_some(embargo)
+    pub fn try_exclusion(self: &Arc<Loans>, scope: Scope) -> Option<Exclusion> {
+        let exclusion = self.impose(scope.clone());
+        self.is_clear(&scope).then_some(exclusion)
     }
 
     pub fn is_clear(&self, scope: &Scope) -> bool {
@@ -85,7 +85,7 @@ impl Loans {
         }
         let loans = self.clone();
         start_thread("origin-recall", move || {
-            if loans.embargo(Scope::Everything).is_ok() {
+            if loans.exclude(Scope::Everything).is_ok() {
                 then();
             }
         });
@@ -100,8 +100,8 @@ impl Loans {
         self.changed.notify_all();
     }
 
-    fn impose(self: &Arc<Loans>, scope: Scope) -> Embargo {
-        Embargo(self.clone(), self.update(|lender| lender.impose(scope)))
+    fn impose(self: &Arc<Loans>, scope: Scope) -> Exclusion {
+        Exclusion(self.clone(), self.update(|lender| lender.impose(scope)))
     }
 
     fn update<T>(&self, change: impl FnOnce(&mut Lender<Lent>) -> T) -> T {
@@ -181,25 +181,25 @@ impl Description {
 
 impl Request<'_> {
     /// It lasts until the call ends.
-    pub fn embargo(&self, scope: Scope) -> Outcome<()> {
+    pub fn exclude(&self, scope: Scope) -> Outcome<()> {
         let loans = &self.files.loans;
-        let embargo = match self.may_wait {
-            true => loans.embargo(scope)?,
-            false => loans.try_embargo(scope).ok_or(Stop::WouldWait)?,
+        let exclusion = match self.may_wait {
+            true => loans.exclude(scope)?,
+            false => loans.try_exclusion(scope).ok_or(Stop::WouldWait)?,
         };
-        self.embargoes.lock().push(embargo);
+        self.exclusions.lock().push(exclusion);
         Ok(())
     }
 
     pub fn will_use(&self, file: &Description) -> Outcome<()> {
-        self.embargo(Scope::Use { description: file.key(), inode: file.inode.key() })
+        self.exclude(Scope::Use { description: file.key(), inode: file.inode.key() })
     }
 
     /// Writing to a stream or closing it may tell another process that a file is ready.
     pub fn will_change(&self, kind: Kind) -> Outcome<()> {
         match kind {
-            Kind::Regular(inode) => self.embargo(Scope::Change(inode.key())),
-            Kind::Stream => self.embargo(Scope::Writes),
+            Kind::Regular(inode) => self.exclude(Scope::Change(inode.key())),
+            Kind::Stream => self.exclude(Scope::Writes),
             Kind::Directory | Kind::Device => Ok(()),
         }
     }
@@ -209,7 +209,7 @@ impl Request<'_> {
         use FileCall::*;
         const CHANGING: u32 = (libc::O_CREAT | libc::O_TRUNC) as u32;
         let number = |number: u32| number.try_into().unwrap_or(i32::MAX);
-        self.embargo(match *call {
+        self.exclude(match *call {
             Close(fd) | DuplicateOnto { onto: fd, .. } => Scope::Numbers(fd.0..=fd.0),
             CloseRange { first, last, .. } => Scope::Numbers(number(first)..=number(last)),
             // A lock may guard any file against any process.

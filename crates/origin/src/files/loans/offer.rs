@@ -17,7 +17,7 @@ use super::{Lent, Loans, News};
 use crate::files::request::Request;
 use crate::files::stamp::{has_telling_times, show_next_store};
 use crate::files::{Description, Files};
-use crate::{Asker, Job};
+use crate::{Asker, OriginState};
 
 /// Bounds a node's buffers, at two chunks each.
 const MOST_LOANS_PER_NODE: usize = 32;
@@ -86,7 +86,7 @@ fn use_of(call: &FileCall, reply: &FileReply) -> Option<(Fd, Option<(Use, Use)>)
 }
 
 impl Request<'_> {
-    /// Called after a call has succeeded, and has lifted its embargoes.
+    /// Called after a call has succeeded, and has lifted its exclusions.
     pub fn consider_loan(&self, asker: Asker, call: &FileCall, reply: &FileReply) {
         let (node, is_cheaper_unlent) = match (asker, call) {
             (
@@ -121,7 +121,7 @@ impl Request<'_> {
 
 /// Offers the files of one process.
 pub struct Lending<'a> {
-    pub job: &'a Job,
+    pub job: &'a OriginState,
     pub files: &'a Files,
     pub process: Tid,
 }
@@ -145,7 +145,7 @@ impl Lending<'_> {
         // If it were kept meanwhile, a `close` might not be the last.
         let scope = Scope::Change(file.inode.key());
         drop(file);
-        drop(self.files.loans.embargo(scope).ok()?);
+        drop(self.files.loans.exclude(scope).ok()?);
         self.offer(node, fd, self.written_file(fd)?, Use::Write)
     }
 
@@ -267,7 +267,7 @@ impl Loans {
         let stale = state.lender.loans().iter().filter(|loan| is_outdated_by(news, loan));
         let stale: Vec<u128> = stale.map(|loan| loan.pledge.inode).collect();
         drop(state);
-        stale.into_iter().for_each(|inode| drop(self.embargo(Scope::File(inode))));
+        stale.into_iter().for_each(|inode| drop(self.exclude(Scope::File(inode))));
     }
 
     /// Recalls what was read ahead from files that other processes have changed since.

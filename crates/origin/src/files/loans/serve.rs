@@ -15,7 +15,7 @@ use tessellate_types::NodeId;
 
 use super::offer::{Lending, is_outdated_by};
 use super::{Lent, News, State};
-use crate::Job;
+use crate::OriginState;
 use crate::files::Description;
 use crate::files::read::read_once;
 use crate::files::request::Stop;
@@ -26,9 +26,14 @@ const WORTHWHILE_STORE: usize = 256 << 10;
 const BYTES_PER_CALL: usize = 1 << 10;
 const GATHERING_TIME: Duration = Duration::from_millis(5);
 
-impl Job {
+impl OriginState {
     /// Never waits for a disk. The origin must not be retired, or retire meanwhile.
-    pub(crate) fn on_borrower(self: &Arc<Job>, node: NodeId, loan: Descriptor, message: ToLender) {
+    pub(crate) fn on_borrower(
+        self: &Arc<OriginState>,
+        node: NodeId,
+        loan: Descriptor,
+        message: ToLender,
+    ) {
         let job = self.clone();
         match message {
             ToLender::Fetch { from, len } => {

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use tessellate_types::JobTime;
 
-use crate::Job;
+use crate::OriginState;
 
 /// In the hundredths of a second that `/proc` counts in.
 pub fn ticks(time: Duration) -> u64 {
     (time.as_millis() / 10) as u64
 }
 
-pub fn meminfo(job: &Job) -> String {
+pub fn meminfo(job: &OriginState) -> String {
     let total = job.cluster.memory_bytes;
     let used = job.usage().resident_bytes.min(total);
     let rows = [
@@ -35,12 +35,12 @@ pub fn meminfo(job: &Job) -> String {
     rows.map(|(label, bytes)| format!("{label:<16}{:>8} kB\n", bytes >> 10)).concat()
 }
 
-pub fn numa_meminfo(job: &Job) -> String {
+pub fn numa_meminfo(job: &OriginState) -> String {
     meminfo(job).lines().map(|row| format!("Node 0 {row}\n")).collect()
 }
 
 /// The machine was switched on when the job began, and its CPUs have shared the work equally.
-pub fn stat(job: &Job) -> String {
+pub fn stat(job: &OriginState) -> String {
     let cpus = u64::from(job.cluster.cpus);
     let busy = ticks(job.usage().cpu);
     let idle = (ticks(job.events.now().since(JobTime(0))) * cpus).saturating_sub(busy);

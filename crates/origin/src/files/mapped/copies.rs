@@ -9,13 +9,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, bail};
 use tessellate_hostfs::Kind;
-use tessellate_linux::calls::{Call, Caller, FileCall, Groundwork, Position, ProcessCall};
+use tessellate_linux::calls::{Call, Caller, FileCall, Position, Prerequisite, ProcessCall};
 use tessellate_protocol::loan::Scope;
 use tessellate_types::FileId;
 
 use super::MappedFiles;
 use super::baselines::PAGE;
-use crate::Job;
+use crate::OriginState;
 use crate::files::Description;
 use crate::files::read::read_once;
 use crate::files::request::{DONE, Outcome, Request, Stop};
@@ -61,7 +61,7 @@ pub fn is_memory_file(file: &Description) -> bool {
     file.path().is_ok_and(|it| it.starts_with(b"/memfd:"))
 }
 
-impl Job {
+impl OriginState {
     /// The files whose copies may hold stores that another process could look for.
     pub(super) fn unsaved_files(&self) -> Vec<FileId> {
         let mut unsaved = self.files.mapped.unsaved.lock().clone();
@@ -82,7 +82,7 @@ impl Job {
         use FileCall::*;
         let call = match call {
             Call::File(call) => call,
-            Call::FileAgain(Groundwork::Resumed { .. }, call) => call,
+            Call::FileAgain(Prerequisite::Resumed { .. }, call) => call,
             Call::FileAgain(..) => return false,
             Call::Process(call) => {
                 return matches!(call, ProcessCall::Send(..) | ProcessCall::Wait { .. });
@@ -133,7 +133,7 @@ impl Request<'_> {
         if unsaved.lock().contains_key(&id) {
             return Ok(());
         }
-        self.embargo(Scope::Writes)?;
+        self.exclude(Scope::Writes)?;
         unsaved.lock().insert(id, is_memory_file(file));
         Ok(())
     }

@@ -110,7 +110,7 @@ impl Request<'_> {
         };
         if matches!(access, Store(_) | Exchange { .. } | Add { .. }) {
             // It may tell another process that a file is ready.
-            self.embargo(Scope::Writes)?;
+            self.exclude(Scope::Writes)?;
         }
         // No call of the job's can now cut the file short.
         let settling = mapped.settling.lock();

@@ -22,7 +22,7 @@ use tessellate_types::{FileId, Tid};
 
 use super::copies::WHOLE_FILE;
 use super::{MappedFiles, is_code};
-use crate::Job;
+use crate::OriginState;
 use crate::files::Description;
 use crate::files::loans::News;
 use crate::files::stamp::{has_writer, show_next_store};
@@ -159,7 +159,7 @@ impl MappedFiles {
 
     /// A page of a shared mapping has just been read. Unless the file's times can vouch for the
     /// others, or no child has lived to change them unseen, the job may now have pages of two ages.
-    pub(super) fn note_read(&self, id: FileId, job: &Job) {
+    pub(super) fn note_read(&self, id: FileId, job: &OriginState) {
         let Some(since) = self.doubted_since(id) else { return };
         let stamp = self.reader(id).and_then(|file| fstat(file).ok()).map(stamp_of);
         let has_child = job.has_had_descendant_since(since);
@@ -211,7 +211,7 @@ impl MappedFiles {
     }
 
     /// No thread runs until the copies of these files have been dropped.
-    pub fn take_changed(&self, job: &Job) -> Vec<FileId> {
+    pub fn take_changed(&self, job: &OriginState) -> Vec<FileId> {
         let changed = self.watch.lock().changed();
         for &id in &changed {
             let is_private = self.watch.lock().files.get(&id).is_some_and(|it| it.may_be_private);
@@ -270,7 +270,7 @@ impl MappedFiles {
 
 /// What a call has to do with the watch.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Bearing {
+pub enum Relevance {
     /// It may tell of another process's work.
     Tells(News),
     /// It saves a shared mapping.
@@ -279,37 +279,41 @@ pub enum Bearing {
     Takes,
 }
 
-impl Job {
-    pub(crate) fn bearing_of(
+impl OriginState {
+    pub(crate) fn relevance_of(
         &self,
         caller: Caller,
         call: &Call,
         news: Option<News>,
-    ) -> Option<Bearing> {
+    ) -> Option<Relevance> {
         use FileCall::{LockFile, LockRange, WriteMapped};
         if caller.process != self.pid || self.files.mapped.watch.lock().is_idle() {
             return None;
         }
         match call {
-            Call::Process(ProcessCall::Take(_)) => Some(Bearing::Takes),
-            Call::File(WriteMapped { .. }) => Some(Bearing::Saves),
+            Call::Process(ProcessCall::Take(_)) => Some(Relevance::Takes),
+            Call::File(WriteMapped { .. }) => Some(Relevance::Saves),
             Call::Process(ProcessCall::Wait { .. })
-            | Call::File(LockFile { .. } | LockRange { .. }) => Some(Bearing::Tells(News::Told)),
-            Call::FileAgain(..) => Some(Bearing::Tells(news.unwrap_or(News::Found { read: None }))),
-            _ => news.map(Bearing::Tells),
+            | Call::File(LockFile { .. } | LockRange { .. }) => Some(Relevance::Tells(News::Told)),
+            Call::FileAgain(..) => {
+                Some(Relevance::Tells(news.unwrap_or(News::Found { read: None })))
+            }
+            _ => news.map(Relevance::Tells),
         }
     }
 
     /// Before the reply goes.
-    pub(crate) fn follow_up(&self, thread: Tid, bearing: Bearing, reply: &mut Reply) {
+    pub(crate) fn follow_up(&self, thread: Tid, relevance: Relevance, reply: &mut Reply) {
         let mapped = &self.files.mapped;
         let taken = match reply {
-            Reply::Process(ProcessReply::Taken(taken)) if bearing == Bearing::Takes => Some(taken),
+            Reply::Process(ProcessReply::Taken(taken)) if relevance == Relevance::Takes => {
+                Some(taken)
+            }
             _ => None,
         };
-        let depth = match bearing {
-            Bearing::Tells(News::Found { .. }) => Some(Depth::Times),
-            Bearing::Tells(News::Told) => Some(Depth::ReadPages),
+        let depth = match relevance {
+            Relevance::Tells(News::Found { .. }) => Some(Depth::Times),
+            Relevance::Tells(News::Told) => Some(Depth::ReadPages),
             _ => taken.as_ref().is_some_and(|it| it.signal.is_some()).then_some(Depth::ReadPages),
         };
         if let Some(depth) = depth {
@@ -330,7 +334,7 @@ impl Job {
                     taken.errand = Some(Errand::ReadFiles);
                 }
             }
-            None if (is_due || watch.is_owed_by(thread)) && bearing != Bearing::Takes => {
+            None if (is_due || watch.is_owed_by(thread)) && relevance != Relevance::Takes => {
                 drop(watch);
                 self.ask_to_read_files(thread);
             }
@@ -348,7 +352,7 @@ impl Job {
     }
 
     /// Makes the periodic looks, until the job ends.
-    pub(crate) fn watch_mapped_files(job: Weak<Job>) {
+    pub(crate) fn watch_mapped_files(job: Weak<OriginState>) {
         let mut rest = PERIOD;
         loop {
             thread::sleep(rest);

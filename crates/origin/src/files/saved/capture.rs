@@ -14,10 +14,9 @@ use tessellate_rollback::{OpenFile, OpenFiles, Role};
 use super::channels::{SavedPipe, SavedSocket};
 use super::kernel::Info;
 use super::{Index, Object, SavedDescription, SavedDescriptors, SavedTable};
-use crate::epoch::Rollback;
 use crate::files::description::{Former, Made};
 use crate::files::sockets::SavedEndpoint;
-use crate::files::{Description, Files, Table};
+use crate::files::{Description, Files, Rollback, Table};
 
 /// Gives each description an index, however many descriptors share it.
 #[derive(Default)]

@@ -18,11 +18,10 @@ use tessellate_types::Tid;
 
 use super::{Lock, Object, SavedDescription, SavedDescriptors, SavedTable};
 use crate::Host;
-use crate::epoch::Rollback;
 use crate::files::description::{Former, Made};
 use crate::files::made_up::MadeUpFile;
 use crate::files::mapped::Mapped;
-use crate::files::{Description, Files, Table};
+use crate::files::{Description, Files, Rollback, Table};
 
 impl Files {
     /// For a job at its start.

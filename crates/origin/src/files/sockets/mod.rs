@@ -18,7 +18,8 @@ mod restore;
 mod transfer;
 
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 pub use late_error::LateError;
@@ -30,10 +31,9 @@ use tessellate_hostfs::{Inode, Location};
 use tessellate_linux::calls::SocketOption;
 
 use self::address::Address;
-use super::Description;
 use super::description::Made;
 use super::request::{Outcome, Request};
-use crate::epoch::Rollback;
+use super::{Description, Rollback};
 
 /// What the job as a whole has done with the network, in this epoch.
 #[derive(Default)]

@@ -10,9 +10,9 @@ use tessellate_tasks::{Table, process_group};
 use tessellate_types::Tid;
 
 use super::Placeholder;
-use crate::{Host, Job};
+use crate::{Host, OriginState};
 
-impl Job {
+impl OriginState {
     /// Leaves them for the next epoch, so that children keep their pids through a recovery.
     pub(crate) fn park_placeholders(&self) {
         let all = std::mem::take(&mut *self.reserved.lock());
@@ -26,7 +26,7 @@ impl Job {
     }
 
     /// Those of children that the checkpoint does not have are dropped, and those whose parents' are.
-    pub(crate) fn take_placeholders(self: &Arc<Job>, host: &Host) {
+    pub(crate) fn take_placeholders(self: &Arc<OriginState>, host: &Host) {
         let parked = std::mem::take(&mut *host.placeholders.lock());
         let table = self.table.lock();
         let kept = Vec::from_iter(parked.iter().filter(|&(&id, _)| is_of_use(id, &parked, &table)));

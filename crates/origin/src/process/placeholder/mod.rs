@@ -14,8 +14,8 @@ use tessellate_sys::child::{Bell, Event, Exit, Failure, News, Recipe, Reserved, 
 use tessellate_types::Tid;
 
 use super::outside::Sender;
-use crate::Job;
-use crate::files::{Description, Embargo};
+use crate::OriginState;
+use crate::files::{Description, Exclusion};
 
 /// The process goes when this does, unless it has been started.
 pub struct Placeholder {
@@ -28,7 +28,7 @@ pub struct Placeholder {
 }
 
 /// `None` between epochs.
-type Owner = Arc<Mutex<Option<Weak<Job>>>>;
+type Owner = Arc<Mutex<Option<Weak<OriginState>>>>;
 
 const PARKED_PAUSE: Duration = Duration::from_millis(20);
 const PARENT_PAUSE: Duration = Duration::from_millis(250);
@@ -37,13 +37,17 @@ struct Start {
     caller: Caller,
     recipe: Recipe<Arc<Description>>,
     /// A child may use any file, so this lasts as long as it does.
-    embargo: Embargo,
+    exclusion: Exclusion,
     outcome: mpsc::Sender<Result<(), Failure>>,
 }
 
 impl Placeholder {
     /// For the child with this id, or else for a new one, whose id will be its pid.
-    pub fn new(job: &Arc<Job>, id: Option<Tid>, parent: Tid) -> io::Result<Arc<Placeholder>> {
+    pub fn new(
+        job: &Arc<OriginState>,
+        id: Option<Tid>,
+        parent: Tid,
+    ) -> io::Result<Arc<Placeholder>> {
         let parent = (parent != job.pid).then(|| Placeholder::of(job, parent)).transpose()?;
         let ((report, reserved), (starter, starts)) = (mpsc::channel(), mpsc::channel());
         let owner = Arc::new(Mutex::new(Some(Arc::downgrade(job))));
@@ -66,7 +70,7 @@ impl Placeholder {
 
     /// A child from a checkpoint may have lost its process. All of its threads must use the same
     /// new one.
-    pub fn of(job: &Arc<Job>, id: Tid) -> io::Result<Arc<Placeholder>> {
+    pub fn of(job: &Arc<OriginState>, id: Tid) -> io::Result<Arc<Placeholder>> {
         if let Some(known) = job.reserved.lock().get(&id) {
             return Ok(known.clone());
         }
@@ -85,19 +89,19 @@ impl Placeholder {
         &self,
         caller: Caller,
         recipe: Recipe<Arc<Description>>,
-        embargo: Embargo,
+        exclusion: Exclusion,
     ) -> Result<(), Failure> {
         self.is_used.store(true, Relaxed);
         let (outcome, started) = mpsc::channel();
         let _turn = self.bell.ring();
-        drop(self.starter.send(Start { caller, recipe, embargo, outcome }));
+        drop(self.starter.send(Start { caller, recipe, exclusion, outcome }));
         // With no answer, the caller is doomed: it was killed, or another of its threads was first.
         started.recv().unwrap_or(Err(Failure::Refused(libc::EAGAIN)))
     }
 }
 
 /// `None` if there will be none.
-fn await_owner(owner: &Owner) -> Option<Arc<Job>> {
+fn await_owner(owner: &Owner) -> Option<Arc<OriginState>> {
     while Arc::strong_count(owner) > 1 {
         if let Some(job) = &*owner.lock() {
             return job.upgrade();
@@ -129,7 +133,7 @@ fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>
                 job.running_sender(pid).inspect(|&child| table.report(child, child_event(&event)));
             }),
             Some(News::Ready) => {
-                let Start { caller, recipe, embargo, outcome } =
+                let Start { caller, recipe, exclusion, outcome } =
                     starts.recv().expect("it follows the bell");
                 let is_orphan = job.has_program_gone();
                 let started = match exec(&job, caller, &process, recipe) {
@@ -141,9 +145,9 @@ fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>
                 };
                 drop((starts, process));
                 let _ = outcome.send(Ok(()));
-                let wait = move |job: &Arc<Job>| {
+                let wait = move |job: &Arc<OriginState>| {
                     watch(job, id, pid, started);
-                    drop(embargo);
+                    drop(exclusion);
                 };
                 // An orphan has no parent left to lose.
                 return if is_orphan { wait(&job) } else { stand_for_program(&job, wait) };
@@ -154,7 +158,10 @@ fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>
 
 /// Linux sends a command the death signal that it may ask for when this thread ends. So this leaves
 /// the `wait` to another, if there is room for one, and returns at the end of either or of the program.
-fn stand_for_program<F: FnOnce(&Arc<Job>) + Send + 'static>(job: &Arc<Job>, wait: F) {
+fn stand_for_program<F: FnOnce(&Arc<OriginState>) + Send + 'static>(
+    job: &Arc<OriginState>,
+    wait: F,
+) {
     let ((hand_over, handed), (running, has_ended)) = (mpsc::channel::<F>(), mpsc::channel::<()>());
     let own = job.clone();
     let _ = thread::Builder::new().name("origin-command".into()).spawn(move || {
@@ -170,7 +177,7 @@ fn stand_for_program<F: FnOnce(&Arc<Job>) + Send + 'static>(job: &Arc<Job>, wait
 }
 
 fn exec(
-    job: &Arc<Job>,
+    job: &Arc<OriginState>,
     caller: Caller,
     process: &Reserved,
     recipe: Recipe<Arc<Description>>,
@@ -204,7 +211,7 @@ fn ending(exit: &Exit) -> Ending {
     if exit.was_killed { Ending::Killed(exit.status) } else { Ending::Exited(exit.status as u8) }
 }
 
-fn watch(job: &Arc<Job>, id: Tid, pid: i32, started: Started) {
+fn watch(job: &Arc<OriginState>, id: Tid, pid: i32, started: Started) {
     let exit = loop {
         match started.await_event().expect("nothing else in the launcher reaps children") {
             Event::Exit(exit) => break exit,

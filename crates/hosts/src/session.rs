@@ -25,7 +25,7 @@ const POLL: Duration = Duration::from_millis(2);
 const LAST_WORDS: Duration = Duration::from_secs(1);
 
 /// It is killed when this is dropped, or when the thread that started it ends.
-pub struct Tether {
+pub struct Session {
     process: Child,
     /// The daemon's: a pipe, or its connection once it has called back.
     input: Option<Arc<OnceLock<File>>>,
@@ -39,7 +39,7 @@ pub struct Greeting {
     complaint: Receiver<String>,
 }
 
-impl Tether {
+impl Session {
     /// Does not wait.
     pub fn start(
         mut command: Command,
@@ -47,7 +47,7 @@ impl Tether {
         credentials: Credentials,
         proof: Proof,
         callback: Option<Callback>,
-    ) -> Result<(Tether, Greeting)> {
+    ) -> Result<(Session, Greeting)> {
         command.arg("hired-node").args(proof.arguments()).process_group(0);
         command.stderr(Stdio::piped());
         match &callback {
@@ -88,8 +88,8 @@ impl Tether {
                 thread::spawn(|| dialogue.hold(stdin.into(), stdout));
             }
         }
-        let tether = Tether { process, input: Some(input), callback, deafness: None };
-        Ok((tether, Greeting { answer, complaint }))
+        let session = Session { process, input: Some(input), callback, deafness: None };
+        Ok((session, Greeting { answer, complaint }))
     }
 
     /// For an `srun` whose step has started.
@@ -168,7 +168,7 @@ impl Greeting {
     }
 }
 
-impl Drop for Tether {
+impl Drop for Session {
     fn drop(&mut self) {
         self.release();
         let _ = self.process.kill().and_then(|()| self.process.wait());
