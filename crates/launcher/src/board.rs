@@ -8,13 +8,13 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::ensure;
 use parking_lot::Mutex;
 use tessellate_origin::Origin;
+use tessellate_policy::pace::Experience;
 use tessellate_sys::child::Sent;
 use tessellate_types::{Epoch, Tid};
 
 use crate::live::LiveEpoch;
 use crate::options::Name;
 use crate::order::{Answer, Operation, Order};
-use crate::pace::Experience;
 use crate::pool::Post;
 use crate::record::Keeper;
 use crate::signal_log::SignalLog;

@@ -6,7 +6,7 @@
 //! Each module uses only those that come before it here, and a test checks that.
 //!
 //! - The [`log`], the [`job_dir`] and the user's [`state_files`] are where a job leaves word that it has [`stopped`], and of its [`status`].
-//! - [`pace`] times checkpoints, [`slowness`] finds a slow node, and the [`signal_log`] outlasts rollbacks.
+//! - The [`signal_log`] outlasts rollbacks.
 //! - An [`adoptee`] is a native process that a job starts from. [`options`] and [`parameters`] say what else it is.
 //! - One launcher at a time holds the [`record`]. A [`client`] reaches it, and a [`deputy`] follows a lost one.
 //! - The [`pool`] has the nodes, which an [`order`] may change. A [`witness`] shows a directory to be old.
@@ -37,7 +37,6 @@ mod monitor;
 mod options;
 mod order;
 mod outlets;
-mod pace;
 mod parameters;
 mod pool;
 mod record;
@@ -47,7 +46,6 @@ mod retry;
 mod run;
 mod signal_log;
 mod signals;
-mod slowness;
 mod state_files;
 mod stats;
 mod status;
@@ -66,7 +64,6 @@ pub use deputy::serve_deputy;
 pub use earlier::{is_kept_for_retry, refuse_other_format};
 pub use job_dir::{DEFAULT_JOB_DIRS, check_job_dir, is_job};
 pub use options::{Nodes, Recipe, Site, Watching, standing_address};
-pub use pace::Pace;
 pub use parameters::may_be_parameter;
 pub use pool::hidden_on_loopback;
 pub use remove::remove;
@@ -75,6 +72,7 @@ pub use run::run;
 pub use signals::STOPPED;
 pub use status::{NodeStatus, State, Status};
 pub use stopped::Stopped;
+pub use tessellate_policy::pace::Pace;
 
 /// The release, and a hash of the sources. Launcher and nodes must have the same one.
 pub const VERSION: &str = env!("TESSELLATE_VERSION");

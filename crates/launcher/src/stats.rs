@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
+use tessellate_policy::pace::Timing;
 use tessellate_types::Usage;
 use tessellate_wire::{Decision, NodeStats};
 
 use crate::commit::Manifest;
 use crate::options::Name;
-use crate::pace::Timing;
 use crate::record::JobRecord;
 
 const MOST_LISTED_CHECKPOINTS: usize = 100;

@@ -1,5 +1,5 @@
 //! Guesses about the program: what to fetch early, what to hold on to, what to split, what to evict, and where
-//! threads should run.
+//! threads should run. Also when to take a checkpoint, and which node is slow.
 //!
 //! A bad guess costs time and nothing else. The protocols take these choices as plain arguments,
 //! and are simulated with random ones.
@@ -10,11 +10,13 @@ mod eviction;
 mod heat;
 mod huge;
 pub mod leaps;
+pub mod pace;
 pub mod placement;
 pub mod prefetch;
 pub mod producer;
 pub mod scheduler;
 pub mod sections;
+pub mod slowness;
 pub mod spin;
 pub mod splitting;
 pub mod tables;

@@ -7,6 +7,7 @@
 
 mod advice;
 mod estimate;
+pub mod history;
 mod html;
 mod live;
 mod metrics;

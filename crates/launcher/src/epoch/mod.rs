@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, anyhow};
 use tessellate_net::{IoThreads, Membership, Mesh};
 use tessellate_origin::Origin;
+use tessellate_policy::slowness;
 use tessellate_sys::idle;
 use tessellate_types::NodeId;
 use tessellate_wire::ToWorker;
@@ -25,7 +26,6 @@ use crate::live::{Event, LiveEpoch};
 use crate::order::Order;
 use crate::pool::Member;
 use crate::record::Deposed;
-use crate::slowness;
 use crate::status::NodeStatus;
 
 /// Each serves the calls of this many nodes.

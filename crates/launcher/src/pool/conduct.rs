@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::pace::ONE_INCIDENT;
+use tessellate_policy::pace::ONE_INCIDENT;
 
 /// Each failure makes it four times as long.
 const FIRST_REST: Duration = Duration::from_secs(15);

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
+use tessellate_policy::slowness::{Finding, Gauge, Reading};
+
 use crate::board::Board;
 use crate::live::LiveEpoch;
 use crate::options::Name;
 use crate::order::{Answer, Operation};
 use crate::pool::Pool;
-use crate::slowness::{Finding, Gauge, Reading};
 use crate::{tell_user, warn_user};
 
 /// The job has so many of the gauge's windows to become quicker.

@@ -3,7 +3,6 @@
 //! Nothing here can hold up the job or change its course.
 
 mod children;
-mod history;
 mod trace;
 
 use std::sync::Arc;
@@ -11,11 +10,11 @@ use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 pub use children::measure;
-pub use history::History;
 use parking_lot::Mutex;
 use serde_json::json;
 use tessellate_figures::{Hot, Subject};
 use tessellate_origin::Origin;
+use tessellate_report::history::{History, seconds};
 use tessellate_report::{Children, EventKind, HotRow, Symbols};
 
 use self::trace::TraceFile;
@@ -76,7 +75,7 @@ impl Watch {
         let row = |(_, spot): (_, tessellate_figures::Spot)| HotRow {
             waited_s: spot.micros as f64 / 1e6,
             fought_s: spot.fought_micros as f64 / 1e6,
-            at_s: history::seconds((spot.slice as u64).saturating_sub(first_slice)),
+            at_s: seconds((spot.slice as u64).saturating_sub(first_slice)),
             data: symbols.locate(spot.data),
             code: symbols.locate(spot.code),
             caller: spot.caller.map(|it| symbols.locate(it)),

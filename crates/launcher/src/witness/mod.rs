@@ -1,10 +1,17 @@
 //! Tells a job's directory that has come back from an old disk from one that is up to date.
 //!
 //! Such a directory names an old checkpoint, or none. Even if it names the last, its undo log lacks
-//! the files that the job touched later. Nothing in it can show that, so the stores are told how
-//! far it has come. Stores that are inside it would be as old, so then the user's
-//! [`StateFiles`] are told too. And since every witness can lag or be lost, a directory whose [`seal`]
-//! shows it to be a copy is used only on the user's word.
+//! the files that the job touched later. Nothing in it can show that, so there are three rules.
+//!
+//! 1. No *witness* may have heard of a later revision than the record's. The stores are told it. If they
+//!    are inside the directory, so are the user's [`StateFiles`]; and if one snapshot would take those
+//!    back too, the machine's and an [`Xattr`]. A record in etcd is never old, so there the undo log
+//!    has a stamp of the revision, which is held to the same rule.
+//! 2. Every witness can lag or be lost. So a directory whose [`seal`] shows it to be a copy is used
+//!    only on the user's word.
+//! 3. With no witness left, its [`Trust`] has the undo log halt at a file that a forgotten run wrote.
+//!
+//! `journal/failures/stops-and-old-directories.md` names the test that fails without each.
 
 mod xattr;
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Error, Result, ensure};
 use tessellate_origin::{Cut, NotNow, OriginImage};
+use tessellate_policy::pace::Timing;
 use tessellate_rollback::Sink;
 use tessellate_types::{Checkpoint, JobTime, NodeId};
 use tessellate_wire::{
@@ -19,7 +20,6 @@ use crate::commit::{Manifest, SavedNode, Stage};
 use crate::epoch::gather;
 use crate::live::Event;
 use crate::order::{Operation, Order};
-use crate::pace::Timing;
 
 /// The job at one moment, while its pages are being saved.
 struct Snapshot {

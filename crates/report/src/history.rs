@@ -7,9 +7,10 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tessellate_figures::{Figures, Hot, LongWait, SLICE, Totals, group_size, keep_worst, slice_at};
-use tessellate_report::{Event, EventKind, Node, Run, Traffic, counted};
 use tessellate_types::{JobTime, NodeId, Usage};
 use tessellate_wire::HEARTBEAT;
+
+use crate::{Event, EventKind, Node, Run, Traffic, counted};
 
 /// A longer timeline has its slices joined in pairs.
 const MOST_SLICES: usize = 1024;
