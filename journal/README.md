@@ -148,6 +148,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [fault-campaign](proof/fault-campaign.md): judging a job from outside while its machines fail
 - [faults-on-separate-machines](proof/faults-on-separate-machines.md): the same on eight machines
 - [ninety-minutes](proof/ninety-minutes.md): one long job with a fault every five minutes, and the halt that it found
+- [splitting-the-origin](proof/splitting-the-origin.md): five crates out of one, and a test of layers that reads the map
 - [checking-the-new-pager](proof/checking-the-new-pager.md): an outside check of the new pager, split pages and changed tests
 - [races-found-by-review](proof/races-found-by-review.md): the code between the model-checked steps
 - [additions-under-review](proof/additions-under-review.md): a split that spread through an array, and checks for additions at an owner

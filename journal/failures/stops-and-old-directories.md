@@ -114,3 +114,22 @@ The seal is made anew every 2 s, because `rsync` would leave an unchanged one in
 
 A file system that is rolled back to a snapshot keeps its inodes, so for that the witnesses and their three gaps remain. It does harm only if the
 job's files are on another file system. The simulator does not model old directories.
+
+## Could any of the checks go?
+
+A design review counted six mechanisms, and we hoped that the stricter rule for a job's inputs had made some needless. It had not: that
+rule looks at what the job read, and these at what a forgotten run wrote. We switched each check off in turn at `26008864`, and ran four tests
+of `cli/resume.rs` and three cases, once each. With none switched off, all seven pass.
+
+| Switched off | What failed |
+|---|---|
+| The stores' revision | `a_directory_from_an_old_disk_is_not_gone_on_from` |
+| The user's state directory | `nor_is_one_that_holds_the_stores_too` |
+| The one in `/var/tmp` | `rolled-back-file-system-leaves-new-names`: status 0, with 200 lines for 100 |
+| The extended attribute | `rollback-is-unnoticed-on-another-machine`: the same |
+| The undo log's stamp | `nor_is_an_old_or_missing_undo_log_beside_a_record_in_etcd` |
+| The seal | `a_copy_of_the_directory_is_gone_on_from_only_on_the_users_word` |
+| The halt at a file from between two launchers | `rolled-back-file-system-repeats-lines`: status 0, with 200 lines for 100 |
+
+Each has a test that no other check satisfies, so all stay. We did not look into whether the four tests of `resume.rs` then give a wrong
+answer or only another refusal. The checks are three rules, which the head of `crates/launcher/src/witness/mod.rs` states.
