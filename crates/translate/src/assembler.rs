@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use iced_x86::Register::{R8, R10, R11, RAX, RCX, RDI, RDX, RSI};
 use iced_x86::{Code, Encoder, IcedError, Instruction, MemoryOperand, Register};
 use tessellate_types::{Access, Registers};
 
@@ -11,6 +12,9 @@ use crate::{Layout, Slots};
 pub const JUMP: u8 = 0xe9;
 pub const SHORT_JUMP: u8 = 0xeb;
 pub const JUMP_IF_RCX_IS_ZERO: u8 = 0xe3;
+/// [`Slots::call`](crate::Slots) may ruin these, and finds in `r8` where it was called from.
+const RUINED_BY_CALL: [Register; 8] = [RAX, RCX, RDX, RSI, RDI, R8, R10, R11];
+const LEA_R8_NEXT: [u8; 7] = [0x4c, 0x8d, 0x05, 0, 0, 0, 0];
 
 /// The guest's state from one host instruction up to the next point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,8 +142,11 @@ impl Assembler {
         self.bytes.extend(UD2);
     }
 
-    pub fn call(&mut self, len: u64, access: Access) {
-        self.wanted = Some((len as u8, access));
+    /// Leaves for the runtime. A virtual machine takes several times as long over an [`exit`](Assembler::exit).
+    pub fn call(&mut self, wanted: Option<(u8, Access)>) {
+        RUINED_BY_CALL.into_iter().for_each(|register| self.spill(register));
+        self.raw(&LEA_R8_NEXT);
+        self.wanted = wanted;
         self.emit(Instruction::with1(Code::Jmp_rm64, slot::call()));
         self.wanted = None;
     }

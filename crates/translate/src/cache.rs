@@ -229,7 +229,7 @@ impl<M: CodeMemory> Cache<M> {
             Translation { a: &mut a, info, instruction, bytes, is_checked: true, borrows };
         if entrance == Entrance::Bounce(rip) {
             translation.with_operand(slot::bounce());
-            a.exit();
+            a.call(None);
         } else if translation.emit() {
             go_native(&mut a, instruction.next_ip());
         }

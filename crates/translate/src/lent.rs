@@ -5,7 +5,7 @@
 
 use std::mem::offset_of;
 
-use iced_x86::Register::{self, ECX, R8, R10, R11, RAX, RCX, RDI, RDX, RSI};
+use iced_x86::Register::{self, ECX, RCX};
 use iced_x86::{Code, Instruction, MemoryOperand};
 use tessellate_types::{Access, PAGE_SIZE};
 
@@ -13,10 +13,6 @@ use crate::assembler::{Assembler, JUMP, JUMP_IF_RCX_IS_ZERO, at};
 use crate::check::{find_shadow, note_hazard};
 use crate::layout::slot;
 use crate::{LINE_BITS, LINE_ENTRIES, LineEntry};
-
-/// [`Slots::call`](crate::Slots) may ruin these, and finds in `r8` where it was called from.
-const RUINED_BY_CALL: [Register; 8] = [RAX, RCX, RDX, RSI, RDI, R8, R10, R11];
-const LEA_R8_NEXT: [u8; 7] = [0x4c, 0x8d, 0x05, 0, 0, 0, 0];
 
 /// Leaves in `result` the address of `operand` in the thread's copy of its line, if that allows the
 /// access. Otherwise it calls the runtime, unless the page is marked as whole. `result` and `rcx` are left spilled.
@@ -63,9 +59,7 @@ pub fn check(
     ));
     let is_whole = jump_unless_rcx_is_zero(a);
     let spilled = a.spilled();
-    RUINED_BY_CALL.into_iter().for_each(|register| a.spill(register));
-    a.raw(&LEA_R8_NEXT);
-    a.call(len, access);
+    a.call(Some((len as u8, access)));
 
     a.aim(is_whole, a.offset());
     a.assume_spilled(&spilled);

@@ -237,7 +237,7 @@ impl Vcpu {
                 Trap::Fault(PageFault { addr, access, fetch: false, cause: Cause::Line { len } })
             });
             if self.frame.has_called() {
-                return Stay::Trap(wanted.expect("only a check calls"));
+                return wanted.map_or(Stay::Exit(Entrance::Plain(registers.rip)), Stay::Trap);
             }
             if let Some(point) = point.filter(|point| point.is_exit && self.is_illegal()) {
                 registers.rflags &= !RESUME_FLAG;
