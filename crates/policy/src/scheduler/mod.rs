@@ -33,6 +33,10 @@ const JUST_WOKEN: Duration = Duration::from_millis(1);
 const SECTION: Duration = Duration::from_micros(500);
 /// However long the fair queue is, and however many replies come, it has a turn for each in this time.
 const LONGEST_ROUND: Duration = Duration::from_millis(500);
+/// The stages of a pipeline take turns to make teams.
+const LEADERS: usize = 3;
+/// The virtual runtime at which one of them queues. No other thread has so little.
+const HEAD: Duration = Duration::ZERO;
 
 /// Why a thread wants a core.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,7 +138,8 @@ pub struct Scheduler<T> {
     par: Duration,
     /// When the fair queue last had a turn, or was empty.
     fair_turn: JobTime,
-    leader: Option<T>,
+    /// The latest first.
+    leaders: VecDeque<T>,
 }
 
 impl<T: Clone + PartialEq> Scheduler<T> {
@@ -147,11 +152,11 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             by_age: VecDeque::new(),
             last_turn_was_by_age: false,
             displaced: VecDeque::new(),
-            // So that a sleeper can be a slice behind it.
-            floor: SLICE,
-            par: SLICE,
+            // So that a sleeper can be a slice behind it, and still behind a leader.
+            floor: 2 * SLICE,
+            par: 2 * SLICE,
             fair_turn: JobTime(0),
-            leader: None,
+            leaders: VecDeque::new(),
         }
     }
 
@@ -181,7 +186,8 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         let least = if why == Wake::Start { self.par.max(self.floor) } else { self.floor - SLICE };
         let serves = why == Wake::Service;
         let section = if why == Wake::Lock || serves { Section::Due } else { Section::Unknown };
-        let past = History { runtime: past.runtime.max(least), section, serves, ..past };
+        let runtime = if self.leaders.contains(&thread) { HEAD } else { past.runtime.max(least) };
+        let past = History { runtime, section, serves, ..past };
         let mut choices = [past.last_core].into_iter().chain(0..self.cores.len());
         match choices.find(|&core| self.cores[core].is_none()) {
             Some(core) => return Some(self.seat(thread, past, core, now)),
@@ -192,10 +198,12 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         None
     }
 
-    /// The thread has made a team, and probably hands out its work. So when its slice ends it goes
-    /// to the head of the fair queue, until another thread takes its place.
+    /// The thread has made a team, and probably hands out its work or collects its results. So it
+    /// queues at the head, and hardly waits there unless it has had a whole slice of the only core.
     pub fn lead(&mut self, thread: T) {
-        self.leader = Some(thread);
+        self.leaders.retain(|it| *it != thread);
+        self.leaders.push_front(thread);
+        self.leaders.truncate(LEADERS);
     }
 
     /// It holds until the thread, which is running, next stops.
@@ -262,9 +270,11 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         if let Some((&(last, _), _)) = self.fair.last_key_value().filter(|_| idle) {
             past.runtime = past.runtime.max(last);
         } else if let Some((&(first, _), _)) = self.fair.first_key_value()
-            && self.leader.as_ref() == Some(thread)
+            && self.leaders.contains(thread)
         {
-            past.runtime = past.runtime.min(first.saturating_sub(Duration::from_nanos(1)));
+            let must_share = self.cores.len() == 1 && now.since(since) >= SLICE;
+            past.runtime =
+                if must_share { first.saturating_sub(Duration::from_nanos(1)) } else { HEAD };
         }
         self.enqueue(thread.clone(), past, now);
         next
@@ -295,7 +305,11 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         let is_served = self.cores.iter().flatten().any(|it| it.serves);
         let queued = if is_served { self.replied.len() / self.cores.len() } else { 0 };
         let due = |it: &Running<T>| {
-            let lead = |rival: Duration| (rival + SLICE).saturating_sub(it.runtime).max(JUST_WOKEN);
+            let lead = |rival: Duration| match rival {
+                HEAD if it.runtime != HEAD => JUST_WOKEN,
+                _ if it.runtime == HEAD => SLICE,
+                _ => (rival + SLICE).saturating_sub(it.runtime).max(JUST_WOKEN),
+            };
             it.since + rival.map_or(it.grace(queued as u32), lead)
         };
         let running = self.cores.iter_mut().enumerate();
@@ -382,9 +396,10 @@ impl<T: Clone + PartialEq> Scheduler<T> {
     }
 
     fn raise_floor(&mut self, now: JobTime) {
-        let running = self.cores.iter().flatten().filter(|it| !it.serves);
+        let running = self.cores.iter().flatten().filter(|it| !it.serves && it.runtime != HEAD);
+        let queued = self.fair.keys().map(|&(runtime, _)| runtime).find(|&it| it != HEAD);
         let running = running.map(|it| it.runtime_at(now));
-        let least = running.chain(self.fair.keys().next().map(|&(runtime, _)| runtime)).min();
+        let least = running.chain(queued).min();
         self.floor = self.floor.max(least.unwrap_or_default());
     }
 }

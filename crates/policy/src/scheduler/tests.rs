@@ -254,6 +254,16 @@ fn the_maker_of_a_team_waits_for_one_turn_and_not_for_a_round() {
 }
 
 #[test]
+fn a_maker_that_gave_way_to_a_reply_does_not_wait_for_that_threads_slice() {
+    let mut scheduler = started(1, 100);
+    scheduler.lead(0);
+    scheduler.request(200, History::default(), Wake::Reply, at(2 * MS));
+    assert_eq!(scheduler.preempt(&0, None, false, at(2 * MS)).unwrap().thread, 200);
+    assert_eq!(scheduler.review(None, at(4 * MS)), Review::Preempt(200));
+    assert_eq!(scheduler.preempt(&200, None, false, at(4 * MS)).unwrap().thread, 0);
+}
+
+#[test]
 fn a_reply_does_not_wait_for_a_service_core_that_it_last_ran_on() {
     let mut scheduler = started(2, 1);
     assert_eq!(scheduler.request(9, History::default(), Wake::Service, at(MS)).unwrap().core, 1);
