@@ -1,5 +1,7 @@
 //! Sharing threads among nodes in proportion to their cores.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Capacity, JobTime, NodeId};
 
@@ -10,6 +12,10 @@ const SATURATED: f64 = 1.5;
 /// So few threads may be the stages of a pipeline, which make teams of their own.
 const STAGES: u64 = 3;
 const LARGE_TEAM: u64 = 64;
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// It outlasts a few misses.
+const HOLD: Duration = Duration::from_millis(20);
+const LONGEST_HOLD: Duration = Duration::from_secs(2);
 /// Brief teams that follow each other closely pass for one large team, and must still be spread.
 const LONGEST_ROW: u64 = 8;
 
@@ -21,9 +27,12 @@ pub fn spread(ordinal: u64, nodes: u16) -> NodeId {
 /// Gives each node in turn a thread for each of its cores. Threads that are made one after another
 /// tend to use neighbouring bytes.
 pub fn deal(ordinal: u64, nodes: &[Capacity]) -> NodeId {
-    let seats: u64 = nodes.iter().map(|node| u64::from(node.cores)).sum();
     let mut all = (0..).zip(nodes).flat_map(|(id, node)| (0..node.cores).map(move |_| NodeId(id)));
-    all.nth((ordinal % seats) as usize).expect("there are that many seats")
+    all.nth((ordinal % seats(nodes)) as usize).expect("there are that many seats")
+}
+
+fn seats(nodes: &[Capacity]) -> u64 {
+    nodes.iter().map(|node| u64::from(node.cores)).sum()
 }
 
 /// The threads that one parent makes in one loop, as they are dealt.
@@ -38,15 +47,26 @@ pub struct Team {
     /// Of its latest thread, and how many threads others have made since its first.
     latest: u64,
     strangers: u64,
+    began: JobTime,
     at: JobTime,
+    has_slept: bool,
+    held_until: JobTime,
 }
 
 impl Team {
     /// Returns whether the team has just become too large for the `first` node.
     pub fn add(&mut self, site: Site, ordinal: u64, first: Capacity, now: JobTime) -> bool {
-        if self.size == 0 || site != self.site || now.since(self.at) >= WINDOW {
-            *self =
-                Team { site, last_size: self.size, ordinal, latest: ordinal, ..Team::default() };
+        // The maker of a large team may be held up by its own threads. It has not finished until it sleeps.
+        let pause = if self.size >= LARGE_TEAM && !self.has_slept { LONGEST_PAUSE } else { WINDOW };
+        if self.size == 0 || site != self.site || now.since(self.at) >= pause {
+            *self = Team {
+                site,
+                last_size: self.size,
+                ordinal,
+                latest: ordinal,
+                began: now,
+                ..Team::default()
+            };
             if self.last_size > first.cores.into() {
                 self.start_at_first_node();
             }
@@ -54,6 +74,27 @@ impl Team {
         self.strangers += ordinal.saturating_sub(self.latest + 1);
         (self.size, self.latest, self.at) = (self.size + 1, ordinal, now);
         self.size == u64::from(first.cores).max(STAGES) + 1
+    }
+
+    /// Its maker waits for some thread.
+    pub fn on_sleep(&mut self) {
+        self.has_slept = true;
+    }
+
+    /// Until when new threads should wait to start, if that is due to be put later.
+    ///
+    /// They read their maker's stack and the C library's lists, which it writes for every thread. Once
+    /// they run on other nodes, each further thread costs it several round trips.
+    pub fn hold(&mut self, nodes: &[Capacity]) -> Option<JobTime> {
+        let is_large =
+            self.size > STAGES && self.size.max(self.last_size).max(seats(nodes)) >= LARGE_TEAM;
+        let is_brisk =
+            !self.has_slept && self.strangers == 0 && self.at.since(self.began) < LONGEST_HOLD;
+        let is_due = is_large
+            && is_brisk
+            && nodes.len() > 1
+            && self.held_until.since(self.at) < HOLD * 2 / 3;
+        is_due.then(|| self.at + HOLD).inspect(|&end| self.held_until = end)
     }
 
     /// Whether it has just become so large that its maker had better be on the first node. Each thread
@@ -76,7 +117,6 @@ impl Team {
         if self.strangers >= self.size {
             return deal(self.latest, nodes);
         }
-        let seats = |nodes: &[Capacity]| nodes.iter().map(|it| u64::from(it.cores)).sum::<u64>();
         // What follows a large team may be a pipeline, whose stages belong beside its files.
         if self.size <= STAGES && self.last_size >= LARGE_TEAM.max(4 * seats(nodes)) {
             return NodeId(0);

@@ -38,6 +38,8 @@ const BETWEEN_TEAMS: f64 = 3.0;
 /// Each gathering that is undone at once multiplies the stake by this, up to so many times.
 const REGRET: f64 = 3.0;
 const MOST_REGRETS: i32 = 2;
+/// A gathered job that keeps this speed while its node evicts has no need to leave.
+const COPING: f64 = 0.4;
 /// A new team goes to the heap if that would take longer than this to come to it.
 const LONG_WAY: f64 = 5.0;
 
@@ -93,7 +95,8 @@ impl Controller {
         let (bytes, (before, growth)) = (now.all.owned_bytes, self.heap);
         self.heap =
             (bytes, growth + (bytes as f64 - before as f64 - growth * now.seconds) / RECENT);
-        let room = Room::of(bytes, self.heap.1, &self.nodes, self.has_needed_all);
+        let copes = (self.width == 1 || self.scouts.is_some()) && self.recent_speed > COPING;
+        let room = Room::of(bytes, (self.heap.1, copes), &self.nodes, self.has_needed_all);
         self.has_needed_all |= room.narrowest == self.nodes.len() && !room.may_page;
         // The pages of such a table stay at their homes, which are on all nodes.
         self.has_needed_all |= now.all.is_borrowing && !room.fits_one();
@@ -104,6 +107,12 @@ impl Controller {
         self.keep_score(now, room);
         self.way_home = room.fits_one().then(|| self.fetch_time(now, 1));
         self.turnover.on_tick(now, self.shortfall.is_behind());
+        // Such a load is bound by a link and never gains, but the heap must start out even.
+        if self.is_loading(&now.all) {
+            self.shortfall = Shortfall::default();
+            return self
+                .change_to(self.nodes.len(), "many threads are loading a large heap".into());
+        }
         if self.scouts.is_some() {
             let (width, reason) = self.hear_scouts(now, room)?;
             self.scouts = None;
@@ -195,8 +204,8 @@ impl Controller {
         let speed = self.gauge.read(now, cores);
         self.recent_speed += (speed.now - self.recent_speed) * (seconds / RECENT).min(1.0);
         self.window.seconds += seconds;
-        self.window.demand += seconds
-            * (speed.demand + self.readers(all) + if fits { 0.0 } else { all.stalled.into() });
+        self.window.demand +=
+            seconds * (speed.demand + if fits { 0.0 } else { all.stalled.into() });
         self.window.spots.extend(&all.spots);
 
         let Some((fallback, expected)) = self.fallback(room) else {
@@ -417,9 +426,12 @@ impl Controller {
     }
 
     /// Threads that are loading a heap which may outgrow the node. Others could read for themselves.
-    fn readers(&self, all: &Sample) -> f64 {
-        let is_loading = all.is_growing && all.owned_bytes > self.nodes[0].memory_bytes / 4;
-        if is_loading && all.calling > 4 * self.nodes[0].cores { all.calling.into() } else { 0.0 }
+    fn is_loading(&self, all: &Sample) -> bool {
+        let is_large = all.is_growing && all.owned_bytes > self.nodes[0].memory_bytes / 8;
+        is_large
+            && all.calling > 4 * self.nodes[0].cores
+            && !self.has_brief_teams()
+            && 2 * all.calling > all.movable
     }
 }
 

@@ -26,8 +26,14 @@ pub struct Room {
 impl Room {
     /// A heap that `has_needed_all` nodes keeps them when it shrinks, since it is likely to grow again,
     /// and is not left with a node that it does not fit.
-    /// One whose `growth` in a second is small may fill the first node until that begins to evict.
-    pub fn of(heap_bytes: u64, growth: f64, nodes: &[Capacity], has_needed_all: bool) -> Room {
+    /// One that `copes` on the first node stays until its `growth` in a second will soon overfill that.
+    pub fn of(
+        heap_bytes: u64,
+        (growth, copes): (f64, bool),
+        nodes: &[Capacity],
+        has_needed_all: bool,
+    ) -> Room {
+        let first = Watermarks { budget: nodes[0].memory_bytes };
         let soon = heap_bytes + (NOTICE * growth) as u64;
         let room = |width: usize| -> u64 {
             nodes[..width].iter().map(|node| Watermarks { budget: node.memory_bytes }.low()).sum()
@@ -37,7 +43,7 @@ impl Room {
         let narrowest = match heap_bytes {
             _ if has_needed_all => nodes.len(),
             bytes if bytes <= room(1) => 1,
-            _ if soon < (Watermarks { budget: nodes[0].memory_bytes }).high() => 1,
+            _ if soon < if copes { first.budget + first.budget / 8 } else { first.high() } => 1,
             bytes if 2 * few <= nodes.len() && bytes as f64 <= share(few) * room(few) as f64 => few,
             _ => nodes.len(),
         };

@@ -19,6 +19,10 @@ const RECENT: f64 = 0.2;
 const LEAST_PROMISE: f64 = 2.0;
 /// A fight brings the job below this share of its speed.
 const HARMED: f64 = 0.6;
+/// Scouts that get this share of a link, and little done with it, would not do better if they were more.
+const BUSY_LINK: f64 = 0.2;
+/// A page is often read before it is written, and the second wait is the shorter by this much.
+const COPY_FOR_A_STORE: f64 = 16.0;
 
 /// How many of `busy` threads would go ahead. They are enough to hide each other's misses.
 pub fn scouts_for(busy: u32, nodes: &[Capacity]) -> Option<u32> {
@@ -47,10 +51,19 @@ pub struct Recent {
     send_rate: f64,
     /// Waits for first copies, for pages to write, and for pages that bounce.
     waits: [f64; 3],
+    /// Their sums since the scouts left.
+    all_waits: [f64; 3],
     /// What their node owned at first, what has been sent since for their stores, and how much of that it has kept.
     owned_before: Option<u64>,
     sent: f64,
     taken: f64,
+}
+
+impl Recent {
+    fn is_taking(&self) -> bool {
+        let [copies, stores, _] = self.all_waits;
+        COPY_FOR_A_STORE * stores > copies
+    }
 }
 
 impl Scouts {
@@ -64,9 +77,8 @@ impl Scouts {
         recent.home += weight * (now.all.useful - now.useful_away - recent.home);
         recent.away += weight * (now.useful_away - recent.away);
         recent.send_rate += weight * (now.top_send_rate - recent.send_rate);
-        let [copies, stores, _] = recent.waits;
-        recent.sent +=
-            now.seconds * now.top_send_rate * stores / (copies + stores).max(f64::EPSILON);
+        recent.all_waits = std::array::from_fn(|kind| recent.all_waits[kind] + recent.waits[kind]);
+        recent.sent += if recent.is_taking() { now.seconds * now.top_send_rate } else { 0.0 };
 
         let owned = now.owned_bytes.get(1).copied().unwrap_or(0);
         let gained = owned.saturating_sub(*recent.owned_before.get_or_insert(owned));
@@ -96,7 +108,8 @@ impl Scouts {
         let gathered = self.useful_before.max(home);
         let is_good = home + away > gathered && promise > least * gathered;
         let is_fight = home + away < HARMED * gathered && copies <= repeats + stores;
-        let is_drain = stores > copies + repeats;
+        let is_starved = send_rate > BUSY_LINK * link_rate && promise <= least * gathered;
+        let is_drain = stores > copies + repeats || is_starved && self.recent.is_taking();
         let state =
             format!("the scouts keep {away:.1} cores useful on {:.0} MB/s", send_rate / 1e6);
         if is_good {

@@ -101,7 +101,7 @@ impl HostThreads {
 
     fn host(&self, first: Arrival) {
         let (sender, arrivals) = mpsc::channel();
-        let mut host = Guest::carry_on(self.services, HostThread::new(self.services.link), first);
+        let mut host = self.carry_on(HostThread::new(self.services.link), first);
         loop {
             let mut spares = self.spares.lock();
             if spares.len() == MOST_SPARES {
@@ -111,7 +111,14 @@ impl HostThreads {
             drop(spares);
             let arrival = arrivals.recv().expect("we have a sender");
             host.vcpu.start_afresh();
-            host = Guest::carry_on(self.services, host, arrival);
+            host = self.carry_on(host, arrival);
         }
+    }
+
+    fn carry_on(&self, host: HostThread, arrival: Arrival) -> HostThread {
+        if arrival.0.moves == 0 {
+            self.services.placer.await_rest_of_team();
+        }
+        Guest::carry_on(self.services, host, arrival)
     }
 }

@@ -153,6 +153,7 @@ impl Machine for Guest {
         bitset: u32,
         deadline: Option<JobTime>,
     ) -> Result<WaitEnd, Errno> {
+        self.team.on_sleep();
         self.futexes().wait_on(word, expected, bitset, deadline)
     }
 

@@ -116,6 +116,8 @@ pub enum PlacementMessage {
     /// Threads belong on this many nodes.
     Width(u16),
     Move(Move),
+    /// New threads do not start until then.
+    Hold(JobTime),
     /// Please take these pages, which no thread here needs any more.
     Leftovers(Vec<(Extent, PageSet)>),
     /// Each node answers with the pages of slabs that it has written.

@@ -11,7 +11,7 @@ mod profile;
 mod reclaim;
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -24,7 +24,7 @@ pub use profile::Profile;
 use reclaim::Reclaimer;
 use tessellate_policy::placement::{self as policy, Move, Sample, Site, TICK, Team};
 use tessellate_protocol::coherence::Goal;
-use tessellate_types::{Extent, NodeId, PAGE_SIZE, PageSet};
+use tessellate_types::{Extent, JobTime, NodeId, PAGE_SIZE, PageSet};
 use tessellate_wire::{Decision, Placement};
 
 use crate::directory::Directory;
@@ -54,6 +54,7 @@ pub struct Placer {
     width: AtomicU16,
     /// Known only to the director's node, which makes nearly all threads meanwhile.
     has_scouts_out: AtomicBool,
+    held_until: AtomicU64,
     /// What a test has put in the place of the controller's choice.
     pub ordered_width: Mutex<Option<u16>>,
     /// How often the width has changed.
@@ -84,6 +85,7 @@ impl Placer {
             director: Mutex::default(),
             width: AtomicU16::new(1),
             has_scouts_out: AtomicBool::new(false),
+            held_until: AtomicU64::new(0),
             ordered_width: Mutex::default(),
             era: AtomicU32::new(0),
             gathered_in: AtomicU32::new(0),
@@ -114,7 +116,7 @@ impl Placer {
     }
 
     /// The same, for a thread that is being made.
-    pub fn place_in(&self, team: &mut Team, parent: &Mailbox, ordinal: u64) -> NodeId {
+    pub fn place_in(&'static self, team: &mut Team, parent: &Mailbox, ordinal: u64) -> NodeId {
         let nodes = &self.link.plan.capacities;
         let site = Site::at(parent.status.wait_state.stack_pointer());
         if team.add(site, ordinal, nodes[0], self.link.now()) {
@@ -126,6 +128,10 @@ impl Placer {
         let is_auto = self.link.plan.placement == Placement::Auto;
         if is_auto && self.link.id != DIRECTOR && team.sends_maker_home() {
             self.census.send_one(&parent.status, DIRECTOR);
+        }
+        let is_dealing = is_auto && self.link.id == DIRECTOR && !self.has_scouts_out.load(SeqCst);
+        if is_dealing && let Some(end) = team.hold(&nodes[..self.width.load(SeqCst).into()]) {
+            self.on_message(PlacementMessage::Hold(end));
         }
         match self.link.plan.placement {
             Placement::Auto if self.has_scouts_out.load(SeqCst) => DIRECTOR,
@@ -156,6 +162,10 @@ impl Placer {
                 self.pass_move_down(order)
             }
             PlacementMessage::Move(order) => self.census.send(order),
+            PlacementMessage::Hold(end) => {
+                self.pass_down(|| PlacementMessage::Hold(end));
+                self.held_until.fetch_max(end.0, SeqCst);
+            }
             PlacementMessage::Leftovers(pages) => {
                 if self.gathered_in.load(SeqCst) == self.era.load(SeqCst) {
                     self.reclaimer.add(self.link, self.memory, Goal::Write, pages);
@@ -171,6 +181,15 @@ impl Placer {
                 }
             }
             PlacementMessage::Legacy(pages) => self.legacies.add(pages, self.link.now()),
+        }
+    }
+
+    /// For a new thread: see [`Team::hold`].
+    pub fn await_rest_of_team(&self) {
+        while let left = JobTime(self.held_until.load(SeqCst)).since(self.link.now())
+            && !left.is_zero()
+        {
+            thread::sleep(left);
         }
     }
 
