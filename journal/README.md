@@ -129,6 +129,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [launching](operating/launching.md): Slurm, ssh, time limits, and scripts around a binary
 - [installing](operating/installing.md): one binary for old systems, and the doctor
 - [clusters-as-they-are](operating/clusters-as-they-are.md): what NFS and Slurm's cgroups broke, programs in containers, and a second network
+- [sites](operating/sites.md): old kernels, other schedulers, piped input and housekeeping, and what mocks missed
 - [reports](operating/reports.md): finding out what threads wait for, and estimating a speed-up
 - [following-jobs](operating/following-jobs.md): a list of jobs, `top` from the login node, a short help and a site
 - [a-new-user](operating/a-new-user.md): from the wheel to a requeued Slurm job without root, and what we tripped over

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from pathlib import Path
-from signal import SIGTERM
+from signal import SIGKILL, SIGSTOP, SIGTERM
 from time import sleep
 
 from job import JOB, Job, setting
@@ -35,15 +35,17 @@ def dead_disk_then_neighbour() -> None:
 
 
 def stuck_disk_then_loss() -> None:
-    """A disk sticks, and then another node is lost, whose lease must be waited out. Threads run again within 10 s."""
+    """A disk sticks, and then another node is killed, whose lease must be waited out. Threads run again within 10 s."""
     job = Job(odd_disk=2).start("--checkpoint-every 5s")
     job.checkpoint()
     job.nodes[2].disk.freeze()
     assert job.wait(lambda: any("left out" in line for line in job.said), 120), "the disk was not left out"
     job.checkpoint()
     began = now()
-    job.nodes[1].cut()
-    goes_on, stall = job.lose(job.nodes[1]), job.longest_stall(began)
+    job.nodes[1].send(SIGSTOP)
+    job.nodes[1].send(SIGKILL)
+    goes_on = job.wait(lambda: job.nodes[1] not in job.members(), 60) and job.goes_on(60)
+    stall = job.longest_stall(began)
     job.verdict(goes_on and stall < setting("limit", 10), f"it stood still for {stall:.1f} s")
 
 
