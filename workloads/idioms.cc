@@ -246,6 +246,27 @@ static Tally queues() {
     });
     return check(t.sum == lead.sum, "a task was lost"), lead;
 }
+// The end of such a pool's work: only the last queue has tasks left, so each costs a sweep of the others.
+static Tally last_queue() {
+    struct S { std::mutex lock; u64 has_tasks, taken, rest[15]; } *all = apart<S>(cfg.threads);
+    u64 threads = cfg.threads;
+    all[threads - 1].has_tasks = 1;
+    static bool (*volatile task)(Worker &) = [](Worker &me) {
+        u64 found = now();
+        me.note(me.last ? me.last : found, found), me.work(), me.last = now();
+        return !is_over();
+    };
+    Tally t = team([=](Worker &me) {
+        auto take = [&](S &s) {
+            std::unique_lock held(s.lock, std::try_to_lock);
+            return held && s.has_tasks && (me.sum += s.taken++, true);
+        };
+        do for (u64 i = me.id; !take(all[i % threads]);) i++;
+        while (task(me));
+        me.last = 0;
+    });
+    return check(t.sum == t.all * (t.all - 1) / 2, "a task was taken twice"), t;
+}
 // klib's kt_for, with 16 tasks for each thread. Every fourth thread is twice as quick, and steals.
 // Its threads are not made anew for each loop: `create` times that.
 static Tally steal() {
@@ -356,7 +377,7 @@ int main(int argc, char **argv) {
         {"queue", queue}, {"counter", counter}, {"steal", steal}, {"barrier", barrier}, {"openmp", openmp},
         {"create", create<false>}, {"create-malloc", create<true>},
         {"broadcast", broadcast}, {"rwlock", rwlock}, {"striped", striped}, {"spin", spin},
-        {"writer", writer}, {"queues", queues}};
+        {"writer", writer}, {"queues", queues}, {"last-queue", last_queue}};
     auto number = [&](int i, double otherwise) { return argc > i ? atof(argv[i]) : otherwise; };
     cfg.threads = number(2, 32), cfg.span = number(3, 2) * SECOND, cfg.work = number(4, 20000), cfg.busy = number(5, 0);
     for (auto [name, run] : idioms) {

@@ -164,6 +164,11 @@ impl Op {
         })
     }
 
+    /// All that it reads or writes, for its address too.
+    pub fn uses(&self) -> Parts {
+        self.reads | self.writes | self.address.needs
+    }
+
     /// With zeroes after them.
     #[inline]
     pub fn padded_bytes(&self) -> &[u8; LONGEST_INSTRUCTION] {

@@ -1,12 +1,15 @@
 //! The memory that a visitor sees, and how to undo its stores.
 
+use std::mem;
+
 use tessellate_interpreter::{Memory, Refused};
 use tessellate_policy::sections::OWNER_OFFSET;
 use tessellate_types::{Access, Addr, LONGEST_INSTRUCTION, PAGE_SIZE, Page, Span, Tid};
 
+use crate::footprint::{Footprint, Place, Word};
+use crate::lent::{Lent, use_lent};
 use crate::locks::Locks;
-use crate::patch::LINE;
-use crate::{Host, Patch, Visitor};
+use crate::{Host, Patch};
 
 const PAGE: usize = PAGE_SIZE as usize;
 /// Code is loaded so many bytes at a time.
@@ -31,44 +34,13 @@ pub struct Bytes<'a, H> {
     pub is_of_use: bool,
     /// The byte that the last refusal was for.
     pub missing: Option<Addr>,
+    /// While a stretch is recorded.
+    pub footprint: Option<Footprint>,
+    /// Since the last access that was recorded.
+    has_loaded_mapped: bool,
     code: (Span, [u8; CODE_PIECE]),
     /// The address and bytes of the one that is being run.
     pub instruction: (u64, [u8; LONGEST_INSTRUCTION]),
-}
-
-pub struct Lent {
-    page: Page,
-    bytes: Box<[u8; PAGE]>,
-    changed_lines: u64,
-    is_used: bool,
-}
-
-impl Lent {
-    pub fn unpack<'a>(visitor: &Visitor, room: &'a mut Vec<Lent>) -> &'a mut [Lent] {
-        let new =
-            || Lent { page: Page(0), bytes: Box::new([0; PAGE]), changed_lines: 0, is_used: false };
-        room.resize_with(room.len().max(visitor.lent.len()), new);
-        for (lent, (page, patch)) in room.iter_mut().zip(&visitor.lent) {
-            (lent.page, lent.changed_lines, lent.is_used) = (*page, 0, false);
-            lent.bytes.fill(0);
-            patch.apply(&mut *lent.bytes);
-        }
-        &mut room[..visitor.lent.len()]
-    }
-
-    /// At most a line's worth, within the page.
-    #[inline(always)]
-    fn write(&mut self, offset: usize, new: &[u8]) {
-        self.bytes[offset..][..new.len()].copy_from_slice(new);
-        self.changed_lines |= 1 << (offset / LINE) | 1 << ((offset + new.len() - 1) / LINE);
-    }
-}
-
-#[inline(always)]
-fn use_lent(lent: &mut [Lent], addr: Addr) -> Option<&mut Lent> {
-    let lent = lent.iter_mut().find(|it| it.page == addr.page())?;
-    lent.is_used = true;
-    Some(lent)
 }
 
 impl<'a, H: Host> Bytes<'a, H> {
@@ -84,6 +56,8 @@ impl<'a, H: Host> Bytes<'a, H> {
             has_changed_any: false,
             is_of_use: false,
             missing: None,
+            footprint: None,
+            has_loaded_mapped: false,
             code: (Span::at(Addr::NULL, 0), [0; CODE_PIECE]),
             instruction: Default::default(),
         }
@@ -114,8 +88,7 @@ impl<'a, H: Host> Bytes<'a, H> {
 
     /// The changes to those lent pages that were used.
     pub fn patches(&self) -> Vec<(Page, Patch)> {
-        let patch = |it: &Lent| Patch::of_lines(&*it.bytes, |n, _| it.changed_lines >> n & 1 == 1);
-        self.lent.iter().filter(|it| it.is_used).map(|it| (it.page, patch(it))).collect()
+        self.lent.iter().filter_map(Lent::patch).collect()
     }
 
     pub fn is_lent(&self, addr: Addr) -> bool {
@@ -147,6 +120,7 @@ impl<'a, H: Host> Bytes<'a, H> {
             return Some(len);
         }
         self.is_of_use |= addr.0.abs_diff(self.word.0) < NEAR;
+        self.has_loaded_mapped = true;
         // The next part of a split page may be withdrawn.
         let lens = [PAGE, 8].map(|unit| into.len().min(unit - addr.0 as usize % unit));
         let tries = if lens[0] == lens[1] { 1 } else { 2 };
@@ -225,6 +199,45 @@ impl<'a, H: Host> Bytes<'a, H> {
         self.read(addr, into)
     }
 
+    #[inline(always)]
+    fn record(&mut self, addr: Addr, bytes: &[u8], is_store: bool) {
+        if self.footprint.is_some() {
+            self.add_to_footprint(addr, bytes, is_store);
+        }
+    }
+
+    #[inline(never)]
+    fn add_to_footprint(&mut self, addr: Addr, bytes: &[u8], is_store: bool) {
+        let place = match () {
+            () if self.is_lent(addr) => Place::Lent,
+            () if mem::take(&mut self.has_loaded_mapped) => Place::Mapped,
+            () => Place::Withdrawn,
+        };
+        self.footprint.iter_mut().for_each(|it| it.on_access(place, addr, bytes, is_store));
+    }
+
+    pub fn begin_footprint(&mut self) {
+        (self.footprint, self.has_loaded_mapped) = (Some(Footprint::with_room()), false);
+    }
+
+    #[inline(always)]
+    pub fn holds_privately(&mut self, word: &Word) -> bool {
+        let bytes = self.private(word.addr).and_then(|it| it.first_chunk());
+        bytes.is_some_and(|it| u64::from_ne_bytes(*it) & word.mask == word.value)
+    }
+
+    pub fn holds_mapped(&mut self, word: &Word) -> bool {
+        let mut bytes = [0; 8];
+        self.host.load(word.addr, &mut bytes) && u64::from_ne_bytes(bytes) & word.mask == word.value
+    }
+
+    /// It is lent or withdrawn.
+    pub fn put(&mut self, word: &Word) {
+        let old = self.private(word.addr).and_then(|it| it.first_chunk()).expect("it is private");
+        let new = word.laid_on(u64::from_ne_bytes(*old));
+        self.write_within_unit(word.addr, &new.to_ne_bytes());
+    }
+
     fn check_canonical(&mut self, addr: Addr) -> Result<(), Refused> {
         if addr.0 >> 47 == 0 { Ok(()) } else { Err(Refused) }
     }
@@ -265,10 +278,11 @@ impl<H: Host> Memory for Bytes<'_, H> {
     #[inline(always)]
     fn load(&mut self, addr: Addr, into: &mut [u8], access: Access) -> Result<(), Refused> {
         self.check_canonical(addr)?;
-        let Some(bytes) = self.private(addr).and_then(|it| it.get(..into.len())) else {
-            return self.load_in_pieces(addr, into, access);
-        };
-        into.copy_from_slice(bytes);
+        match self.private(addr).and_then(|it| it.get(..into.len())) {
+            Some(bytes) => into.copy_from_slice(bytes),
+            None => self.load_in_pieces(addr, into, access)?,
+        }
+        self.record(addr, into, false);
         Ok(())
     }
 
@@ -278,13 +292,17 @@ impl<H: Host> Memory for Bytes<'_, H> {
         if mask != u64::MAX >> (64 - bytes.len()) {
             self.claim(addr, bytes.len())?;
             let chosen = (0..bytes.len()).filter(|n| mask >> n & 1 == 1);
-            chosen.for_each(|n| self.write(addr + n as u64, &bytes[n..=n]));
+            for (at, byte) in chosen.map(|n| (addr + n as u64, &bytes[n..=n])) {
+                self.write(at, byte);
+                self.record(at, byte, true);
+            }
             return Ok(());
         }
         if !self.write_within_unit(addr, bytes) {
             self.claim(addr, bytes.len())?;
             self.write(addr, bytes);
         }
+        self.record(addr, bytes, true);
         self.locks.on_store(addr, bytes);
         Ok(())
     }

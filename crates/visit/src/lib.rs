@@ -17,8 +17,11 @@
 
 mod bytes;
 mod calls;
+mod footprint;
+mod lent;
 mod locks;
 mod patch;
+mod replay;
 mod run;
 mod sweep;
 mod text;
@@ -79,6 +82,8 @@ pub struct Commit {
     pub sweep: Sweep,
     /// The pages of the locks that it tried in a sweep.
     pub swept: Vec<Page>,
+    /// How many stretches of that were skipped.
+    pub replays: u32,
 }
 
 /// Why a visit had no effect.

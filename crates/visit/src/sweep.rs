@@ -26,6 +26,10 @@ impl Sweep {
         *self = Sweep { lock: lock.0, step, length };
     }
 
+    pub(crate) fn last_lock(&self) -> Addr {
+        Addr(self.lock)
+    }
+
     pub(crate) fn is_under_way(&self) -> bool {
         self.length >= LEAST_LENGTH
     }

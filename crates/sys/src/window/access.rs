@@ -92,6 +92,16 @@ pub fn load(window: Span, word: Addr) -> Result<u32, PageFault> {
     on_word(window, word, Access::Read, |fault| unsafe { tessellate_load(word.0, 0, 0, 0, fault) })
 }
 
+#[inline]
+pub fn load_wide(window: Span, word: Addr) -> Result<u64, PageFault> {
+    on_word(window, word, Access::Read, |fault| {
+        let mut value = 0;
+        // SAFETY: it writes only `value`, and a fault is recovered.
+        unsafe { tessellate_copy(&raw mut value as u64, word.0, 1, 8, fault) };
+        value
+    })
+}
+
 /// # Safety
 /// No Rust object may live in `window`.
 pub unsafe fn write(window: Span, to: Addr, bytes: &[u8]) -> Result<(), PartialCopy> {

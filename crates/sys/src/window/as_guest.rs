@@ -27,6 +27,13 @@ impl Window {
         })
     }
 
+    /// The aligned word that holds `addr`, unless its page is split.
+    #[inline]
+    pub fn try_load_around(&self, addr: Addr) -> Option<Outcome<u64>> {
+        let word = Addr(addr.0 & !7);
+        (!self.split.contains(word.page())).then(|| access::load_wide(self.span_at(word), word))
+    }
+
     /// Atomic if the word is aligned.
     pub fn try_load_u32(&self, word: Addr) -> Outcome<u32> {
         if self.split_end(word).is_none() {

@@ -15,7 +15,7 @@ use crate::memory::Actions;
 use crate::messages::Content;
 use crate::origin::HeldLoans;
 
-const RECENT: usize = 16;
+const RECENT: usize = 64;
 
 /// The pages and parts that are out for some visits in a row. They are put back when it is dropped.
 pub struct Bench<'a> {
@@ -126,13 +126,20 @@ impl Host for Bench<'_> {
         self.take(place.page(), false);
     }
 
+    #[inline(always)]
     fn load(&mut self, addr: Addr, into: &mut [u8]) -> bool {
         if (addr.0, into.len()) == (vdso::GATE + vdso::REALTIME_AT_ZERO, 8) {
             let time = self.parts.link.plan.cluster.realtime_at_zero.as_nanos() as u64;
             into.copy_from_slice(&time.to_le_bytes());
             return true;
         }
-        self.parts.memory.window.try_read(addr, into).is_ok()
+        let (window, offset) = (self.parts.memory.window, addr.0 as usize % 8);
+        match (offset + into.len() <= 8).then(|| window.try_load_around(addr)).flatten() {
+            Some(word) => word
+                .map(|it| into.copy_from_slice(&it.to_ne_bytes()[offset..][..into.len()]))
+                .is_ok(),
+            None => window.try_read(addr, into).is_ok(),
+        }
     }
 
     fn load_code(&mut self, addr: Addr, into: &mut [u8]) -> bool {

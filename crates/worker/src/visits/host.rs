@@ -29,7 +29,7 @@ pub struct Host {
     crowds: Crowds,
     /// For each errand that is under way, in order of arrival.
     waiting: FxHashMap<Errand, Queue>,
-    /// Long sweeps, which give way to all other visits. They wait for no thread, so they are never sent back.
+    /// Long sweeps, which give way to other visits. They wait for no thread, so they are never sent back.
     pub later: VecDeque<Visit>,
 }
 

@@ -105,8 +105,9 @@ impl Visits {
     /// The meeting place tells the other nodes.
     pub fn on_swept(&self, pages: &[Page]) {
         let (Parts { link, memory, splitter, .. }, now) = (self.parts, self.parts.link.now());
-        let news =
-            Vec::from_iter(pages.iter().copied().filter(|&it| self.swept.lock().add(it, now)));
+        let mut swept = self.swept.lock();
+        let news = Vec::from_iter(pages.iter().copied().filter(|&it| swept.add(it, now)));
+        drop(swept);
         for &page in &news {
             memory.shard(page.extent()).policy.splitting.on_swept(page, now);
         }
@@ -158,7 +159,8 @@ impl Visits {
         }
         // Then a node's threads take neighbouring tasks from a queue.
         batch.sort_by_key(|visit| visit.asker.node);
-        batch.extend(is_at_leisure.then(|| host.later.pop_front()).flatten());
+        let sweeps = if is_at_leisure { host.later.len().min(1 + batch.len() / 4) } else { 0 };
+        batch.extend(host.later.drain(..sweeps));
         host.serve(self, batch, None);
         called_back.into_iter().for_each(|asker| host.send_back(self, asker));
         let has_more = !host.later.is_empty();

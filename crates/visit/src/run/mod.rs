@@ -1,14 +1,18 @@
 //! Interpreting a visitor, and choosing where to stop.
 
+mod sweeping;
+
 use std::{io, mem};
 
 use tessellate_interpreter::{Exact, Stop};
 use tessellate_sys::vdso;
 use tessellate_types::{Addr, LONGEST_INSTRUCTION, Page, Registers, VectorState};
 
-use crate::bytes::{Bytes, Lent};
+use crate::bytes::Bytes;
 use crate::calls::{Calls, lack};
+use crate::lent::Lent;
 use crate::locks::{Locks, Takers};
+use crate::replay::{Draft, Stretches};
 use crate::text::Text;
 use crate::{Commit, Host, Obstacle, Patch, Sweep, Terms, Visitor};
 
@@ -35,6 +39,7 @@ const SYSCALL_LEN: u64 = 2;
 pub struct Runner {
     text: Text,
     takers: Takers,
+    stretches: Stretches,
     /// The last mutex that was found locked, while it stays so.
     blocking: Option<Addr>,
     /// For a visitor's lent pages.
@@ -58,12 +63,15 @@ struct Pass<'a, H> {
     stores_to_exit: usize,
     sweep: Sweep,
     swept: Vec<Page>,
+    stretches: &'a mut Stretches,
+    draft: Option<Draft>,
+    replays: u32,
 }
 
 impl Runner {
     pub fn new() -> io::Result<Runner> {
-        let (takers, blocking, room) = Default::default();
-        Ok(Runner { text: Text::new()?, takers, blocking, room })
+        let (takers, stretches, blocking, room) = Default::default();
+        Ok(Runner { text: Text::new()?, takers, stretches, blocking, room })
     }
 
     /// The program's code may have changed since the last visit.
@@ -78,6 +86,7 @@ impl Runner {
         terms @ Terms { word, expects_lock, attempts, .. }: Terms,
     ) -> Result<Commit, Obstacle> {
         if self.text.code.is_full() {
+            self.stretches = Stretches::default();
             self.text = Text::new().or(Err(Obstacle::Unsuitable))?;
         }
         let mut limit = if terms.may_keep_lock { MOST_STEPS_INSIDE } else { MOST_STEPS };
@@ -102,6 +111,9 @@ impl Runner {
                 stores_to_exit: 0,
                 sweep: terms.sweep,
                 swept: Vec::new(),
+                stretches: &mut self.stretches,
+                draft: None,
+                replays: 0,
             };
             pass.bytes.is_approaching = expects_lock;
             let holder = self.blocking.and_then(|mutex| pass.bytes.holder_of(mutex));
@@ -165,32 +177,20 @@ impl<H: Host> Pass<'_, H> {
         Ok(())
     }
 
-    fn on_exit(&mut self) {
-        let lock = *self.bytes.locks.freed.last().expect("it has freed one");
-        self.sweep.on_section(lock, self.bytes.are_as_after(self.stores_to_exit));
-        if self.sweep.is_under_way() && !self.swept.contains(&lock.page()) {
-            self.swept.push(lock.page());
-        }
-        (self.steps_to_exit, self.stores_to_exit) = (self.steps, self.bytes.stored.len());
-    }
-
     #[inline(always)]
     fn step(&mut self) -> Result<(), Obstacle> {
         let rip = self.cpu.cpu().rip;
         if rip == vdso::GATE {
+            self.drop_draft();
             let (mut registers, now) = (self.save(), self.bytes.host.now());
             vdso::finish_reading(&mut registers, &self.vectors.0, now.0);
             self.cpu = Exact::new(&registers, &self.vectors);
             return Ok(());
         }
-        let outcome = self.text.next(&self.cpu, &mut self.bytes).and_then(
-            #[inline(always)]
-            |index| {
-                self.bytes.instruction = (rip, *self.text.code[index].padded_bytes());
-                self.pauses += u32::from(self.text.code[index].padded_bytes().starts_with(&PAUSE));
-                self.cpu.execute(&self.text.code, index, &mut self.bytes)
-            },
-        );
+        let outcome = match self.text.next(&self.cpu, &mut self.bytes) {
+            Ok(index) => self.execute(index),
+            Err(stop) => Err(stop),
+        };
         match outcome {
             Ok(()) => Ok(()),
             Err(Stop::SystemCall) => self.call(),
@@ -207,7 +207,19 @@ impl<H: Host> Pass<'_, H> {
         }
     }
 
+    #[inline(always)]
+    fn execute(&mut self, index: usize) -> Result<(), Stop> {
+        let op = &self.text.code[index];
+        self.bytes.instruction = (self.cpu.cpu().rip, *op.padded_bytes());
+        self.pauses += u32::from(op.padded_bytes().starts_with(&PAUSE));
+        if let Some(draft) = &mut self.draft {
+            draft.on_instruction(index, op);
+        }
+        self.cpu.execute(&self.text.code, index, &mut self.bytes)
+    }
+
     fn call(&mut self) -> Result<(), Obstacle> {
+        self.drop_draft();
         // With a prefix it would be longer.
         if self.bytes.instruction.1[0] != 0x0f {
             return Err(Obstacle::Unsuitable);
@@ -256,6 +268,7 @@ impl<H: Host> Pass<'_, H> {
     }
 
     fn into_commit(mut self, vectors: &VectorState, stop: Option<Obstacle>) -> Commit {
+        self.stretches.on_visit(!self.swept.is_empty());
         let (registers, lent) = (self.save(), self.bytes.patches());
         Commit {
             is_long: self.bytes.locks.is_inside || self.steps > MOST_STEPS,
@@ -274,6 +287,7 @@ impl<H: Host> Pass<'_, H> {
             has_signalled: self.calls.signals,
             sweep: self.sweep,
             swept: self.swept,
+            replays: self.replays,
         }
     }
 }
