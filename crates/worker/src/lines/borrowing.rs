@@ -115,7 +115,7 @@ impl Borrowing {
         }
         let line = Line::of(touch.span.end - 1);
         let find = |listed: &[(Line, Access)]| listed.iter().find(|it| it.0 == line).map(|it| it.1);
-        let has_looked = !is_in_lines(fault) && find(&self.foresight.listed).is_none();
+        let has_looked = find(&self.foresight.listed).is_none();
         if has_looked {
             self.look(vcpu, registers, fault);
             self.visits = 0;
@@ -195,7 +195,7 @@ impl Borrowing {
         };
         match mode {
             Lending::Random => rand::random_ratio(7, 8) && !is_here(),
-            _ => is_in_lines(fault) || self.foresight.wants_line(vcpu, registers, fault.addr),
+            _ => self.foresight.wants_line(vcpu, registers, fault.addr),
         }
     }
 
@@ -272,8 +272,4 @@ fn guess_at_random(near: Addr) -> impl Iterator<Item = (Line, Access)> {
         [-128, -64, -2, -1, 0, 1, 2, 64, 128].into_iter().filter(|_| rand::random_ratio(1, 4));
     let access = || if rand::random() { Access::Read } else { Access::Write };
     steps.map(move |step| (Line(Line::of(near).0.saturating_add_signed(step)), access()))
-}
-
-fn is_in_lines(fault: PageFault) -> bool {
-    crate::splitter::IN_LINES.lock().contains(&fault.addr.page())
 }

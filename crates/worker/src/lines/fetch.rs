@@ -83,7 +83,6 @@ impl Fetcher {
         };
         // One page of a table speaks for its neighbours.
         let all = extent.pages_in(region.span) - open - (closed - wished);
-        let all = all & wished;
         let is_tight = memory.frames.reserved() > memory.frames.marks.roomy();
         let is_dense = (open | wished).count() >= DENSE_PAGES[usize::from(is_tight)];
         let need = Need { extent, goal: Goal::Write, pages: first, want: all };
@@ -116,8 +115,7 @@ impl Fetcher {
                     memory.cached_mappings.while_mapped(region, fill).is_none_or(|it| it.is_ok())
                 })
             };
-            let is_here = outcome != Outcome::NoRoom
-                && (region.mapping.backing != tessellate_types::Backing::Zeroes || fill());
+            let is_here = outcome != Outcome::NoRoom && fill();
             let is_split = memory.holdings(extent).split.overlaps(pages);
             tries += 1;
             if is_here && !is_split || tries == TRIES {

@@ -24,7 +24,7 @@ use tables::Tables;
 use tessellate_lines::{Body, News, Post, Record};
 use tessellate_net::Lane;
 use tessellate_protocol::mapping::Asker;
-use tessellate_types::{Extent, NodeId, Prot, Region, Registers, Sharing, Span};
+use tessellate_types::{Backing, Extent, NodeId, Prot, Region, Registers, Span};
 
 use crate::faults::Parts;
 use crate::lease::Lease;
@@ -54,7 +54,7 @@ struct Outbox {
 
 /// Whether the region's pages may be kept.
 fn is_lendable(region: Region) -> bool {
-    region.mapping.sharing == Sharing::Private && region.mapping.prot == Prot::READ_WRITE
+    region.mapping.backing == Backing::Zeroes && region.mapping.prot == Prot::READ_WRITE
 }
 
 impl LentLines {
@@ -76,9 +76,6 @@ impl LentLines {
             LinesMessage::Visit(visit) => {
                 self.tables.lines_written.add(1);
                 self.proxies.on_visit(self, visit, out)
-            }
-            LinesMessage::Table(tessellate_types::Addr::NULL, span) => {
-                crate::splitter::IN_LINES.lock().insert(span.start.page());
             }
             LinesMessage::Table(instruction, span) => {
                 self.tables.add(instruction, span, self.parts.link.now())

@@ -36,10 +36,6 @@ const RANDOM_SPLITS: u32 = 4;
 /// Conversions whose round trips overlap.
 const BATCH: usize = 32;
 
-/// Falsely shared pages whose lines are lent, in place of being split.
-pub static IN_LINES: Mutex<std::collections::BTreeSet<Page>> =
-    Mutex::new(std::collections::BTreeSet::new());
-
 pub struct Splitter {
     link: &'static Link,
     memory: &'static Memory,
@@ -186,9 +182,6 @@ impl Splitter {
                 self.memory.window.split().review();
                 // Threads that have been gathered use whole pages faster.
                 let has_gathered = std::mem::replace(&mut was_spread, is_spread()) && !was_spread;
-                if has_gathered {
-                    IN_LINES.lock().clear();
-                }
                 self.end_terms(now, has_gathered);
             }
             let batch =
@@ -231,12 +224,6 @@ impl Splitter {
                 || memory.cached_mappings.region(page.addr()).is_none()
         };
         due.retain(|it| !matches!(it, Split(page) if is_late(*page)));
-        for page in due.drain(..).map(Conversion::page).filter(|it| IN_LINES.lock().insert(*it)) {
-            use crate::messages::{LinesMessage::Table, Peer};
-            self.link
-                .all()
-                .for_each(|to| self.link.tell(to, Peer::Lines(Table(Addr::NULL, page.span()))));
-        }
         due.truncate(due.partition_point(|it| matches!(it, Join(_))) + room);
         let converter = Converter { memory, mailbox, patience: Patience::UntilDone };
         converter.prepare(&mut due);
