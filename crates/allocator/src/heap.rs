@@ -169,6 +169,9 @@ impl Heap {
         if idle.is_none() {
             heap.id.set(id);
             heap.is_for_stages.set(is_one_of_few);
+            if is_one_of_few || id == HeapId::FIRST {
+                id.inbox().expect_crowd();
+            }
             let kept = if is_one_of_few { limits::kept_by_stage(node_pages) } else { 0 };
             // The first measures the machine as it begins.
             heap.with_arena(|arena| arena.runs.most_kept_pages.update(|most| most.max(kept)));

@@ -9,9 +9,9 @@
 use core::cell::Cell;
 use core::ops::Range;
 use core::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use core::sync::atomic::{AtomicU32, AtomicUsize};
+use core::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
-use crate::layout::Tier;
+use crate::layout::{HeapId, Tier};
 use crate::lock::Lock;
 use crate::system::{self, Commit};
 use crate::{PAGE, limits};
@@ -19,9 +19,13 @@ use crate::{PAGE, limits};
 /// If an inbox stands for more memory than so many batches, its owner may be asleep or gone.
 const BATCHES: usize = 2;
 const USUAL_BLOCKS: usize = 15 << 10;
+/// A thread with no heap yet sends a few dozen blocks one by one, and a whole pool may do so at once.
+const TRICKLED_BLOCKS: usize = 64 << 10;
 const SPILLED_BLOCKS: usize = 4 << 20;
 /// A large heap can wait for this share of its memory, and give the same share of that to its trays.
 const TOLERATED_SHARE: usize = 32;
+/// Far less than may wait in that thread's outbox.
+const FROM_EACH_THREAD: usize = 256 << 10;
 /// Beside a count of writers: the tray is closed, and a thread waits for them.
 const AWAITED: u32 = 1 << 31;
 
@@ -79,6 +83,7 @@ pub struct Inbox {
     overestimate: AtomicUsize,
     /// It is zero unless the heap is large.
     tolerated_bytes: AtomicUsize,
+    expects_crowd: AtomicBool,
     /// For each tray, the threads that have yet to fill their slots.
     writers: [AtomicU32; 2],
     trays: Lock<Trays>,
@@ -96,8 +101,11 @@ impl Inbox {
 
     fn reserve(&'static self, tier: Tier, count: usize) -> Option<(Slots, Posted)> {
         let usual_bytes = BATCHES * limits::waiting_bytes();
+        let from_crowd = usize::from(HeapId::next().0) * FROM_EACH_THREAD;
         self.trays.with(|trays| {
-            let (open, tolerated) = (trays.open.get(), self.tolerated_bytes.load(Relaxed));
+            let from_crowd = if self.expects_crowd.load(Relaxed) { from_crowd } else { 0 };
+            let (open, tolerated) =
+                (trays.open.get(), self.tolerated_bytes.load(Relaxed).max(from_crowd));
             let range = trays.both[open].reserve(count)?;
             self.writers[open].fetch_add(1, Relaxed);
             let bytes = self.bytes.load(Relaxed) + count * tier.largest();
@@ -106,7 +114,8 @@ impl Inbox {
             let is_full = bytes
                 > usual_bytes.max(tolerated) * self.overestimate.load(Relaxed).max(1)
                 || range.end > most_blocks.clamp(USUAL_BLOCKS / 4 * 3, SPILLED_BLOCKS / 4);
-            let needs_help = is_full && !trays.has_helper.replace(true);
+            let is_trickle = count == 1 && tier == Tier::of(0) && range.end < TRICKLED_BLOCKS;
+            let needs_help = is_full && !is_trickle && !trays.has_helper.replace(true);
             let slots = Slots { tray: open, range, spilled: trays.both[open].spilled() };
             Some((slots, if needs_help { Posted::NeedsHelp } else { Posted::Done }))
         })
@@ -152,6 +161,11 @@ impl Inbox {
         writers.store(0, Relaxed);
         let freed: usize = self.cells(slots).map(Cell::get).map(free).sum();
         self.overestimate.store(bytes / freed.max(1), Relaxed);
+    }
+
+    /// The heap's thread may hand blocks to all the others, whose batches then come back at about the same time.
+    pub fn expect_crowd(&self) {
+        self.expects_crowd.store(true, Relaxed);
     }
 
     /// The heap has so many bytes in use. For a small one, this too only reads.

@@ -47,9 +47,7 @@ impl Futexes<'_> {
             Err(Declined::Interrupted) => return Ok(WaitEnd::Interrupted),
             Err(Declined::NotDirect) => {}
         }
-        if expected != CONTENDED {
-            self.faults.note(Producer::on_sleep);
-        }
+        self.faults.on_sleep(expected == CONTENDED);
         let mut pins = None;
         loop {
             let ticket = self.mailbox.ticket();

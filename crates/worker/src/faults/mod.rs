@@ -39,7 +39,9 @@ use tessellate_policy::splitting::{
 use tessellate_policy::visits::approaches_lock;
 use tessellate_protocol::coherence::{Goal, PinSet};
 use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
-use tessellate_types::{Access, Addr, Backing, FileId, Prot, Region, Registers, Sharing, Span};
+use tessellate_types::{
+    Access, Addr, Backing, FileId, Page, Prot, Region, Registers, Sharing, Span,
+};
 use undo::UndoLog;
 
 use crate::cohorts::{Cohorts, Member};
@@ -96,6 +98,7 @@ pub struct Faults {
     strides: Strides,
     sweep: Sweep,
     leaps: Leaps,
+    producer: Option<Producer>,
     /// Of the thread's own code, the last that faulted.
     last_instruction: Addr,
     undo: UndoLog,
@@ -124,6 +127,7 @@ impl Faults {
             strides: Strides::default(),
             sweep: Sweep::default(),
             leaps: Leaps::default(),
+            producer: (caller.thread == caller.process).then(Producer::default),
             last_instruction: Addr::NULL,
             undo: UndoLog::default(),
             due_for_review: None,
@@ -334,22 +338,48 @@ impl Faults {
 
     /// Tells policy what the thread is doing, if it may be handing out tasks.
     pub fn note(&mut self, event: fn(&mut Producer)) {
-        self.pinner.producer.iter_mut().for_each(event);
+        self.producer.iter_mut().for_each(event);
+    }
+
+    /// Has `serve` deal with a fault. If the thread is starved by those that it hands tasks to, it then calls a lull.
+    pub fn watch<T>(
+        &mut self,
+        registers: Registers,
+        page: Page,
+        serve: impl FnOnce(&mut Faults) -> T,
+    ) -> T {
+        let Parts { link, lulls, directory, .. } = self.parts;
+        let began = (self.producer.is_some() && !directory.is_here()).then(|| link.now());
+        let served = serve(self);
+        if let Some((producer, began)) = self.producer.as_mut().zip(began) {
+            let place = [registers.rip, registers.rsp].map(Addr);
+            producer
+                .on_fault(place, page, [began, link.now()])
+                .inspect(|&end| lulls.call_until(end));
+        }
+        served
+    }
+
+    pub fn on_sleep(&mut self, is_for_mutex: bool) {
+        let Parts { link, lulls, .. } = self.parts;
+        if self.producer.as_mut().is_some_and(|it| it.on_sleep(is_for_mutex, link.now())) {
+            lulls.call_until(link.now());
+        }
     }
 
     /// Whether the others are being held back for this thread.
     fn has_lull(&self) -> bool {
-        self.pinner.producer.as_ref().is_some_and(|it| it.has_lull(self.parts.link.now()))
+        self.producer.as_ref().is_some_and(|it| it.has_lull(self.parts.link.now()))
     }
 
     pub fn is_producer(&self) -> bool {
-        self.pinner.producer.as_ref().is_some_and(Producer::is_known)
+        self.producer.as_ref().is_some_and(Producer::is_known)
     }
 
     /// The producer might need a mutex that this thread holds.
     pub fn sit_out_lull(&self) -> Result<(), Interrupted> {
         let is_exempt = || {
-            self.pinner.producer.is_some()
+            self.producer.is_some()
                 || self.parts.sections.held_by(self.pinner.caller.thread).is_some()
         };
         self.parts.lulls.sit_out(&self.mailbox, is_exempt)

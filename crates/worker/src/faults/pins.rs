@@ -10,7 +10,6 @@ use tessellate_linux::calls::{Call, Caller, FileReply, Reply};
 use tessellate_linux::files::{mapped_bytes, read_mapped};
 use tessellate_pager::{Clues, Fault, Form, Next};
 use tessellate_policy::contention::Streak;
-use tessellate_policy::producer::Producer;
 use tessellate_protocol::coherence::{Need, NoRoom};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, Backing, Extent, FileId, Page, PageSet, Prot, Region};
@@ -18,7 +17,6 @@ use tessellate_types::{Access, Addr, Backing, Extent, FileId, Page, PageSet, Pro
 use super::Parts;
 use super::miss::{Miss, Refusal};
 use crate::link::Link;
-use crate::lulls::Lulls;
 use crate::mailbox::{Mail, Mailbox, Patience};
 use crate::mappings::MappingClient;
 use crate::memory::{Memory, ROOM_RETRY};
@@ -95,7 +93,6 @@ pub struct Pinner {
     link: &'static Link,
     memory: &'static Memory,
     stats: &'static Stats,
-    lulls: &'static Lulls,
     splitter: &'static Splitter,
     meter: Option<&'static Meter>,
     legacies: &'static Legacies,
@@ -105,7 +102,6 @@ pub struct Pinner {
     /// Names the thread to the origin.
     pub(super) caller: Caller,
     streak: Streak,
-    pub(super) producer: Option<Producer>,
     /// Where the thread's own code last faulted.
     pub(super) last_fault: Addr,
     /// Those that were direct when the thread last used them.
@@ -126,9 +122,7 @@ impl Pinner {
             origin: OriginClient::new(parts.origin, mailbox.clone()),
             mailbox,
             caller,
-            lulls: parts.lulls,
             streak: Streak::default(),
-            producer: (caller.thread == caller.process).then(Producer::default),
             last_fault: Addr::NULL,
             direct_files: BTreeSet::new(),
         }
@@ -241,12 +235,6 @@ impl Pinner {
                 trace::since(began, || Event::Miss { thread, addr, access, ticket: ticket.0 });
                 let ended = link.now();
                 self.streak.on_arrival(page, ended);
-                if let Some(producer) = &mut self.producer
-                    && let Some(end) =
-                        producer.on_miss(addr.in_guest().page(), ended.since(began), ended)
-                {
-                    self.lulls.call_until(end);
-                }
                 stats.remote_fault(ended.since(began));
                 stats.part_misses.add(need.extent.is_parts().into());
                 pins.waited += ended.since(began);

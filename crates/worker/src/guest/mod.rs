@@ -283,7 +283,9 @@ impl Guest {
                     .and_then(|()| faults.await_cohort(&thread.registers, fault));
                 let served = match turn {
                     Err(interrupted) => Err(interrupted.into()),
-                    Ok(()) => traveller.on_fault(faults, &mut host.vcpu, thread, fault),
+                    Ok(()) => faults.watch(thread.registers, fault.addr.page(), |faults| {
+                        traveller.on_fault(faults, &mut host.vcpu, thread, fault)
+                    }),
                 };
                 self.borrowing.on_resume();
                 match served {
