@@ -8,7 +8,7 @@ use core::sync::atomic::AtomicU32;
 use crate::arena::{Arena, SERIES_PAGES, invalid};
 use crate::classes::{CLASSES, Class, MOST_CACHED};
 use crate::collector::send_all;
-use crate::inbox::{Inbox, Posted};
+use crate::inbox::{IfBusy, Inbox, Posted};
 use crate::layout::{self, HeapId, Label, Segment};
 use crate::limits;
 use crate::lock::Lock;
@@ -120,8 +120,12 @@ impl Heap {
 }
 
 pub fn collect(arena: &'static Arena) {
+    drain(arena, IfBusy::Wait);
+}
+
+fn drain(arena: &'static Arena, if_busy: IfBusy) {
     let inbox = arena.id.get().inbox();
-    inbox.drain(|block| arena.free(block));
+    inbox.drain(if_busy, |block| arena.free(block));
     inbox.scale_to(arena.usage().0);
     arena.pages_since_collection.set(0);
 }
@@ -130,7 +134,7 @@ pub fn collect(arena: &'static Arena) {
 pub fn collect_before(arena: &'static Arena, pages: usize) {
     arena.pages_since_collection.update(|taken| taken + pages);
     if arena.pages_since_collection.get() >= arena.runs.used_pages.get() / UNCOLLECTED_SHARE {
-        collect(arena);
+        drain(arena, IfBusy::Leave);
     }
 }
 

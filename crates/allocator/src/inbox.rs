@@ -68,6 +68,12 @@ struct Slots {
     spilled: &'static [Cell<usize>],
 }
 
+/// What to do if another thread is posting. That one may be waiting for a page, behind hundreds more.
+pub enum IfBusy {
+    Wait,
+    Leave,
+}
+
 pub enum Posted {
     Done,
     /// The caller must empty the inbox, and then call [`Inbox::end_help`].
@@ -144,15 +150,21 @@ impl Inbox {
 
     /// The caller has locked the heap's arena. `free` returns the block's size. An empty inbox is only
     /// read, so its page stays where it is.
-    pub fn drain(&'static self, free: impl FnMut(usize) -> usize) {
+    pub fn drain(&'static self, if_busy: IfBusy, free: impl FnMut(usize) -> usize) {
         if self.bytes.load(Relaxed) == 0 {
             return;
         }
-        let (slots, bytes) = self.trays.with(|trays| {
+        let close = |trays: &Trays| {
             let tray = trays.open.replace(trays.open.get() ^ 1);
             let (range, spilled) = (0..trays.both[tray].len.take(), trays.both[tray].spilled());
             (Slots { tray, range, spilled }, self.bytes.swap(0, Relaxed))
-        });
+        };
+        let is_quiet = |trays: &Trays| self.writers[trays.open.get()].load(Relaxed) == 0;
+        let closed = match if_busy {
+            IfBusy::Wait => Some(self.trays.with(close)),
+            IfBusy::Leave => self.trays.try_with(|it| is_quiet(it).then(|| close(it))).flatten(),
+        };
+        let Some((slots, bytes)) = closed else { return };
         let writers = &self.writers[slots.tray];
         while let count @ 1.. = writers.fetch_or(AWAITED, Acquire) & !AWAITED {
             system::wait(writers, count | AWAITED);
@@ -197,7 +209,7 @@ mod tests {
         let owner = std::thread::spawn(move || {
             let mut freed = Vec::new();
             // SAFETY: it is that inbox, which is made to be shared.
-            unsafe { &*(start as *const Inbox) }.drain(|block| {
+            unsafe { &*(start as *const Inbox) }.drain(IfBusy::Wait, |block| {
                 freed.push(block);
                 16
             });
@@ -225,7 +237,7 @@ mod tests {
         let (early, late) = all.split_at(USUAL_BLOCKS);
         assert!(matches!(inbox.post(Tier::of(1), early), Posted::NeedsHelp));
         for _ in 0..2 {
-            inbox.drain(|block| {
+            inbox.drain(IfBusy::Wait, |block| {
                 for batch in late.chunks(1000).take_while(|_| block == 0) {
                     assert!(matches!(inbox.post(Tier::of(1), batch), Posted::Done));
                 }

@@ -24,6 +24,18 @@ impl<T> Lock<T> {
                 system::wait(&self.state, WANTED);
             }
         }
+        self.unlock_after(work)
+    }
+
+    /// Unless it is locked.
+    pub fn try_with<R>(&'static self, work: impl FnOnce(&'static T) -> R) -> Option<R> {
+        self.state
+            .compare_exchange(FREE, HELD, Acquire, Relaxed)
+            .ok()
+            .map(|_| self.unlock_after(work))
+    }
+
+    fn unlock_after<R>(&'static self, work: impl FnOnce(&'static T) -> R) -> R {
         let result = work(&self.guarded);
         if self.state.swap(FREE, Release) == WANTED {
             system::wake_one(&self.state);
