@@ -4,6 +4,8 @@ use tessellate_types::{Addr, Extent, Page};
 
 /// A loop seldom walks more arrays than this at once.
 const STREAMS: usize = 8;
+/// In pages. Slabs of other sizes lie between those that a thread goes through.
+const LONGEST_GAP: u64 = 64;
 /// 16 MiB: a thread takes several round trips to fill that.
 const MOST_CLAIMS: u64 = 64;
 
@@ -29,6 +31,18 @@ struct Stream {
 }
 
 impl History {
+    /// A fault at `page` is about to be followed, and so many pages just below it needed none. A stream
+    /// that has reached those goes on from here, though they do not count towards its length.
+    pub fn skip_to(&mut self, page: Page, present: impl FnOnce() -> u64) {
+        let is_near = |it: &&mut Stream| (1..=LONGEST_GAP).contains(&page.0.wrapping_sub(it.end));
+        if let Some(stream) = self.streams.iter_mut().filter(is_near).max_by_key(|it| it.end)
+            && page.0 - stream.end <= present()
+        {
+            (stream.first, stream.last, stream.end) =
+                (stream.first + page.0 - stream.end, page.0, page.0);
+        }
+    }
+
     /// If the fault continues a stream, returns how many pages that has come.
     pub(super) fn follow(&mut self, page: Page) -> Option<u64> {
         let index = self.streams.iter().position(|it| (it.last..=it.end).contains(&page.0));

@@ -197,3 +197,15 @@ fn running_ahead_is_given_up_where_it_finds_nothing_and_tried_again() {
     assert!((0..1000).filter(|_| runs(false)).count() < 60);
     assert!((0..1000).filter(|_| runs(true)).count() > 800);
 }
+
+#[test]
+fn a_stream_goes_on_over_pages_that_are_here_but_gains_no_length_by_them() {
+    let length_after_gap = |present| {
+        let mut history = History::default();
+        history.follow(Page(1000));
+        history.extend(2);
+        history.skip_to(Page(1010), || present);
+        history.follow(Page(1010))
+    };
+    assert_eq!([8, 7].map(length_after_gap), [Some(2), None]);
+}

@@ -23,8 +23,8 @@ use tessellate_policy::prefetch::{
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::PageFault;
 use tessellate_types::{
-    Access, Addr, Backing, Extent, JobTime, PAGE_SIZE, Page, PageSet, Prot, Region, Registers,
-    Span, USER_SPACE,
+    Access, Addr, Backing, EXTENT_PAGES, Extent, JobTime, PAGE_SIZE, Page, PageSet, Prot, Region,
+    Registers, Span, USER_SPACE,
 };
 
 use crate::directory::Directory;
@@ -152,6 +152,9 @@ impl Prefetcher {
             visit => visit,
         };
         let touch = Touch { instruction, page, access };
+        if !is_here {
+            self.history.skip_to(page, || present_below(self.memory, page, access.into()));
+        }
         let mut predictor = self.shared.predictor.lock();
         predictor.on_fault(page, is_here || is_on_its_way, now);
         if !is_here && shuffles_are_sparse(self.link.plan.nodes) {
@@ -385,6 +388,18 @@ impl Prefetcher {
             }
         });
     }
+}
+
+/// How many pages in a row, of this extent and the one before, are here or on their way.
+fn present_below(memory: &'static Memory, page: Page, goal: Goal) -> u64 {
+    let below = |extent: Extent, end: u32| {
+        let shard = memory.shard(extent);
+        let present = shard.holdings(extent).meeting(goal) | shard.protocol.asked(extent);
+        present.0.unbounded_shl(EXTENT_PAGES - end).leading_ones()
+    };
+    let near = below(page.extent(), page.slot());
+    let before = page.extent().0.checked_sub(1).filter(|_| near == page.slot());
+    (near + before.map_or(0, |it| below(Extent(it), EXTENT_PAGES))).into()
 }
 
 fn pressure_on(memory: &Memory) -> Pressure {
