@@ -202,6 +202,9 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::CallBack(asker) => node.visits.on_call_back(asker),
         Peer::Lines(message) => node.lines.on_message(from, message),
         Peer::Placement(message) => node.placer.on_message(message),
+        Peer::KeepWhole(page) => {
+            node.memory.shard(page.extent()).policy.splitting.on_swept(page, node.link.now());
+        }
         Peer::Lull(end) => node.lulls.on_called(end),
         Peer::BeginFork(asker, tid) => node.forks.on_begin(asker, tid),
         Peer::EndFork => node.forks.on_end(),

@@ -62,7 +62,10 @@ pub struct Stride {
 
 /// What a node's threads have shown together about each instruction.
 #[derive(Default)]
-pub struct Walkers(FxHashMap<Addr, Walk>);
+pub struct Walkers {
+    walks: FxHashMap<Addr, Walk>,
+    pub readers: super::sweep::Readers,
+}
 
 #[derive(Default)]
 struct Walk {
@@ -93,10 +96,10 @@ pub struct Company {
 
 impl Walkers {
     pub fn on_step(&mut self, Step { instruction, addr, step }: Step) -> Company {
-        if self.0.len() > STREAMS * STREAMS {
-            self.0.clear();
+        if self.walks.len() > STREAMS * STREAMS {
+            self.walks.clear();
         }
-        let walk = self.0.entry(instruction).or_default();
+        let walk = self.walks.entry(instruction).or_default();
         walk.broken += (f32::from(step.is_none()) - walk.broken) / AVERAGED;
         let apart = walk.last.0.abs_diff(addr.0);
         let is_near = step == Some(walk.step)

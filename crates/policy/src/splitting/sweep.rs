@@ -4,11 +4,13 @@
 
 use std::time::Duration;
 
-use tessellate_types::{Addr, JobTime, PART_SIZE};
+use tessellate_types::{Addr, JobTime, PART_SIZE, Page, Tid};
 
 use super::REACH;
 
 const LEAST_RECORDS: u32 = 6;
+const ARRAY_PAGES: u64 = 32;
+const TOGETHER: Duration = Duration::from_secs(1);
 
 /// One thread's latest waits to write parts.
 #[derive(Default)]
@@ -34,6 +36,27 @@ impl Sweep {
     }
 }
 
+/// A node's latest sweeps that only read.
+///
+/// Threads that steal work read every other thread's counter. With hundreds of counters, more go stale
+/// during a sweep than it fetches, so whole pages serve them better. One thread that adds up the
+/// counters now and then is no reason to join them.
+#[derive(Default)]
+pub struct Readers {
+    last: Option<(Tid, Page, JobTime)>,
+}
+
+impl Readers {
+    /// Returns whether another thread has just swept another page of the same array.
+    pub fn on_sweep(&mut self, thread: Tid, page: Page, now: JobTime) -> bool {
+        let is_near = |it: &(Tid, Page, JobTime)| {
+            it.1.0.abs_diff(page.0) <= ARRAY_PAGES && now.since(it.2) < TOGETHER
+        };
+        let last = self.last.replace((thread, page, now));
+        last.filter(is_near).is_some_and(|last| last.0 != thread && last.1 != page)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -42,6 +65,15 @@ mod tests {
         let (mut sweep, trip) = (Sweep::default(), Duration::from_millis(1));
         let times = (1..).map(|it| JobTime(0) + trip * trips_apart * it);
         offsets.into_iter().zip(times).any(|(at, now)| sweep.on_wait(Addr(0x8000 + at), trip, now))
+    }
+
+    #[test]
+    fn only_several_readers_of_several_pages_count() {
+        let mut readers = Readers::default();
+        let sweeps = [(1, 8), (1, 9), (2, 9), (3, 8), (4, 800)];
+        let counts =
+            sweeps.map(|(thread, page)| readers.on_sweep(Tid(thread), Page(page), JobTime(0)));
+        assert_eq!(counts, [false, false, false, true, false]);
     }
 
     #[test]

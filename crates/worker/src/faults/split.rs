@@ -9,6 +9,7 @@ use tessellate_types::{Access, Addr, PAGE_SIZE, Page, PageSet, Region, Registers
 use super::{Faults, Miss, Parts, Pins, Wait};
 use crate::mailbox::Patience;
 use crate::memory::Locked;
+use crate::messages::Peer;
 use crate::splitter::Ahead;
 
 /// In the test mode, one fault in this many is taken for part of a stride.
@@ -143,13 +144,22 @@ pub fn pin_parts(
         splitter.on_part_wait(page, pins.waited);
     }
     if !pins.waited.is_zero() {
-        let may_sweep =
-            accesses[1] == Access::Write && !ahead.is_some_and(|it| it.stride.is_interleaved);
-        if faults.has_lull()
-            || may_sweep && faults.sweep.on_wait(span.start, pins.waited, memory.now())
-        {
+        let is_sweep = !ahead.is_some_and(|it| it.stride.is_interleaved)
+            && faults.sweep.on_wait(span.start, pins.waited, memory.now())
+            && (accesses[1] == Access::Write || has_many_readers(faults, page));
+        if faults.has_lull() || is_sweep {
             splitter.on_swept(page);
         }
     }
     Ok((!pins.were_unpopulated()).then_some(pins))
+}
+
+/// The thread is reading through the page. If others are too, all nodes are told.
+fn has_many_readers(faults: &Faults, page: Page) -> bool {
+    let (Parts { link, memory, splitter, .. }, now) = (faults.parts, faults.parts.link.now());
+    let has_many = splitter.walkers.lock().readers.on_sweep(faults.pinner.caller.thread, page, now);
+    if has_many && !memory.shard(page.extent()).policy.splitting.was_swept(page, now) {
+        link.all().for_each(|node| link.tell(node, Peer::KeepWhole(page)));
+    }
+    has_many
 }

@@ -57,6 +57,8 @@ pub enum Peer {
     Placement(PlacementMessage),
     /// Until then.
     Lull(JobTime),
+    /// Threads on all nodes read through this page, so none should split it.
+    KeepWhole(Page),
     /// To the node that takes turns for forks: stop every thread but this one.
     BeginFork(Asker, Tid),
     EndFork,
