@@ -13,7 +13,8 @@ use crate::{Advice, PAGE, limits, mixed, system};
 const TOLERATED_ROOM: usize = 2 << 20;
 /// In pages.
 const LARGEST_LEGACY: usize = 1024;
-pub const SERIES_PAGES: usize = 4;
+/// Whoever goes through a series in order needs long runs to read ahead in. They grow with the heap.
+const SERIES_PAGES: (usize, usize) = (4, 64);
 
 /// Slabs with room.
 struct Lists {
@@ -162,17 +163,22 @@ impl Arena {
     /// Unless too much room is unused already.
     pub fn renew_series(&'static self) {
         self.series.take().inspect(|slab| self.release(slab, None));
+        let pages = self.series_pages();
         let label = Label { owner: self.id.get(), tier: Tier::of(0) };
         if !self.is_wasteful()
-            && let Some((slab, _)) = self.runs.take(label, SERIES_PAGES)
+            && let Some((slab, _)) = self.runs.take(label, pages)
         {
             slab.usage.set(Use::Mixed);
-            slab.enter(0..SERIES_PAGES, Class::MIXED, 0);
+            slab.enter(0..pages, Class::MIXED, 0);
             slab.given.set(1);
-            self.slab_bytes.update(|bytes| bytes + SERIES_PAGES * PAGE);
+            self.slab_bytes.update(|bytes| bytes + pages * PAGE);
             self.series.set(Some(slab));
             self.series_offset.set(0);
         }
+    }
+
+    pub fn series_pages(&self) -> usize {
+        (self.runs.used_pages.get() / 16).clamp(SERIES_PAGES.0, SERIES_PAGES.1)
     }
 
     /// A small block with pages to itself, unless too many have those.

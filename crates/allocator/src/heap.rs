@@ -5,7 +5,7 @@
 use core::cell::Cell;
 use core::sync::atomic::AtomicU32;
 
-use crate::arena::{Arena, SERIES_PAGES, invalid};
+use crate::arena::{Arena, invalid};
 use crate::classes::{CLASSES, Class, MOST_CACHED};
 use crate::collector::send_all;
 use crate::inbox::{IfBusy, Inbox, Posted};
@@ -222,7 +222,7 @@ impl Heap {
     pub fn take_in_series(&'static self, class: Class) -> Option<usize> {
         let take = |arena: &'static Arena| {
             arena.continue_series(class).or_else(|| {
-                collect_before(arena, SERIES_PAGES);
+                collect_before(arena, arena.series_pages());
                 arena.renew_series();
                 arena.continue_series(class)
             })

@@ -27,6 +27,8 @@ const FIRST_WINDOW: usize = 4;
 const LARGEST_WINDOW: usize = 256;
 /// The results of one worker share pages, so most records point to nothing new.
 const MOST_SCANNED_PAGES: u64 = 128;
+/// A target that begins so near the end of its page may well go on in the next.
+const LIKELY_LEN: u64 = 512;
 /// In tasks, any of which another worker may yet steal.
 const LARGEST_STEPPED_WINDOW: usize = 16;
 /// A thousand records of 64 bytes.
@@ -178,6 +180,7 @@ impl List {
     fn scan(&mut self, memory: &mut impl Words) -> Foreseen {
         let (mut found, first) = (Foreseen::default(), self.source.page());
         let pages = MOST_SCANNED_PAGES.min(self.window as u64 + 1);
+        let mut tails = Vec::new();
         'pages: for page in (first.0..=first.0 + pages).map(Page) {
             let Some(words) = memory.read(page) else {
                 found.records.extend((self.window > 0 && memory.is_away(page)).then_some(page));
@@ -191,6 +194,13 @@ impl List {
                         self.next = at;
                     }
                     found.targets.push(value.page());
+                    let tail = (value + LIKELY_LEN).page();
+                    if found.targets.len() <= self.window
+                        && tail != value.page()
+                        && memory.is_away(tail)
+                    {
+                        tails.push(tail);
+                    }
                     if found.targets.len() == self.window + SPARE_POINTERS {
                         break 'pages;
                     }
@@ -199,6 +209,7 @@ impl List {
         }
         self.expected = std::array::from_fn(|nth| found.targets.get(self.window + nth).copied());
         found.targets.truncate(self.window);
+        found.targets.extend(tails);
         found
     }
 }
