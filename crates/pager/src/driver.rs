@@ -181,6 +181,10 @@ impl<M: Machine, P: Policy<M>> Host for Driver<'_, M, P> {
         M::word_in(content, word)
     }
 
+    fn note_kept(&mut self, extent: Extent, pages: PageSet, are_kept: bool) {
+        self.machine.note_kept(extent, pages, are_kept);
+    }
+
     fn mark_split(&mut self, extent: Extent, pages: PageSet, is_marked: bool) {
         self.machine.mark_split(extent, pages, is_marked);
         for page in pages.slots().map(|slot| extent.page(slot)) {

@@ -35,6 +35,9 @@ pub trait Host {
     fn load(&mut self, word: Addr) -> u32;
     fn word_in(content: &Self::Content, word: Addr) -> u32;
 
+    /// Pages that are out of the page tables begin or cease to be kept here, which fills their frames.
+    fn note_kept(&mut self, _: Extent, _: PageSet, _are_kept: bool) {}
+
     /// The markers of these split pages come or go. Each takes up a frame that was reserved.
     fn mark_split(&mut self, extent: Extent, pages: PageSet, is_marked: bool);
     /// One extent of the parts of a page, whose content is given.

@@ -75,6 +75,7 @@ impl<C> Shard<C> {
             assert!(state.withdrawn.out.covers(pages), "they are not out");
             state.withdrawn.out -= pages;
             state.withdrawn.kept.push((pages, content));
+            cx.host.note_kept(extent, pages, true);
             if afterwards == Afterwards::Mapped {
                 state.map_kept(cx, pages);
             }
@@ -128,6 +129,7 @@ impl<C> ExtentState<C> {
     ) -> Option<(PageSet, C)> {
         if let Some(index) = self.withdrawn.kept.iter().position(|(kept, _)| *kept == pages) {
             self.withdrawn.out |= pages;
+            cx.host.note_kept(cx.extent, pages, false);
             return Some(self.withdrawn.kept.swap_remove(index));
         }
         // Otherwise one visit after another could keep them from a waiter for ever.
@@ -187,6 +189,7 @@ impl<C> ExtentState<C> {
 
     fn map_kept<H: Host<Content = C>>(&mut self, cx: &mut Context<H>, pages: PageSet) {
         for (pages, content) in self.withdrawn.kept.extract_if(.., |it| it.0.overlaps(pages)) {
+            cx.host.note_kept(cx.extent, pages, false);
             cx.host.install(cx.extent, pages, &content, Access::Write);
         }
     }

@@ -120,6 +120,15 @@ impl tessellate_pager::Machine for Machine<'_> {
         content.word(word)
     }
 
+    /// Otherwise they would seem to be on their way, and the link full.
+    fn note_kept(&mut self, extent: Extent, pages: PageSet, are_kept: bool) {
+        match are_kept {
+            _ if extent.is_parts() => {}
+            true => self.memory.frames.occupy(pages.count()),
+            false => self.memory.frames.vacate(pages.count()),
+        }
+    }
+
     fn mark_split(&mut self, _: Extent, pages: PageSet, is_marked: bool) {
         match is_marked {
             true => self.memory.frames.occupy(pages.count()),
