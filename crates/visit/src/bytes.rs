@@ -39,8 +39,8 @@ pub struct Bytes<'a, H> {
     /// Since the last access that was recorded.
     has_loaded_mapped: bool,
     code: (Span, [u8; CODE_PIECE]),
-    /// The address and bytes of the one that is being run.
-    pub instruction: (u64, [u8; LONGEST_INSTRUCTION]),
+    /// The address and first bytes of the one that is being run.
+    pub instruction: (u64, [u8; 8]),
 }
 
 impl<'a, H: Host> Bytes<'a, H> {

@@ -210,7 +210,7 @@ impl<H: Host> Pass<'_, H> {
     #[inline(always)]
     fn execute(&mut self, index: usize) -> Result<(), Stop> {
         let op = &self.text.code[index];
-        self.bytes.instruction = (self.cpu.cpu().rip, *op.padded_bytes());
+        self.bytes.instruction = (self.cpu.cpu().rip, *op.padded_bytes().first_chunk().unwrap());
         self.pauses += u32::from(op.padded_bytes().starts_with(&PAUSE));
         if let Some(draft) = &mut self.draft {
             draft.on_instruction(index, op);

@@ -13,7 +13,7 @@ use tessellate_types::{Access, Addr, Span, Tid};
 use super::{Visits, Work, is_fixed_code, is_plain, locate};
 use crate::faults::{Faults, fetch_bare};
 
-const THREADS: usize = 8;
+const THREADS: usize = 32;
 /// Between two looks at what somebody else has to change. It grows by this much each time.
 const PAUSE: Duration = Duration::from_micros(100);
 const LONGEST_PAUSE: Duration = Duration::from_millis(5);

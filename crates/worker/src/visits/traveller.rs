@@ -180,7 +180,7 @@ impl Traveller {
             self.undecided = (expects_lock && habits.is_undecided(unit)).then_some(unit);
             return false;
         }
-        if expects_lock && !habits.strays.on_miss(rip, word) {
+        if !habits.strays.on_miss(rip, word, unit.is_part()) {
             return false;
         }
         let can_pay = self.budget.afford(expects_lock.then_some(rip));
