@@ -197,7 +197,7 @@ impl Ground<'_> {
     fn is_readable(&mut self, page: Page) -> bool {
         let (mut memory, extent) = (self.memory, page.extent());
         let pages = self.readable.entry(extent).or_insert_with(|| memory.present(extent).readable);
-        pages.contains(page.slot())
+        pages.contains(page.slot()) && !self.memory.window.split().contains(page)
     }
 }
 
