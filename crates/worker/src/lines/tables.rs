@@ -84,7 +84,9 @@ impl Tables {
             lines_read: self.lines_read.get(),
             lines_written: self.lines_written.get(),
         };
-        let bytes: u64 = self.known.read().living(now).map(|it| it.0.len()).sum();
+        let tables = Vec::from_iter(self.known.read().living(now).map(|it| it.0));
+        let bytes: u64 = tables.iter().map(|it| it.len()).sum();
+        *memory.kept.tables.write() = (tables, now + LIFE / 2);
         let could_copy = memory.frames.reserved() + bytes / PAGE_SIZE < memory.frames.marks.tight();
         let tell = |to, message| link.tell(to, Peer::Lines(message));
         match review.hold(now, tally, could_copy) {

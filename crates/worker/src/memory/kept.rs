@@ -3,11 +3,11 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use antidote::{Mutex, MutexGuard};
+use antidote::{Mutex, MutexGuard, RwLock};
 use crossbeam_queue::SegQueue;
 use rustc_hash::FxHashMap;
 use tessellate_lines::{Bytes, Frames, Keeper, LINE_SIZE, Line};
-use tessellate_types::{Extent, PAGE_SIZE, Page, PageSet};
+use tessellate_types::{Extent, JobTime, PAGE_SIZE, Page, PageSet, Span};
 
 use crate::messages::{Content, SHARDS, shard_index};
 
@@ -21,8 +21,12 @@ static VACANT: SegQueue<&'static mut [u8]> = SegQueue::new();
 /// How many pages are in all of the node's frames.
 static COUNT: AtomicU64 = AtomicU64::new(0);
 
-/// Their locks come after the pagers'. A page comes or goes only under both.
-pub struct KeptPages(Vec<Mutex<KeptShard>>);
+pub struct KeptPages {
+    /// Their locks come after the pagers'. A page comes or goes only under both.
+    shards: Vec<Mutex<KeptShard>>,
+    /// The areas in which this node's threads borrow lines, and until when that holds.
+    pub tables: RwLock<(Vec<Span>, JobTime)>,
+}
 
 #[derive(Default)]
 #[repr(align(128))]
@@ -43,15 +47,22 @@ struct Slot {
 
 impl KeptPages {
     pub fn new() -> KeptPages {
-        KeptPages((0..SHARDS).map(|_| Mutex::new(KeptShard::default())).collect())
+        let shards = (0..SHARDS).map(|_| Mutex::new(KeptShard::default())).collect();
+        KeptPages { shards, tables: RwLock::new(Default::default()) }
+    }
+
+    /// If so, to fetch it on a guess would only take it from its keeper.
+    pub fn is_in_table(&self, page: Page, now: JobTime) -> bool {
+        let (tables, end) = &*self.tables.read();
+        now < *end && tables.iter().any(|it| it.contains(page.addr()))
     }
 
     pub fn shard(&self, extent: Extent) -> MutexGuard<'_, KeptShard> {
-        self.0[shard_index(extent)].lock()
+        self.shards[shard_index(extent)].lock()
     }
 
     pub fn shards(&self) -> impl Iterator<Item = MutexGuard<'_, KeptShard>> {
-        self.0.iter().map(Mutex::lock)
+        self.shards.iter().map(Mutex::lock)
     }
 
     pub fn count(&self) -> u64 {

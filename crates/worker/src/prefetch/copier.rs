@@ -122,7 +122,12 @@ impl Copy<'_> {
             if now < review {
                 continue;
             }
-            if self.copier.survey.lock().is_over(now) || frames.reserved() > frames.marks.tight() {
+            let is_kept =
+                self.wanted.first().is_some_and(|it| self.memory.kept.is_in_table(it.page(0), now));
+            if is_kept
+                || self.copier.survey.lock().is_over(now)
+                || frames.reserved() > frames.marks.tight()
+            {
                 return;
             }
             self.take_in_outline(0);
