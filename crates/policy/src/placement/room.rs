@@ -2,7 +2,7 @@
 
 use tessellate_types::Capacity;
 
-use super::Sample;
+use super::{Reading, Sample};
 use crate::Watermarks;
 
 /// A heap that needs more nodes than this is never left with one that it does not fit.
@@ -14,6 +14,38 @@ pub const PAGING_SPEED: f64 = 0.25;
 const SMALL_BYTES: u64 = 2 << 30;
 /// Threads get this long to leave a node that they are filling.
 const NOTICE: f64 = 3.0;
+/// A gathered job that loses less than this share of its time to eviction has no need to leave.
+const MOST_STALLED: f64 = 0.5;
+
+/// How the heap has fared over about `NOTICE`.
+#[derive(Clone, Copy, Default)]
+pub struct Trend {
+    heap_bytes: u64,
+    /// In a second.
+    growth: f64,
+    is_gathered: bool,
+    stalled: f64,
+    struggles: bool,
+}
+
+impl Trend {
+    pub fn on_tick(&mut self, now: &Reading, is_gathered: bool) {
+        let grown = now.all.owned_bytes as f64 - self.heap_bytes as f64;
+        self.growth += (grown - self.growth * now.seconds) / NOTICE;
+        (self.heap_bytes, self.is_gathered) = (now.all.owned_bytes, is_gathered);
+    }
+
+    pub fn copes(self) -> bool {
+        self.is_gathered && !self.struggles
+    }
+
+    /// While no thread is away.
+    pub fn on_speed(&mut self, seconds: f64, unstalled: f64) {
+        self.stalled += (1.0 - unstalled - self.stalled) * seconds / NOTICE;
+        self.struggles =
+            self.stalled > if self.struggles { MOST_STALLED / 2.0 } else { MOST_STALLED };
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
@@ -26,13 +58,9 @@ pub struct Room {
 impl Room {
     /// A heap that `has_needed_all` nodes keeps them when it shrinks, since it is likely to grow again,
     /// and is not left with a node that it does not fit.
-    /// One that `copes` on the first node stays until its `growth` in a second will soon overfill that.
-    pub fn of(
-        heap_bytes: u64,
-        (growth, copes): (f64, bool),
-        nodes: &[Capacity],
-        has_needed_all: bool,
-    ) -> Room {
+    /// A job that copes on the first node stays until its heap is about to overfill that by an eighth.
+    pub fn of(trend: Trend, nodes: &[Capacity], has_needed_all: bool) -> Room {
+        let Trend { heap_bytes, growth, .. } = trend;
         let first = Watermarks { budget: nodes[0].memory_bytes };
         let soon = heap_bytes + (NOTICE * growth) as u64;
         let room = |width: usize| -> u64 {
@@ -43,7 +71,11 @@ impl Room {
         let narrowest = match heap_bytes {
             _ if has_needed_all => nodes.len(),
             bytes if bytes <= room(1) => 1,
-            _ if soon < if copes { first.budget + first.budget / 8 } else { first.high() } => 1,
+            _ if soon
+                < if trend.copes() { first.budget + first.budget / 8 } else { first.high() } =>
+            {
+                1
+            }
             bytes if 2 * few <= nodes.len() && bytes as f64 <= share(few) * room(few) as f64 => few,
             _ => nodes.len(),
         };

@@ -15,7 +15,7 @@ use super::{Reading, Sample};
 const CROWD_FOR_A_SCOUT: u32 = 6;
 /// Their figures are averaged over this long.
 const RECENT: f64 = 0.2;
-/// With all threads spread, the job must promise this many times its speed, or half of what the nodes could add.
+/// With all threads spread, the job must promise this many nodes' work, or half of what the nodes could add.
 const LEAST_PROMISE: f64 = 2.0;
 /// A fight brings the job below this share of its speed.
 const HARMED: f64 = 0.6;
@@ -104,11 +104,11 @@ impl Scouts {
         let Recent { home, away, send_rate, waits: [copies, stores, repeats], .. } = self.recent;
         let times = (f64::from(now.all.busy) / f64::from(self.threads)).min(link_rate / send_rate);
         let promise = home + (away * times.max(1.0)).min(cores - first_cores);
-        let least = LEAST_PROMISE.min((1.0 + cores / first_cores) / 2.0);
+        let least = (LEAST_PROMISE * first_cores).min((first_cores + cores) / 2.0);
         let gathered = self.useful_before.max(home);
-        let is_good = home + away > gathered && promise > least * gathered;
+        let is_good = home + away > gathered && promise > least;
         let is_fight = home + away < HARMED * gathered && copies <= repeats + stores;
-        let is_starved = send_rate > BUSY_LINK * link_rate && promise <= least * gathered;
+        let is_starved = send_rate > BUSY_LINK * link_rate && promise <= least;
         let is_drain = stores > copies + repeats || is_starved && self.recent.is_taking();
         let state =
             format!("the scouts keep {away:.1} cores useful on {:.0} MB/s", send_rate / 1e6);

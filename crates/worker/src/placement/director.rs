@@ -179,7 +179,9 @@ impl Director {
         // Taking it needs a connection to every node.
         let is_few = plan.nodes <= self.link.mesh.limits().connections;
         if is_few && all.movable > 0 {
-            let fits = all.owned_bytes <= plan.memory_budget_bytes;
+            // What a spread phase has left on other nodes need not come back, if nobody misses it.
+            let fits = all.owned_bytes <= plan.memory_budget_bytes
+                || matches!(&self.policy, Policy::Measured(it) if it.copes());
             self.directory.keep_here((self.width == 1 || self.scouts.is_some()) && fits);
         }
     }

@@ -492,3 +492,15 @@ fn a_pipeline_that_follows_a_large_team_starts_on_the_first_node() {
     (1..=100).for_each(|ordinal| _ = make(1, ordinal));
     assert_eq!([101, 102, 103].map(|ordinal| make(2, ordinal)), [0; 3]);
 }
+
+#[test]
+fn a_heap_just_over_one_node_leaves_at_once_only_if_its_threads_stall() {
+    for (paging_efficiency, leaves) in [(1.0, false), (0.001, true)] {
+        let mut job = Job::on(32);
+        let fill = Phase { threads: 3.0, heap_bytes: 33 * GIB / 2, ..COMPUTE };
+        job.run(fill);
+        let sort = Phase { threads: 1024.0, efficiency: 0.02, send_rate: 190e6, ..fill };
+        job.run(Phase { seconds: 5.0, paging_efficiency, ..sort });
+        assert_eq!(!job.widths.is_empty(), leaves, "{:?}", job.widths);
+    }
+}

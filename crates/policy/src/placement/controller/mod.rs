@@ -1,17 +1,19 @@
-//! The rule.
+//! The rule: keeping score, and gathering a job that has fallen behind.
+
+mod spreading;
 
 use tessellate_types::{Capacity, NodeId};
 
 use super::outlay::Outlay;
-use super::phases::{Phase, Start, recognise};
-use super::room::{PAGING_SPEED, Room, bytes_to_fetch};
+use super::phases::{Phase, Start};
+use super::room::{PAGING_SPEED, Room, Trend, bytes_to_fetch};
 use super::scouts::{Scouts, scouts_for};
 use super::search::Search;
 use super::shortfall::Shortfall;
 use super::sites::{Record, Site, Sites};
-use super::speed::{Gauge, WORTHWHILE};
+use super::speed::Gauge;
 use super::turnover::Turnover;
-use super::{Layout, Reading, Sample, Spot, WINDOW};
+use super::{Layout, Reading, Sample, Spot};
 
 /// What a first trial may lose, times the root of what it might gain. Good phases warm up in that.
 const FIRST_STAKE: f64 = 0.35;
@@ -21,25 +23,16 @@ const STAKED_SHARE: f64 = 0.01;
 const LASTING_WEIGHT: f64 = 4.0;
 /// A failed trial is not repeated until its phase has aged by this many times what it lost.
 const BACK_OFF: f64 = 30.0;
-/// A new phase must reach this many times the debt in age. With less, short programs of many
-/// phases lost a quarter of their time.
-const DEBT_WEIGHT: f64 = 4.0;
 /// What each thread adds to a warm-up: it leaves with its stack and scratch over one node's link.
 const MOVE: f64 = 0.003;
 /// The speed of a few nodes is averaged over this long, to outlast their threads' waits for each other.
 const RECENT: f64 = 1.0;
-/// Any crowd is taken to have work for this many nodes.
-const FEW_NODES: usize = 4;
 /// A team that gained or lost less than this says nothing about the next.
 const TELLING: f64 = 0.1;
-/// Scouts may misjudge a phase. Each party stakes more than the last, and after so many all threads go.
-const MOST_SCOUTINGS: i32 = 4;
 const BETWEEN_TEAMS: f64 = 3.0;
 /// Each gathering that is undone at once multiplies the stake by this, up to so many times.
 const REGRET: f64 = 3.0;
 const MOST_REGRETS: i32 = 2;
-/// A gathered job that keeps this speed while its node evicts has no need to leave.
-const COPING: f64 = 0.4;
 /// A new team goes to the heap if that would take longer than this to come to it.
 const LONG_WAY: f64 = 5.0;
 
@@ -60,8 +53,7 @@ pub struct Controller {
     regrets: i32,
     /// Their number falls slowly, since a team that is ending may be followed by another.
     threads: f64,
-    /// The heap, and how much it has lately grown in a second.
-    heap: (u64, f64),
+    trend: Trend,
     /// How long it would take to bring the heap to the first node, if it fits there.
     way_home: Option<f64>,
     window: Window,
@@ -92,11 +84,8 @@ impl Controller {
     }
 
     pub fn on_tick(&mut self, now: &Reading) -> Option<Layout> {
-        let (bytes, (before, growth)) = (now.all.owned_bytes, self.heap);
-        self.heap =
-            (bytes, growth + (bytes as f64 - before as f64 - growth * now.seconds) / RECENT);
-        let copes = (self.width == 1 || self.scouts.is_some()) && self.recent_speed > COPING;
-        let room = Room::of(bytes, (self.heap.1, copes), &self.nodes, self.has_needed_all);
+        self.trend.on_tick(now, self.width == 1 || self.scouts.is_some());
+        let room = Room::of(self.trend, &self.nodes, self.has_needed_all);
         self.has_needed_all |= room.narrowest == self.nodes.len() && !room.may_page;
         // The pages of such a table stay at their homes, which are on all nodes.
         self.has_needed_all |= now.all.is_borrowing && !room.fits_one();
@@ -153,6 +142,11 @@ impl Controller {
         self.change_to(self.width.max(node.index() + 1), "one thread needs their memory".into())
     }
 
+    /// Whether the job is gathered, and seldom waits for pages.
+    pub fn copes(&self) -> bool {
+        self.trend.copes()
+    }
+
     fn fetch_time(&self, now: &Reading, width: usize) -> f64 {
         self.outlay.transfer_time(bytes_to_fetch(&now.owned_bytes, &self.nodes[..width]))
     }
@@ -203,6 +197,9 @@ impl Controller {
         let (cores, fits) = (self.cores(1), room.fits_one());
         let speed = self.gauge.read(now, cores);
         self.recent_speed += (speed.now - self.recent_speed) * (seconds / RECENT).min(1.0);
+        if self.width == 1 {
+            self.trend.on_speed(*seconds, speed.unstalled);
+        }
         self.window.seconds += seconds;
         self.window.demand +=
             seconds * (speed.demand + if fits { 0.0 } else { all.stalled.into() });
@@ -258,27 +255,6 @@ impl Controller {
         self.gather_if_behind(now, room).or_else(|| self.spread_if_crowded(&now.all, room))
     }
 
-    /// The layout that should follow theirs, once that is known.
-    fn hear_scouts(&mut self, now: &Reading, room: Room) -> Option<(usize, String)> {
-        let is_behind = self.shortfall.exceeds(self.stake(&now.all));
-        let scouts = self.scouts.as_ref()?;
-        let cores = [1, scouts.width].map(|width| self.cores(width));
-        let call = match room.fits_one() {
-            true => scouts.call(now, cores, self.outlay.link_rate(), is_behind),
-            false => Some("the heap has outgrown the first node".into()),
-        };
-        if let Some(reason) = call {
-            (self.shortfall, self.phases[self.tried?].scoutings) = Default::default();
-            return Some((scouts.width.max(room.narrowest), reason));
-        }
-        let reason = match now.all.busy < 2 * scouts.threads {
-            true => "the crowd that sent the scouts has gone".into(),
-            false => is_behind.then(|| scouts.excuse())?,
-        };
-        self.end_trial();
-        Some((1, reason))
-    }
-
     /// Whether large teams of brief threads have lately come and gone.
     fn has_brief_teams(&self) -> bool {
         scouts_for(self.turnover.recent_exits(), &self.nodes).is_some()
@@ -306,111 +282,19 @@ impl Controller {
             false => 0.0,
         };
         let is_large = |&threads: &u32| scouts_for(threads, &self.nodes).is_some();
-        let state = match self.turnover.losing_team().filter(is_large) {
+        let (width, state) = match self.turnover.losing_team().filter(is_large) {
             _ if self.width == 1 => return None,
-            Some(threads) if room.fits_one() => format!("teams of {threads} brief threads"),
-            _ if self.shortfall.exceeds(self.stake(all).max(fetching)) => {
-                format!("{:.1} cores useful and {} threads stalled", all.useful, all.stalled)
-            }
+            Some(threads) if room.may_page => (1, format!("teams of {threads} brief threads")),
+            _ if self.shortfall.exceeds(self.stake(all).max(fetching)) => (
+                width,
+                format!("{:.1} cores useful and {} threads stalled", all.useful, all.stalled),
+            ),
             _ => return None,
         };
         self.gathered_for = is_large(&(self.threads as u32)).then_some(0.0);
         let gain = self.end_trial();
         let verb = if gain > 0.0 { "gained" } else { "lost" };
         Some((width, format!("{state}; in all, spreading {verb} {:.2} s", gain.abs())))
-    }
-
-    fn spread_if_crowded(&mut self, all: &Sample, room: Room) -> Option<(usize, String)> {
-        if self.window.seconds < WINDOW.as_secs_f64() {
-            return None;
-        }
-        let window = std::mem::take(&mut self.window);
-        let (threads, cores) = (window.demand / window.seconds, self.cores(self.width));
-        // Once they are spread, threads that wait for pages will want cores too. One may be their parent.
-        let threads = if self.width > 1 { threads.max(all.busy.into()) } else { threads };
-        let is_crowded =
-            if self.width > 1 { threads > cores + 1.0 } else { threads >= WORTHWHILE * cores };
-        if !is_crowded || self.search.has_narrowed() {
-            return None;
-        }
-        let is_enough = |&width: &usize| self.cores(width) + 1.0 >= threads.max(all.busy.into());
-        let filled = (self.width + 1..self.nodes.len()).find(is_enough).unwrap_or(self.nodes.len());
-        let (width, start) = match (self.width, room.narrowest) {
-            (1, 1) if self.has_brief_teams() => return None,
-            (1, 1) => (filled, Some(Start::OneNode)),
-            (1, few) => (few, Some(Start::Paging)),
-            (width, few @ 2..) if (width + 1..=self.nodes.len()).contains(&(2 * few)) => {
-                (filled.max(2 * few), Some(Start::FewNodes))
-            }
-            _ => (filled, None),
-        };
-        let may_go = start.is_none_or(|start| self.begin_trial_if_due(&window, width, all, start));
-        let reason = format!("{threads:.0} threads want {cores} cores");
-        may_go.then(|| match &self.scouts {
-            Some(scouts) => (2, format!("{reason}, so {} go ahead as scouts", scouts.threads)),
-            None => (width, reason),
-        })
-    }
-
-    fn begin_trial_if_due(
-        &mut self,
-        crowded: &Window,
-        width: usize,
-        all: &Sample,
-        start: Start,
-    ) -> bool {
-        // Threads that queue for a mutex are moved too, but promise nothing.
-        let wanted = (crowded.demand / crowded.seconds / self.cores(1)).ceil() as usize;
-        let hoped = if start == Start::OneNode { width.min(wanted.max(FEW_NODES)) } else { width };
-        let urgency = self.urgency(hoped) / self.urgency(self.width);
-        // A large team must not pay for the failure of another that shares some of its code.
-        let site = scouts_for(all.busy, &self.nodes).and(self.sites.latest());
-        let Some(index) = recognise(&mut self.phases, &crowded.spots, start, site) else {
-            return false;
-        };
-        let was_tried = |phase: &Phase| phase.start == Start::Paging && phase.tried_at.is_some();
-        let is_first_overflow = start == Start::Paging && !self.phases.iter().any(was_tried);
-        // Where there is much to win, one bad phase must not hold up the next for long.
-        let haste = if self.tried.is_some() { (urgency / 2.0).max(1.0) } else { 1.0 };
-        let phase = &mut self.phases[index];
-        let has_gained = phase.savings / 2.0 + phase.gain > 0.0;
-        let is_known = has_gained && phase.scoutings == 0;
-        let scouts = scouts_for(all.busy, &self.nodes)
-            .filter(|_| start == Start::OneNode && !is_known && phase.scoutings < MOST_SCOUTINGS);
-        let moves = |threads: u32| MOVE * f64::from(threads) / haste.sqrt();
-        let first_wait = moves(scouts.unwrap_or(all.movable)) * urgency
-            + scouts.map_or(DEBT_WEIGHT, |_| 1.0) * self.debt / haste.powi(2);
-        phase.age += crowded.seconds * urgency;
-        let was_just_gathered = std::mem::take(&mut self.was_just_gathered);
-        let is_due = match phase.tried_at {
-            // The heap has just outgrown the node, and every thread may soon be waiting for room.
-            None if is_first_overflow => true,
-            None => phase.age >= first_wait,
-            Some(_) if has_gained => {
-                phase.age = 0.0;
-                true
-            }
-            // The job ran into it while spread, which was as good as another trial.
-            Some(_) if was_just_gathered => {
-                phase.tried_at = Some(phase.age);
-                false
-            }
-            Some(then) => phase.age - then >= then.max(BACK_OFF * -phase.gain),
-        };
-        if is_due {
-            phase.scoutings = scouts.map_or(0, |_| phase.scoutings + 1);
-            let (useful_before, wait) = (self.gauge.useful(), moves(all.movable));
-            self.scouts = scouts.map(|threads| Scouts {
-                threads,
-                width,
-                useful_before,
-                wait,
-                ..Scouts::default()
-            });
-            self.begin_trial(index);
-            self.speed_before = (start == Start::FewNodes).then_some(self.recent_speed.max(1.0));
-        }
-        is_due
     }
 
     /// The more there is to win, the sooner and the more is staked. On a few nodes, a program that
