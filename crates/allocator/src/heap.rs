@@ -21,6 +21,7 @@ use crate::system::Situation;
 const LEFT_IN_OUTBOX: usize = 1 << 20;
 /// A heap may grow by this share of its size before it looks for blocks that have come back.
 const UNCOLLECTED_SHARE: usize = 64;
+const MANY_HEAPS: u16 = 200;
 
 /// Freed blocks of one class, the latest last.
 #[repr(C)]
@@ -170,6 +171,7 @@ impl Heap {
         let id = idle.or_else(HeapId::claim)?;
         let heap = id.heap();
         heap.node.set(node);
+        idle.inspect(|id| id.inbox().set_deserted(false));
         if idle.is_none() {
             heap.id.set(id);
             heap.is_for_stages.set(is_one_of_few);
@@ -194,6 +196,11 @@ impl Heap {
         // The threads that collect results stay on the first node.
         if node != 0 {
             self.with_arena(Arena::bequeath);
+        }
+        // What a thousand idle heaps keep would be saved with each checkpoint, and fetched by each gathering.
+        if node != 0 && HeapId::next().0 > MANY_HEAPS {
+            self.id().inbox().set_deserted(true);
+            self.with_arena(|arena| arena.runs.forget_regrets());
         }
         self.generation.set(self.with_arena(Arena::on_exit));
         if node != self.node.get() {

@@ -26,6 +26,7 @@ const SPILLED_BLOCKS: usize = 4 << 20;
 const TOLERATED_SHARE: usize = 32;
 /// Far less than may wait in that thread's outbox.
 const FROM_EACH_THREAD: usize = 256 << 10;
+const DESERTED_BYTES: usize = 2 << 20;
 /// Beside a count of writers: the tray is closed, and a thread waits for them.
 const AWAITED: u32 = 1 << 31;
 
@@ -90,6 +91,7 @@ pub struct Inbox {
     /// It is zero unless the heap is large.
     tolerated_bytes: AtomicUsize,
     expects_crowd: AtomicBool,
+    is_deserted: AtomicBool,
     /// For each tray, the threads that have yet to fill their slots.
     writers: [AtomicU32; 2],
     trays: Lock<Trays>,
@@ -117,6 +119,8 @@ impl Inbox {
             let bytes = self.bytes.load(Relaxed) + count * tier.largest();
             self.bytes.store(bytes, Relaxed);
             let most_blocks = tolerated / TOLERATED_SHARE / size_of::<usize>();
+            let usual_bytes =
+                if self.is_deserted.load(Relaxed) { DESERTED_BYTES } else { usual_bytes };
             let is_full = bytes
                 > usual_bytes.max(tolerated) * self.overestimate.load(Relaxed).max(1)
                 || range.end > most_blocks.clamp(USUAL_BLOCKS / 4 * 3, SPILLED_BLOCKS / 4);
@@ -178,6 +182,13 @@ impl Inbox {
     /// The heap's thread may hand blocks to all the others, whose batches then come back at about the same time.
     pub fn expect_crowd(&self) {
         self.expects_crowd.store(true, Relaxed);
+    }
+
+    /// Whether the heap may have no thread for a long time.
+    pub fn set_deserted(&self, is_deserted: bool) {
+        if self.is_deserted.load(Relaxed) != is_deserted {
+            self.is_deserted.store(is_deserted, Relaxed);
+        }
     }
 
     /// The heap has so many bytes in use. For a small one, this too only reads.

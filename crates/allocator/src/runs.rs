@@ -142,6 +142,10 @@ impl Runs {
         (self.dirty_pages.get() > allowed).then_some(allowed / 2)
     }
 
+    pub fn forget_regrets(&self) {
+        self.regretted_pages.set(0);
+    }
+
     /// Discards the longest dirty runs, until only `kept_pages` are left or the rest are short.
     pub fn discard_down_to(&'static self, kept_pages: usize) {
         while let Some(run) = self.detach_longest(kept_pages) {

@@ -33,6 +33,8 @@ const BETWEEN_TEAMS: f64 = 3.0;
 /// Each gathering that is undone at once multiplies the stake by this, up to so many times.
 const REGRET: f64 = 3.0;
 const MOST_REGRETS: i32 = 2;
+/// So much of what a trial has gained may go on avoiding the moves of a gathering.
+const EARNED_SHARE: f64 = 0.5;
 /// A new team goes to the heap if that would take longer than this to come to it.
 const LONG_WAY: f64 = 5.0;
 
@@ -271,7 +273,10 @@ impl Controller {
         let moves = LASTING_WEIGHT * MOVE * f64::from(away);
         let failures = self.tried.map_or(0, |it| self.phases[it].scoutings - 1).max(0);
         let first_stake = FIRST_STAKE * (self.cores(self.width) / self.cores(1)).sqrt() + moves;
-        (first_stake * f64::from(1 + failures) * REGRET.powi(self.regrets))
+        // A large pool stalls for seconds as it runs out of work, which says nothing of its next phase.
+        let earned = scouts_for(away, &self.nodes)
+            .map_or(0.0, |_| (EARNED_SHARE * gain).clamp(0.0, REGRET * moves));
+        (first_stake * f64::from(1 + failures) * REGRET.powi(self.regrets) + earned)
             .max(STAKED_SHARE * (age + gain.max(0.0)))
     }
 
