@@ -88,7 +88,7 @@ impl Table {
         (process.main, process.role) = (tid, Role::Separate(layout));
         let own = self.children.values_mut().filter(|it| it.parent == Some(caller.process));
         own.for_each(|child| child.maker = tid);
-        NewThread { tid, ordinal: 0, threads: 1 }
+        NewThread { tid, ordinal: 0, threads: 1, affinity: None }
     }
 
     pub fn layout(&mut self, child: Tid) -> &mut Layout {

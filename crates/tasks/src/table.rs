@@ -254,13 +254,12 @@ impl Table {
         process.threads.insert(tid, Queue::default());
         let name = process.swap_name(creator.thread, None);
         process.names.insert(tid, name);
-        process
-            .affinities
-            .extend(process.affinities.get(&creator.thread).map(|it| (tid, it.clone())));
+        let affinity = process.affinities.get(&creator.thread).cloned();
+        process.affinities.extend(affinity.clone().map(|it| (tid, it)));
         let threads = process.threads.len();
         // A child's threads are not dealt round the nodes.
         self.threads_made += u64::from(creator.process == self.job);
-        Ok(NewThread { tid, ordinal: self.threads_made, threads })
+        Ok(NewThread { tid, ordinal: self.threads_made, threads, affinity })
     }
 
     /// For a thread that says later when it has gone.

@@ -186,6 +186,8 @@ pub struct NewThread {
     pub ordinal: u64,
     /// How many threads the process has, with this one.
     pub threads: usize,
+    /// The mask that it inherits, if it may remember that.
+    pub affinity: Option<Vec<u8>>,
 }
 
 /// A thread's list of the robust mutexes that it holds.

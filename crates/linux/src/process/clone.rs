@@ -121,11 +121,13 @@ fn start_thread(cx: &mut Context, request: Request) -> SysResult {
     if cx.thread.child.is_some() {
         return cx.refuse("a thread in a child of vfork", Errno::EPERM);
     }
-    let NewThread { tid, ordinal, threads } = cx.query(ProcessCall::NewThread)?;
+    let NewThread { tid, ordinal, threads, affinity } = cx.query(ProcessCall::NewThread)?;
     let id = Caller { process: cx.thread.pid, thread: tid };
     let registers = request.child_registers(cx.thread.registers);
     let mut thread = Thread::new(id, registers, cx.thread.signals.inherited());
     thread.is_one_of_few = threads <= tessellate_allocator::FEW_THREADS;
+    // One that is pinned must still ask, to be confined.
+    thread.affinity = affinity.filter(Vec::is_empty);
     thread.clear_on_exit = request.cleared_on_exit();
     thread.separate_child = cx.thread.separate_child;
     thread.has_seen_rseq = cx.thread.has_seen_rseq;
