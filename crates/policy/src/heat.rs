@@ -29,6 +29,8 @@ pub struct Heat {
     lent: PageSet,
     lent_at: JobTime,
     regretted: PageSet,
+    /// When running ahead last found a miss here.
+    foreseen_at: JobTime,
 }
 
 impl Heat {
@@ -82,7 +84,13 @@ impl Heat {
     pub fn foresee(&mut self, slot: u32, access: Access, now: JobTime) -> Visit {
         let visit = self.visit(slot, access, now);
         self.demanded |= PageSet::single(slot);
+        self.foreseen_at = now;
         visit
+    }
+
+    /// Whether the page may be here only because running ahead has just fetched it.
+    pub fn was_foreseen(&self, slot: u32, now: JobTime) -> bool {
+        self.demanded.contains(slot) && now.since(self.foreseen_at) < RECENT
     }
 
     /// Of the pages that another node merely guesses it will want, those that should stay.

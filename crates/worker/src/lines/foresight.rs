@@ -119,7 +119,11 @@ impl Foresight {
         let lines = std::mem::take(&mut self.listed);
         let pages = FxHashMap::from_iter(lines.iter().map(|&(line, access)| (line.page(), access)));
         let is_missing = |&(page, &access): &(&Page, &Access)| {
-            !memory.holdings(page.extent()).meeting(access.into()).contains(page.slot())
+            let (shard, extent) = (memory.shard(page.extent()), page.extent());
+            !shard.holdings(extent).meeting(access.into()).contains(page.slot())
+                || access == Access::Write
+                    && suspect.span.len() > room
+                    && shard.policy.extents.heat(extent).was_foreseen(page.slot(), now)
         };
         let outlook = Outlook {
             lines: lines.len(),
