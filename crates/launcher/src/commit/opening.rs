@@ -185,8 +185,9 @@ fn open(
     pool.absent.clear();
     let record = keeper.update(|record| record.standing = record.standing.successor())?;
     pool.take_on_new_daemons();
-    let (client, names) = (client(pool, &record), &record.stores | &pool.names());
+    let (mut client, names) = (client(pool, &record), &record.stores | &pool.names());
     let Answers { present, mut diskless } = roll_call(&client, pool, &names);
+    let _silences = client.remember_silences();
     if !keeper.is_trusted() {
         let witnessed = present.values().map(|(_, inventory)| inventory.ledger.witnessed);
         witness::check(keeper, witnessed.max().unwrap_or(0))?;

@@ -10,6 +10,7 @@ impl Client {
     /// Returns once `to` has synced it. A damaged copy is never passed on, and one at `to` is replaced.
     pub fn copy(&self, segment: Segment, from: &str, to: &str) -> Result<(), Error> {
         let here = |cause: Cause| cause.at(from);
+        self.ensure_not_silent(to).map_err(|cause| cause.at(to))?;
         persist(|| {
             let mut session = self.dial(from).map_err(here)?;
             // Longer than `from` waits for `to`, so that the right one is blamed.
@@ -20,7 +21,10 @@ impl Client {
                 match answer(&mut session).map_err(here)? {
                     Progress::Sending => {}
                     Progress::Done => return Ok(()),
-                    Progress::FailedThere(cause) => return Err(cause.at(to)),
+                    Progress::FailedThere(cause) => {
+                        self.on_no_answer(to, &cause);
+                        return Err(cause.at(to));
+                    }
                 }
             }
         })

@@ -3,9 +3,11 @@
 mod copy;
 mod reader;
 mod relay;
+mod silence;
 mod writer;
 
 use std::collections::BTreeSet;
+use std::sync::Weak;
 use std::thread;
 use std::time::Duration;
 
@@ -37,6 +39,7 @@ pub struct Client {
     pub transfer_patience: Duration,
     /// For calls that go [`everywhere`](Client::everywhere).
     pub limits: Limits,
+    silences: Weak<silence::Silences>,
 }
 
 impl Client {
@@ -48,6 +51,7 @@ impl Client {
             patience: PATIENCE,
             transfer_patience: TRANSFER_PATIENCE,
             limits: Limits::default(),
+            silences: Weak::new(),
         }
     }
 
@@ -141,13 +145,18 @@ impl Client {
     }
 
     fn call<T: DeserializeOwned>(&self, store: &str, request: &Request) -> Result<T, Error> {
-        let attempt = || ask(&mut self.dial(store)?, request);
+        let attempt = || {
+            let answer = ask(&mut self.dial(store)?, request);
+            answer.inspect_err(|cause| self.on_no_answer(store, cause))
+        };
         persist(|| attempt().map_err(|cause| cause.at(store)))
     }
 
     fn dial(&self, store: &str) -> Answer<Session> {
+        self.ensure_not_silent(store)?;
+        let dialled = Session::dial(store, &self.credentials, Purpose::Store, self.patience);
         let (session, welcome): (_, Answer<()>) =
-            Session::dial(store, &self.credentials, Purpose::Store, self.patience)?;
+            dialled.map_err(Cause::from).inspect_err(|cause| self.on_no_greeting(store, cause))?;
         wait_up_to(&session, self.patience)?;
         welcome.map(|()| session)
     }

@@ -91,3 +91,20 @@ fn a_silent_store_is_waited_for_once_and_holds_up_no_other() {
     never_accepts.set_nonblocking(true).unwrap();
     assert_eq!(never_accepts.incoming().map_while(Result::ok).count(), 2);
 }
+
+#[test]
+fn a_silent_daemon_is_dialled_once_while_silences_are_remembered() {
+    let never_accepts = TcpListener::bind("127.0.0.1:0").unwrap();
+    never_accepts.set_nonblocking(true).unwrap();
+    let store = never_accepts.local_addr().unwrap().to_string();
+    let mut client = client(0);
+    client.patience = Duration::from_millis(100);
+    let silences = client.remember_silences();
+    let dials_for_three_calls = || {
+        (0..3).for_each(|_| assert!(client.clone().list(&store) == failure(&store, Cause::Silent)));
+        never_accepts.incoming().map_while(Result::ok).count()
+    };
+    assert_eq!(dials_for_three_calls(), 1);
+    drop(silences);
+    assert_eq!(dials_for_three_calls(), 3);
+}
