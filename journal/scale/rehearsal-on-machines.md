@@ -94,15 +94,51 @@ Without any loss the same phases add up to about 480 s. The first node held 25 G
 Both came at the end of a `graph`, when the program frees 200 GB. We then sampled every thread of every node each second, and the third such moment passed without a loss.
 In it, some machines lost a quarter to a third of their time to their hosts, and threads queued in the kernel behind `madvise` and `mprotect`. So the cause may be ours or the hosts'. It is not found.
 
-## What to do next, by what it costs
-
-1. Find why a node falls silent while the job frees its heap.
-2. The shuffles: send lists of slices in one message, and serve one node's visits to a queue together.
-3. Keep a growing index gathered through its sort, or send a lone reader to it even when the heap would fit one node.
-4. Load through many nodes, so that the first does not hold four times its share.
-5. Make an idle worker's sweep of a thousand locks cheap.
-
 ## The fourth try
 
 **The questions.** Why does a node fall silent while the job frees its heap? Four machines with 7.5 GB each can show that, and one host cannot, since its memory is not virtual in the same way.
 Then, on 32: what do lists of pages, lent lines, the finished visits and the new placement gain? The native runs are made again first, for their answers.
+
+### The silent nodes
+
+We used two machines, not four. **A wrong guess:** that a virtual machine stalls while it gives freed memory back to its host. A native program filled and freed 24 GB twice, and
+a packet sent every 10 ms was never 150 ms late. `lean` with 20 GB on those two showed no silence either.
+
+Reading the code found a way: before each heartbeat, its thread took the thread table's lock and `malloc`'s. Their holders make threads and grow arenas, and so queue in the kernel behind `madvise`.
+A heartbeat now waits 50 ms for those figures, and otherwise repeats the last. **That this was the cause is not proven.** No healthy node was lost in the run below, which freed its heap three times.
+A process beside each node watched for gaps of 1.5 s in its own clock and in packets from a neighbour, and saw none.
+
+### On 32 machines
+
+They were 1.4 to 1.7 ms apart. `doctor` measured 75 MB/s for a connection, and a node took in up to 190. The native runs are in [results/native](../../results/native), ready for `--reuse`:
+`larkspur` 2,184 s, the stand-in that writes 1,600, minimap2 1,145, racon 1,947 and hifiasm 1,710.
+
+| Run | At | Result | What held it |
+|---|---|---|---|
+| The stand-in that writes | `26008864` | 147 s, 10.9x | Each shuffle took 18 s and moved 33 GB, where it had moved 95. `correct` took 89 s on 194 cores, and `contigs` 11 s, copying the graph |
+| `larkspur` | `26008864` | 95.5 s | 9 s and four layouts before `correct`, which kept 227 cores busy. That is 22.9x, but 20.4x against the earlier native run |
+| minimap2, stopped at 320 s | `26008864` | No overlap yet | It collected in 129 s with no checkpoint, where two had made that 216. Its sort was still spread, and took 63 s (18). Copying the index took 85 s. Then 400 threads waited at its stealers' counters |
+| racon, stopped at 240 and 160 s | `26008864`, `1aa21817` | 11 cores busy | Idle workers swept its queues, and its producer starved |
+| hifiasm, stopped at 300 s | `1aa21817` | Behind the native run | It stayed gathered, rightly, but counted in 166 s (100). Each batch makes 1,024 brief threads |
+| `count` with 64 GiB | `1aa21817` | 10.3 million updates a second | Its first 12 s of 30 passed before lines were lent |
+| `shuffle`, spread | `1aa21817`, `a63f8f37` | 26.6 s, then 20.6 | Packets. The second has paced messages |
+| `bins` with 100 GB, without lines or checkpoints, stopped at 120 s | `a63f8f37` | 26 GB made | Spread, it kept no core useful, so it was gathered again |
+| `output rounds 1024 200 20`, stopped at 30 s | `a63f8f37` | 50 to 80 cores busy | Its mutex |
+
+**`lean` with 242 GB took 451 s**, at `a63f8f37` with `--lines never`, with a machine destroyed as soon as the checkpoint had committed. The answer was right.
+
+| | Seconds | In the third try |
+|---|--:|--:|
+| load, still all on the first node; partition | 71; 48 | 74; 47 |
+| The checkpoint of 120 GB packed, while `graph` ran | 64 | 96 |
+| From the loss until threads ran; of that, once it was known | 39; 29 | ; 39 |
+| graph; correct; partition; graph | 49; 74; 12; 48 | 86; 93; 10; 78 |
+| contigs; write | 37; 2 | 44; 29 |
+
+### When the first checkpoint comes
+
+It used to come after a minute, whatever it would cost. minimap2 then has 12 GB on one node, which takes that node's link for over a minute.
+The interval is now at least 40 s for each GB by which the fullest node has grown, which is 5% at 500 MB/s, and this guess is capped at ten minutes.
+The price is that a failure in those minutes starts the job again. **None of the rehearsal's runs above lasted until its first automatic checkpoint, but for the two of the stand-in.**
+
+We left the reported cost of a checkpoint as it is: the most that any node lost. It is too high when other nodes take up that node's work, but at worst that puts half an hour of a night at risk.
