@@ -81,7 +81,8 @@ impl Runahead<'_> {
             admission.take_interrupt();
 
             let patience = match self.mailbox.has_mail() {
-                true if is_shuffle => FRUITLESS_BATCHES / 3,
+                // It may first have to get through a slice that is here.
+                _ if is_shuffle => FRUITLESS_BATCHES,
                 true => u32::from(!is_hot),
                 false if admission.is_crowded() => FRUITLESS_BATCHES / 3,
                 false => FRUITLESS_BATCHES,
