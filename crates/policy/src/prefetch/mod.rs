@@ -34,6 +34,8 @@ pub(crate) const RECENT: Duration = Duration::from_millis(250);
 pub const LEAST_WINDOW: u64 = 2048;
 /// A record may cross a page or two. Faults that climb through this many are a scan.
 const LEAST_SCAN: u64 = 4;
+/// Even a full node can spare so many for the end of a stream.
+const FEW_FRAMES: u64 = 8;
 /// The least accuracy for a copy, on an idle link. A miss costs as much as carrying about four pages.
 const TO_READ: f32 = 0.25;
 /// The same for ownership, where a wrong guess may cost another node a miss.
@@ -163,8 +165,10 @@ impl Predictor {
         let (pages, is_table) = match come {
             // A stream wastes only its last window, so that is kept to a share of what it has used.
             Some(come) => {
-                let share = (1.0 - pressure.load).max(TO_READ / 2.0);
-                (((come as f32 * share).ceil() as u64).min(pressure.window / 2), false)
+                let ahead =
+                    |load: f32| (come as f32 * (1.0 - load).max(TO_READ / 2.0)).ceil() as u64;
+                let pages = ahead(pressure.load).max(ahead(pressure.link_load).min(FEW_FRAMES));
+                (pages.min(pressure.window / 2), false)
             }
             None if self.shuffles(fault.instruction) => (1, false),
             None if self.is_table(fault, visit, pressure) => (1, true),
