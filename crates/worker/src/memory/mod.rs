@@ -114,7 +114,7 @@ impl Memory {
             link,
             mailboxes,
             stats,
-            protection: Protection::new(link.cores.allowed().len()),
+            protection: Protection::new(),
             shards: (0..SHARDS).map(shard).collect(),
             timers: Timers::new(link.cores),
             arrivals: Arrivals::new(plan.capacities[link.id.index()].cores.max(1) as usize),

@@ -18,33 +18,16 @@ use crate::messages::{Content, shard_index};
 const REMEMBERED_BLOCKS: usize = 8192;
 /// A block is tried once in 2 to this power of nanoseconds, which is 8.6 s.
 const PERIOD_BITS: u32 = 33;
-/// A block of small frames takes as long to protect as it does to interrupt this many cores for slices.
-const INTERRUPTS_THAT_PAY: u32 = 24;
-/// The share of reads that are a block's first is averaged over this many, and counted in its square.
-const AVERAGED: u32 = 256;
+/// A block of small frames takes as long to protect as this many slices.
+const READS_THAT_PAY: u32 = 12;
 const COUNT_BITS: u32 = 8;
 
-pub struct Protection {
-    /// For each that was lately read, a hash of it and of the period, above a count of its reads.
-    blocks: Vec<AtomicU32>,
-    reads_that_pay: u32,
-    first_reads: AtomicU32,
-}
+/// For each block that was lately read, a hash of it and of the period, above a count of its reads.
+pub struct Protection(Vec<AtomicU32>);
 
 impl Protection {
-    pub fn new(cores: usize) -> Protection {
-        Protection {
-            blocks: (0..REMEMBERED_BLOCKS).map(|_| 0.into()).collect(),
-            reads_that_pay: (INTERRUPTS_THAT_PAY / cores as u32).max(2),
-            first_reads: AVERAGED.pow(2).into(),
-        }
-    }
-
-    /// Returns whether blocks that are read once have lately been read often enough to pay.
-    fn note_read(&self, is_first: bool) -> bool {
-        let old = self.first_reads.load(Relaxed);
-        self.first_reads.store(old - old / AVERAGED + u32::from(is_first) * AVERAGED, Relaxed);
-        old * self.reads_that_pay < AVERAGED.pow(2)
+    pub fn new() -> Protection {
+        Protection((0..REMEMBERED_BLOCKS).map(|_| 0.into()).collect())
     }
 
     pub fn before_handling(&self, memory: &'static Memory, message: &Message<Content>) {
@@ -60,20 +43,17 @@ impl Protection {
         let block = block_of(message.extent.span().start);
         let hash = Extent(block.start.0 / HUGE_PAGE_SIZE).hash();
         let (slot, mark) = ((hash >> 48) as usize, hash ^ memory.now().0 >> PERIOD_BITS);
-        let (entry, mark) = (&self.blocks[slot % REMEMBERED_BLOCKS], (mark as u32) << COUNT_BITS);
+        let (entry, mark) = (&self.0[slot % REMEMBERED_BLOCKS], (mark as u32) << COUNT_BITS);
         let reads =
             Some(entry.load(Relaxed) ^ mark).filter(|it| it >> COUNT_BITS == 0).unwrap_or(0);
-        // Reads of a single page may all be of one that is hot.
-        let pages = message.pages_to_copy();
-        let is_promising = pages > 1 && self.note_read(reads == 0);
-        if reads == self.reads_that_pay {
+        if reads == READS_THAT_PAY {
             return;
         }
         // Whoever copies a whole extent will copy the rest.
         let reads =
-            if pages == EXTENT_PAGES || is_promising { self.reads_that_pay } else { reads + 1 };
+            if message.pages_to_copy() == EXTENT_PAGES { READS_THAT_PAY } else { reads + 1 };
         entry.store(mark | reads, Relaxed);
-        if reads == self.reads_that_pay
+        if reads == READS_THAT_PAY
             && Extent::covering(block).all(|it| memory.holdings(it).dirty() == PageSet::ALL)
         {
             protect(memory, block);
