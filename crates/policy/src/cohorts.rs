@@ -31,25 +31,16 @@ pub struct Stretch {
     misses: u32,
     /// Those at an instruction where another thread had missed last.
     in_company: u32,
-    /// Those of a page that another thread was waiting for too.
-    shared: u32,
-}
-
-/// What the node's other threads are doing.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Load {
-    Idle,
-    Fetching,
-    /// They fill the cores, or have many more pages on their way than they are waiting for.
-    Full,
+    /// Those that fewer threads would have got through as fast: they shared the page, or the node was busy.
+    redundant: u32,
 }
 
 impl Stretch {
-    pub fn on_miss(&mut self, waited: Duration, is_in_company: bool, is_shared: bool) {
+    pub fn on_miss(&mut self, waited: Duration, is_in_company: bool, is_redundant: bool) {
         self.waited += waited;
         self.misses = self.misses.saturating_add(1);
         self.in_company = self.in_company.saturating_add(is_in_company.into());
-        self.shared = self.shared.saturating_add(is_shared.into());
+        self.redundant = self.redundant.saturating_add(is_redundant.into());
     }
 
     pub fn is_long(&self) -> bool {
@@ -57,11 +48,8 @@ impl Stretch {
     }
 
     /// A thread with work of its own kind may be the one that all others wait for, so it never stops.
-    pub fn is_worth_stopping(&self, load: Load) -> bool {
-        let has_shared = self.shared > self.misses / 10;
-        self.is_long()
-            && self.in_company >= self.misses / 2
-            && (load == Load::Full || load == Load::Fetching && has_shared)
+    pub fn is_worth_stopping(&self) -> bool {
+        self.is_long() && self.in_company >= self.misses / 2 && self.redundant >= self.misses / 3
     }
 }
 
@@ -177,15 +165,13 @@ mod tests {
     }
 
     #[test]
-    fn only_one_of_many_alike_stops_and_only_if_that_is_free_or_has_paid() {
-        let stops = |misses, is_in_company, is_shared| {
+    fn only_one_of_many_alike_stops_and_only_if_that_is_free() {
+        let stops = |misses, is_in_company, is_redundant| {
             let mut stretch = Stretch::default();
-            (0..misses).for_each(|_| stretch.on_miss(Duration::ZERO, is_in_company, is_shared));
-            [Load::Idle, Load::Fetching, Load::Full].map(|load| stretch.is_worth_stopping(load))
+            (0..misses).for_each(|_| stretch.on_miss(Duration::ZERO, is_in_company, is_redundant));
+            stretch.is_worth_stopping()
         };
-        assert_eq!(stops(100, true, false), [false, false, true]);
-        assert_eq!(stops(100, true, true), [false, true, true]);
-        assert_eq!(stops(100, false, false), [false; 3]);
-        assert_eq!(stops(3, true, true), [false; 3]);
+        assert!(stops(100, true, true));
+        assert!(!stops(100, true, false) && !stops(100, false, true) && !stops(3, true, true));
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use antidote::{Mutex, MutexGuard};
 use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
-use tessellate_policy::cohorts::{self, Load, Stretch, quorum};
+use tessellate_policy::cohorts::{self, Stretch, quorum};
 use tessellate_policy::prefetch::shuffles_are_sparse;
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Addr, Extent, JobTime, Tid};
@@ -27,7 +27,7 @@ const STOP_SHARE: u32 = 8;
 /// and to each look at whether the node is still busy.
 const LOOK_SHARE: u32 = 64;
 const SHORTEST_LOOK: Duration = Duration::from_millis(1);
-/// Gathering ends when so many looks in a row have found it not worthwhile.
+/// Gathering ends when so many looks in a row have found it idle.
 const IDLE_LOOKS: u32 = 3;
 const SITES: usize = 32;
 
@@ -57,13 +57,10 @@ impl Cohorts {
         self.sites[(Extent(instruction.0).hash() >> u32::BITS) as usize % SITES].lock()
     }
 
-    fn load(&self) -> Load {
-        match self.memory.frames.awaited() {
-            _ if self.link.cores.is_crowded() => Load::Full,
-            0 => Load::Idle,
-            pages if pages <= 2 * self.threads.load(Relaxed) as u64 => Load::Fetching,
-            _ => Load::Full,
-        }
+    /// Whether threads queue for cores, or more than so many pages for each are on their way.
+    fn is_busy(&self, pages_each: usize) -> bool {
+        self.link.cores.is_crowded()
+            || self.memory.frames.awaited() > (pages_each * self.threads.load(Relaxed)) as u64
     }
 
     fn join(&self, instruction: Addr, thread: Tid) -> Cohort {
@@ -122,7 +119,7 @@ impl Member {
         }
         let last = self.all.site(instruction).last_miss.replace((instruction, self.thread));
         let is_in_company = last.is_some_and(|it| it.0 == instruction && it.1 != self.thread);
-        self.stretch.on_miss(waited, is_in_company, is_shared);
+        self.stretch.on_miss(waited, is_in_company, is_shared || self.all.is_busy(2));
         self.instruction = instruction;
         if self.stretch.is_long() {
             self.leave();
@@ -136,7 +133,7 @@ impl Member {
     /// It has missed at the lock `word`.
     pub fn stop(&mut self, word: Addr) -> Result<(), Interrupted> {
         let (all, thread, stretch) = (self.all, self.thread, std::mem::take(&mut self.stretch));
-        if stretch.is_worth_stopping(all.load()) {
+        if stretch.is_worth_stopping() {
             let (cohort, end) =
                 (all.join(self.instruction, thread), all.link.now() + stretch.waited);
             self.seat = Some(Seat { cohort, has_gathered: false, stretch, end });
@@ -172,8 +169,7 @@ impl Member {
         }
         let (look, mut idle_looks) = ((waited / LOOK_SHARE).max(SHORTEST_LOOK), 0);
         while idle_looks < IDLE_LOOKS && link.now() < seat.end && !is_woken(look)? {
-            let is_worthwhile = seat.stretch.is_worth_stopping(self.all.load());
-            idle_looks = if is_worthwhile { 0 } else { idle_looks + 1 };
+            idle_looks = if self.all.is_busy(0) { 0 } else { idle_looks + 1 };
         }
         Ok(())
     }
