@@ -62,6 +62,7 @@ pub struct Saving {
     runs: Mutex<Vec<Vec<Extent>>>,
     packs: AtomicBool,
     forced_bytes: AtomicU64,
+    is_rush: AtomicBool,
     /// How many idle cores should be copying ahead of the program.
     forerunners: AtomicUsize,
     /// Since the last look.
@@ -97,6 +98,7 @@ impl Saving {
             runs: Mutex::default(),
             packs: AtomicBool::new(false),
             forced_bytes: 0.into(),
+            is_rush: false.into(),
             forerunners: 0.into(),
             has_advanced: AtomicBool::new(false),
             has_filled_link: AtomicBool::new(false),
@@ -250,6 +252,7 @@ impl Saving {
             while !self.runs.lock().is_empty() && !self.backlog.is_complete() {
                 thread::sleep(RUSH.1);
                 let is_rush = self.forced_bytes.swap(0, Relaxed) >= RUSH.0 && self.has_much_room();
+                self.is_rush.store(is_rush, Relaxed);
                 let wanted = if is_rush { self.node.idle_cores() } else { 0 };
                 for rank in self.forerunners.swap(wanted, Relaxed)..wanted {
                     let copy = move || while is_wanted(rank) && self.copy_run() {};
@@ -258,6 +261,11 @@ impl Saving {
                 }
             }
         });
+    }
+
+    /// Whether the program is storing all over its heap, and there is room to copy more than it forces.
+    pub fn is_rush(&self) -> bool {
+        self.is_rush.load(Relaxed)
     }
 
     fn has_much_room(&self) -> bool {
