@@ -25,7 +25,7 @@ use memory::{Lines, Memory};
 pub use pages::{Miss, Paged, Pages, Present};
 use path::Path;
 use tessellate_interpreter::{Code, Cpu, Flow};
-use tessellate_types::{Registers, VectorState};
+use tessellate_types::{Addr, Registers, VectorState};
 use trends::Trends;
 
 /// Serves any thread of one program, one at a time, and gets better as it comes to know the code.
@@ -63,6 +63,13 @@ impl Interpreter {
         let Interpreter { code, trends, lines, path } = self;
         path.restart();
         Run { code, trends, path, memory: Memory::new(lines, peek), cpu: Cpu::new(registers) }
+    }
+}
+
+impl<M> Run<'_, Pages<M>> {
+    /// The instruction reads slices, of which other threads have fetched most. So the run hurries from each to the next.
+    pub fn skim_slices(&mut self, instruction: Addr) {
+        (self.memory.peek.followed, self.path.is_hasty) = (Some(instruction), true);
     }
 }
 

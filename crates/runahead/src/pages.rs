@@ -42,12 +42,15 @@ pub struct Pages<M> {
     extents: FxHashMap<Extent, Present>,
     misses: Vec<Miss>,
     streams: FxHashSet<Addr>,
+    /// Each extent that this instruction comes to counts as a find, though its pages may be present.
+    pub followed: Option<Addr>,
+    last_followed: Option<Extent>,
 }
 
 impl<M: Paged> Pages<M> {
     pub fn new(memory: M) -> Self {
         let (extents, misses, streams) = Default::default();
-        Pages { memory, extents, misses, streams }
+        Pages { memory, extents, misses, streams, followed: None, last_followed: None }
     }
 
     /// Those found since this was last called, in order. No page comes twice for one access.
@@ -80,6 +83,8 @@ impl<M: Paged> Peek for Pages<M> {
         self.streams.extend(is_stream.then_some(instruction));
         let mut is_new = false;
         for extent in Extent::covering(span) {
+            is_new |= self.followed == Some(instruction)
+                && self.last_followed.replace(extent) != Some(extent);
             let (present, is_store) = (self.present(extent), access == Access::Write);
             let pages =
                 extent.pages_in(span) - if is_store { present.writable } else { present.held };

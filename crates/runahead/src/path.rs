@@ -39,6 +39,8 @@ pub struct Path {
     /// How many misses had been found by the last dead end, and how many have come with no more.
     dead_ends: (u32, u8),
     guesses: u32,
+    /// No loop over known values is taken to make an address.
+    pub is_hasty: bool,
     /// The loops over known values that have been left since the last miss, and how many had been found by then.
     left: (Vec<usize>, u32),
 }
@@ -110,7 +112,7 @@ impl Path {
         self.trace.clear();
         self.calls.clear();
         self.alternatives.clear();
-        (self.dead_ends, self.guesses) = ((0, 0), 0);
+        (self.dead_ends, self.guesses, self.is_hasty) = ((0, 0), 0, false);
     }
 
     /// The instruction at `index` has been carried out.
@@ -239,7 +241,7 @@ impl Path {
             let left = end.map_or(0, |(turns, _)| turns.saturating_mul(turn.len() as u64));
             branch.visits.is_long |= left.max((now - since) as u64) > LONG_LOOP;
         }
-        if is_stale && (is_blind || branch.credit >= 0 || branch.visits.is_long) {
+        if is_stale && (is_blind || self.is_hasty || branch.credit >= 0 || branch.visits.is_long) {
             let (registers, changes) = (cpu.scalars(), memory.changes());
             match branch.visits.last_turn.take() {
                 None => {

@@ -296,7 +296,7 @@ impl Predictor {
         self.accuracy.of((instruction, Kind::Shuffle)) >= BEYOND_CHANCE
     }
 
-    fn scans(&mut self, instruction: Addr) -> bool {
+    pub fn scans(&mut self, instruction: Addr) -> bool {
         let mut accuracy = |kind| self.accuracy.of((instruction, kind));
         accuracy(Kind::Slice(0)).max(accuracy(Kind::Stream)) >= TO_WRITE
     }

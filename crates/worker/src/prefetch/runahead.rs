@@ -62,10 +62,14 @@ impl Runahead<'_> {
             return;
         }
         let is_shuffle = predictor.may_shuffle(instruction) && !is_hot;
+        let has_slices = is_shuffle && predictor.scans(instruction);
         drop(predictor);
         let Some(mut slot) = self.interpreters.take(self.link.cores.allowed()) else { return };
         let Some(interpreter) = &mut *slot else { return };
         let mut run = interpreter.start(registers, Pages::new(self.memory));
+        if has_slices {
+            run.skim_slices(instruction);
+        }
         let mut fruitless = 0;
         let mut run_batch = |actions: &mut Actions| {
             let goes_on = run.advance(BATCH);
