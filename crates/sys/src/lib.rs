@@ -11,7 +11,7 @@
 //! - [`child`] starts the real processes that a guest asks for.
 //! - [`trace`] follows a script that runs natively, and [`outsiders`] shields our other processes from signals.
 //! - [`socket`] makes a guest's calls on real sockets, from the plain bytes that it gave.
-//! - [`sparse`] leaves the zero bytes out of pages.
+//! - [`sparse`] leaves the zero bytes out of pages, and [`letters`] shortens text such as DNA.
 //! - [`frozen`] reads the threads of a process that is to be adopted.
 //! - [`ours`] says whether a directory or a peer is our user's, and [`capabilities`] gives up privileges.
 //!
@@ -37,6 +37,7 @@ pub mod idle;
 pub mod inbox;
 pub mod interrupt;
 pub mod lease;
+pub mod letters;
 pub mod limits;
 mod lines;
 mod mapped;

@@ -41,7 +41,7 @@ pub fn unpack(packed: &[u8], into: &mut [u8]) -> Option<()> {
     unsafe { unpack_words(packed, words) }
 }
 
-fn check_cpu() {
+pub(crate) fn check_cpu() {
     let has_both = is_x86_feature_detected!("ssse3") && is_x86_feature_detected!("popcnt");
     assert!(has_both, "this CPU lacks SSSE3 or POPCNT");
 }

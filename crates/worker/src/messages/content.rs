@@ -2,7 +2,7 @@ use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tessellate_sys::{SplitPages, Window, sparse};
+use tessellate_sys::{SplitPages, Window, letters, sparse};
 use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, PART_EXTENTS, PART_SIZE, Page, PageSet};
 
 use super::buffer::Buffer;
@@ -20,12 +20,18 @@ pub struct Content {
     stored: PageSet,
     bytes: Buffer,
     /// Only on its way between nodes.
-    is_packed: bool,
+    packing: Option<Packing>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Packing {
+    Sparse,
+    Letters,
 }
 
 impl Content {
     fn new(stored: PageSet, bytes: impl Into<Buffer>) -> Content {
-        Content { stored, bytes: bytes.into(), is_packed: false }
+        Content { stored, bytes: bytes.into(), packing: None }
     }
 
     /// The last page is padded with zeroes.
@@ -78,25 +84,37 @@ impl Content {
         Content::new(stored, bytes)
     }
 
-    /// Leaves out the zero bytes, if there are many. That takes less time than to seal and send them.
+    /// Shortens text of four letters, or else leaves out the zero bytes, if there are many. That takes
+    /// less time than to seal and send them.
     pub fn pack(&mut self) {
         let (len, most) = (self.bytes.len(), |len: usize| len - len / LEAST_GAIN);
         let Some(sample) = self.bytes[len / 2..].get(..SAMPLE_BYTES) else { return };
-        if sparse::pack(sample, &mut [0; SAMPLE_BYTES][..most(SAMPLE_BYTES)]).is_some() {
+        let attempt = |packing, pack: &dyn Fn(&mut [u8]) -> Option<usize>| {
             let mut packed = Buffer::of_len(most(len));
-            if let Some(len) = sparse::pack(&self.bytes, &mut packed) {
-                packed.truncate(len);
-                (self.bytes, self.is_packed) = (packed, true);
-            }
+            let len = pack(&mut packed)?;
+            packed.truncate(len);
+            Some((packed, Some(packing)))
+        };
+        let as_letters = letters::alphabet(&self.bytes)
+            .and_then(|it| attempt(Packing::Letters, &|into| letters::pack(&self.bytes, it, into)));
+        let as_sparse = || {
+            sparse::pack(sample, &mut [0; SAMPLE_BYTES][..most(SAMPLE_BYTES)])?;
+            attempt(Packing::Sparse, &|into| sparse::pack(&self.bytes, into))
+        };
+        if let Some(packed) = as_letters.or_else(as_sparse) {
+            (self.bytes, self.packing) = packed;
         }
     }
 
     pub fn unpack(&mut self) {
-        if std::mem::take(&mut self.is_packed) {
-            let mut bytes = Buffer::of_len(self.stored.count() as usize * PAGE);
-            sparse::unpack(&self.bytes, &mut bytes).expect("the same build packed it");
-            self.bytes = bytes;
-        }
+        let unpack = match self.packing.take() {
+            None => return,
+            Some(Packing::Sparse) => sparse::unpack,
+            Some(Packing::Letters) => letters::unpack,
+        };
+        let mut bytes = Buffer::of_len(self.stored.count() as usize * PAGE);
+        unpack(&self.bytes, &mut bytes).expect("the same build packed it");
+        self.bytes = bytes;
     }
 
     pub fn install(&self, window: &Window, extent: Extent, pages: PageSet, access: Access) {
