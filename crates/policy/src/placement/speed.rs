@@ -27,6 +27,10 @@ pub struct Gauge {
 }
 
 impl Gauge {
+    pub fn mostly_repeats(&self) -> bool {
+        self.repeat_waits > self.copy_waits
+    }
+
     pub fn useful(&self) -> f64 {
         self.useful
     }

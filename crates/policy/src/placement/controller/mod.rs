@@ -275,6 +275,7 @@ impl Controller {
         let first_stake = FIRST_STAKE * (self.cores(self.width) / self.cores(1)).sqrt() + moves;
         // A large pool stalls for seconds as it runs out of work, which says nothing of its next phase.
         let earned = scouts_for(away, &self.nodes)
+            .filter(|_| self.gauge.mostly_repeats())
             .map_or(0.0, |_| (EARNED_SHARE * gain).clamp(0.0, REGRET * moves));
         (first_stake * f64::from(1 + failures) * REGRET.powi(self.regrets) + earned)
             .max(STAKED_SHARE * (age + gain.max(0.0)))
