@@ -119,6 +119,9 @@ impl<'a, H: Host> Bytes<'a, H> {
             into[..len].copy_from_slice(&bytes[..len]);
             return Some(len);
         }
+        if self.is_lent(addr) {
+            return None;
+        }
         self.is_of_use |= addr.0.abs_diff(self.word.0) < NEAR;
         self.has_loaded_mapped = true;
         // The next part of a split page may be withdrawn.
@@ -155,7 +158,7 @@ impl<'a, H: Host> Bytes<'a, H> {
     #[inline(always)]
     fn private(&mut self, addr: Addr) -> Option<&mut [u8]> {
         if let Some(lent) = use_lent(self.lent, addr) {
-            return Some(&mut lent.bytes[addr.offset_in_page() as usize..]);
+            return lent.bytes_from(addr.offset_in_page() as usize);
         }
         self.host.withdrawn(addr).inspect(|_| self.is_of_use = true)
     }
@@ -174,7 +177,8 @@ impl<'a, H: Host> Bytes<'a, H> {
     fn write_within_unit(&mut self, addr: Addr, new: &[u8]) -> bool {
         let offset = addr.offset_in_page() as usize;
         if let Some(lent) = use_lent(self.lent, addr) {
-            return (offset + new.len() <= PAGE).then(|| lent.write(offset, new)).is_some();
+            let fits = lent.bytes_from(offset).is_some_and(|it| it.len() >= new.len());
+            return fits.then(|| lent.write(offset, new)).is_some();
         }
         let Some(old) = self.host.withdrawn(addr).and_then(|it| it.get_mut(..new.len())) else {
             return false;

@@ -26,7 +26,7 @@ mod run;
 mod sweep;
 mod text;
 
-pub use patch::Patch;
+pub use patch::{LINE, Patch};
 pub use run::Runner;
 use serde::{Deserialize, Serialize};
 pub use sweep::Sweep;
@@ -37,7 +37,7 @@ pub struct Visitor {
     pub registers: Registers,
     /// On the way out, each patch is to zeroes. On the way back, it is to what was sent.
     pub vectors: Patch,
-    /// Only those that were used come back.
+    /// It may bring only some lines of each. Only those that were used come back.
     pub lent: Vec<(Page, Patch)>,
 }
 

@@ -5,17 +5,25 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-pub(crate) const LINE: usize = 64;
+pub const LINE: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub struct Patch {
     lines: u64,
     bytes: ByteBuf,
+    /// Lines that it says nothing about.
+    pub(crate) left_out: u64,
 }
 
 impl Patch {
     pub fn from_zeroes(new: &[u8]) -> Patch {
-        Patch::of_lines(new, |_, line| *line != [0; LINE])
+        Patch::excerpt(new, u64::MAX)
+    }
+
+    /// The same, for only these lines.
+    pub fn excerpt(new: &[u8], lines: u64) -> Patch {
+        let differs = |n: usize, line: &[u8; LINE]| lines >> n & 1 == 1 && *line != [0; LINE];
+        Patch { left_out: !lines, ..Patch::of_lines(new, differs) }
     }
 
     pub fn between(old: &[u8], new: &[u8]) -> Patch {
@@ -27,7 +35,7 @@ impl Patch {
         let lines = all().fold(0, |lines, (n, line)| lines | u64::from(differs(n, line)) << n);
         let mut bytes = Vec::with_capacity(lines.count_ones() as usize * LINE);
         all().filter(|(n, _)| lines >> n & 1 == 1).for_each(|(_, it)| bytes.extend_from_slice(it));
-        Patch { lines, bytes: bytes.into() }
+        Patch { lines, bytes: bytes.into(), left_out: 0 }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -69,12 +69,13 @@ fn host() -> OnePage {
     OnePage { bytes: vec![0; 4096], file: Ok(Vec::new()) }
 }
 
-fn visit(host: &mut OnePage, lends: bool, may_keep_lock: bool) -> Result<Commit, Obstacle> {
+/// It lends these `lines` of its own page.
+fn visit(host: &mut OnePage, lines: u64, may_keep_lock: bool) -> Result<Commit, Obstacle> {
     let (rip, rbx, rsi, rax) = (CODE.0, LOCK.0, OWN.0, libc::SYS_write as u64);
     let visitor = Visitor {
         registers: Registers { rip, rbx, rsi, rax, rdx: 1, ..Registers::default() },
         vectors: Patch::from_zeroes(&VectorState::initial().0),
-        lent: Vec::from_iter(lends.then(|| (OWN.page(), Patch::from_zeroes(&[7; 4096])))),
+        lent: Vec::from_iter((lines > 0).then(|| (OWN.page(), Patch::excerpt(&[7; 4096], lines)))),
     };
     let (thread, attempts, sweep) = (Tid(1), 0, Sweep::default());
     let terms = Terms {
@@ -88,14 +89,14 @@ fn visit(host: &mut OnePage, lends: bool, may_keep_lock: bool) -> Result<Commit,
     };
     let mut runner = Runner::new().unwrap();
     // From this it learns that the exchange takes a lock.
-    assert_eq!(runner.run(&mut self::host(), &visitor, terms).is_ok(), lends);
+    assert_eq!(runner.run(&mut self::host(), &visitor, terms).is_ok(), lines & 1 == 1);
     runner.run(host, &visitor, terms)
 }
 
 #[test]
 fn a_section_changes_the_host_the_loan_and_the_file_once() {
     let (mut host, mut own) = (host(), [7; 4096]);
-    let Commit { visitor, .. } = visit(&mut host, true, false).unwrap();
+    let Commit { visitor, .. } = visit(&mut host, 1, false).unwrap();
     visitor.lent[0].1.apply(&mut own);
     assert_eq!(own[..2], [8, 7]);
     assert_eq!(host.bytes[..5], [0, 0, 0, 0, 1]);
@@ -106,14 +107,15 @@ fn a_section_changes_the_host_the_loan_and_the_file_once() {
 #[test]
 fn a_visit_that_meets_an_obstacle_leaves_no_trace() {
     let cases = [
-        (host(), false, Obstacle::Lacks(Span::at(OWN, 1), Access::Write)),
-        (OnePage { bytes: [1, 0, 0, 0].repeat(1024), ..host() }, true, Obstacle::Locked(LOCK)),
-        (OnePage { file: Err(Obstacle::FileBusy), ..host() }, true, Obstacle::FileBusy),
-        (OnePage { file: Err(Obstacle::Unsuitable), ..host() }, true, Obstacle::Unsuitable),
+        (host(), 0, Obstacle::Lacks(Span::at(OWN, 1), Access::Write)),
+        (host(), !1, Obstacle::Lacks(Span::at(OWN, 1), Access::Write)),
+        (OnePage { bytes: [1, 0, 0, 0].repeat(1024), ..host() }, 1, Obstacle::Locked(LOCK)),
+        (OnePage { file: Err(Obstacle::FileBusy), ..host() }, 1, Obstacle::FileBusy),
+        (OnePage { file: Err(Obstacle::Unsuitable), ..host() }, 1, Obstacle::Unsuitable),
     ];
-    for (before, lends, obstacle) in cases {
+    for (before, lines, obstacle) in cases {
         let mut after = before.clone();
-        assert_eq!(visit(&mut after, lends, false).err(), Some(obstacle));
+        assert_eq!(visit(&mut after, lines, false).err(), Some(obstacle));
         assert_eq!(after, before);
     }
 }
@@ -121,7 +123,7 @@ fn a_visit_that_meets_an_obstacle_leaves_no_trace() {
 #[test]
 fn a_visitor_may_take_its_lock_home_to_make_a_write_there() {
     let mut host = OnePage { file: Err(Obstacle::Unsuitable), ..host() };
-    let registers = visit(&mut host, true, true).unwrap().visitor.registers;
+    let registers = visit(&mut host, 1, true).unwrap().visitor.registers;
     assert_eq!(host.bytes[..5], [1, 0, 0, 0, 1]);
     assert_eq!(registers.rip, CODE.0 + SECTION[..8].concat().len() as u64);
 }

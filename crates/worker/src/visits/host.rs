@@ -239,6 +239,7 @@ fn remedy(visits: &Visits, visit: &Visit, span: Span, access: Access) -> Result<
     let is_missed = unit.guest_span().contains(visit.terms.word);
     let is_ours = is_here || is_swept || is_missed && MEETING_PLACE == parts.link.id;
     match () {
+        () if visit.visitor.lent.iter().any(|it| it.0 == page) => Ok(VisitEnd::Lacks(span, access)),
         () if !is_ours && is_missed => Ok(VisitEnd::Elsewhere),
         () if !is_ours && !visit.to_fetch.contains(&page) => Ok(VisitEnd::Lacks(span, access)),
         () if unit.is_part() && !is_ours && access == Access::Write => {

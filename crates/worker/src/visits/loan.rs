@@ -35,8 +35,9 @@ impl Loan {
         Loan { memory, pieces, _rights }
     }
 
-    pub fn pack(&mut self) -> Vec<(Page, Patch)> {
-        self.pages().map(|(page, bytes)| (page, Patch::from_zeroes(bytes))).collect()
+    /// `lines` says which to send of each page.
+    pub fn pack(&mut self, lines: impl Fn(Page) -> u64) -> Vec<(Page, Patch)> {
+        self.pages().map(|(page, bytes)| (page, Patch::excerpt(bytes, lines(page)))).collect()
     }
 
     pub fn apply(&mut self, patches: &[(Page, Patch)]) {

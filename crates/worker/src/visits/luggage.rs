@@ -1,10 +1,15 @@
 //! Which pages a thread lends: its stack and variables, and what its visits have lacked before.
+//!
+//! All visits to a lock cross one link, so it sends only the lines that a section is likely to use.
 
-use tessellate_types::{Addr, PAGE_SIZE, Page, Registers, Span};
+use tessellate_types::{Addr, PAGE_SIZE, Page, Registers, Span, USER_SPACE};
+use tessellate_visit::LINE;
 
 /// How far below and above the stack pointer, and the thread's variables, any section reaches.
-const STACK: [u64; 2] = [256, 256];
+const STACK: [u64; 2] = [384, 512];
 const VARIABLES: [u64; 2] = [128, 0x320];
+/// What is sent with a byte that a visit ended for want of.
+const NEARBY: [u64; 2] = [64, 128];
 /// Pages this close to either are the thread's own.
 const OWN: u64 = 16 << 10;
 const MOST_PAGES: usize = 72;
@@ -22,6 +27,7 @@ pub struct Luggage {
 
 struct Item {
     page: Page,
+    lines: u64,
     visits_left: u8,
 }
 
@@ -36,21 +42,29 @@ impl Luggage {
         self.places.push(place);
     }
 
-    pub fn pages(&mut self, registers: &Registers) -> Vec<Page> {
-        let ends = |at: u64, [below, above]: [u64; 2]| {
-            [at.saturating_sub(below), at.saturating_add(above)]
-                .map(|it| Addr(it % (1 << 47)).page())
-        };
-        let usual = [ends(registers.rsp, STACK), ends(registers.fs_base, VARIABLES)];
-        usual.into_iter().flatten().chain(self.items().iter().map(|it| it.page)).collect()
+    /// Each with some of its lines. A page may come more than once.
+    pub fn pages(&mut self, registers: &Registers) -> Vec<(Page, u64)> {
+        let usual =
+            lines_around(registers.rsp, STACK).chain(lines_around(registers.fs_base, VARIABLES));
+        usual.chain(self.items().iter().map(|it| (it.page, it.lines))).collect()
     }
 
-    /// Returns false if it was there already, or there is no room.
+    /// Returns false if all of it was there already, or there is no room.
     pub fn add(&mut self, page: Page) -> bool {
+        self.add_lines(page, u64::MAX)
+    }
+
+    pub fn add_around(&mut self, addr: Addr) {
+        lines_around(addr.0, NEARBY).for_each(|(page, lines)| _ = self.add_lines(page, lines));
+    }
+
+    fn add_lines(&mut self, page: Page, lines: u64) -> bool {
         let items = self.items();
-        let is_new = items.len() < MOST_PAGES && items.iter().all(|it| it.page != page);
-        items.extend(is_new.then_some(Item { page, visits_left: 1 }));
-        is_new
+        if items.len() < MOST_PAGES && items.iter().all(|it| it.page != page) {
+            items.push(Item { page, lines: 0, visits_left: 1 });
+        }
+        let item = items.iter_mut().find(|it| it.page == page && lines & !it.lines != 0);
+        item.map(|it| it.lines |= lines).is_some()
     }
 
     pub fn on_visit(&mut self, was_used: impl Fn(Page) -> bool) {
@@ -64,6 +78,15 @@ impl Luggage {
     fn items(&mut self) -> &mut Vec<Item> {
         &mut self.places.last_mut().expect("a miss has begun").1
     }
+}
+
+fn lines_around(at: u64, [below, above]: [u64; 2]) -> impl Iterator<Item = (Page, u64)> {
+    let span = Span::at(Addr(at.saturating_sub(below)), below + above).intersect(USER_SPACE);
+    pages_from(span, 0).filter(move |_| !span.is_empty()).map(move |page| {
+        let span = span.intersect(page.span());
+        let [first, last] = [span.start, span.end - 1].map(|it| it.offset_in_page() / LINE as u64);
+        (page, u64::MAX << first & u64::MAX >> (63 - last))
+    })
 }
 
 pub fn is_own(registers: &Registers, addr: Addr) -> bool {

@@ -269,12 +269,16 @@ impl Traveller {
         host: NodeId,
     ) -> VisitEnd {
         let (terms, parts) = (journey.terms, &self.visits.parts);
-        let mut loan = Loan::new(parts, &self.luggage.pages(&thread.registers));
+        let luggage = self.luggage.pages(&thread.registers);
+        let mut loan = Loan::new(parts, &Vec::from_iter(luggage.iter().map(|it| it.0)));
+        let least = if host == parts.link.id { u64::MAX } else { 0 };
+        let lines =
+            |page| luggage.iter().filter(|it| it.0 == page).fold(least, |all, it| all | it.1);
         let (mut vectors, began) = (vcpu.vector_state(), parts.link.now());
         let visitor = Visitor {
             registers: thread.registers,
             vectors: Patch::from_zeroes(&vectors.0),
-            lent: loan.pack(),
+            lent: loan.pack(lines),
         };
         let (asker, to_fetch) = (self.mailbox.asker(), journey.to_fetch.clone());
         let process = thread.caller().process;
@@ -362,7 +366,7 @@ impl Traveller {
         }
         self.luggage.on_visit(|page| visitor.lent.iter().any(|it| it.0 == page));
         if let Some(addr) = news.lacked.filter(|&addr| is_own(&visitor.registers, addr)) {
-            self.luggage.add(addr.page());
+            self.luggage.add_around(addr);
         }
         self.sweep = news.sweep;
         let (mut habits, now) = (self.visits.habits.lock(), link.now());
