@@ -159,6 +159,8 @@ fn attempt(
         Err(Obstacle::Lacks(span, access)) => remedy(visits, visit, span, access),
         Err(Obstacle::LacksCode(addr)) => Err(Errand::FetchCode(addr.page().span())),
         Err(Obstacle::Locked(word)) => Err(Errand::AwaitLock(word)),
+        // From there, what is written need not cross a link again.
+        Err(Obstacle::FileBusy) if visits.parts.link.id != MEETING_PLACE => Ok(VisitEnd::Elsewhere),
         Err(Obstacle::FileBusy) => Err(Errand::AwaitFile),
         Err(Obstacle::Unsuitable) => Ok(VisitEnd::Unsuitable),
     }

@@ -31,6 +31,8 @@ const MOST_FETCHES_BEFORE_LOCK: usize = 2;
 const BUFFER_PAGES: u64 = 17;
 /// A visit is called back after this long and so many round trips.
 const LONGEST_WAIT: (Duration, u32) = (Duration::from_millis(40), 16);
+/// And after twice as long as its thread's last miss took, up to this. To call back all that queue at a busy host only adds to its work.
+const LONGEST_QUEUE: Duration = Duration::from_millis(500);
 
 pub struct Traveller {
     visits: &'static Visits,
@@ -41,6 +43,8 @@ pub struct Traveller {
     undecided: Option<Page>,
     /// The shortest that it has seen.
     round_trip: Duration,
+    /// With all of its attempts.
+    last_journey: Duration,
     /// From its last visit, until its next fault.
     sweep: Sweep,
 }
@@ -61,8 +65,8 @@ struct Journey {
 
 impl Traveller {
     pub fn new(visits: &'static Visits, mailbox: Rc<Mailbox>) -> Traveller {
-        let (budget, luggage, undecided, round_trip, sweep) = Default::default();
-        Traveller { visits, mailbox, budget, luggage, undecided, round_trip, sweep }
+        let (budget, luggage, undecided, round_trip, last_journey, sweep) = Default::default();
+        Traveller { visits, mailbox, budget, luggage, undecided, round_trip, last_journey, sweep }
     }
 
     /// Serves a fault of the thread's own code, by a visit or else by fetching the page.
@@ -113,7 +117,8 @@ impl Traveller {
         let _span = trace::span(|| Event::Note { text: "visit".into(), value: fault.addr.0 });
         self.luggage.begin(&thread.registers);
         let goes_on = self.travel(faults, vcpu, thread, &mut journey);
-        meter.iter().for_each(|meter| meter.on_repeat(link.now().since(began)));
+        self.last_journey = link.now().since(began);
+        meter.iter().for_each(|meter| meter.on_repeat(self.last_journey));
         goes_on
     }
 
@@ -310,7 +315,11 @@ impl Traveller {
         link.tell(host, Peer::Visit(Box::new(visit)));
         let limit = match link.plan.shortcuts.visits {
             Visiting::Random => Duration::from_millis(1),
-            _ => LONGEST_WAIT.0 + LONGEST_WAIT.1 * self.round_trip,
+            _ => {
+                LONGEST_WAIT.0
+                    + LONGEST_WAIT.1 * self.round_trip
+                    + LONGEST_QUEUE.min(2 * self.last_journey)
+            }
         };
         let (mut patience, mut limit) = (Patience::UntilWanted, limit);
         loop {
