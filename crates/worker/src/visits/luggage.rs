@@ -10,6 +10,7 @@ const STACK: [u64; 2] = [384, 512];
 const VARIABLES: [u64; 2] = [128, 0x320];
 /// What is sent with a byte that a visit ended for want of.
 const NEARBY: [u64; 2] = [64, 128];
+const RECORD: u64 = 256;
 /// Pages this close to either are the thread's own.
 const OWN: u64 = 16 << 10;
 const MOST_PAGES: usize = 72;
@@ -22,7 +23,14 @@ const LIGHT: usize = 8;
 #[derive(Default)]
 pub struct Luggage {
     /// For each instruction and stack pointer that it has missed with, the latest last.
-    places: Vec<([u64; 2], Vec<Item>)>,
+    places: Vec<([u64; 2], Place)>,
+}
+
+#[derive(Default)]
+struct Place {
+    items: Vec<Item>,
+    /// The registers that have pointed to a record that it lacked, such as one to be put on a list.
+    pointers: Vec<usize>,
 }
 
 struct Item {
@@ -35,7 +43,7 @@ impl Luggage {
     /// Comes before the other methods, for each miss.
     pub fn begin(&mut self, &Registers { rip, rsp, .. }: &Registers) {
         let known = self.places.iter().position(|(place, _)| *place == [rip, rsp]);
-        let place = known.map_or(([rip, rsp], Vec::new()), |index| self.places.remove(index));
+        let place = known.map_or(([rip, rsp], Place::default()), |index| self.places.remove(index));
         if self.places.len() == MOST_PLACES {
             self.places.remove(0);
         }
@@ -46,7 +54,19 @@ impl Luggage {
     pub fn pages(&mut self, registers: &Registers) -> Vec<(Page, u64)> {
         let usual =
             lines_around(registers.rsp, STACK).chain(lines_around(registers.fs_base, VARIABLES));
-        usual.chain(self.items().iter().map(|it| (it.page, it.lines))).collect()
+        let Place { items, pointers } = self.place();
+        let records =
+            pointers.iter().flat_map(|&it| lines_around(registers.general()[it], [0, RECORD]));
+        usual.chain(records).chain(items.iter().map(|it| (it.page, it.lines))).collect()
+    }
+
+    /// Returns false unless a register points to it, and that is news.
+    pub fn add_record(&mut self, registers: &Registers, span: Span) -> bool {
+        let (general, pointers) = (registers.general(), &mut self.place().pointers);
+        let points = |&number: &usize| Span::at(Addr(general[number]), RECORD).covers(span);
+        let pointer = (0..general.len()).find(points).filter(|_| !pointers.iter().any(points));
+        pointers.extend(pointer);
+        pointer.is_some()
     }
 
     /// Returns false if all of it was there already, or there is no room.
@@ -76,6 +96,10 @@ impl Luggage {
     }
 
     fn items(&mut self) -> &mut Vec<Item> {
+        &mut self.place().items
+    }
+
+    fn place(&mut self) -> &mut Place {
         &mut self.places.last_mut().expect("a miss has begun").1
     }
 }

@@ -353,6 +353,8 @@ impl Traveller {
                 if !(is_ready && self.luggage.add(page)) {
                     break;
                 }
+            } else if is_ready && !is_copy && self.luggage.add_record(registers, span) {
+                break;
             } else if !((is_mine || is_own(registers, page.addr())) && self.luggage.add(page)) {
                 journey.to_fetch.push(page);
             } else if !is_ready {
