@@ -23,6 +23,8 @@ const HARMED: f64 = 0.6;
 const BUSY_LINK: f64 = 0.2;
 /// A page is often read before it is written, and the second wait is the shorter by this much.
 const COPY_FOR_A_STORE: f64 = 16.0;
+/// What a thread takes with it only once: its stack and its scratch memory.
+const OWN_BYTES: f64 = 1.5e6;
 
 /// How many of `busy` threads would go ahead. They are enough to hide each other's misses.
 pub fn scouts_for(busy: u32, nodes: &[Capacity]) -> Option<u32> {
@@ -83,7 +85,8 @@ impl Scouts {
         let owned = now.owned_bytes.get(1).copied().unwrap_or(0);
         let gained = owned.saturating_sub(*recent.owned_before.get_or_insert(owned));
         let before = recent.taken;
-        recent.taken = before.max(recent.sent.min(gained as f64));
+        recent.taken =
+            before.max(recent.sent.min(gained as f64) - OWN_BYTES * f64::from(self.threads));
         (recent.taken - before) as u64
     }
 
@@ -109,7 +112,7 @@ impl Scouts {
         let is_good = home + away > gathered && promise > least;
         let is_fight = home + away < HARMED * gathered && copies <= repeats + stores;
         let is_starved = send_rate > BUSY_LINK * link_rate && promise <= least;
-        let is_drain = stores > copies + repeats || is_starved && self.recent.is_taking();
+        let is_drain = stores > copies + repeats || is_starved && self.recent.taken > 0.0;
         let state =
             format!("the scouts keep {away:.1} cores useful on {:.0} MB/s", send_rate / 1e6);
         if is_good {

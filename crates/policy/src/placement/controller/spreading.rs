@@ -81,6 +81,8 @@ impl Controller {
         let first_wait = moves(scouts.unwrap_or(all.movable)) * urgency
             + scouts.map_or(DEBT_WEIGHT, |_| 1.0) * self.debt / haste.powi(2);
         phase.age += crowded.seconds * urgency;
+        // Scouts are often wrong, so they rest no longer on a small cluster than on a large one.
+        let back_off = if phase.scoutings > 0 { BACK_OFF.min(2.0 * urgency) } else { BACK_OFF };
         let was_just_gathered = std::mem::take(&mut self.was_just_gathered);
         let is_due = match phase.tried_at {
             // The heap has just outgrown the node, and every thread may soon be waiting for room.
@@ -95,7 +97,7 @@ impl Controller {
                 phase.tried_at = Some(phase.age);
                 false
             }
-            Some(then) => phase.age - then >= then.max(BACK_OFF * -phase.gain),
+            Some(then) => phase.age - then >= then.max(back_off * -phase.gain),
         };
         if is_due {
             phase.scoutings = scouts.map_or(0, |_| phase.scoutings + 1);
