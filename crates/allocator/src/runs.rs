@@ -4,7 +4,7 @@
 //! time that the heap finds it has given back pages which it needed again.
 
 use core::cell::Cell;
-use core::iter::successors;
+use core::iter::{from_fn, once, successors};
 
 use crate::classes::Class;
 use crate::layout::{
@@ -15,6 +15,8 @@ use crate::{PAGE, system};
 const LEAST_KEPT_PAGES: usize = (1 << 20) / PAGE;
 /// A shorter run is not worth a call.
 const LEAST_DISCARDED_PAGES: usize = 32;
+/// In one call, whose runs share its round trips.
+const DISCARDED_AT_ONCE: usize = 16;
 /// How many runs of about the right size are tried, before a larger one is split.
 const TRIES: usize = 4;
 
@@ -65,6 +67,8 @@ pub struct Runs {
     pub used_pages: Cell<usize>,
     peak_pages: Cell<usize>,
     pub dirty_pages: Cell<usize>,
+    /// Those that were to go, but were in short runs. They must not have each new run discarded by itself.
+    stranded_pages: Cell<usize>,
     /// Discarded pages that clean ones have not yet replaced, and those that they have.
     discarded_pages: Cell<usize>,
     regretted_pages: Cell<usize>,
@@ -139,7 +143,7 @@ impl Runs {
             (LEAST_KEPT_PAGES + 2 * self.regretted_pages.get()).min(self.most_kept_pages.get());
         let below_peak = self.peak_pages.get() - self.used_pages.get();
         let allowed = learned.min(below_peak + LEAST_KEPT_PAGES) + self.used_pages.get() / 32;
-        (self.dirty_pages.get() > allowed).then_some(allowed / 2)
+        (self.dirty_pages.get() > allowed + self.stranded_pages.get()).then_some(allowed / 2)
     }
 
     pub fn forget_regrets(&self) {
@@ -148,14 +152,24 @@ impl Runs {
 
     /// Discards the longest dirty runs, until only `kept_pages` are left or the rest are short.
     pub fn discard_down_to(&'static self, kept_pages: usize) {
-        while let Some(run) = self.detach_longest(kept_pages) {
-            // SAFETY: the run is free.
-            let is_clean = unsafe { system::discard(run.start(), run.pages() * PAGE) };
-            self.attach(run, is_clean);
-            if !is_clean {
-                return;
+        while let Some(first) = self.detach_longest(kept_pages) {
+            let runs = once(first).chain(from_fn(|| self.detach_longest(kept_pages)));
+            let mut spans = [[0; 2]; DISCARDED_AT_ONCE];
+            let count = spans
+                .iter_mut()
+                .zip(runs)
+                .map(|(span, run)| *span = [run.start(), run.pages() * PAGE])
+                .count();
+            // SAFETY: the runs are free.
+            let are_clean = unsafe { system::discard_all(&spans[..count]) };
+            for &[start, _] in &spans[..count] {
+                self.attach(Segment::of(start).expect("it is a run").run_at(start), are_clean);
+            }
+            if !are_clean {
+                break;
             }
         }
+        self.stranded_pages.set(self.dirty_pages.get().saturating_sub(kept_pages));
     }
 
     /// The next run to discard. It is neither free nor in use until it is [attached](Runs::attach).
@@ -204,6 +218,7 @@ impl Runs {
             self.insert(tier, split(run, pages), usage);
         }
         self.used_pages.update(|used| used + pages);
+        self.stranded_pages.update(|stranded| stranded.min(self.dirty_pages.get()));
         self.peak_pages.update(|peak| peak.max(self.used_pages.get()));
         if usage == Use::Clean {
             let again = pages.min(self.discarded_pages.get());
