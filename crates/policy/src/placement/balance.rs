@@ -135,6 +135,8 @@ pub struct Move {
     pub to: NodeId,
     pub threads: u32,
     pub are_busy: bool,
+    /// The others may have stopped by the time that it is carried out, and left only the thread that collects their results.
+    pub spares_oldest: bool,
 }
 
 /// The moves that even out `busy` threads. None leaves a node where it has a core to itself. Unless
@@ -170,7 +172,13 @@ pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity], is_new: bool) -> Vec<Move
         let (from, to) = (NodeId(from as u16), NodeId(to as u16));
         match moves.iter_mut().find(|it| (it.from, it.to) == (from, to)) {
             Some(earlier) => earlier.threads += 1,
-            None => moves.push(Move { from, to, threads: 1, are_busy: true }),
+            None => moves.push(Move {
+                from,
+                to,
+                threads: 1,
+                are_busy: true,
+                spares_oldest: nodes[from.index()].cores > 0,
+            }),
         }
     }
 }

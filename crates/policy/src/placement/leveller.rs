@@ -43,7 +43,7 @@ impl Leveller {
             return Vec::new();
         }
         self.charge = 2.0 * WINDOW.as_secs_f64();
-        vec![Move { from: NodeId(0), to: NodeId(1), threads, are_busy: true }]
+        vec![Move { from: NodeId(0), to: NodeId(1), threads, are_busy: true, spares_oldest: true }]
     }
 
     /// An old one only if it stays uneven, and by the averages over that time.

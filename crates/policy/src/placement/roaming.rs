@@ -65,6 +65,7 @@ impl Roamer {
             to: NodeId(to as u16),
             threads: 1,
             are_busy: true,
+            spares_oldest: false,
         };
         if here > 0 && self.waits_for_calls(seconds, &samples[here]) {
             self.regret();

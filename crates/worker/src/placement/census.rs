@@ -34,7 +34,8 @@ impl Census {
         let mut alike = self.movable();
         alike.retain(|(_, thread)| thread.is_busy() == order.are_busy);
         alike.sort_unstable_by_key(|(tid, _)| *tid);
-        let leaving = alike.iter().rev().take(order.threads as usize);
+        let leaving =
+            alike.iter().skip(order.spares_oldest.into()).rev().take(order.threads as usize);
         leaving.for_each(|(_, thread)| thread.send(order.to));
     }
 

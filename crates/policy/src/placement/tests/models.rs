@@ -252,7 +252,9 @@ fn with_cores<const N: usize>(cores: [u32; N]) -> [Capacity; N] {
 fn threads_are_shared_by_cores() {
     let nodes = with_cores([1, 3]);
     assert_eq!([0, 1, 2, 3, 4].map(|ordinal| deal(ordinal, &nodes).0), [0, 1, 1, 1, 0]);
-    let to_second = |threads| [Move { from: NodeId(0), to: NodeId(1), threads, are_busy: true }];
+    let to_second = |threads| {
+        [Move { from: NodeId(0), to: NodeId(1), threads, are_busy: true, spares_oldest: true }]
+    };
     assert_eq!(balance(vec![4, 0], &nodes, true), to_second(3));
     assert_eq!(balance(vec![2, 2], &nodes, true), to_second(1));
 }
