@@ -136,10 +136,6 @@ impl Backlog {
         }
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.state.lock().is_complete()
-    }
-
     pub fn is_abandoned(&self) -> bool {
         self.state.lock().is_abandoned
     }

@@ -1,10 +1,9 @@
 //! Getting what has changed onto two machines.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -25,8 +24,6 @@ const RUN_BYTES: u64 = tessellate_store::Buffer::BYTES as u64;
 const LEAST_PACKED_BYTES: u64 = 128 << 20;
 /// How long relief goes on after a disk was last found to be behind.
 const RELIEF: Duration = Duration::from_millis(250);
-/// With this much forced out in one short look, the program is outrunning any disk.
-const RUSH: (u64, Duration) = (16 << 20, Duration::from_millis(20));
 const LOOK: Duration = Duration::from_millis(100);
 
 /// What saving needs of the node whose pages it saves.
@@ -37,7 +34,6 @@ pub trait Node: Sync {
     fn preserve(&self, extents: &[Extent]);
     /// How much of its budget for memory the program is not using.
     fn spare_bytes(&self) -> u64;
-    fn idle_cores(&self) -> usize;
     /// Whether the program is waiting for the link.
     fn wants_link(&self) -> bool;
     /// Some copies have left the backlog.
@@ -61,10 +57,6 @@ pub struct Saving {
     /// What no lane has yet set out to copy, with the lowest address last.
     runs: Mutex<Vec<Vec<Extent>>>,
     packs: AtomicBool,
-    forced_bytes: AtomicU64,
-    is_rush: AtomicBool,
-    /// How many idle cores should be copying ahead of the program.
-    forerunners: AtomicUsize,
     /// Since the last look.
     has_advanced: AtomicBool,
     has_filled_link: AtomicBool,
@@ -97,9 +89,6 @@ impl Saving {
             cost: Cost::new(cores),
             runs: Mutex::default(),
             packs: AtomicBool::new(false),
-            forced_bytes: 0.into(),
-            is_rush: false.into(),
-            forerunners: 0.into(),
             has_advanced: AtomicBool::new(false),
             has_filled_link: AtomicBool::new(false),
             last_disk_lag: Mutex::default(),
@@ -119,7 +108,6 @@ impl Saving {
 
     /// The same, on the program's time.
     pub fn force(&self, extent: Extent, pages: PageSet, read: impl FnMut(Page, &mut [u8])) {
-        self.forced_bytes.fetch_add(bytes_of(pages), Relaxed);
         self.cost.hold_up(|| self.add(extent, pages, read));
     }
 
@@ -195,8 +183,6 @@ impl Saving {
             let lane = move || saving.report(saving.write_stripe(number, &stripe, index));
             self.node.spawn("save-lane", Box::new(lane));
         }
-        let saving = self.clone();
-        self.node.spawn("save-ahead", Box::new(move || saving.keep_ahead_of_stores()));
 
         let (mut written, mut synced) = (Vec::new(), Vec::new());
         let mut hear = |written: &mut Vec<_>| {
@@ -245,39 +231,6 @@ impl Saving {
         }
     }
 
-    /// A program that stores all over its heap would make every copy itself, so idle cores share that work.
-    fn keep_ahead_of_stores(&self) {
-        let is_wanted = |rank| rank < self.forerunners.load(Relaxed) && self.has_much_room();
-        thread::scope(|scope| {
-            while !self.runs.lock().is_empty() && !self.backlog.is_complete() {
-                thread::sleep(RUSH.1);
-                let is_rush = self.forced_bytes.swap(0, Relaxed) >= RUSH.0 && self.has_much_room();
-                self.is_rush.store(is_rush, Relaxed);
-                let wanted = if is_rush { self.node.idle_cores() } else { 0 };
-                for rank in self.forerunners.swap(wanted, Relaxed)..wanted {
-                    let copy = move || while is_wanted(rank) && self.copy_run() {};
-                    // The program is only slower without it.
-                    let _ = thread::Builder::new().spawn_scoped(scope, copy);
-                }
-            }
-        });
-    }
-
-    /// Whether the program is storing all over its heap, and there is room to copy more than it forces.
-    pub fn is_rush(&self) -> bool {
-        self.is_rush.load(Relaxed)
-    }
-
-    fn has_much_room(&self) -> bool {
-        self.backlog.bytes_before(self.backlog.end()) < self.node.spare_bytes() / 4 * 3
-    }
-
-    /// Returns whether any was left.
-    fn copy_run(&self) -> bool {
-        let run = self.runs.lock().pop();
-        run.inspect(|run| self.node.preserve(run)).is_some()
-    }
-
     /// A lane's work. The first also gets the `index`.
     fn write_stripe(
         &self,
@@ -308,7 +261,10 @@ impl Saving {
                 return None;
             }
         }
-        self.backlog.take(|| self.copy_run())
+        self.backlog.take(|| {
+            let run = self.runs.lock().pop();
+            run.inspect(|run| self.node.preserve(run)).is_some()
+        })
     }
 
     fn write_blocks(&self, writer: &mut Writer, stripe: &Stripe) -> Result<Vec<SavedBlock>, Error> {

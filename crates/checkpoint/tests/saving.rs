@@ -62,10 +62,6 @@ impl Node for Cut {
         self.spare_bytes.load(Relaxed)
     }
 
-    fn idle_cores(&self) -> usize {
-        2
-    }
-
     fn wants_link(&self) -> bool {
         false
     }

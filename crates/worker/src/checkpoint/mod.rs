@@ -63,10 +63,6 @@ impl tessellate_checkpoint::Node for Parts {
         frames.marks.low().saturating_sub(frames.reserved()) * PAGE_SIZE
     }
 
-    fn idle_cores(&self) -> usize {
-        self.link.cores.free()
-    }
-
     fn wants_link(&self) -> bool {
         self.link.mesh.is_congested()
             || self.link.cores.has_free() && self.memory.frames.awaited() > 0

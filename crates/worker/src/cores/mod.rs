@@ -104,12 +104,8 @@ impl Cores {
         self.steers.store(count == self.allowed.len() && count > 1, SeqCst);
     }
 
-    pub fn free(&self) -> usize {
-        self.free.load(SeqCst)
-    }
-
     pub fn has_free(&self) -> bool {
-        self.free() > 0
+        self.free.load(SeqCst) > 0
     }
 
     /// Whether interrupts are left to the listener. While any thread computes, the kernel may wake

@@ -75,7 +75,7 @@ impl HugeFrames {
         let is_table = (LEAST_TABLE_BYTES..SPARSE_BYTES).contains(&region.span.len());
         let is_asked_for =
             self.advice.covers(block) || is_table && memory.window.has_huge_pages_by_default();
-        if is_asked_for || memory.copies.is_rush() {
+        if is_asked_for {
             tracked::stop_tracking(memory, block);
         }
         // Unless the job is gathered, the block may well be meant for threads on several nodes.

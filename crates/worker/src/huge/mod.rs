@@ -1,5 +1,5 @@
 //! Memory gets huge frames when it is [`fresh`], and once it has [`settled`]. Where the program's
-//! [`advice`] asks for them, or it stores all over its heap, they also stay whole while writes are [`tracked`].
+//! [`advice`] asks for them, they also stay whole while writes are [`tracked`].
 //! A table's read-only [`copies`] get them too. Page [`tables`] are freed by the same blocks.
 
 mod advice;

@@ -52,11 +52,6 @@ impl Copies {
         last > 0 && self.saving.lock().as_ref().is_some_and(|saving| saving.is_far_behind(last))
     }
 
-    pub fn is_rush(&self) -> bool {
-        self.has_borrowed.load(Relaxed)
-            && self.saving.lock().as_ref().is_some_and(|it| it.is_rush())
-    }
-
     /// For a thread that holds no lock.
     pub fn await_room(&self) {
         let saving = self.saving.lock().clone();
