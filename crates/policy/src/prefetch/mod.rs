@@ -296,6 +296,10 @@ impl Predictor {
         self.accuracy.of((instruction, Kind::Shuffle)) >= BEYOND_CHANCE
     }
 
+    pub fn reads_slices(&mut self, instruction: Addr) -> bool {
+        self.may_shuffle(instruction) && self.scans(instruction)
+    }
+
     pub fn scans(&mut self, instruction: Addr) -> bool {
         let mut accuracy = |kind| self.accuracy.of((instruction, kind));
         accuracy(Kind::Slice(0)).max(accuracy(Kind::Stream)) >= TO_WRITE

@@ -54,7 +54,7 @@ pub struct FaultPlan {
     target: Option<Target>,
     /// Whether other nodes are likely to be waiting for the page too.
     is_hot: bool,
-    /// Whether another thread here is.
+    /// Whether other threads here are likely to be fetching the same pages.
     pub is_in_step: bool,
     /// If it is a look-up: when it began, and whether it is the first to ask for its page.
     lookup: Option<(JobTime, bool)>,
@@ -160,6 +160,7 @@ impl Prefetcher {
         if !is_here && shuffles_are_sparse(self.link.plan.nodes) {
             predictor.note_sign_of_shuffle(instruction, is_in_step);
         }
+        let is_in_step = is_in_step || predictor.reads_slices(instruction);
         let guess = predictor.widen(&mut self.history, touch, visit, pressure, now);
         drop(predictor);
         let lookup = (guess.is_lookup && !is_here && !hot.contains(page.slot()))

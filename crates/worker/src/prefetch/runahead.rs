@@ -62,7 +62,7 @@ impl Runahead<'_> {
             return;
         }
         let is_shuffle = predictor.may_shuffle(instruction) && !is_hot;
-        let has_slices = is_shuffle && predictor.scans(instruction);
+        let has_slices = predictor.reads_slices(instruction) && !is_hot;
         drop(predictor);
         let Some(mut slot) = self.interpreters.take(self.link.cores.allowed()) else { return };
         let Some(interpreter) = &mut *slot else { return };
