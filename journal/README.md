@@ -37,6 +37,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [reconnection](network/reconnection.md): a broken connection as a delay, and not a rollback
 - [launcher-and-daemon](network/launcher-and-daemon.md): one port, no strays, and one line that names the cause
 - [the-bulk-path](network/the-bulk-path.md): one way to pace bulk bytes, and saving apart from the worker
+- [shuffles](network/shuffles.md): cohorts, packed pages and paced messages, and why not lists
 - [copying tables](network/copying-tables.md): finding a read-only table from its misses, chains, and more connections
 
 ## Surviving failures

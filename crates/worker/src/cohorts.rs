@@ -27,6 +27,9 @@ const STOP_SHARE: u32 = 8;
 /// and to each look at whether the node is still busy.
 const LOOK_SHARE: u32 = 64;
 const SHORTEST_LOOK: Duration = Duration::from_millis(1);
+const LONGEST_LOOK: Duration = Duration::from_millis(25);
+/// A member that takes longer from one lock to the next has gone to compute.
+const LONGEST_STOP: Duration = Duration::from_millis(150);
 /// Gathering ends when so many looks in a row have found it idle.
 const IDLE_LOOKS: u32 = 3;
 const SITES: usize = 32;
@@ -165,9 +168,9 @@ impl Member {
             Ok(self.mailbox.next(Wake::Reply, Patience::UntilWanted, deadline)?.is_some())
         };
         if seat.has_gathered {
-            return is_woken(waited / STOP_SHARE).map(drop);
+            return is_woken(LONGEST_STOP.min(waited / STOP_SHARE)).map(drop);
         }
-        let (look, mut idle_looks) = ((waited / LOOK_SHARE).max(SHORTEST_LOOK), 0);
+        let (look, mut idle_looks) = ((waited / LOOK_SHARE).clamp(SHORTEST_LOOK, LONGEST_LOOK), 0);
         while idle_looks < IDLE_LOOKS && link.now() < seat.end && !is_woken(look)? {
             idle_looks = if self.all.is_busy(0) { 0 } else { idle_looks + 1 };
         }

@@ -36,6 +36,16 @@ fn copies_of_a_whole_table_give_way_to_stores_and_to_checkpoints() {
     assert!(outcome.succeeded(), "{outcome}");
 }
 
+/// With so many nodes, threads wait for cohorts and messages are held back.
+#[test]
+fn a_shuffle_is_right_while_threads_move_and_checkpoints_are_taken() {
+    let program = Build::new(repository().join("workloads/shuffle.c")).compile().unwrap();
+    let options = "--nodes 5 --placement spread --checkpoint-every 500ms --migrate-every 50ms";
+    let run = Run::tessellate(options.split(' '), program).args("40 300 200 700 200".split(' '));
+    let outcome = run.finish().unwrap();
+    assert!(outcome.succeeded(), "{outcome}");
+}
+
 #[test]
 fn a_lone_thread_is_followed_by_its_working_set() {
     let options = "--nodes 3 --placement spread --migrate-every 100ms".split(' ');
