@@ -122,6 +122,7 @@ mod tests {
             .constant("WINDOW", WINDOW)
             .constant("EXTENT_PAGES", EXTENT_PAGES)
             .constant("PR_WATCH_THREAD", tessellate_allocator::PR_WATCH_THREAD)
+            .constant("PR_ADVISE_SPANS", tessellate_allocator::PR_ADVISE_SPANS)
             .constant("ONE_OF_FEW", tessellate_allocator::ONE_OF_FEW)
             .constant("vDSO", blake3::hash(vdso::image()))
             .check(CHECKPOINT_FORMAT, "checkpoint");
