@@ -142,3 +142,7 @@ The interval is now at least 40 s for each GB by which the fullest node has grow
 The price is that a failure in those minutes starts the job again. **None of the rehearsal's runs above lasted until its first automatic checkpoint, but for the two of the stand-in.**
 
 We left the reported cost of a checkpoint as it is: the most that any node lost. It is too high when other nodes take up that node's work, but at worst that puts half an hour of a night at risk.
+
+## The fifth try
+
+**The question.** With the cures for racon's pool, minimap2's sort and counters, `bins`, and loading through many nodes: do those programs finish, and what does 240 GB take with default options?
