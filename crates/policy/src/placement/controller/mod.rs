@@ -78,6 +78,8 @@ struct Window {
     /// Threads that another node might help, times seconds.
     demand: f64,
     spots: Vec<Spot>,
+    /// Threads at the last three ticks, the latest first.
+    threads: [u32; 3],
 }
 
 impl Controller {
@@ -206,6 +208,7 @@ impl Controller {
         self.window.demand +=
             seconds * (speed.demand + if fits { 0.0 } else { all.stalled.into() });
         self.window.spots.extend(&all.spots);
+        self.window.threads = [all.movable, self.window.threads[0], self.window.threads[1]];
 
         let Some((fallback, expected)) = self.fallback(room) else {
             return self.shortfall = Shortfall::default();

@@ -21,7 +21,11 @@ impl Controller {
         all: &Sample,
         room: Room,
     ) -> Option<(usize, String)> {
-        if self.window.seconds < WINDOW.as_secs_f64() {
+        // A team that is still being made may turn out to need scouts.
+        let [now, last, earlier] = self.window.threads;
+        let is_growing =
+            self.width == 1 && now > last && last > earlier && self.window.seconds < 1.0;
+        if self.window.seconds < WINDOW.as_secs_f64() || is_growing {
             return None;
         }
         let window = std::mem::take(&mut self.window);

@@ -1,0 +1,75 @@
+//! Teams of a thousand threads, and the serial stretches between them.
+
+use super::*;
+
+#[test]
+fn a_crowd_that_would_only_wait_for_its_data_stays_with_them() {
+    let mut job = Job::on(32);
+    let sort =
+        Phase { threads: 1024.0, seconds: 10.0, efficiency: 0.02, send_rate: 190e6, ..COMPUTE };
+    let took = job.run(Phase { heap_bytes: 29 * GIB / 2, threads: 3.0, ..sort })
+        + job.run(Phase { heap_bytes: 29 * GIB / 2, ..sort });
+    assert!(took < 20.1 && job.widths.is_empty() && job.scoutings > 0, "{took} {:?}", job.widths);
+}
+
+#[test]
+fn teams_of_brief_threads_are_gathered_however_large_the_heap_and_not_tried_again() {
+    let crowd = Phase { threads: 1024.0, heap_bytes: 12 * GIB, ..COMPUTE };
+    let brief = Phase { code: 2, seconds: 0.1, efficiency: 0.002, brief_exits: 50, ..crowd };
+    let (mut job, mut took) = (Job::on(32), 0.0);
+    job.run(crowd);
+    for _ in 0..300 {
+        assert_eq!(job.controller.on_team(Site::at(2)), None);
+        took += job.run(brief);
+    }
+    assert!(took < 38.0 && job.widths == [32, 1] && job.scoutings == 1, "{took} {:?}", job.widths);
+}
+
+#[test]
+fn small_blocks_are_copied_only_while_a_serial_stretch_misses_here_and_there() {
+    let verdicts = |solo: &mut Solo, send_rate, busy| {
+        let home = Sample { busy: 1, stalled: 1, cold_waits: 0.9, ..Sample::default() };
+        let samples = [home, Sample { busy, awake: busy, send_rate, ..Sample::default() }];
+        let tick = |_| solo.on_tick(TICK.as_secs_f64(), &samples, with_cores([8])[0]);
+        Vec::from_iter((0..100).filter_map(tick))
+    };
+    let solo = &mut Solo::default();
+    assert!(verdicts(solo, 150e6, 0).is_empty());
+    assert_eq!(verdicts(solo, 2e6, 0), [true]);
+    assert!(verdicts(solo, 150e6, 0).is_empty());
+    assert_eq!(verdicts(solo, 2e6, 8), [false]);
+}
+
+#[test]
+fn a_crowd_that_has_gained_and_then_stalls_is_not_moved_to_and_fro() {
+    let (mut job, crowd) = (Job::on(32), Phase { threads: 1024.0, ..COMPUTE });
+    job.run(Phase { seconds: 200.0, ..crowd });
+    for _ in 0..3000 {
+        job.run(Phase { efficiency: 0.005, repeats: true, seconds: 1e-6, ..crowd });
+    }
+    let gatherings = job.widths.iter().filter(|&&width| width == 1).count();
+    assert!(gatherings <= 2, "{:?} in a minute", job.widths);
+}
+
+#[test]
+fn a_pipeline_that_follows_a_large_team_starts_on_the_first_node() {
+    let (nodes, mut team) = (with_cores([1; 8]), Team::default());
+    let mut make = |site, ordinal| {
+        team.add(Site::at(site), ordinal, nodes[0], Default::default());
+        team.deal(&nodes).0
+    };
+    (1..=100).for_each(|ordinal| _ = make(1, ordinal));
+    assert_eq!([101, 102, 103].map(|ordinal| make(2, ordinal)), [0; 3]);
+}
+
+#[test]
+fn a_heap_just_over_one_node_leaves_at_once_only_if_its_threads_stall() {
+    for (paging_efficiency, leaves) in [(1.0, false), (0.001, true)] {
+        let mut job = Job::on(32);
+        let fill = Phase { threads: 3.0, heap_bytes: 33 * GIB / 2, ..COMPUTE };
+        job.run(fill);
+        let sort = Phase { threads: 1024.0, efficiency: 0.02, send_rate: 190e6, ..fill };
+        job.run(Phase { seconds: 5.0, paging_efficiency, ..sort });
+        assert_eq!(!job.widths.is_empty(), leaves, "{:?}", job.widths);
+    }
+}
