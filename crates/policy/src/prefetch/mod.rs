@@ -170,7 +170,7 @@ impl Predictor {
                 let pages = ahead(pressure.load).max(ahead(pressure.link_load).min(FEW_FRAMES));
                 (pages.min(pressure.window / 2), false)
             }
-            None if self.shuffles(fault.instruction) => (1, false),
+            None if self.reads_slices(fault.instruction) => (1, false),
             None if self.is_table(fault, visit, pressure) => (1, true),
             None => (self.slice(fault, pressure, now), false),
         };
@@ -181,10 +181,7 @@ impl Predictor {
 
     /// Whether it is a load that follows no order, from memory that nobody seems to be writing.
     pub fn is_lookup(&mut self, touch: Touch, visit: Visit) -> bool {
-        touch.access == Access::Read
-            && visit != Visit::Disturbed
-            && !self.scans(touch.instruction)
-            && !self.shuffles(touch.instruction)
+        touch.access == Access::Read && visit != Visit::Disturbed && !self.scans(touch.instruction)
     }
 
     /// Whether it is worth running ahead of a thread that waits at this instruction.
@@ -235,7 +232,7 @@ impl Predictor {
         let is_trusted = self.accuracy.trusts_page(source, found.page, required, now);
         is_trusted.then(|| {
             let is_table =
-                !self.shuffles(found.instruction) && self.is_table(found, visit, pressure);
+                !self.reads_slices(found.instruction) && self.is_table(found, visit, pressure);
             if is_table { Amount::Extent } else { Amount::AsFound }
         })
     }
@@ -286,16 +283,11 @@ impl Predictor {
         1 << (0..longest).find(is_doubtful).unwrap_or(longest)
     }
 
-    /// Running ahead finds its pages, and those that it skips are other nodes'.
-    fn shuffles(&mut self, instruction: Addr) -> bool {
-        self.may_shuffle(instruction)
-            && (self.accuracy.of((instruction, Kind::Found)) >= TO_READ || self.scans(instruction))
-    }
-
     pub fn may_shuffle(&mut self, instruction: Addr) -> bool {
         self.accuracy.of((instruction, Kind::Shuffle)) >= BEYOND_CHANCE
     }
 
+    /// Then the pages that it skips are other nodes'. Look-ups of the same keys go in step too, but do not stride.
     pub fn reads_slices(&mut self, instruction: Addr) -> bool {
         self.may_shuffle(instruction) && self.scans(instruction)
     }

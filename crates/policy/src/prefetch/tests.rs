@@ -166,6 +166,8 @@ fn a_shuffle_is_not_given_the_rest_of_a_dense_extent() {
     let Node { predictor, history, .. } = &mut node;
     assert!(predictor.widen(history, load(1), Visit::Dense, IDLE, NOW).is_table);
     (0..3).for_each(|_| predictor.note_sign_of_shuffle(Addr(1), true));
+    assert!(predictor.widen(history, load(300), Visit::Dense, IDLE, NOW).is_table);
+    (1..20).for_each(|n| _ = predictor.judge(load(n << 20), true, Visit::First, IDLE, NOW));
     assert!(!predictor.widen(history, load(500), Visit::Dense, IDLE, NOW).is_table);
 }
 
