@@ -21,6 +21,7 @@
 
 mod parts;
 mod stride;
+mod stripes;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,7 @@ use std::time::Duration;
 pub(crate) use parts::REACH;
 pub use parts::{PartUse, neighbours};
 pub use stride::{Stride, Strides, Walkers};
+pub use stripes::Stripes;
 pub use sweep::Sweep;
 use tessellate_types::{
     Addr, EXTENT_PAGES, Extent, JobTime, PAGE_SIZE, PART_EXTENTS, PART_SIZE, Page, PageSet,

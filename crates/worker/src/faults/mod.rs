@@ -12,6 +12,7 @@ mod miss;
 mod pins;
 mod split;
 mod stall;
+mod stripes;
 mod undo;
 
 use std::rc::Rc;
@@ -27,6 +28,7 @@ use pins::{Pinner, Wait};
 use split::pin_parts;
 use stall::Stall;
 pub use stall::step_once;
+pub use stripes::{note_lock_wait, take_stripe};
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_pager::Form;
@@ -40,7 +42,7 @@ use tessellate_policy::visits::approaches_lock;
 use tessellate_protocol::coherence::{Goal, PinSet};
 use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
 use tessellate_types::{
-    Access, Addr, Backing, FileId, Page, Prot, Region, Registers, Sharing, Span,
+    Access, Addr, Backing, FileId, JobTime, Page, Prot, Region, Registers, Sharing, Span,
 };
 use undo::UndoLog;
 
@@ -101,6 +103,8 @@ pub struct Faults {
     producer: Option<Producer>,
     /// Of the thread's own code, the last that faulted.
     last_instruction: Addr,
+    last_lock: Addr,
+    lock_missed_at: Option<JobTime>,
     undo: UndoLog,
     /// A direct file that has been much used.
     pub due_for_review: Option<FileId>,
@@ -129,6 +133,8 @@ impl Faults {
             leaps: Leaps::default(),
             producer: (caller.thread == caller.process).then(Producer::default),
             last_instruction: Addr::NULL,
+            last_lock: Addr::NULL,
+            lock_missed_at: None,
             undo: UndoLog::default(),
             due_for_review: None,
         }

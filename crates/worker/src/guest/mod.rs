@@ -33,7 +33,7 @@ use tessellate_trace::{self as trace, Event};
 use tessellate_types::{NodeId, Registers, Tid, Usage};
 use tessellate_wire::{Consistency, ThreadImage, ToLauncher};
 
-use crate::faults::{Faults, Miss, Parts};
+use crate::faults::{Faults, Miss, Parts, note_lock_wait, take_stripe};
 use crate::futex::Futexes;
 use crate::lease::Lease;
 use crate::lines::{Borrowed, Borrowing, LentLines};
@@ -283,10 +283,12 @@ impl Guest {
                     .and_then(|()| faults.await_cohort(&thread.registers, fault));
                 let served = match turn {
                     Err(interrupted) => Err(interrupted.into()),
+                    Ok(()) if take_stripe(faults, &thread.registers, fault) => Ok(()),
                     Ok(()) => faults.watch(thread.registers, fault.addr.page(), |faults| {
                         traveller.on_fault(faults, &mut host.vcpu, thread, fault)
                     }),
                 };
+                note_lock_wait(&mut self.faults);
                 self.borrowing.on_resume();
                 match served {
                     // If it was interrupted, the instruction faults again wherever it next runs.

@@ -19,7 +19,7 @@ use antidote::Mutex;
 use convert::Conversion::{self, Join, Split};
 use convert::Converter;
 use tessellate_linux::Interrupted;
-use tessellate_policy::splitting::{Purpose, Walkers};
+use tessellate_policy::splitting::{Purpose, Stripes, Walkers};
 use tessellate_sys::MOST_SPLIT_PAGES;
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Addr, JobTime, PAGE_SIZE, Page};
@@ -37,6 +37,7 @@ const RANDOM_SPLITS: u32 = 4;
 const BATCH: usize = 32;
 
 pub struct Splitter {
+    pub stripes: Mutex<Stripes>,
     link: &'static Link,
     memory: &'static Memory,
     stats: &'static Stats,
@@ -66,6 +67,7 @@ impl Splitter {
             terms,
             without_terms,
             walkers,
+            stripes: Mutex::default(),
         }
     }
 
@@ -103,6 +105,9 @@ impl Splitter {
 
     /// A thread has waited for parts that this node has missed before.
     pub fn on_part_wait(&self, page: Page, waited: Duration) {
+        if self.is_striped(page) {
+            return;
+        }
         let (now, usual) =
             (self.link.now(), Duration::from_nanos(self.usual_wait_ns.load(Relaxed)));
         if self.memory.shard(page.extent()).policy.splitting.on_part_wait(
@@ -166,6 +171,19 @@ impl Splitter {
         self.thread.get().inspect(|thread| thread.unpark());
     }
 
+    pub fn on_lock_miss(&self, lock: Addr, waited: Duration) {
+        let usual = Duration::from_nanos(self.usual_wait_ns.load(Relaxed));
+        self.stripes.lock().on_miss(lock, waited > 2 * usual);
+    }
+
+    pub fn suggest_split(&self, page: Page) {
+        self.suggest(Split(page));
+    }
+
+    fn is_striped(&self, page: Page) -> bool {
+        self.stripes.lock().array_in(page.extent()).is_some_and(|it| it.0.overlaps(page.span()))
+    }
+
     fn suggest(&self, conversion: Conversion) {
         self.suggestions.lock().entry(conversion).or_default();
         self.thread.get().inspect(|thread| thread.unpark());
@@ -197,8 +215,10 @@ impl Splitter {
         let mut terms = self.terms.lock();
         let pages = std::mem::take(&mut *self.without_terms.lock());
         terms.extend(pages.into_iter().map(|page| (page, self.begin_term(page, true))));
-        let outlasts =
-            |page: Page| self.memory.shard(page.extent()).policy.splitting.outlasts_term(page, now);
+        let outlasts = |page: Page| {
+            self.is_striped(page)
+                || self.memory.shard(page.extent()).policy.splitting.outlasts_term(page, now)
+        };
         let ended = terms.iter().filter(|&(&page, &end)| ends_all || end <= now && !outlasts(page));
         ended.for_each(|(&page, _)| self.suggest(Join(page)));
     }

@@ -1,0 +1,95 @@
+//! A miss at one of many locks in a page: see [`tessellate_policy::splitting::Stripes`].
+
+use tessellate_pager::Form;
+use tessellate_policy::splitting::LOCK_APPROACH;
+use tessellate_policy::visits::approaches_lock;
+use tessellate_protocol::coherence::{Goal, Need, PinSet};
+use tessellate_sys::{Cause, PageFault};
+use tessellate_types::{Access, Addr, PAGE_SIZE, PageSet, Prot, Region, Registers, Sharing, Span};
+
+use super::{Faults, Miss, Parts};
+use crate::mailbox::Patience::UntilWanted;
+
+/// A load that leads to a lock is of a field that lies at most so far into the mutex.
+const MUTEX_LEN: u64 = 40;
+/// From one record to the next.
+const LONGEST_STEP: u64 = 256;
+
+/// Returns whether it has served the fault.
+pub fn take_stripe(faults: &mut Faults, registers: &Registers, fault: PageFault) -> bool {
+    let (Parts { link, memory, splitter, directory, .. }, rip) =
+        (*faults.parts, Addr(registers.rip));
+    if fault.fetch
+        || !matches!(fault.cause, Cause::Absent | Cause::Parts { .. })
+        || !link.plan.shortcuts.split_pages
+        || directory.is_here()
+        || faults.is_forked_child()
+    {
+        return false;
+    }
+    // The next page may be absent, which would cost a signal.
+    let code =
+        &mut [0; LOCK_APPROACH][..LOCK_APPROACH.min((PAGE_SIZE - rip.offset_in_page()) as usize)];
+    if memory.window.try_read(rip, code).is_ok() && approaches_lock(code) {
+        // A library's function has the mutex as its first argument.
+        let is_argument = fault.addr.0.wrapping_sub(registers.rdi) < MUTEX_LEN;
+        let lock = if is_argument { Addr(registers.rdi) } else { fault.addr };
+        match std::mem::replace(&mut faults.last_lock, lock).0.abs_diff(lock.0) {
+            0 => {}
+            // A scan is better served by all of the page's parts at once.
+            step if splitter.stripes.lock().record(lock).is_some_and(|it| it.len() == step) => {
+                return false;
+            }
+            _ => faults.lock_missed_at = Some(link.now()),
+        }
+    }
+    let missed =
+        Span::at(fault.addr, if let Cause::Parts { len } = fault.cause { len.into() } else { 1 });
+    let record = splitter.stripes.lock().record(fault.addr).filter(|it| {
+        it.covers(missed) && it.start.0.wrapping_sub(faults.last_lock.0) < LONGEST_STEP
+    });
+    let suits =
+        |it: Region| it.mapping.prot == Prot::READ_WRITE && it.mapping.sharing == Sharing::Private;
+    let record = record.filter(|_| memory.cached_mappings.region(fault.addr).is_some_and(suits));
+    let is_served = record.is_some_and(|record| fetch(faults, record).is_ok());
+    if is_served {
+        faults.stall.on_fault(registers, fault);
+    }
+    is_served
+}
+
+/// Follows each fault, however it was served.
+pub fn note_lock_wait(faults: &mut Faults) {
+    let Parts { link, splitter, .. } = *faults.parts;
+    if let Some(began) = faults.lock_missed_at.take() {
+        splitter.on_lock_miss(faults.last_lock, link.now().since(began));
+    }
+}
+
+fn fetch(faults: &mut Faults, record: Span) -> Result<(), Miss> {
+    let (Parts { memory, splitter, .. }, page) = (*faults.parts, record.start.page());
+    let has_marker = || memory.holdings(page.extent()).split.contains(page.slot());
+    faults.pinner.last_fault = record.start;
+    if !has_marker() {
+        // Only for reading, or the marker would go from node to node.
+        faults.pinner.pin(&PinSet::needs([(page, Goal::Read)]), Form::Filled, UntilWanted)?;
+        if !has_marker() {
+            // Not by this thread: a page is not split while others here have it pinned.
+            splitter.suggest_split(page);
+            let pins = faults.pinner.pin(
+                &PinSet::needs([(page, Goal::Write)]),
+                Form::Filled,
+                UntilWanted,
+            )?;
+            pins.resume(&[(page, Access::Write)]);
+            return Ok(());
+        }
+    }
+    let need = |(extent, pages)| Need { extent, goal: Goal::Write, pages, want: PageSet::EMPTY };
+    let needs = Vec::from_iter(record.parts().map(need));
+    // Pins are taken one after another.
+    needs[1..].iter().for_each(|it| _ = memory.prefetch(it.extent, it.goal, it.pages));
+    let pins = faults.pinner.pin(&needs, Form::Filled, UntilWanted)?;
+    pins.resume(&[(record.start.part(), Access::Write)]);
+    Ok(())
+}
