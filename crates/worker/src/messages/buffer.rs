@@ -33,7 +33,9 @@ pub struct Buffer {
 impl Buffer {
     /// Its bytes are left from its last use.
     pub fn of_len(len: usize) -> Buffer {
-        let room = match POOLS.iter().find(|pool| (pool.size / 2..=pool.size).contains(&len)) {
+        // A packed page may be very short.
+        let least = if len > 0 { len.max(PAGE_SIZE as usize) } else { 0 };
+        let room = match POOLS.iter().find(|pool| (pool.size / 2..=pool.size).contains(&least)) {
             Some(pool) => pool.free.pop().unwrap_or_else(|| vec![0; pool.size]),
             None => vec![0; len],
         };
