@@ -100,6 +100,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [interpreter](several-nodes/interpreter.md): letting the CPU do the arithmetic, and a loss that was not its own
 - [lent lines](several-nodes/lent-lines.md): the prototype with 8 and 16 cores in a node
 - [teams](several-nodes/teams.md): making and joining them, lulls for a thread that hands out tasks, and the allocator's inbox
+- [pools](several-nodes/pools.md): a producer that stays ahead, a task's blocks in one page, lists of pointers, and packed DNA
 - [visits](several-nodes/visits.md): running a critical section where its lock is
 
 ## Scale
