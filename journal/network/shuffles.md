@@ -58,6 +58,8 @@ A log of each guess showed five. Counts are from small runs.
 | A cohort's outermost thread lacks one slice in six, so its runs found nothing and left the loop. It missed a hundred pages one after another | The run *skims*: each slice counts as a find, and is left at once | 8.3 s to 4.1, at 8 ms. Quiet, at 1.4 ms: 7.7 (6.6-8.1) to 6.6 (6.1-7.4), with a third of the misses |
 | The array of runs was still split, so no run could follow its pointers | It reads the parts that are here | Not timed |
 
+**A wrong guess:** that threads wait for the same pages only in a shuffle. Look-ups of the same keys do too, and their table then came page by page: 13 s against 6. The instruction must now stride as well.
+
 ## Fewer packets
 
 While a node has 64 small transfers or more under way, it holds messages about reads for a sixth of the time that a transfer takes, and for 6 ms at most. Stores, locks and long runs are never held.

@@ -3,7 +3,7 @@
 //! Tasks that follow each other in a queue tend to use neighbouring bytes: the slices of a shuffle, or the
 //! columns of a matrix. If nodes take turns at the queue, each fetches whole pages for a few bytes of them.
 //!
-//! So a thread that has waited long for pages *stops* when it next misses at a lock, until a *cohort* of its node's
+//! So a thread that has waited for pages of arrays *stops* when it next misses at a lock, until a *cohort* of its node's
 //! threads has gathered. That costs nothing while the others keep the link or the cores busy. There is
 //! no telling which lock is the queue's, so the cohort meets again at each, until its threads are back at their data.
 
@@ -13,7 +13,7 @@ use std::time::Duration;
 use tessellate_types::{Addr, Tid};
 
 /// Fewer misses between two locks are no part of a task's data.
-const LEAST_MISSES: u32 = 8;
+const LEAST_MISSES: u32 = 3;
 /// A page holds this many slices of 128 bytes.
 const LARGEST: usize = 32;
 /// Threads that take more locks than this without fetching data are doing something else.
@@ -49,7 +49,9 @@ impl Stretch {
 
     /// A thread with work of its own kind may be the one that all others wait for, so it never stops.
     pub fn is_worth_stopping(&self) -> bool {
-        self.is_long() && self.in_company >= self.misses / 2 && self.redundant >= self.misses / 3
+        self.is_long()
+            && self.in_company >= self.misses.div_ceil(2)
+            && self.redundant >= self.misses / 3
     }
 }
 
@@ -172,6 +174,6 @@ mod tests {
             stretch.is_worth_stopping()
         };
         assert!(stops(100, true, true));
-        assert!(!stops(100, true, false) && !stops(100, false, true) && !stops(3, true, true));
+        assert!(!stops(100, true, false) && !stops(100, false, true) && !stops(2, true, true));
     }
 }

@@ -115,7 +115,7 @@ impl Member {
         }
     }
 
-    /// It has waited for a page that nodes do not fight over.
+    /// It has waited for a page of an array, which nodes do not fight over.
     pub fn on_miss(&mut self, instruction: Addr, waited: Duration, is_shared: bool) {
         if !shuffles_are_sparse(self.all.link.plan.nodes) {
             return;

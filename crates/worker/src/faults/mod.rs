@@ -180,7 +180,7 @@ impl Faults {
         let (waited, is_fought) = (pins.waited, pins.are_fought);
         let (has_waited, is_first_touch) = (!waited.is_zero(), pins.were_unpopulated());
         pins.resume(&[(fault.addr.page(), access)]);
-        if has_waited && !is_fought && !is_first_touch {
+        if has_waited && plan.strides && !is_fought && !is_first_touch {
             self.member.on_miss(Addr(registers.rip), waited, plan.is_in_step);
         }
         if has_waited && !plan.is_scan() && self.parts.link.plan.shortcuts.read_ahead {

@@ -56,6 +56,8 @@ pub struct FaultPlan {
     is_hot: bool,
     /// Whether other threads here are likely to be fetching the same pages.
     pub is_in_step: bool,
+    /// Whether its instruction goes through arrays.
+    pub strides: bool,
     /// If it is a look-up: when it began, and whether it is the first to ask for its page.
     lookup: Option<(JobTime, bool)>,
 }
@@ -161,6 +163,7 @@ impl Prefetcher {
             predictor.note_sign_of_shuffle(instruction, is_in_step);
         }
         let is_in_step = is_in_step || predictor.reads_slices(instruction);
+        let strides = predictor.scans(instruction);
         let guess = predictor.widen(&mut self.history, touch, visit, pressure, now);
         drop(predictor);
         let lookup = (guess.is_lookup && !is_here && !hot.contains(page.slot()))
@@ -196,7 +199,7 @@ impl Prefetcher {
         let may_be_listed =
             !is_hot && !is_in_step && !plan.is_scan() && region.mapping.backing == Backing::Zeroes;
         let target = may_be_listed.then_some(Target { addr: fault.addr, mapping: region.span });
-        FaultPlan { registers, target, is_hot, is_in_step, lookup, ..plan }
+        FaultPlan { registers, target, is_hot, is_in_step, strides, lookup, ..plan }
     }
 
     /// Returns whether a table is being copied. See [`Copier::take_turn`].
@@ -284,6 +287,7 @@ impl Prefetcher {
             target: None,
             is_hot: false,
             is_in_step: false,
+            strides: false,
             lookup: None,
         }
     }
