@@ -30,6 +30,10 @@ use crate::files::stamp::{has_writer, show_next_store};
 const PERIOD: Duration = Duration::from_millis(20);
 /// Looking takes no more than this share of the time.
 const REST_PER_WORK: u32 = 10;
+/// A file whose times cannot tell seems changed at every look. If dropping its copies takes longer than
+/// the period, the program would never run, unless the periodic looks pause for it.
+const RESPITE_PER_ERRAND: u32 = 3;
+const LONGEST_RESPITE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Watch {
@@ -38,6 +42,9 @@ pub struct Watch {
     owing: BTreeSet<Tid>,
     /// Which bytes each thread is changing.
     changers: HashMap<Tid, (FileId, Range<u64>)>,
+    /// Who is doing the latest errand, and since when.
+    errand: Option<(Tid, Instant)>,
+    respite_ends: Option<Instant>,
 }
 
 struct Watched {
@@ -113,6 +120,19 @@ impl Watch {
     pub fn take_behind(&mut self) -> Vec<FileId> {
         let all = self.files.iter_mut();
         all.filter_map(|(&id, it)| take(&mut it.is_behind).then_some(id)).collect()
+    }
+
+    fn begin_errand(&mut self, thread: Tid) {
+        self.owing.remove(&thread);
+        self.errand = Some((thread, Instant::now()));
+        self.respite_ends = Some(Instant::now() + LONGEST_RESPITE);
+    }
+
+    fn end_errand(&mut self, thread: Tid) {
+        if let Some((_, began)) = self.errand.take_if(|it| it.0 == thread) {
+            let respite = LONGEST_RESPITE.min(began.elapsed() * RESPITE_PER_ERRAND);
+            self.respite_ends = Some(Instant::now() + respite);
+        }
     }
 
     fn is_due(&self) -> bool {
@@ -321,6 +341,9 @@ impl OriginState {
             files.into_iter().for_each(|id| mapped.look(id, depth));
         }
         let mut watch = mapped.watch.lock();
+        if taken.is_some() {
+            watch.end_errand(thread);
+        }
         let is_due = watch.is_due();
         match taken {
             Some(taken) if taken.signal.is_some() && is_due => {
@@ -330,7 +353,7 @@ impl OriginState {
             Some(taken) if taken.errand.is_none() && watch.is_owed_by(thread) => {
                 taken.left = SigSet::ALL;
                 if taken.signal.is_none() {
-                    watch.owing.remove(&thread);
+                    watch.begin_errand(thread);
                     taken.errand = Some(Errand::ReadFiles);
                 }
             }
@@ -358,6 +381,10 @@ impl OriginState {
             thread::sleep(rest);
             let Some(job) = job.upgrade().filter(|it| !it.table.lock().is_finished) else { return };
             let (mapped, start) = (&job.files.mapped, Instant::now());
+            if mapped.watch.lock().respite_ends > Some(start) {
+                rest = PERIOD;
+                continue;
+            }
             let files = Vec::from_iter(mapped.watch.lock().files.keys().copied());
             for id in files {
                 mapped.look_and_time(id, Depth::AllPages, |file| show_next_store(&job, file));
