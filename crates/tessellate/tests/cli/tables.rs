@@ -8,7 +8,8 @@ use crate::live::{DAEMON, signal};
 use crate::policy;
 
 fn scatter(options: &str, arguments: &str) -> Stats {
-    let program = Build::new(repository().join("workloads/scatter.c")).compile().unwrap();
+    let program =
+        Build::new(repository().join("workloads/scatter.c")).flags(["-lm"]).compile().unwrap();
     let options = "--nodes 4 --placement spread".split(' ').chain(options.split(' '));
     let outcome = Run::tessellate(options, program).args(arguments.split(' ')).finish().unwrap();
     assert!(outcome.succeeded(), "{outcome}");
