@@ -26,6 +26,8 @@ const SECTION: &[&[u8]] = &[
 #[derive(Clone, Debug, PartialEq)]
 struct OnePage {
     bytes: Vec<u8>,
+    /// Code that comes before the section.
+    prelude: &'static [&'static [u8]],
     file: Result<Vec<u8>, Obstacle>,
 }
 
@@ -41,7 +43,7 @@ impl Host for OnePage {
     }
 
     fn load_code(&mut self, addr: Addr, into: &mut [u8]) -> bool {
-        let code = [SECTION.concat(), vec![0; 256]].concat();
+        let code = [self.prelude.concat(), SECTION.concat(), vec![0; 256]].concat();
         into.copy_from_slice(&code[(addr - CODE) as usize..][..into.len()]);
         true
     }
@@ -66,7 +68,7 @@ impl Host for OnePage {
 }
 
 fn host() -> OnePage {
-    OnePage { bytes: vec![0; 4096], file: Ok(Vec::new()) }
+    OnePage { bytes: vec![0; 4096], prelude: &[], file: Ok(Vec::new()) }
 }
 
 /// It lends these `lines` of its own page.
@@ -90,6 +92,7 @@ fn visit(host: &mut OnePage, lines: u64, may_keep_lock: bool) -> Result<Commit, 
     let mut runner = Runner::new().unwrap();
     // From this it learns that the exchange takes a lock.
     assert_eq!(runner.run(&mut self::host(), &visitor, terms).is_ok(), lines & 1 == 1);
+    runner.begin_batch();
     runner.run(host, &visitor, terms)
 }
 
@@ -126,4 +129,22 @@ fn a_visitor_may_take_its_lock_home_to_make_a_write_there() {
     let registers = visit(&mut host, 1, true).unwrap().visitor.registers;
     assert_eq!(host.bytes[..5], [1, 0, 0, 0, 1]);
     assert_eq!(registers.rip, CODE.0 + SECTION[..8].concat().len() as u64);
+}
+
+#[test]
+fn an_addition_on_the_way_to_a_lock_that_is_held_commits() {
+    const PRELUDE: &[&[u8]] = &[
+        &[0xf0, 0xfe, 0x43, 16], // lock inc byte [rbx + 16]
+        &[0xba, 2, 0, 0, 0],     // mov edx, 2
+        &[0x89, 0xd1],           // mov ecx, edx
+        &[0x87, 0x0b],           // xchg [rbx], ecx
+        &[0x48, 0x89, 0xdf],     // mov rdi, rbx
+        &[0x31, 0xf6],           // xor esi, esi
+        &[0xb8, 202, 0, 0, 0],   // mov eax, SYS_futex
+        &[0x0f, 0x05],           // syscall
+    ];
+    let mut host = OnePage { prelude: PRELUDE, ..host() };
+    host.bytes[0] = 1;
+    assert_eq!(visit(&mut host, 1, false).unwrap().visitor.registers.rip, CODE.0 + 4);
+    assert_eq!([host.bytes[0], host.bytes[16]], [1, 1]);
 }

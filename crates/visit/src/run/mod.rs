@@ -57,6 +57,8 @@ struct Pass<'a, H> {
     pauses: u32,
     /// How many there had been when it last left a section.
     steps_to_exit: u32,
+    /// And after each locked access outside any section, with its word.
+    steps_to_locked: Vec<(Option<Addr>, u32)>,
     /// And before it first wrote to a file.
     steps_to_write: Option<u32>,
     /// To the host's bytes, when it last left a section.
@@ -107,6 +109,7 @@ impl Runner {
                 steps: 0,
                 pauses: 0,
                 steps_to_exit: 0,
+                steps_to_locked: Vec::new(),
                 steps_to_write: None,
                 stores_to_exit: 0,
                 sweep: terms.sweep,
@@ -128,11 +131,14 @@ impl Runner {
             }
             let Some(obstacle) = obstacle else { return Ok(pass.into_commit(&vectors, stop)) };
             pass.bytes.undo();
-            let locks = &mut pass.bytes.locks;
+            let (locks, mut done) = (&mut pass.bytes.locks, pass.steps_to_exit);
             match obstacle {
                 Obstacle::Locked(mutex) => {
                     locks.on_blocked();
                     self.blocking = Some(mutex);
+                    // The holder may be waiting for those, as one that signals a condition variable does.
+                    let earlier = pass.steps_to_locked.iter().take_while(|it| it.0 != Some(mutex));
+                    done = earlier.fold(done, |done, it| done.max(it.1));
                 }
                 Obstacle::LacksCode(_) | Obstacle::FileBusy => return Err(obstacle),
                 // The thread must write the file from home.
@@ -144,10 +150,10 @@ impl Runner {
                 _ => {}
             }
             // The sections before this one can still commit.
-            if !(1..limit).contains(&pass.steps_to_exit) {
+            if !(1..limit).contains(&done) {
                 return Err(obstacle);
             }
-            limit = pass.steps_to_exit;
+            limit = done;
         }
     }
 }
@@ -161,13 +167,17 @@ impl<H: Host> Pass<'_, H> {
             if self.steps == limit || self.steps == MOST_STEPS && self.bytes.locks.doubt() {
                 return Err(Obstacle::Unsuitable);
             }
-            let was_inside = self.bytes.locks.is_inside;
+            let Locks { is_inside: was_inside, locked_accesses, .. } = self.bytes.locks;
             self.step()?;
             self.steps += 1;
             self.bytes.is_approaching &= self.steps < MOST_STEPS_TO_LOCK;
             quiet = if mem::take(&mut self.bytes.is_of_use) { 0 } else { quiet + 1 };
             if was_inside && !self.bytes.locks.is_inside {
                 self.on_exit();
+            } else if self.bytes.locks.locked_accesses > locked_accesses
+                && !self.bytes.locks.is_inside
+            {
+                self.steps_to_locked.push((self.bytes.locks.last, self.steps));
             }
             // A spin may end by itself, so it must not be undone for ever.
             if self.pauses == MOST_PAUSES && !may_sleep {

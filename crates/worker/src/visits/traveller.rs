@@ -31,7 +31,7 @@ const MOST_FETCHES_BEFORE_LOCK: usize = 2;
 const BUFFER_PAGES: u64 = 17;
 /// A visit is called back after this long and so many round trips.
 const LONGEST_WAIT: (Duration, u32) = (Duration::from_millis(40), 16);
-/// And after twice as long as its thread's last miss took, up to this. To call back all that queue at a busy host only adds to its work.
+/// And after twice as long as its thread's last visit took, up to this. To call back all that queue at a busy host only adds to its work.
 const LONGEST_QUEUE: Duration = Duration::from_millis(500);
 
 pub struct Traveller {
@@ -43,8 +43,10 @@ pub struct Traveller {
     undecided: Option<Page>,
     /// The shortest that it has seen.
     round_trip: Duration,
-    /// With all of its attempts.
-    last_journey: Duration,
+    /// Of its last visit that committed.
+    last_cost: Duration,
+    /// Its last visit was waiting when the thread was wanted. That may happen every time, so the next may sleep.
+    was_interrupted: bool,
     /// From its last visit, until its next fault.
     sweep: Sweep,
 }
@@ -65,8 +67,19 @@ struct Journey {
 
 impl Traveller {
     pub fn new(visits: &'static Visits, mailbox: Rc<Mailbox>) -> Traveller {
-        let (budget, luggage, undecided, round_trip, last_journey, sweep) = Default::default();
-        Traveller { visits, mailbox, budget, luggage, undecided, round_trip, last_journey, sweep }
+        let (budget, luggage, undecided, round_trip, last_cost, was_interrupted, sweep) =
+            Default::default();
+        Traveller {
+            visits,
+            mailbox,
+            budget,
+            luggage,
+            undecided,
+            round_trip,
+            last_cost,
+            was_interrupted,
+            sweep,
+        }
     }
 
     /// Serves a fault of the thread's own code, by a visit or else by fetching the page.
@@ -117,8 +130,7 @@ impl Traveller {
         let _span = trace::span(|| Event::Note { text: "visit".into(), value: fault.addr.0 });
         self.luggage.begin(&thread.registers);
         let goes_on = self.travel(faults, vcpu, thread, &mut journey);
-        self.last_journey = link.now().since(began);
-        meter.iter().for_each(|meter| meter.on_repeat(self.last_journey));
+        meter.iter().for_each(|meter| meter.on_repeat(link.now().since(began)));
         goes_on
     }
 
@@ -143,7 +155,7 @@ impl Traveller {
             word,
             expects_lock,
             attempts: 0,
-            may_sleep: false,
+            may_sleep: std::mem::take(&mut self.was_interrupted),
             may_keep_lock: false,
             sweep,
         };
@@ -229,7 +241,9 @@ impl Traveller {
                     journey.terms.expects_lock &= journey.to_fetch.len() < MOST_FETCHES_BEFORE_LOCK;
                     self.provide(faults, &thread.registers, journey, span, access);
                 }
-                VisitEnd::CalledBack if self.mailbox.status.is_wanted() => {}
+                VisitEnd::CalledBack if self.mailbox.status.is_wanted() => {
+                    self.was_interrupted = true
+                }
                 // Here the thread can fetch pages as well as an errand, and it guesses too.
                 VisitEnd::CalledBack if host == link.id && journey.terms.may_sleep => return false,
                 VisitEnd::CalledBack => journey.terms.may_sleep = true,
@@ -318,7 +332,7 @@ impl Traveller {
             _ => {
                 LONGEST_WAIT.0
                     + LONGEST_WAIT.1 * self.round_trip
-                    + LONGEST_QUEUE.min(2 * self.last_journey)
+                    + LONGEST_QUEUE.min(2 * self.last_cost)
             }
         };
         let (mut patience, mut limit) = (Patience::UntilWanted, limit);
@@ -379,7 +393,7 @@ impl Traveller {
         if let Some(addr) = news.lacked.filter(|&addr| is_own(&visitor.registers, addr)) {
             self.luggage.add_around(addr);
         }
-        self.sweep = news.sweep;
+        (self.sweep, self.last_cost) = (news.sweep, cost);
         let (mut habits, now) = (self.visits.habits.lock(), link.now());
         news.stored.iter().for_each(|&unit| habits.on_stored(unit, host, now));
         if journey.is_swept {
