@@ -124,6 +124,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [rehearsal](scale/rehearsal.md): four programs by phase, and what holds each back on 32 nodes
 - [rehearsal on machines](scale/rehearsal-on-machines.md): what limits each program on 32 of them
 - [service cores](scale/service-cores.md): polling against signals, and shared shootdowns
+- [teams of a thousand](scale/teams-of-a-thousand.md): scouts, the thread that collects results, held starts, and work stealing
 - [placement on many nodes](scale/placement-on-many-nodes.md): first copies as an investment, teams placed at birth, and lone threads
 
 ## Operating it

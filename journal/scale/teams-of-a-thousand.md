@@ -1,0 +1,97 @@
+# Teams of a thousand threads
+
+**The problem.** minimap2 and hifiasm make 1,024 threads for every loop, and one thread then collects what they leave. [On 32 machines](rehearsal-on-machines.md) minimap2 never reached its first overlap.
+
+Unless a figure says otherwise, it is from **one run** on four cores of a busy host, with nodes 1.4 ms apart at 200 MB/s. Those cores are shared by up to 32 nodes, so trust counts and large ratios only.
+
+## The floors
+
+| Seconds, on 32 machines of 8 cores | Native | Stays on one node | Parallel, on 256 cores | Copying its index, at 190 MB/s | At best |
+|---|--:|--:|--:|--:|--:|
+| minimap2 | 1,145 | 125 | 32 | 63 | 5.2x |
+| hifiasm | 1,710 | 387 | 40 | not measured | under 4x |
+
+So minimap2's target of 8x is beyond even a free network, which would give 7.3x.
+
+## Scouts
+
+minimap2's sort reads and writes 21 GB in 83 core-seconds, so one link can feed less than one core. Spread, it took 63 and 91 s, against 10 to 18 natively. But a trial of 1,024 threads stakes 14 s.
+
+Now 32 go to one other node, and the first keeps its directory and enough threads for its cores. The rest follow at once if the scouts find a table, and soon if the scouts' work for each byte promises two nodes' worth.
+
+| The scouts fail if | What happened |
+|---|---|
+| They have not gained by the time that their stake is spent | minimap2's mapping was never spread: 35 s, against 29 when spread by order. Eight threads warm up too slowly |
+| They fight with the first node, or mostly wait to write | On 32 machines the sort was spread after all. It reads each page before it writes it, so its waits looked like first copies |
+| **They fight, or fill a fifth of the link to little effect and keep what it brings** | The sort stayed on two nodes of two cores: 10.4 s, against 9.8 on one node and 13.8 spread |
+
+Scouts still misjudge. In a small minimap2 on two nodes they kept the first two of its four batches gathered. So a failure is retried after twice its cost, and after four all threads go.
+Three further faults spread that sort: a promise of twice the speed of a team's first moments, a trial that began while the team was being made, and a heap that was just over its node's mark.
+
+## The collector
+
+For each worker, minimap2's output stage took about 8 misses for results, 3 in our allocator, and a discard or two of 6 ms. That would have been most of a minute for each of eight batches.
+
+| Option | Verdict |
+|---|---|
+| An exiting thread pushes what it has written | Not built. Most of that is scratch memory, and many teams' blocks are never read by their maker |
+| On a miss, fetch the same offset of every heap | Not built. It would write-protect the next team's live slabs |
+| **An exiting thread lists its slabs, and each miss among them buys 2 MB of such lists** | With 256 workers, from 1,110 misses for a batch's results to 65. Other batches took from under 10 to 281 |
+| Discard in the background | Not built. The allocator would need a fence before each reuse |
+| **Return blocks to many heaps in three rounds: inboxes, records and one discard** | 308 discards that took 1.9 s became about 90 calls that took 0.2 s |
+
+The two were built together, and the counts tell them apart. A pool's threads do not exit, so a serial stretch that keeps missing is sent all small blocks instead. That was not timed by itself.
+
+## The maker, and the end of a loop
+
+A model has 1,024 threads take 16 sleeping tasks each from klib's `kt_for`, three times over. It cannot take less than 2.6 s.
+
+| Change | Nodes | Seconds before it | After |
+|---|--:|--:|--:|
+| New threads wait until their team is complete | 16 | 14.1, 8.2, 5.5 | 8.8, 4.9, 5.4 |
+| A node joins a split page that several of its threads read through | 32 | 14.0, 7.6, 6.7 | 7.4, 6.1, 6.3 |
+| And tells the others not to split it again | 32 | 7.4, 6.1, 6.3 | 5.8, 4.3, 5.4 |
+
+Workers read their maker's stack, so once they ran, each further thread cost it up to 20 ms. And a thread that steals work reads all 1,024 counters, of which more went stale than it could fetch.
+
+**A wrong guess:** that the slow maker was waiting for a core. Makers now go ahead of other threads, which gained nothing there (34 s against 29). We kept it for collectors, which share a core with four workers, and have not timed that.
+A pipeline that began while the job was spread was dealt to other nodes, where `clone` is a round trip. Makers now go to the first.
+
+## Brief teams
+
+hifiasm indexes with thousands of teams whose threads run for under a millisecond. Those are no longer tried, and three that lose in a row gather the job. On 32 machines it stayed gathered, with six short trials in 310 s.
+
+| Microseconds of the maker's time for each thread | Natively | On one node |
+|---|--:|--:|
+| glibc keeps five stacks | 44 | 126 |
+| It keeps all | 23 | 67 to 75 |
+
+The environment could ask for that, but the program would see it. So the loader changes glibc's variable.
+
+**Another wrong guess:** that first touches made minimap2's indexing slow. Filling up to seven pages ahead of a growing array gave 5.8 and 6.0 s, against 6.0 and 5.7, and was not kept.
+
+## Flapping
+
+racon's pool stalls for seconds when it runs out of work. It was gathered, and spread again at once, five times in a row. Each such regret now triples the stake, and a crowd that has gained bears a longer stall. Only a model checks these.
+
+A job on a few nodes could never widen, because phases were sampled only on one.
+
+## Whole runs
+
+minimap2's overlaps of short reads, in turn with `8a4011b0`, which lacks much other work too. Every answer was right.
+
+| Seconds | Before | After |
+|---|--:|--:|
+| 512 threads, two nodes of two cores, default options; 8 natively | 23.4, 19.8, 19.4 | 22.9, 20.4, 19.1 |
+| 256 threads, eight nodes, spread by order | 28.8, 27.8, 30.4 | 28.9, 27.6, 32.1 |
+
+**So at this size there is no gain.** The four cores are busy with six misses for each task, at the arrays of results, and the collector's waits hide behind those.
+
+On a host of 32 cores as 32 nodes of one core, at `704000b6`, with the rehearsal's inputs cut to a third, the stand-in, racon and minimap2 were all stopped at 70 s. Natively they take 32, 21 and 18 s.
+The target there is 80% of native. That was before the work on makers and on the end of a loop, and was not repeated.
+
+## What is left
+
+- The index is copied only once it is missed, and nearly all cores wait for it.
+- Each task's stores to the arrays of results miss, since a thread has too few tasks for its stride to be learnt.
+- The stand-in's `contigs` copies its graph to every node for 4 s of work. To gather it would move as much through one link.
