@@ -1,4 +1,8 @@
-# Lent lines, with many cores in a node
+# Lent lines
+
+This page has the prototype, and then the node's side of what we built. [The scout](scout.md) has the thread's side.
+
+## The prototype, with many cores in a node
 
 **The problem.** An access to a table that fits no node moves 4 KiB and costs about 125 us of CPU time. The plan is to leave each page at its home, and lend 64-byte lines to threads
 that have [run ahead](interpreter.md). Its prototype had one core in each node. Before building it we wanted a million accesses a second from each node of 8 cores.
@@ -26,7 +30,7 @@ Millions of accesses a second: median (range) of three runs of a second, in turn
 | The same by compare-and-swap | 3 us | 0.11 (0.09-0.12) | 0.20 (0.18-0.23) | 0.4; 0.8 | |
 | Walk, 256 threads | | 0.66 (0.54-0.69) | 1.05 (0.89-1.10) | 0.4; 1.7 | 0.5 |
 
-## What follows
+### What follows
 
 - **The protocol passes, with nothing to spare once addresses cost 3 us:** 2.7 million a node when they are free, and 0.97 then. At 3 us the cores alone would allow 2.7.
 - **Gather frames for the whole node.** That is worth 2.6 times. The comparison is a little unfair to the first design, which pays the delay within a node too.
@@ -34,3 +38,85 @@ Millions of accesses a second: median (range) of three runs of a second, in turn
 - The prototype has no traps, checks in translated code or checkpoints, and it beats the targets by only 17 to 110%. The product will miss some unless frames are fuller.
   More threads a core gave 1.6 times, so running two windows ahead may too. We have not tried that.
 - Polling cores suffer from a busy host. Both of the lowest figures are from the run in which our cores waited longest for the host's.
+
+## How kept pages meet the rest of the runtime
+
+| Design | Verdict |
+|---|---|
+| A marker in the page, as for split pages, and a rule for each of system calls, futexes, discards and forks | Reasoned only. Every user of a page would have to know of lines |
+| **The home holds the page Modified, out of its page tables. Whoever needs it whole has it closed** | Built. It took one file in the page protocol, and one new action. A thread that is refused a line just uses the page |
+| Loans to a node | Reasoned only. Its cores would share a table, and each return would need a barrier. A thread returns its own lines for nothing |
+| Make every page whole for a checkpoint | Reasoned only. That copies the table twice for each. Pages are saved from the keeper's frames instead |
+
+The price of closing is that **anybody who takes pages spoils the lines of everybody else.** Most of the failures below are of that kind.
+
+Frames needed no new code. A thread queues one message for each keeper, and the node's service core writes what all threads have queued.
+
+The model checker and 100,000 seeds of the simulator found no bug in the protocol, and both caught all ten seeded ones. New seeds did show two false alarms of the model's:
+it checked a claim whose outcome was still among a step's actions, and it did not let a thread trap again when a visit had withdrawn a part whose pin it shared.
+
+## Hot lines
+
+A visit could have been a new record, with a queue of its own at the keeper. Instead the keeper's node has 256 *proxies*, which are ordinary borrowers. One needs the line, and interprets
+the visitor's instructions on it. So the protocol did not change. Only the general registers travel, and only integer instructions run.
+
+Four nodes of 8 cores, 200 us apart, in thousands of updates a second. The two rows differ in other changes too, which about doubled the first column.
+
+| | Even keys | `repeats` | `zipf` |
+|---|--:|--:|--:|
+| Hot lines are recalled (`ca47876a`) | 2,900 | 365 | 38 |
+| With visits | 5,700 | 2,800 | 408 |
+
+## What failed
+
+Each figure is one run on four cores of a busy host, with nodes of one core.
+
+| First design | What happened | Change | By itself |
+|---|---|---|---|
+| A keeper fills all of an extent's untouched pages | Under `--lines random`, zeroes of stacks and arenas filled nodes of 4 MiB, and a guest of 0.1 s passed its limit of 60 | Only once 3 of its pages are asked for, or 16 on a node that is half full | Not timed alone |
+| A kept page's frame counts as vacated | It passed for a page on its way, so each checkpoint waited 3 s for the links to drain | It counts as resident | 1 checkpoint in a run of 6 s became 4 |
+| Placement may page a heap of up to four nodes from one | It did so three times in 4 s, and each time all of the table was closed and kept again | Not once lines are in use | 1.4 million a second to 2.3, 3.2 and 3.0 |
+| Each node finds the table by itself | With 32 nodes and 1,024 threads, 8 did. The other 24 kept closing pages, and a run of 20 s had not ended after 100 | The first tells all others | With the next row: it ended, and each page was kept once |
+| A thread's misses count if it runs under 1 ms between them | On a flooded node, waits for a core passed for running | Or for less than it waits | Without this, no node found the table |
+| A table lasts while it is borrowed from | A false one would last for ever | All nodes give up when pages bounce | Not timed |
+
+I first blamed the 24 nodes on a rule that forgets evidence after 250 ms without a miss. A log of one node showed that it was the rule of 1 ms.
+
+One trial of the fault campaign under `--lines random` made no progress for 59 s, while a build had its cores. It did not recur in the same trial or in 90 s of frequent checkpoints, and I did not find the cause.
+
+## On 32 machines
+
+`scatter count` with 64 GiB, 1,024 threads and default options made 10.3 million updates a second over 30 s, in one run of `1aa21817`. The first 12 s went on moving each node's 2 GB to its homes,
+which is what the links allow. So it then made about 17 million. Each page was kept once and closed once, and a miss brought 480 lines.
+Only 33 of 256 cores were computing. An update costs about 155 bytes, so a node sent 80 MB/s of a possible 130 to 190. We do not know what else limits it.
+
+## Lines in place of the parts of split pages
+
+The plan was to give loans a mask of their line's words, and delete parts. **We did not build the masks.** Commit `65b2364a` tries the rest: a page that would be split is kept instead.
+Four spread nodes of one core, 200 us apart; three runs each in turn, and two of hifiasm.
+
+| | Parts | Whole lines | Whole pages |
+|---|---|---|---|
+| `hot-page counters 8 1`, 8 bytes apart: thousands a second | 121, 123, 113 | 13, 15, 12 | 25, 27, 26 |
+| The same, 64 bytes apart, which is the best that masks could do | 162, 188, 181 | 178, 187, 183 | 26, 31, 34 |
+| `results 16 8000 500`: tasks a second | 5,165, 4,941, 5,071 | 4,578, 4,644, 4,463 | 4,617, 4,341, 4,287 |
+| hifiasm, 300 kb, 8 threads: seconds | 32.0, 30.1 | over 40, twice | 33.8, 39.6 |
+
+So masks would draw level on private counters. But hifiasm's pages were closed 30,000 times in 40 s, where they had been split about 800 times, and a mask does nothing about that.
+A loan is also one thread's, so neighbours on a node would pass a word through its keeper. Parts stay.
+
+## Arrays of locks
+
+`bins` has 2,048 mutexes in 24 pages, and each section also stores to one of the thread's own 2,048 chunks. A visitor has seldom lent that page. Lines would not do either, by arithmetic:
+1,024 threads would hold nearly all of the 1,536 lines at any time. So once a node's misses at many different locks of one extent stay slow, it splits those pages, and takes each record in one request.
+
+| Operations a second, in a model of those sections; one run each | Before | Split at once | **Split once misses stay slow** |
+|---|--:|--:|--:|
+| 256 locks, 128 threads, 8 nodes, 1.5 ms apart | 4,457 | 14,577 | 13,952 |
+| 2,048 locks, 512 threads, 32 nodes, 12 ms apart, from the fourth second to the eighth | 2,344 | 7,521 | 4,676 |
+| `striped` in `bench-locks`, where visits work: operations a round trip | 90.6 | 47.8 | 91 |
+
+Three things went wrong first. Taking the page's marker for writing sent it from node to node. A thread that split the page itself never could, since its neighbours always had it pinned.
+And one thread's closing scan of the array took a round trip for each record.
+
+`bins` itself is not cured. Its threads start on node 0, and each leaves 16 MB or more of open chunks there.
