@@ -66,4 +66,6 @@ The other programs of the table were not timed.
 A turn of 32 writes takes 10 ms: about 3 for the page and then what it guards, 2 for the loan, and 5 for the sections. To reach 10,000 a second it would have to take 3.2.
 The guarded pages and the loan would have to go straight to the successor, or [the section to the lock](visits.md).
 
+Asking for a section's pages and file together was [later deleted](visits.md#what-we-deleted).
+
 Only glibc's mutex names its holder, so other kinds get the prompt wake but no escort. A section's second file is not asked for.

@@ -1,73 +1,51 @@
-# A pool of workers, and the one thread that feeds it
+# A pool with a queue for each thread
 
-**The problem.** racon makes two million tasks in one thread, and collects their results there. On [32 machines](../scale/rehearsal-on-machines.md) it kept 10 to 40 of 256 cores busy.
-Its pool has a queue for each worker and a `std::future` for each task, as many C++ programs do. At 1.5 ms a miss, a single miss for each task in that thread costs longer than the whole native run.
-So that thread must miss far less than once a task, and the workers only a few times.
+## The problem
 
-Figures are **single runs on four cores** of a busy host, from traces. Counts of waits can be trusted, and times only if they differ by much.
-*The small racon* has 12,000 reads, 13,000 windows and 37,000 tasks, with 128 threads spread on eight nodes 1 ms apart. *The bare pool* is racon's own, with empty tasks.
+In racon's pool an idle worker tries the lock of every queue in turn, and only then sleeps on its own. On 32 machines, with 1,024 queues, racon kept 10 to 40 of 256 cores busy.
+Natively such a *sweep* should take about 20 us. Here it took a miss for each page or part.
 
-## The producer
+Unless they say otherwise, figures are single runs on four cores of a busy host, with nodes of one core, `--placement spread`, and a link of 1 or 2 ms. racon had 1 Mb of 2 kb reads.
 
-On the machines a third of the workers slept for a minute, while the producer made some 3,000 tasks a second. Its [lulls](teams.md) were not coming.
-With 780,000 tasks, 512 workers and four nodes 1.5 ms apart, the bare pool showed four causes.
+## What each change gains
 
-| Cause | Cure |
+| Change | Measured by | Before | After |
+|---|---|--:|--:|
+| The host notices a sweep. Its pages stay whole on node 0, and one visit tries 128 locks | racon, 256 threads on 4 nodes, s | 38.8 | 38.4 |
+| Words that are used once, such as a task's count of references, are fetched | Visits in a racon run; the second had 64 threads | 75,000 | 36,000 |
+| The interpreter checks code once in a batch, and finds pages without hashing | Sweeping visits a second | 1,550 | 3,100 |
+| A wake inside a visit counts towards a lull | racon's alignments, 64 threads on 8 nodes, s | 55.9 | 20.7 |
+| Unchanged stretches of a sweep are replayed | `idioms last-queue 1024`, tasks a second | 1,230 | 4,120 |
+| Long sweeps get a fifth of a busy host's turns, since some threads starved | The same | 4,120 | **3,590** |
+| A visitor sends only the lines around its stack pointer | Bytes of pages and vectors in racon's mean visit | 4,260 | 3,100 |
+
+On a quiet host of 32 cores, as 8 nodes of 4, three runs each in turn, `last-queue` went from 1,919, 2,340 and 2,705 tasks a second at `8a4011b0` to 5,520, 5,675 and 6,240 at `a8d574a3`.
+Some threads still wait 5 s in both.
+
+## What we got wrong
+
+**We thought that the sweeps at the start were the trouble.** Serving them gained nothing by itself, as the first row shows. Two other things mattered.
+
+*The producer had lost its lull.* Its `notify_one` now ran inside a visit, where nobody counted the wake. It then handed out about 150 tasks a second.
+
+*The tail.* With sweeps served, racon on 32 machines got going, and then kept about five cores useful for two minutes, with nearly all threads at `pthread_mutex_trylock`.
+Our explanation is by arithmetic. Once few queues have tasks left, each task costs a sweep of about 500 empty ones. At 2.5 us a lock that is 800 tasks a second, or four cores' work.
+
+## Replaying a sweep
+
+| Option | Verdict |
 |---|---|
-| Only faults that waited were counted, and a page that visits keep comes back at once | All faults count |
-| A lull lapsed when no worker was left to wake, which is just when it begins to work | It lasts while the thread faults at the same places, up to 6 s, and ends when it sleeps |
-| Workers found its inbox full after 11,000 blocks, and emptied it under its heap's lock. It slept there for 0.5 s at a time | A parent's inbox may hold a 32nd of its heap, or 256 KiB for each thread. New threads' single blocks call for no help |
-| It queued for the inbox's own lock, whose holders missed on the trays | Threads only reserve slots under the lock. The owner leaves a busy inbox for later |
+| Fetch the pages to the sweeper | [Tried before](teams.md). A thousand sweepers keep 44 pages on tour |
+| Make a failed `trylock` of each empty queue | It changes what the program sees |
+| Compile the visitor's code | Reasoned only. It would serve first sweeps too, but needs a second exact engine, with an undo log |
+| **Remember what a stretch of the sweep used, and skip it while that is unchanged** | Built. It is exact, whatever the code means |
 
-| The bare pool hands out its tasks in | Seconds |
-|---|--:|
-| Before | 6.7 |
-| Lulls of doubling length, each after new evidence | 7.3; over 16 |
-| A lull that lasts, and the larger inbox | 7.5; 0.43 |
-| That, and no help for single blocks | 0.40; 0.38. With 1,024 workers on eight nodes, 0.76 |
-| Another run of that, with 60,000 tasks of 4 ms; and then leaving a busy inbox | 5.1; 0.12 |
+Loads from the page tables are all made again in order, since another thread may store there between two of them. They are about half of a replay's time.
 
-The first cure was found by reasoning from the machines' figures, and was not timed alone.
+## What is left
 
-## The workers
-
-A future is four blocks of different sizes. Each lay in a slab of its own size, in a page that up to 128 tasks on all nodes used, and was missed at the task's start and again at its end.
-Now tiny blocks that a parent keeps making, and does not free, lie in the order of their making. With `--visits never`, the small racon's waits fell **from 400,000 to 288,000**.
-With visits they fell from 340,000 to 199,000, but visits changed in between too.
-
-A task now waits about five times: for its queue, its future, its record, its input, and one of those again. A page for each task would save one more, but the collector would fetch 3 GB. That was only reasoned.
-
-## The collector
-
-Results lie in a thousand heaps, and are read from each in turn. Running ahead does not get from one to the next, since the way depends on the missing data.
-
-| Change | Gain in the small racon |
-|---|---|
-| Find the pointer that led to a miss, and fetch what the following ones point to | Making windows, 1.05 to 0.36 s. Waits for consensus strings, 713 to 245 |
-| A stream goes on over pages that are here already | Freeing 120,000 futures of the bare pool: about 2,100 faults, against 430 waits |
-| **Pages that visits keep no longer count as on their way** | Collecting 13,000 finished results, 2 to 3 s before and 0.75 s after |
-| A heap discards 16 runs in a call, and short runs do not keep it at its limit | 136 calls to 45 |
-
-The third was a bug. The node that hosts visits kept 540 pages of queues, and so took its link for full. With 2,048 it would have made no guess at all, for the rest of the job.
-It showed only as a scan that went a page at a time on an idle link. We first blamed the allocator's short runs, and made them longer, which by itself gained nothing.
-
-Placement once sent the collector to another node, by an order that was meant for workers who had stopped meanwhile. Such an order now spares a node's oldest thread.
-
-## A task's input
-
-A worker of `kt_for` takes every *n*th read. The same search finds its pointers a fixed step apart, and the allocator's records say how long each block is.
-In `minimap2 -c` on four nodes, steady misses of input fell **from 900 to 80 a second**, and pages moved from 138,000 to 124,000. Guessing the length from the last miss had left half of the misses, and moved 172,000.
-The first two searches found nothing: the thread had only an index to its record, and then we took its stack's copy of the pointer for the source.
-
-All input leaves the node that loaded it. Text of four letters now travels at two bits each, and is packed and unpacked at 10 GB/s.
-With links of 10 MB/s, that minimap2 took 19.5 s against 24.6.
-
-## What failed
-
-- **Keeping a worker's scratch pages from other nodes' guesses** (the commit of that name). Waits stayed at 236,000, and the collector's rose from 385 to 628.
-- **Not splitting racon's records ahead of strides**: 236,000 waits, against 199,000.
-
-## bowtie2 is not cured
-
-Its reader is no longer the limit. A worker waits about 70 times for each batch of 8 ms: 45 times for the batch's buffers, 10 for the output's lock, and 9 for counters that all threads add to without one.
-Even if a batch's buffers came in one miss, we estimate 1.4x on four nodes. So we did not build that.
+- A thread's first sweep over a stretch is interpreted: about 3 s for a thousand threads, at the end of each phase.
+- A stretch is compared with every register that it touches, even one that is only pushed and popped. The first version of `last-queue` kept a clock reading in such a register, and nothing was replayed.
+  racon's loop has no such register, so we rewrote the idiom to be like it. A pool that counts its tasks in one would gain nothing. The cure is to follow values that are only moved.
+- All of racon's tasks are taken on node 0, by one core at a time.
+- The `queues` idiom times a second round, whose producer starts while the workers are still sweeping. It gave 0.2 tasks a round trip before the change to lulls, and was not run again.

@@ -97,10 +97,54 @@ Two smaller changes came with node 0, and were not timed alone: a holder that co
 Two wrong guesses cost time. We blamed visits for a threefold loss on `hot-page`, which came from our own logging: it delayed misses past the 150 us by which residence is judged.
 And we blamed translated code for a slow `correct`, but translation alone cost it nothing (2.1 s against 2.2).
 
+## The second pass
+
+On a quiet host of 32 cores, three runs each in turn. The columns differ by all the work between the two commits. [Pools](pools.md) have their own page.
+
+| | `8a4011b0` | `a8d574a3` | Native |
+|---|--:|--:|--:|
+| `output steady 1024 5 1`, 32 nodes 1 ms apart, writes a second | 3,587, 3,653, 3,951 | 5,516, 5,647, 6,171 | 19,355 |
+| `output rounds 1024 24 20`, the same | 904, 914, 925 | **882, 918, 928** | 1,243, with 12 rounds |
+| `barrier`, 16 ms apart, trips a round | 6.5, 6.7, 7.1 | 3.7, 3.9, 3.9 | |
+| `hot-page mutex 32 2`, four nodes of 8 cores and the slow link, million a second, six runs | 9.6 to 14.6 | 28.1 to 34.2 | 25.4 to 29.0, with 8 threads |
+| The same with no delay | 13.3, 14.0, 34.0 | 30.1, 31.7, 35.4 | |
+
+Each change by itself, in single runs on four cores of a busy host:
+
+| Change | Measured by | Before | After |
+|---|---|--:|--:|
+| A poll's visits are one batch, and a futex wait reads a kept page without mapping it; with the faster interpreter | `barrier`, trips | 10.4 | 6.9 |
+| A page that is split without a trial has a first term of 125 ms | `hot-page mutex`, million a second | 23 to 26 | 27 |
+| The misses that follow a join do not split the page again | The same | 27 | 38, 40, and once 18 |
+| A visit is charged only for the time that a core is idle | `hot-page tickets 128 2 200`, without remote additions | 8,200 | 17,800 |
+| The parts of an array of counters are fetched | Three batches of `kt_for` with 1,024 threads on 16 nodes, s | 8.3, 5.4, 10.2 | 6.3, 4.9, 4.7 |
+| A visitor lends the record that a register points to | `bins 64 200`, first phase, s; it took 10.5 at `8a4011b0` | 11.8 | 10.3 |
+| What a visitor did before it found its mutex held commits | The guest `condvar` on four nodes, with checkpoints 20 ms apart, s | 5.9, or no end | 0.5, 0.7 |
+
+**The tight loop's loss was not about its mutex.** The pages of its barrier and its jump slots were split while it started. The loop read both, so it ran translated for the whole run.
+We had blamed visits, and then the splitting of the mutex's page.
+
+**Undoing a whole visit could stop everybody.** glibc's `pthread_cond_signal` may wait, with the mutex held, for woken threads to drop their references. Their visits did that, found the mutex held, and were undone.
+Nothing moved until they were called back, 40 ms later. If a checkpoint always came sooner, nothing ever did.
+
+Three changes were not timed. A counter that only one thread has visited 64 times is split off and fetched. A visit that writes a file goes to node 0. And a visit may queue for twice as long as its thread's last:
+on 32 machines, `output rounds 1024 200 20` made 134,000 visits for 66,000 writes, and the median miss took as long as a visit was allowed to wait.
+
+### What we deleted
+
+| | With | Without | Verdict |
+|---|--:|--:|---|
+| Remote additions: `tickets 128 2 50` | 41,600 | 40,400 | Deleted at `a396d061`. racon and bowtie2 made at most a few hundred in a run |
+| `tickets 32 2 20` | 34,000 | 33,200 | |
+| `tickets 4 2 100` | 8,900, 8,500 | **5,900, 3,900** | One node would give 10,000 |
+| Escorts: bowtie2, 32 threads, s | 34.2 | 33.6 | Deleted there too |
+| `output steady --no-file-loans` on 4 nodes; on 16 | 305; 71 | 330; **50** | |
+| Rousing: the same | 305; 71 | 172; 85 | Kept. Without it one thread made 467 of the writes, against 62 |
+
 ## What is left
 
-- `output steady` is far from 10,000 a second. At 240 us a visit, one core serves about 4,000. The choice to visit does not weigh the host's time.
-- A barrier takes two visits and a futex wait. A visitor could sleep at its host, and go on there when it is woken.
-- A node runs one visit at a time, and locks that have toured all end on node 0.
-- Visits interleave the nodes at a queue, where a touring lock gave neighbouring tasks to one node. By arithmetic, that is why a shuffle of 900-byte slices moved 97 GB in place of 36.
-- Remote additions, escorts and rousing stay, for tight loops and for sections that cannot visit.
+- `output steady` is at 60% of its target, and `rounds` at 74% of native. A visit that writes 16 KiB costs node 0 about 160 us, of which the interpreter is under a sixth.
+  The rest is thinly spread over signals, copies, sealing, and a store to the launcher for each write. Gathering those stores is the next thing to try.
+- `queue` gave 5 to 8 operations a round trip in five runs, and `8a4011b0` gave 4.7 beside them. We have not found why that commit no longer gives the 17 above. The producer's misses on reused pages take the time.
+- A node runs one visit at a time, which is about 40,000 a second for a counter. Locks that have toured all end on node 0.
+- A section that reads a file cannot visit.
