@@ -64,7 +64,7 @@ struct Sample {
 #[derive(Clone, Copy, Debug)]
 pub struct Suspect {
     pub span: Span,
-    age: Duration,
+    pub age: Duration,
 }
 
 /// What a look ahead has found in a suspect.

@@ -105,10 +105,10 @@ impl Foresight {
             (Addr(registers.rip), self.parts.memory, self.parts.link.now());
         let suspect = self.shared.finder.try_lock()?.on_leap(instruction, addr, now, last_wait)?;
         let (marks, reserved) = (memory.frames.marks, memory.frames.reserved());
-        // Threads' heaps lie far apart, so the size of an area is believed only of a node that is filling.
+        self.shared.on_suspect(self.parts, suspect);
         let is_filling = reserved > marks.roomy()
             || !memory.shard(addr.page().extent()).has_room_for_whole_extents(Access::Read);
-        let room = match is_filling {
+        let room = match is_filling && self.shared.trusts_size(self.parts, suspect.span) {
             true => PAGE_SIZE * if reserved < marks.low() { marks.tight() } else { marks.roomy() },
             false => u64::MAX,
         };

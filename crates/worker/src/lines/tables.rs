@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashSet;
-use tessellate_policy::tables::{Finder, LIFE, Review, Tally};
+use tessellate_policy::tables::{Finder, LIFE, Review, Suspect, Tally};
 use tessellate_runahead::scout::Scout;
 use tessellate_sys::per_core::PerCore;
 use tessellate_types::{Addr, JobTime, PAGE_SIZE, Span};
@@ -16,6 +16,8 @@ use crate::faults::Parts;
 use crate::messages::{LinesMessage, Peer};
 use crate::stats::Counter;
 
+/// A mapping this large is a reservation, in which threads' heaps lie far apart.
+const SPARSE_BYTES: u64 = 1 << 40;
 /// At each review so many nodes are reminded of the table, in case their threads have been held up.
 const REMINDED_NODES: usize = 3;
 
@@ -30,6 +32,8 @@ pub struct Tables {
     pub lines_written: Counter,
     review: Mutex<Review>,
     banned_until: AtomicU64,
+    /// How many pages the node had evicted when the last suspect was new.
+    evicted_before: AtomicU64,
 }
 
 #[derive(Clone, Default)]
@@ -74,6 +78,24 @@ impl Tables {
         now.0 < self.banned_until.load(Relaxed)
     }
 
+    pub fn on_suspect(&self, parts: &Parts, suspect: Suspect) {
+        if suspect.age.is_zero() && self.known.read().living(parts.link.now()).next().is_none() {
+            self.evicted_before.store(parts.stats.evicted_pages.get(), Relaxed);
+        }
+    }
+
+    /// An area of many heaps may be nearly empty. It counts as large only once it has turned over all
+    /// of the node's memory.
+    pub fn trusts_size(&self, Parts { memory, stats, .. }: &Parts, area: Span) -> bool {
+        let is_dense = |addr| {
+            memory.cached_mappings.region(addr).is_some_and(|it| it.span.len() < SPARSE_BYTES)
+        };
+        is_dense(area.start)
+            || is_dense(area.end - 1)
+            || stats.evicted_pages.get()
+                > self.evicted_before.load(Relaxed) + memory.frames.marks.budget
+    }
+
     /// `instruction` is about to borrow from `table`.
     pub fn review(&self, parts: &Parts, instruction: Addr, table: Span, now: JobTime) {
         let Parts { link, memory, stats, .. } = parts;
@@ -85,9 +107,11 @@ impl Tables {
             lines_written: self.lines_written.get(),
         };
         let tables = Vec::from_iter(self.known.read().living(now).map(|it| it.0));
-        let bytes: u64 = tables.iter().map(|it| it.len()).sum();
+        let bytes: u64 =
+            tables.iter().filter(|it| self.trusts_size(parts, **it)).map(|it| it.len()).sum();
         *memory.kept.tables.write() = (tables, now + LIFE / 2);
-        let could_copy = memory.frames.reserved() + bytes / PAGE_SIZE < memory.frames.marks.tight();
+        let could_copy = bytes == 0
+            || memory.frames.reserved() + bytes / PAGE_SIZE < memory.frames.marks.tight();
         let tell = |to, message| link.tell(to, Peer::Lines(message));
         match review.hold(now, tally, could_copy) {
             Some(ban) => link.all().for_each(|to| tell(to, LinesMessage::NoTables(now + ban))),
