@@ -60,6 +60,7 @@ nav:
       - docs/architecture.md
       - docs/a-miss.md
       - docs/split-pages.md
+      - docs/tables.md
       - docs/tracing.md
       - docs/glossary.md
       - CONTRIBUTING.md

@@ -78,6 +78,7 @@ Each figure is one run on four cores of a busy host, with nodes of one core.
 | Placement may page a heap of up to four nodes from one | It did so three times in 4 s, and each time all of the table was closed and kept again | Not once lines are in use | 1.4 million a second to 2.3, 3.2 and 3.0 |
 | Each node finds the table by itself | With 32 nodes and 1,024 threads, 8 did. The other 24 kept closing pages, and a run of 20 s had not ended after 100 | The first tells all others | With the next row: it ended, and each page was kept once |
 | A thread's misses count if it runs under 1 ms between them | On a flooded node, waits for a core passed for running | Or for less than it waits | Without this, no node found the table |
+| On a node that is filling, an area's span is its size | The stand-in's graph of 40 MB, in many heaps, was lent. Its `correct` phase had not ended after 55 s | Only in a mapping of its own, or after the node has evicted all of its memory's worth | 3.3 s |
 | A table lasts while it is borrowed from | A false one would last for ever | All nodes give up when pages bounce | Not timed |
 
 I first blamed the 24 nodes on a rule that forgets evidence after 250 ms without a miss. A log of one node showed that it was the rule of 1 ms.
