@@ -68,6 +68,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [clocks-pace-and-exit](one-node/clocks-pace-and-exit.md): a cheap CPU clock that never goes back, how often to take a checkpoint, and why an exit takes seconds
 - [tables-in-huge-pages](one-node/tables-in-huge-pages.md): taking `MADV_HUGEPAGE` at its word, and keeping frames whole through a checkpoint
 - [direct-calls-and-open-heaps](one-node/direct-calls-and-open-heaps.md): system calls without a signal, and heaps that grow without a host call
+- [brief threads](one-node/brief-threads.md): what a team of 1,024 for each batch costs, natively and here
 - [code-as-linked](one-node/code-as-linked.md): why the loader no longer rewrites any code, and what split pages needed to make up for it
 - [lending-files](one-node/lending-files.md): reading ahead and writing behind, without losing the shared offset
 - [reading-input-directly](one-node/reading-input-directly.md): knowing that a node sees the same file as the launcher
@@ -99,6 +100,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [hand-overs](several-nodes/hand-overs.md): a core at once for a mutex's next thread, and its pages and file with it
 - [interpreter](several-nodes/interpreter.md): letting the CPU do the arithmetic, and a loss that was not its own
 - [lent lines](several-nodes/lent-lines.md): the prototype with 8 and 16 cores in a node
+- [scout](several-nodes/scout.md): running ahead in compiled code, and five wrong guesses about what a table is
 - [teams](several-nodes/teams.md): making and joining them, lulls for a thread that hands out tasks, and the allocator's inbox
 - [pools](several-nodes/pools.md): a producer that stays ahead, a task's blocks in one page, lists of pointers, and packed DNA
 - [visits](several-nodes/visits.md): running a critical section where its lock is

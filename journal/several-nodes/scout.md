@@ -7,7 +7,7 @@ Unless said otherwise, a figure is one run on three nodes of one core, 200 us ap
 
 ## The check
 
-An instruction that borrows looks its line up in its thread's table, in 17 instructions that change no flag. If the line is absent it calls the runtime. That takes three cheap
+An instruction that borrows looks its line up in its thread's table, in about 25 instructions that change no flag. If the line is absent it calls the runtime. That takes three cheap
 system calls and no signal. An operand that lies in two lines runs on a copy, which is stored only if the thread still has both.
 
 I first ended that copy with `ud2`, as split pages did. A virtual machine intercepts that instruction, and it took 18% of all CPU time in `buckets spinlocks`, where one bucket in
@@ -79,3 +79,22 @@ The third step doubled both on three single cores, from 1.0 to 2.2 million and f
 
 **The walk misses its target of 500,000.** A node of one core makes 50,000 misses a second, and so does a node of 8. There the median miss takes 0.5 ms and the mean 1.1. Two nodes
 of one core made 209,000 with no delay, and a second core for one of them added 4%. Each miss is a sleep and a wake-up through the node's one scheduler. I suspect that, but have not profiled 8 cores.
+Service cores are not the cause: with none it made 153,000, with two 193,000, and by the usual rule 204,000.
+
+## Beside the release
+
+The same nodes with default options, `75158aa1` and `659e4096` in turn. Thousands a second. In the third run of `75158aa1` our cores waited 206 s for the host's, against 2 s in the others.
+
+| | Native, 32 cores: median | `659e4096` | `75158aa1` | Target |
+|---|--:|---|---|--:|
+| `count` | 438,000 | 58, 47, 65 | 5,432, 5,193, 4,086 | 3,000 |
+| `lookup` | 493,000 | 95, 74, 93 | 6,791, 4,866, 3,550 | 3,000 |
+| `count`, `repeats` | 419,000 | 60, 60, 47 | 1,700, 2,048, 942 | 1,500 |
+| `count`, `zipf` | 372,000 | 88, 73, 85 | 401, 359, 162 | 300 |
+| `walk` | 145,000 | 59, 61, 73 | **226, 204, 133** | 500 |
+| jellyfish, k-mers | 72,000 | 60, 35, 52 | **1,058, 1,244, 639** | 30 times |
+| ABySS, k-mers | 11,800 | not run | 518, and twice stopped at 35 s | 30 times |
+
+The release ran for 0.5 s and on 200,000 k-mers, against 3 s and 5 million. jellyfish gains 20 times. It did not gain from the second step above, so its limit is probably its one reader, which hands out 4 KB at a time.
+
+ABySS's one load took 27 s, so the limit was too tight. Its threads take large batches, and that input had work for about ten. On three single cores and 200,000 k-mers, the release loaded 4,000 a second and lines 51,000.
