@@ -10,7 +10,7 @@ use tessellate_store::{self as store, Catalog, Cause, Client, Reader};
 use tessellate_types::{Epoch, Segment};
 
 use super::coordinator::warn_of_left_out;
-use super::roll_call::{Answers, roll_call};
+use super::roll_call::{Answers, PATIENCE, roll_call};
 use super::{Coordinator, Ending, Manifest, Stage};
 use crate::pool::{Member, Pool};
 use crate::record::{Deposed, JobRecord, Keeper, encode};
@@ -187,7 +187,7 @@ fn open(
     pool.take_on_new_daemons();
     let (mut client, names) = (client(pool, &record), &record.stores | &pool.names());
     let Answers { present, mut diskless } = roll_call(&client, pool, &names);
-    let _silences = client.remember_silences();
+    let _silences = client.remember_silences(client.limits.stretch(PATIENCE));
     if !keeper.is_trusted() {
         let witnessed = present.values().map(|(_, inventory)| inventory.ledger.witnessed);
         witness::check(keeper, witnessed.max().unwrap_or(0))?;

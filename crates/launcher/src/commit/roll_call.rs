@@ -15,7 +15,7 @@ use crate::options::Name;
 use crate::pool::{Member, Pool};
 use crate::warn_user;
 
-const PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const PATIENCE: Duration = Duration::from_secs(5);
 /// For a node that has been silent for a whole lease already, has left the job, or is left out.
 const HASTE: Duration = Duration::from_secs(1);
 

@@ -154,7 +154,8 @@ impl Client {
 
     fn dial(&self, store: &str) -> Answer<Session> {
         self.ensure_not_silent(store)?;
-        let dialled = Session::dial(store, &self.credentials, Purpose::Store, self.patience);
+        let dialled =
+            Session::dial(store, &self.credentials, Purpose::Store, self.patience_for_greeting());
         let (session, welcome): (_, Answer<()>) =
             dialled.map_err(Cause::from).inspect_err(|cause| self.on_no_greeting(store, cause))?;
         wait_up_to(&session, self.patience)?;

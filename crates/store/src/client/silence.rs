@@ -19,12 +19,17 @@ pub(super) struct Silences {
 }
 
 impl Client {
-    /// Until the result is dropped, calls to a daemon that has been silent fail at once, from clones too.
+    /// Until the result is dropped, a daemon has only `patience` to greet us. Later calls to one that
+    /// does not fail at once, from clones too.
     #[must_use]
-    pub fn remember_silences(&mut self) -> impl Sized + use<> {
-        let silences = Arc::new(Silences { patience: self.patience, stores: Mutex::default() });
+    pub fn remember_silences(&mut self, patience: Duration) -> impl Sized + use<> {
+        let silences = Arc::new(Silences { patience, stores: Mutex::default() });
         self.silences = Arc::downgrade(&silences);
         silences
+    }
+
+    pub(super) fn patience_for_greeting(&self) -> Duration {
+        self.silences.upgrade().map_or(self.patience, |it| it.patience.min(self.patience))
     }
 
     pub(super) fn ensure_not_silent(&self, store: &str) -> Result<(), Cause> {

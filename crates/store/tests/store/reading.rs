@@ -98,8 +98,8 @@ fn a_silent_daemon_is_dialled_once_while_silences_are_remembered() {
     never_accepts.set_nonblocking(true).unwrap();
     let store = never_accepts.local_addr().unwrap().to_string();
     let mut client = client(0);
-    client.patience = Duration::from_millis(100);
-    let silences = client.remember_silences();
+    client.patience = Duration::from_millis(200);
+    let silences = client.remember_silences(Duration::from_millis(100));
     let dials_for_three_calls = || {
         (0..3).for_each(|_| assert!(client.clone().list(&store) == failure(&store, Cause::Silent)));
         never_accepts.incoming().map_while(Result::ok).count()
