@@ -8,9 +8,35 @@ The *saved* check is the checker as it was at 13fc655. The *present* one adds a 
 scripts/campaign-promises --seed NEW --jobs 3 --minutes 20
 ```
 
-The last run was at 95eaa8e9, by someone who wrote none of the code: the present check, once, on the new seed 954948, for six minutes with eight trials at once on 24 cores.
+A run on many cores was at 95eaa8e9, by someone who wrote none of the code: the present check, once, on the new seed 954948, for six minutes with eight trials at once on 24 cores.
 None of its 59 trials broke a promise, and every job finished. They had 300 faults, of 113 of the 117 kinds, and 359 confirmed checkpoints.
 It did not exercise `one-owner`, `no-spinning`, `sharded`, `code-as-linked`, `upgrade`, `cpu-features` or `wire`.
+
+## With lent lines and batched visits
+
+The check's small guests seldom earn a visit or a lent line. So some trials now force them, `--forced` runs only those, and the guest `pool` sweeps a pool's locks.
+A model that wrote none of the product ran these on three cores, with four to seven trials at once and often a build beside them.
+
+| Commit | Run | Seed | Trials | Faults | Trials that broke a promise |
+|---|---|--:|--:|--:|---|
+| 1d209879 | All workloads | 607283 | 26 | 123 | None. One more never began, since the check gave an option that does not exist |
+| 1d209879 | `--forced` | 62261 | 24 | 80 | None |
+| 1d209879 | `pool` | 458740 | 6 | 31 | None |
+| 1d209879 | `--unattended` | 146688 | 9 | 15 | None |
+| a8d574a3 | All workloads | 550717 | 18 | 84 | 1: `disk-bounded` |
+| a8d574a3 | `--forced`, six workloads | 680049 | 8 | 34 | None |
+| a8d574a3 | Programs that fail | 362775 | 17 | 47 | 2: `disk-bounded`, where the recorder missed the message below |
+| a8d574a3 | `--unattended` | 406891 | 6 | 13 | None |
+
+**`disk-bounded` is not kept as it is worded.** The list says that stores are emptied when the program ends, but one that fails now keeps its checkpoint, so that `resume` can try again.
+That is wanted, so the list names it as an exception. The recorder runs `remove` only after that message and a status other than 0, and still demands empty stores.
+
+**A node that was paused just after a recovery's roll call stalled it for up to 56 s**, where 20 are promised. 8a4011b0 took 27 s. Each step of the opening waited for that node afresh.
+To find the worst moment, a preloaded library stopped a daemon at its first, second or later connection or disk call after the kill. With silence remembered (68a8704c), none of 36 such moments took over 19 s,
+but the fault campaign's trial with a deep tree still took 18.1, 18.5 and 22.4 s.
+
+At 7a01e87e, 36 runs of `scatter`, `buckets`, `idioms`, `shuffle`, `bins` and the like, with spread threads and nothing else forced, gave right answers; nearly all lost a worker once or twice.
+`scripts/campaign-memory` had no failure with `--seconds 12` at 1d209879, or with `--trials 4000` at a8d574a3. On such starved cores, few of its trials race.
 
 ## On the way to 0.2.0
 

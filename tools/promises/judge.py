@@ -408,7 +408,7 @@ class Judge:
         self.hold('no-strays', not e['commands'], f'35 s after the end there are still {e["commands"]}')
 
     def on_statistics(self, e):
-        for name in 'migrations', 'split_pages', 'remote_additions', 'evicted_pages', 'calls_on_loan', 'remote_faults':
+        for name in 'migrations', 'split_pages', 'remote_additions', 'visits', 'lines_lent', 'evicted_pages', 'calls_on_loan', 'remote_faults':
             self.counts[name] += e.get(name, 0)
         self.exercised['little-memory'] += bool(e.get('evicted_pages'))
 

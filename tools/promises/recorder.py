@@ -25,6 +25,7 @@ class Recorder:
         self.log('plan', **plan)
         self.launchers, self.launcher, self.standby, self.native, self.services = [], None, None, None, []
         self.state, self.steps, self.received, self.options, self.moved = None, 0, 0, [], time.monotonic()
+        self.is_kept = False  # Whether a launcher has said that it keeps a failed program's checkpoint.
         self.mode, self.size, cpus, per = plan['mode'], plan['nodes'], plan['cpus'], plan['cores']
         self.neighbour, self.before_adoption = None, None
         make_router()
@@ -107,6 +108,7 @@ class Recorder:
             self.steps, self.moved = self.steps + 1, time.monotonic()
         elif line.startswith('tessellate') and isinstance(who, int):
             self.launchers[who].said = line
+            self.is_kept |= line.startswith('tessellate: the program has failed')
             if line.startswith('tessellate: adopted'):
                 self.before_adoption = self.received  # No more comes until a checkpoint.
 
@@ -389,6 +391,9 @@ class Recorder:
                 if not (strays := [p for p in strays if p in processes()]):
                     break
             self.log('strays', commands=[command_line(p) for p in strays])
+            if self.launcher.returncode and self.is_kept:
+                self.survey('failed')
+                self.command('remove')
             self.survey('end')
         for path in self.stop.parent.glob('stats*'):
             if text := path.read_text():
