@@ -99,7 +99,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [flye-is-slow-not-stuck](several-nodes/flye-is-slow-not-stuck.md): telling slowness from a livelock, in a program full of spin locks
 - [hand-overs](several-nodes/hand-overs.md): a core at once for a mutex's next thread, and its pages and file with it
 - [interpreter](several-nodes/interpreter.md): letting the CPU do the arithmetic, and a loss that was not its own
-- [lent lines](several-nodes/lent-lines.md): the prototype with 8 and 16 cores in a node
+- [lent lines](several-nodes/lent-lines.md): the prototype, kept pages, hot lines, why parts stay, and arrays of locks
 - [scout](several-nodes/scout.md): running ahead in compiled code, and five wrong guesses about what a table is
 - [teams](several-nodes/teams.md): making and joining them, lulls for a thread that hands out tasks, and the allocator's inbox
 - [pools](several-nodes/pools.md): a producer that stays ahead, a task's blocks in one page, lists of pointers, and packed DNA

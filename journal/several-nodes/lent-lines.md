@@ -83,7 +83,8 @@ Each figure is one run on four cores of a busy host, with nodes of one core.
 
 I first blamed the 24 nodes on a rule that forgets evidence after 250 ms without a miss. A log of one node showed that it was the rule of 1 ms.
 
-One trial of the fault campaign under `--lines random` made no progress for 59 s, while a build had its cores. It did not recur in the same trial or in 90 s of frequent checkpoints, and I did not find the cause.
+One trial of the fault campaign under `--lines random` made no progress for 59 s, while a build had its cores. It ended about when a checkpoint was due, so it may have been a hang.
+It did not recur in the same trial, or in 2,000 rounds of that ledger with checkpoints only while it made progress. I did not find the cause.
 
 ## On 32 machines
 
