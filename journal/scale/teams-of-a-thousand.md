@@ -72,7 +72,7 @@ The environment could ask for that, but the program would see it. So the loader 
 
 ## Flapping
 
-racon's pool stalls for seconds when it runs out of work. It was gathered, and spread again at once, five times in a row. Each such regret now triples the stake, and a crowd that has gained bears a longer stall. Only a model checks these.
+racon's pool stalls for seconds when it runs out of work. It was gathered, and spread again at once, four times in a row. Each such regret now triples the stake, and a crowd that has gained bears a longer stall. Only a model checks these.
 
 A job on a few nodes could never widen, because phases were sampled only on one.
 
@@ -87,7 +87,7 @@ minimap2's overlaps of short reads, in turn with `8a4011b0`, which lacks much ot
 
 **So at this size there is no gain.** The four cores are busy with six misses for each task, at the arrays of results, and the collector's waits hide behind those.
 
-On a host of 32 cores as 32 nodes of one core, at `704000b6`, with the rehearsal's inputs cut to a third, the stand-in, racon and minimap2 were all stopped at 70 s. Natively they take 32, 21 and 18 s.
+On a host of 32 cores as 32 nodes of one core, at `704000b6`, with the rehearsal's inputs cut to about a third, the stand-in, racon and minimap2 were all stopped at 70 s. Natively they take 32, 21 and 18 s.
 The target there is 80% of native. That was before the work on makers and on the end of a loop, and was not repeated.
 
 ## What is left
