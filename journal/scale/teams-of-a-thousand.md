@@ -42,6 +42,9 @@ For each worker, minimap2's output stage took about 8 misses for results, 3 in o
 
 The two were built together, and the counts tell them apart. A pool's threads do not exit, so a serial stretch that keeps missing is sent all small blocks instead. That was not timed by itself.
 
+On 32 machines racon's serial `windows` still took 142 s, against 8 natively. Its misses were stores to new blocks. We take those for freed ones of which idle nodes had copies, which no gathering drops.
+Such a stretch's stores now take whole extents. A model of it takes 0.55 and 0.51 s, against 1.08 and 1.11; 0.3 s of each passes before the stretch is noticed.
+
 ## The maker, and the end of a loop
 
 A model has 1,024 threads take 16 sleeping tasks each from klib's `kt_for`, three times over. It cannot take less than 2.6 s.

@@ -18,10 +18,17 @@ const FEW_THREADS: u32 = 3;
 #[derive(Default)]
 pub struct Solo {
     waited: f64,
+    is_picking: bool,
     is_copying: bool,
 }
 
 impl Solo {
+    /// Whether such a stretch is under way, even if the job has been gathered. Its stores should then
+    /// take whole extents: it reuses freed blocks, in no order, of which idle nodes still have copies.
+    pub fn is_picking(&self) -> bool {
+        self.is_picking
+    }
+
     /// Whether to copy, if that has changed.
     pub fn on_tick(&mut self, seconds: f64, samples: &[Sample], first: Capacity) -> Option<bool> {
         let at_work = |it: &Sample| it.busy.min(it.awake + it.stalled);
@@ -31,11 +38,11 @@ impl Solo {
         let is_scattered = away.iter().map(|it| it.send_rate).sum::<f64>() < SCATTERED_RATE;
         let waits = if is_scattered { home.cold_waits } else { 0.0 };
         self.waited += seconds * (waits - self.waited / MEMORY);
-        let may_copy = is_serial && fits && !away.is_empty();
-        if !may_copy {
-            self.waited = 0.0;
+        if !is_serial || !fits {
+            (self.waited, self.is_picking) = (0.0, false);
         }
-        let is_copying = may_copy && (self.is_copying || self.waited > PATIENCE);
+        self.is_picking |= self.waited > PATIENCE;
+        let is_copying = self.is_picking && !away.is_empty();
         (std::mem::replace(&mut self.is_copying, is_copying) != is_copying).then_some(is_copying)
     }
 }

@@ -16,6 +16,7 @@ mod stripes;
 mod undo;
 
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use bare::fetch_bare;
@@ -174,6 +175,15 @@ impl Faults {
         {
             plan.need.want |=
                 plan.need.extent.pages_in(Span { start: fault.addr.page().addr(), ..region.span });
+        }
+        if plan.need.goal == Goal::Write
+            && region.mapping.backing == Backing::Zeroes
+            && self.parts.meter.is_some_and(|it| it.is_picking.load(Relaxed))
+            && let has = self.parts.memory.holdings(plan.need.extent)
+            && !has.resident.is_empty()
+            && !has.writable.covers(plan.need.pages)
+        {
+            plan.need.want |= plan.need.extent.pages_in(region.span) - has.writable;
         }
         let access = access_of(&plan);
         let pins = self.fault_in(fault, region, &plan, wait)?;

@@ -149,6 +149,7 @@ impl Director {
             }
             None => {}
         }
+        self.placer.meter.iter().for_each(|it| it.is_picking.store(self.solo.is_picking(), SeqCst));
     }
 
     fn roam(&mut self, seconds: f64) {
