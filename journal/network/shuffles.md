@@ -52,7 +52,7 @@ A log of each guess showed five. Counts are from small runs.
 
 | Fault | Cure | By itself |
 |---|---|---|
-| Eight pages of an extent fetched all of it whenever the link seemed idle | Not for an instruction whose threads wait for the same pages, or whose slices are long | With always running ahead of it: 10.5 s to 6.1 |
+| Eight pages of an extent fetched all of it whenever the link seemed idle | Not for an instruction whose threads wait for the same pages, or whose slices are long | Not timed. Loosening that test, and always running ahead there: 10.5 s to 6.1 |
 | A guess is tested by holding it back. The test expired or was displaced before its miss came, hundreds of slices later, and running ahead lost its trust | Such a test lasts 4 s, and nothing displaces it | The stand-in's `graph`, from 9.6-14.0 s to 8.4-9.3 |
 | A run gave up inside a slice that a neighbour had fetched | More patience, in a shuffle | 450,000-520,000 pages to 307,000 |
 | A cohort's outermost thread lacks one slice in six, so its runs found nothing and left the loop. It missed a hundred pages one after another | The run *skims*: each slice counts as a find, and is left at once | 8.3 s to 4.1, at 8 ms. Quiet, at 1.4 ms: 7.7 (6.6-8.1) to 6.6 (6.1-7.4), with a third of the misses |
