@@ -216,7 +216,7 @@ fn with_batch_id(id: &str) -> Result<Vec<Job>> {
 
 /// For a new directory whose name was made from its command. A command that differs by one argument
 /// is another job, and its user may think that it is going on with the last. But a script's run
-/// with another first argument is only another of its steps.
+/// with another subcommand is only another of its steps.
 pub fn warn_of_stopped_siblings(job_dir: &Path, command: &[OsString], is_step: bool) {
     let command = Vec::from_iter(command.iter().map(|it| it.to_string_lossy().into_owned()));
     let program = |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
@@ -225,7 +225,9 @@ pub fn warn_of_stopped_siblings(job_dir: &Path, command: &[OsString], is_step: b
     let is_unfinished =
         |job: &&Job| Wanted::Stopped.suits(job) && job.status.checkpoints_committed > 0;
     let mut jobs = examine(siblings);
-    jobs.retain(|job| !is_step || job.status.command.get(1) == command.get(1));
+    if let Some(own) = subcommand(&command).filter(|_| is_step) {
+        jobs.retain(|job| subcommand(&job.status.command).is_none_or(|it| it == own));
+    }
     let Some(Job { directory, status }) = jobs.iter().rfind(is_unfinished) else {
         return;
     };
@@ -238,6 +240,10 @@ pub fn warn_of_stopped_siblings(job_dir: &Path, command: &[OsString], is_step: b
         directory.display(),
         name = shown(directory),
     ));
+}
+
+fn subcommand(command: &[String]) -> Option<&String> {
+    command.get(1).filter(|word| word.chars().all(char::is_alphanumeric))
 }
 
 fn difference(old: &[String], new: &[String]) -> String {
