@@ -13,6 +13,7 @@ We expected old kernels to need a change to the README, and other schedulers a p
 |---|---|---|
 | Linux 5.10 | It failed our trial. A write-protected install is ignored in a range that is not writable | Protect in a second step, where the trial shows the need |
 | The same | Overlayfs accepts `O_DIRECT`, and then refuses the I/O | Fall back on `EINVAL` |
+| The same, under emulation | `map_flags` stood still. We blamed the kernel, but tmpfs and `--link-delay 5ms` do it on ours: a mapped file's copies were dropped at every look | The looks pause after each dropping. At 1 ms that part takes 2 s and not 14 |
 | Grid Engine 8.1.9 | `h_vmem` also sets the stack's limit, so the first stack took every address | The stack gets a sixteenth |
 | The same | It kills the whole job if one task dies of a signal, so no lost node was survived | Start each daemon under a shell that exits with 0 |
 
