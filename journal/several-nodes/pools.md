@@ -22,6 +22,8 @@ Unless they say otherwise, figures are single runs on four cores of a busy host,
 On a quiet host of 32 cores, as 8 nodes of 4, three runs each in turn, `last-queue` went from 1,919, 2,340 and 2,705 tasks a second at `8a4011b0` to 5,520, 5,675 and 6,240 at `a8d574a3`.
 Some threads still wait 5 s in both.
 
+On 32 machines, with all other changes up to `b43d731d`, racon's alignments took 88 s in one run. Before, they had not ended after 224 s.
+
 ## What we got wrong
 
 **We thought that the sweeps at the start were the trouble.** Serving them gained nothing by itself, as the first row shows. Two other things mattered.

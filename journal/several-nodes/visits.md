@@ -116,6 +116,7 @@ Each change by itself, in single runs on four cores of a busy host:
 | A poll's visits are one batch, and a futex wait reads a kept page without mapping it; with the faster interpreter | `barrier`, trips | 10.4 | 6.9 |
 | A page that is split without a trial has a first term of 125 ms | `hot-page mutex`, million a second | 23 to 26 | 27 |
 | The misses that follow a join do not split the page again | The same | 27 | 38, 40, and once 18 |
+| No term is shorter than 100 misses; three runs each in turn | `mutex-slots`, 16 ms apart, operations a trip | 70.8, 90.0, 92.0 | 86.9, 88.9, 92.7 |
 | A visit is charged only for the time that a core is idle | `hot-page tickets 128 2 200`, without remote additions | 8,200 | 17,800 |
 | The parts of an array of counters are fetched | Three batches of `kt_for` with 1,024 threads on 16 nodes, s | 8.3, 5.4, 10.2 | 6.3, 4.9, 4.7 |
 | A visitor lends the record that a register points to | `bins 64 200`, first phase, s; it took 10.5 at `8a4011b0` | 11.8 | 10.3 |

@@ -141,6 +141,11 @@ fn weight(waited: Duration, limit: Duration) -> Duration {
     waited.min(limit / 4)
 }
 
+/// Before that, parts have not had time to start moving. `usual` is what a miss takes.
+pub fn least_term(usual: Duration) -> Duration {
+    FIRST_TERM.min(TRIAL_MISSES * usual)
+}
+
 fn nanos(time: Duration) -> u64 {
     time.as_nanos() as u64
 }

@@ -19,7 +19,7 @@ use antidote::Mutex;
 use convert::Conversion::{self, Join, Split};
 use convert::Converter;
 use tessellate_linux::Interrupted;
-use tessellate_policy::splitting::{Purpose, Stripes, Walkers};
+use tessellate_policy::splitting::{Purpose, Stripes, Walkers, least_term};
 use tessellate_sys::MOST_SPLIT_PAGES;
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Addr, JobTime, PAGE_SIZE, Page};
@@ -279,7 +279,13 @@ impl Splitter {
     fn begin_term(&self, page: Page, is_long: bool) -> JobTime {
         self.stats.split_pages.add(1);
         let term = match self.link.plan.shortcuts.split_on_evidence {
-            true => self.memory.shard(page.extent()).policy.splitting.term(page, is_long),
+            true => self
+                .memory
+                .shard(page.extent())
+                .policy
+                .splitting
+                .term(page, is_long)
+                .max(least_term(Duration::from_nanos(self.usual_wait_ns.load(Relaxed)))),
             false => TICK.mul_f64(2.0 * rand::random::<f64>()),
         };
         self.link.now() + term
