@@ -31,9 +31,10 @@ A model that wrote none of the product ran these on three cores, with four to se
 **`disk-bounded` is not kept as it is worded.** The list says that stores are emptied when the program ends, but one that fails now keeps its checkpoint, so that `resume` can try again.
 That is wanted, so the list names it as an exception. The recorder runs `remove` only after that message and a status other than 0, and still demands empty stores.
 
-**A node that was paused just after a recovery's roll call stalled it for up to 56 s**, where 20 are promised. 8a4011b0 took 27 s. Each step of the opening waited for that node afresh.
-To find the worst moment, a preloaded library stopped a daemon at its first, second or later connection or disk call after the kill. With silence remembered (68a8704c), none of 36 such moments took over 19 s,
-but the fault campaign's trial with a deep tree still took 18.1, 18.5 and 22.4 s.
+**A node that was paused during a recovery stalled it for 56 s**, where 20 are promised. To find the worst moment, a preloaded library stopped a daemon at its first, second or later connection or disk call after the kill.
+That showed another bug, of 27 s: each step of the opening waited for that node afresh. With silence remembered (68a8704c), the fault campaign's trial took 18.1, 18.5 and 22.4 s.
+With a shorter wait for the greeting too (3f8c67b7), it took 6 to 13 s in nine runs, and 57 s in one. A wrong guess was the 30 s that a new worker has for its first heartbeat; stopping it as it made each thread cost at most 13 s.
+The cause is `silent-head-stalls-the-start-of-workers`, **which is open**. It needs a tree of several levels, and 659e4096 has it too.
 
 At 7a01e87e, 36 runs of `scatter`, `buckets`, `idioms`, `shuffle`, `bins` and the like, with spread threads and nothing else forced, gave right answers; nearly all lost a worker once or twice.
 `scripts/campaign-memory` had no failure with `--seconds 12` at 1d209879, or with `--trials 4000` at a8d574a3. On such starved cores, few of its trials race.
