@@ -115,7 +115,10 @@ impl Job {
         self.note_adoption();
         let status = child.wait().expect("it is our child").code();
         self.history.note(Event::Exited { launcher, status });
+        // Its words may name the same options as a halt's, but whoever stopped the job goes on with it.
+        let is_stop = last_words.starts_with("tessellate: stopped ");
         if !self.is_closed()
+            && !is_stop
             && let Err(error) = self.do_as_told(&last_words, arguments)
         {
             self.history.note(Event::Refused { command: "resume".into(), why: error.to_string() });
