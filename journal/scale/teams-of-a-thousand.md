@@ -43,7 +43,7 @@ For each worker, minimap2's output stage took about 8 misses for results, 3 in o
 The two were built together, and the counts tell them apart. A pool's threads do not exit, so a serial stretch that keeps missing is sent all small blocks instead. That was not timed by itself.
 
 On 32 machines racon's serial `windows` still took 142 s, against 8 natively. Its misses were stores to new blocks. We take those for freed ones of which idle nodes had copies, which no gathering drops.
-Such a stretch's stores now take whole extents. A model of it takes 0.55 and 0.51 s, against 1.08 and 1.11; 0.3 s of each passes before the stretch is noticed.
+It then took 70 s to collect its consensus. Such a stretch's misses now take whole extents. A model of it takes 0.55 and 0.51 s, against 1.08 and 1.11; 0.3 s of each passes before the stretch is noticed.
 
 ## The maker, and the end of a loop
 
@@ -75,7 +75,8 @@ The environment could ask for that, but the program would see it. So the loader 
 
 ## Flapping
 
-racon's pool stalls for seconds when it runs out of work. It was gathered, and spread again at once, four times in a row. Each such regret now triples the stake, and a crowd that has gained bears a longer stall. Only a model checks these.
+racon's pool stalls for seconds when it runs out of work. It was gathered, and spread again at once, four times in a row. Each such regret now triples the stake, and a crowd that has gained bears a longer stall.
+Both racon and the stand-in were also gathered within 6 s of being spread, while pages were still being split, so a large crowd now has 10 s to settle. Only models check these.
 
 A job on a few nodes could never widen, because phases were sampled only on one.
 

@@ -23,8 +23,8 @@ pub struct Solo {
 }
 
 impl Solo {
-    /// Whether such a stretch is under way, even if the job has been gathered. Its stores should then
-    /// take whole extents: it reuses freed blocks, in no order, of which idle nodes still have copies.
+    /// Whether such a stretch is under way, even if the job has been gathered. Its misses should then
+    /// take whole extents: it goes through its own blocks, in no order, which idle nodes have read or written.
     pub fn is_picking(&self) -> bool {
         self.is_picking
     }

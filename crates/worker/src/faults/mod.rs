@@ -176,14 +176,14 @@ impl Faults {
             plan.need.want |=
                 plan.need.extent.pages_in(Span { start: fault.addr.page().addr(), ..region.span });
         }
-        if plan.need.goal == Goal::Write
-            && region.mapping.backing == Backing::Zeroes
+        if region.mapping.backing == Backing::Zeroes
             && self.parts.meter.is_some_and(|it| it.is_picking.load(Relaxed))
             && let has = self.parts.memory.holdings(plan.need.extent)
             && !has.resident.is_empty()
-            && !has.writable.covers(plan.need.pages)
+            && let here = has.meeting(plan.need.goal)
+            && !here.covers(plan.need.pages)
         {
-            plan.need.want |= plan.need.extent.pages_in(region.span) - has.writable;
+            plan.need.want |= plan.need.extent.pages_in(region.span) - here;
         }
         let access = access_of(&plan);
         let pins = self.fault_in(fault, region, &plan, wait)?;

@@ -35,6 +35,8 @@ const REGRET: f64 = 3.0;
 const MOST_REGRETS: i32 = 2;
 /// So much of what a trial has gained may go on avoiding the moves of a gathering.
 const EARNED_SHARE: f64 = 0.5;
+/// For each thread.
+const SETTLING: f64 = 0.01;
 /// A new team goes to the heap if that would take longer than this to come to it.
 const LONG_WAY: f64 = 5.0;
 
@@ -53,6 +55,7 @@ pub struct Controller {
     /// Since a large crowd was gathered, and how many such gatherings in a row were undone at once.
     gathered_for: Option<f64>,
     regrets: i32,
+    layout_age: f64,
     /// Their number falls slowly, since a team that is ending may be followed by another.
     threads: f64,
     trend: Trend,
@@ -96,6 +99,7 @@ impl Controller {
         self.threads =
             (self.threads * (1.0 - now.seconds / BETWEEN_TEAMS)).max(now.all.movable.into());
         self.gathered_for.iter_mut().for_each(|time| *time += now.seconds);
+        self.layout_age += now.seconds;
         self.outlay.on_tick(now);
         self.keep_score(now, room);
         self.way_home = room.fits_one().then(|| self.fetch_time(now, 1));
@@ -183,7 +187,7 @@ impl Controller {
     }
 
     fn lay_out(&mut self, width: usize, reason: String) -> Layout {
-        (self.width, self.window) = (width, Window::default());
+        (self.width, self.window, self.layout_age) = (width, Window::default(), 0.0);
         Layout { width: width as u16, scouts: self.scouts.as_ref().map(|it| it.threads), reason }
     }
 
@@ -225,7 +229,12 @@ impl Controller {
         let taken = self.scouts.as_mut().map_or(0, |it| it.on_tick(now));
         let gain = gain - self.outlay.transfer_time(taken);
         if self.width > 1 {
-            let warm_loss = seconds * (1.0 - speed.warm / expected);
+            // A large crowd fights over pages at first, until those have been split or are visited.
+            let is_settling = fits
+                && self.width > 4
+                && self.layout_age < SETTLING * self.threads
+                && scouts_for(all.busy, &self.nodes).is_some();
+            let warm_loss = if is_settling { 0.0 } else { seconds * (1.0 - speed.warm / expected) };
             let invested = self.outlay.invest(-gain, now, self.urgency(self.width));
             let loss = LASTING_WEIGHT * warm_loss.max(0.0) - gain - invested;
             if self.shortfall.add(loss, *seconds, all.busy) {

@@ -73,3 +73,15 @@ fn a_heap_just_over_one_node_leaves_at_once_only_if_its_threads_stall() {
         assert_eq!(!job.widths.is_empty(), leaves, "{:?}", job.widths);
     }
 }
+
+#[test]
+fn a_crowd_that_has_just_followed_its_scouts_may_fight_for_some_seconds() {
+    let (mut job, crowd) = (Job::on(32), Phase { threads: 1024.0, seconds: 1e-6, ..COMPUTE });
+    while job.width < 32 {
+        job.run(crowd);
+    }
+    for width in [32, 1] {
+        (0..350).for_each(|_| _ = job.run(Phase { efficiency: 1e-3, repeats: true, ..crowd }));
+        assert_eq!(job.widths.last(), Some(&width));
+    }
+}
