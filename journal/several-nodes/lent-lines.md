@@ -79,6 +79,7 @@ Each figure is one run on four cores of a busy host, with nodes of one core.
 | Each node finds the table by itself | With 32 nodes and 1,024 threads, 8 did. The other 24 kept closing pages, and a run of 20 s had not ended after 100 | The first tells all others | With the next row: it ended, and each page was kept once |
 | A thread's misses count if it runs under 1 ms between them | On a flooded node, waits for a core passed for running | Or for less than it waits | Without this, no node found the table |
 | On a node that is filling, an area's span is its size | The stand-in's graph of 40 MB, in many heaps, was lent. Its `correct` phase had not ended after 55 s | Only in a mapping of its own, or after the node has evicted all of its memory's worth | 3.3 s |
+| An area that fits a node is a table if it is written for 2 s while threads stay spread | On 32 machines the stand-in's graph of 1.2 GB was lent, by this rule or the one above. Its `contigs` phase of 11 s had not ended after 55 | Only an area whose touched extents exceed a node's room | Not timed there |
 | A table lasts while it is borrowed from | A false one would last for ever | All nodes give up when pages bounce | Not timed |
 
 I first blamed the 24 nodes on a rule that forgets evidence after 250 ms without a miss. A log of one node showed that it was the rule of 1 ms.

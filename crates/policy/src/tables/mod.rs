@@ -1,7 +1,7 @@
 //! Which misses are served by lines, and how far to look ahead of them.
 //!
 //! A node [`Finder`] samples each instruction's scattered misses. The area that they cover becomes a *table*
-//! if no node could copy it, or if it is written and keeps being missed, or is missed beside another table. A look ahead must also show that most
+//! if no node could copy it, or if it is written beside another table. A look ahead must also show that most
 //! of the pages to come are absent and barely used, which is not so when threads append to bins.
 //!
 //! In a table, every instruction borrows lines unless its [`Gait`] shows that it streams.
@@ -25,8 +25,6 @@ const WIDEST_GAP: u64 = 16;
 /// So many more looks must speak for a table than against, where one against counts twice.
 const VOTES: i8 = 2;
 const MOST_DOUBT: i8 = 8;
-/// A written table that fits a node is far quicker gathered, so placement gets this long to do that.
-const GRACE: Duration = Duration::from_secs(2);
 /// A table is forgotten when no thread has borrowed from it for this long.
 pub const LIFE: Duration = Duration::from_secs(3);
 /// An instruction's evidence is forgotten after a pause of this long, such as when the job was gathered.
@@ -121,7 +119,7 @@ impl Suspect {
     /// `room` is the most bytes that the node could copy.
     pub fn is_worth_a_look(&self, room: u64, has_table: bool) -> bool {
         let len = self.span.len();
-        has_table || len >= SMALLEST && (len > room || self.age >= GRACE)
+        has_table || len >= SMALLEST && len > room
     }
 
     /// If it was worth a look.
@@ -255,13 +253,13 @@ mod tests {
     }
 
     #[test]
-    fn an_area_is_a_table_if_it_is_too_large_or_long_written_and_its_pages_are_of_little_use() {
+    fn an_area_is_a_table_if_it_is_too_large_and_its_pages_are_of_little_use() {
         let (young, old) = (suspect_after(300), suspect_after(3000));
         assert!(TABLE.covers(young.span) && young.span.len() > TABLE.len() / 10 * 9);
         let (small, large) = (TABLE.len() / 2, TABLE.len() * 2);
         let written = Outlook { is_written: true, ..SPARSE };
         assert!(young.is_worth_a_look(small, false) && young.is_table(small, SPARSE));
-        assert!(old.is_worth_a_look(large, false) && old.is_table(large, written));
+        assert!(!old.is_worth_a_look(large, false) && old.is_table(large, written));
         assert!(!old.is_table(large, SPARSE));
         assert_eq!([false, true].map(|it| young.is_worth_a_look(large, it)), [false, true]);
         assert!(!old.is_table(small, Outlook { missing_pages: 2, ..written }));

@@ -12,7 +12,7 @@ use tessellate_runahead::scout::{Scout, Sight, Terrain};
 use tessellate_sys::{LineTable, Vcpu};
 use tessellate_types::{Access, Addr, Extent, JobTime, PAGE_SIZE, Page, PageSet, Registers, Span};
 
-use super::tables::{Known, Tables, hull};
+use super::tables::{Known, Tables, hull, touched_bytes};
 use crate::faults::Parts;
 use crate::mailbox::Mailbox;
 use crate::memory::Memory;
@@ -106,12 +106,11 @@ impl Foresight {
         let suspect = self.shared.finder.try_lock()?.on_leap(instruction, addr, now, last_wait)?;
         let (marks, reserved) = (memory.frames.marks, memory.frames.reserved());
         self.shared.on_suspect(self.parts, suspect);
-        let is_filling = reserved > marks.roomy()
-            || !memory.shard(addr.page().extent()).has_room_for_whole_extents(Access::Read);
-        let room = match is_filling && self.shared.trusts_size(self.parts, suspect.span) {
-            true => PAGE_SIZE * if reserved < marks.low() { marks.tight() } else { marks.roomy() },
-            false => u64::MAX,
-        };
+        let room = PAGE_SIZE * if reserved < marks.low() { marks.tight() } else { marks.roomy() };
+        let is_too_large = suspect.span.len() > room
+            && self.shared.trusts_size(self.parts, suspect.span)
+            && touched_bytes(self.parts, suspect.span) > room;
+        let room = if is_too_large { room } else { u64::MAX };
         let has_table = self.shared.known.read().living(now).next().is_some();
         suspect.is_worth_a_look(room, has_table).then_some(())?;
 

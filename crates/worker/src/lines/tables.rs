@@ -10,10 +10,10 @@ use rustc_hash::FxHashSet;
 use tessellate_policy::tables::{Finder, LIFE, Review, Suspect, Tally};
 use tessellate_runahead::scout::Scout;
 use tessellate_sys::per_core::PerCore;
-use tessellate_types::{Addr, JobTime, PAGE_SIZE, Span};
+use tessellate_types::{Addr, Extent, JobTime, PAGE_SIZE, Span};
 
 use crate::faults::Parts;
-use crate::messages::{LinesMessage, Peer};
+use crate::messages::{LinesMessage, Peer, SHARDS};
 use crate::stats::Counter;
 
 /// A mapping this large is a reservation, in which threads' heaps lie far apart.
@@ -59,6 +59,13 @@ impl Known {
 
 pub fn hull(a: Span, b: Span) -> Span {
     Span { start: a.start.min(b.start), end: a.end.max(b.end) }
+}
+
+/// How much of `area` is in extents that have been touched. Homes are even, so this one stands for all.
+pub fn touched_bytes(Parts { link, memory, .. }: &Parts, area: Span) -> u64 {
+    let [first, last] = [area.start, area.end - 1].map(|addr| addr.page().extent());
+    let of_shard = |index| memory.with_shard(index, |shard| shard.touched(first, last).count());
+    (0..SHARDS).map(of_shard).sum::<usize>() as u64 * u64::from(link.plan.nodes) * Extent::SIZE
 }
 
 impl Tables {
