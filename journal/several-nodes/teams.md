@@ -62,7 +62,7 @@ A split page that a thread sweeps through, record by record, is now joined and s
 - With more than four threads for each core, the allocator runs out of such pages for the workers' own records, which are then falsely shared. That cost 9 s with 256 threads.
 
 On 32 machines, 600 of racon's workers then waited to free the main thread's blocks: each that found its inbox full queued to empty it. Now one does, while the others fill a second tray.
-That was [not enough](pools.md).
+That was [not enough](producers.md).
 
 ## Freed memory
 
