@@ -39,7 +39,7 @@ The head of `crates/policy/src/tables/mod.rs` has the rule. My first form of it 
 |---|---|---|
 | An area's span is its size | Threads' heaps lie 256 MiB apart, so minimap2's index and a shuffle were taken for tables that no node could copy. minimap2 made no progress for 100 s | The span is believed only of a node that is filling, and two looks must agree |
 | Each node will find the table by itself | Only 8 of 32 did, and the rest kept making its pages whole | Nodes tell each other |
-| Two seconds of misses may have gaps | A table that had been gathered for 1.4 s of them was lent in a trial of 0.4 s | A pause resets the evidence |
+| An area that fits a node is a table too, once it has been written and missed for 2 s | On 32 machines the stand-in's graph of 1.2 GB was lent, at 11 lines a miss. Its last phase had not ended after 55 s, against 11 s with pages | Only an area whose touched extents are too large for a node |
 | A table has 16 MiB or more | SKESA has 1.7 MB of byte locks beside its Bloom filter. Visits to them made the filter's pages whole: 0.2 million lines were lent in 40 s | An array that is written beside a table is one too: 8.2 million, and the phase ended after 30 s |
 | A page that is present was not missed | Running ahead for pages had just fetched all 64 that the look saw. `buckets probing` made 78,000 updates a second or 1.2 million, by luck | Such pages count as missing: 1.4 million, twice |
 
