@@ -21,7 +21,8 @@ One run each. The first cluster had links of 190 MB/s, and the second measured 7
 | Pages that each moved, GB | 97 | 33 |
 | The whole run, s; other work helped too | 197 | 147 |
 
-A node then sent 28,000 packets a second, of 1.8 KB. Pacing took `shuffle 1024 2048 8192 680 8192` from 26.6 s to 20.6, with 12,000 packets a second. Skimming came later, and is not in these figures.
+A node then sent 28,000 packets a second, of 1.8 KB. Pacing took `shuffle 1024 2048 8192 680 8192` from 26.6 s to 20.6, with 12,000 packets a second. With skimming too, on a third cluster, the stand-in's second shuffle took 14.5 s and moved 26 GB.
+Its first took 29 s there, after placement had kept the phase before it on one node.
 With 242 GB, a shuffle took 48 s where it had taken 78, at up to 190 MB/s a node, which fills those links. Writing its result took 1.8 s, and had taken 29.
 
 ## Fewer bytes
