@@ -91,8 +91,15 @@ minimap2's overlaps of short reads, in turn with `8a4011b0`, which lacks much ot
 
 **So at this size there is no gain.** The four cores are busy with six misses for each task, at the arrays of results, and the collector's waits hide behind those.
 
-On a host of 32 cores as 32 nodes of one core, at `704000b6`, with the rehearsal's inputs cut to about a third, the stand-in, racon and minimap2 were all stopped at 70 s. Natively they take 32, 21 and 18 s.
-The target there is 80% of native. That was before the work on makers and on the end of a loop, and was not repeated.
+The rehearsal on a host of 32 cores, as 32 nodes of one core, with its inputs cut to about a third. One run each; the later ones gave the native answer.
+
+| Seconds | Native | `704000b6` | `0d1818b0` | Share of native speed |
+|---|--:|--:|--:|--:|
+| The stand-in | 32 | stopped at 70 | 63 | 51% |
+| racon | 18 | stopped at 70, after 19 layouts | 75, with 2 | 24% |
+| minimap2 | 15 | stopped at 70 | 63 | 24% |
+
+**The target is 80%.** The first column's host was short of CPU, and the commits differ by much other work. In the later run minimap2's sort was still spread, by its second party of scouts, and lost 9 s.
 
 ## What is left
 
