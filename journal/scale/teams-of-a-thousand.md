@@ -101,8 +101,12 @@ The rehearsal on a host of 32 cores, as 32 nodes of one core, with its inputs cu
 
 **The target is 80%.** The first column's host was short of CPU, and the commits differ by much other work. In the later run minimap2's sort was still spread, by its second party of scouts, and lost 9 s.
 
+On 32 machines minimap2 now ends, with the native answer, in 503 s: **2.3x**, in one run. The scouts twice kept its sort gathered. But the heap then grew from 24.6 GB to over 27.8 and outgrew its node, so it was spread after all.
+The sort and the statistics took 108 s, against 21 natively. The index took 80 s to copy, and each batch then took over 20 s.
+
 ## What is left
 
+- Find why the heap grows during that sort. We suspect freed blocks that wait in inboxes, while the one thread that empties each waits for a core.
 - The index is copied only once it is missed, and nearly all cores wait for it.
 - Each task's stores to the arrays of results miss, since a thread has too few tasks for its stride to be learnt.
 - The stand-in's `contigs` copies its graph to every node for 4 s of work. To gather it would move as much through one link.
