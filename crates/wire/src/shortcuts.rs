@@ -34,7 +34,9 @@ pub struct Shortcuts {
     #[arg(long, value_enum, default_value_t = Visiting::Auto, hide = true, overrides_with = "visits")]
     pub visits: Visiting,
     /// When a thread borrows 64 bytes of a page, in place of fetching it all
-    #[arg(long, value_enum, default_value_t = Lending::Auto, hide = true, overrides_with = "lines")]
+    // `auto` gains 4 to 90 times on a table that fits no node: turn it on for such a program. It is off
+    // because it takes some other heaps for tables, and then loses 5 times. See journal/several-nodes/lent-lines.md.
+    #[arg(long, value_enum, default_value_t = Lending::Never, hide = true, overrides_with = "lines")]
     pub lines: Lending,
 }
 

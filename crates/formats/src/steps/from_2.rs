@@ -12,7 +12,7 @@ pub const STEPS: &[Step] = &[
     Remove("Ledger", &["altered"]),
     Add("Recipe", "script", || Zero),
     Add("Shortcuts", "visits", || variant("Auto", [])),
-    Add("Shortcuts", "lines", || variant("Auto", [])),
+    Add("Shortcuts", "lines", || variant("Never", [])),
     Add("Venue", "spares", || Zero),
     Edit("Index", index),
     Add("Host", "domain", || Zero),
