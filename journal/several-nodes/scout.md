@@ -83,7 +83,7 @@ Service cores are not the cause: with none it made 153,000, with two 193,000, an
 
 ## Beside the release
 
-The same nodes with default options, `75158aa1` and `659e4096` in turn. Thousands a second. In the third run of `75158aa1` our cores waited 206 s for the host's, against 2 s in the others.
+The same nodes with default options, `75158aa1` and `659e4096` in turn. Lines were then on by default; they now need `--lines auto`, since the rule still found false tables. Thousands a second. In the third run of `75158aa1` our cores waited 206 s for the host's, against 2 s in the others.
 
 | | Native, 32 cores: median | `659e4096` | `75158aa1` | Target |
 |---|--:|---|---|--:|
