@@ -123,3 +123,18 @@ Three things went wrong first. Taking the page's marker for writing sent it from
 And one thread's closing scan of the array took a round trip for each record.
 
 `bins` itself is not cured. Its threads start on node 0, and each leaves 16 MB or more of open chunks there.
+
+## Why it is off by default
+
+We turned it on once the simulator and short campaigns had passed. Those show that answers are right, and say nothing of the rule for when to borrow. That rule then took five other things for tables:
+a shuffle, minimap2's index, the stand-in's graph twice, and one thread's heap that just filled a node. Each of the first four got a stricter rule, and the fifth passed the strictest.
+There, six runs in ten took over 25 s in place of 5, with two lines for each miss. No answer was wrong.
+
+Under that strictest rule, a second run on 32 machines (`bafc5c4a`) made 44,000 updates a second. Every node borrowed and each page was kept once, but there was about one wait for each extent,
+and the waits filled the run. We do not know whether the machines or our other changes made the move so slow.
+
+Three things would let us turn it on:
+
+- A trial that is judged by its result. Nodes give lines up only if pages bounce or a copy would do. They should also compare progress with what pages gave.
+- No loss on the real programs, the stand-in and the cases in `tests/bugs`, on full nodes as well as roomy ones.
+- A long run on 32 machines that explains that second figure, with a checkpoint and a lost machine.
