@@ -146,3 +146,31 @@ We left the reported cost of a checkpoint as it is: the most that any node lost.
 ## The fifth try
 
 **The question.** With the cures for racon's pool, minimap2's sort and counters, `bins`, and loading through many nodes: do those programs finish, and what does 240 GB take with default options?
+
+New machines, 1.6 to 2.1 ms apart, with about 72 MB/s for a connection. `--lines auto` was still the default. Every run that ended gave the right answer.
+
+| Run | At | Time, s | Phases, in seconds, and what held them |
+|---|---|--:|---|
+| `larkspur` | `b43d731d` | 98 | 6 before `correct`, 84 in it on 224 cores, and 7 after |
+| The stand-in that writes | `b43d731d` | stopped at 200 | `contigs` took its graph for a table, and had borrowed lines for 55 s |
+| The same | `bafc5c4a` | 153 | load 5, graph 20, correct 89 on 192 cores, graph 18, contigs 14 |
+| minimap2 | `b43d731d` | 503 | minimizers 134, sort 46, statistics 62, overlap 260. The sort was spread again, so one thread fetched the index back. Copying it out took 75 |
+| racon | `b43d731d` | 509 | load 54, align 88, **windows 147 (8 natively)**, consensus 206, end 15. About 85 of consensus came after the workers had finished |
+| racon | `bafc5c4a` | stopped at 470 | align 126, windows 162. Its workers had just finished |
+| `count` with 64 GiB, for 30 s | `bafc5c4a` | 42 | 44,000 updates a second: moving its pages home took nearly the whole run. We do not know why |
+| The same for 100 s, with a machine destroyed | `bafc5c4a` | 115 | 9.3 million a second. Its pages were home within 20 s |
+| `lean` with 243 GB, with a machine destroyed | `bafc5c4a` | 470 | load 71, partition 46, the checkpoint 83, the loss 18, graph 48, correct 90, partition 13, graph 52, contigs 37. It lent no line, and no healthy node was lost |
+
+**Two cures gained nothing here.** Whole extents for a serial stretch (`07884581`, `0d1818b0`) had made a model of racon's `windows` three times as fast, but the real one was no quicker.
+Its thread waits at `racon+0x1c05d` while the nodes' memory falls by 40 MB a second, so it seems to be taking back pages of which idle nodes have copies.
+And spreading the readers did not shorten `load`, which the launcher's one link bounds. It did even out the heap, and that recovery took 9 s in place of 29.
+
+hifiasm was not run to its end, nor `bins` again. `scripts/bench-paths directory` failed to start, since we had not started its server.
+
+## What to do next, by what it costs
+
+1. One thread that goes through what a team has read or written: 230 s of racon, and 60 of minimap2.
+2. `bins`, which placement gathers.
+3. A rule for lent lines that can be on by default. Its mistakes got 2 to 11 lines for each wait, and `count` gets hundreds.
+4. Copy a table while it is being built: the stand-in waits twice for its graph, and minimap2 for its index.
+5. Keep minimap2's sort with its data when the heap is just over one node.
