@@ -393,7 +393,7 @@ class Recorder:
             self.log('strays', commands=[command_line(p) for p in strays])
             if self.launcher.returncode and self.is_kept:
                 self.survey('failed')
-                self.command('remove')
+                Recorder.command(self, 'remove')  # An unattended job has ended too, so its owner may do this.
             self.survey('end')
         for path in self.stop.parent.glob('stats*'):
             if text := path.read_text():
