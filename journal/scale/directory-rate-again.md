@@ -28,7 +28,7 @@ behind every reply. Few misses were under way at a time, so there was little to 
 
 The first design left the second cause in place. The second showed that longer is better here. But a real program may stop missing at any moment, and other nodes then wait for the rest of that time.
 
-**The rule**, in `crates/worker/src/cores/coalescing.rs`, is a network card's adaptive interrupt coalescing. A *batch* begins when more threads have replies than are being made room for.
+**The rule**, in `crates/executor/src/cores/coalescing.rs`, is a network card's adaptive interrupt coalescing. A *batch* begins when more threads have replies than are being made room for.
 Guests then run with the sockets' signal blocked, which costs nothing, since the mask is part of the frame that they are entered by. Coherence messages are only queued. The batch ends with one
 poll and one write to each peer. It lasts 100 us, and doubles up to 800 while threads keep missing. If they stop, the alarm ends it after twice its time, and the next is short again.
 A node whose replies find cores at once delays nothing: beside computing threads the slowest 1% of single misses still took 280 to 316 us.

@@ -1,13 +1,8 @@
 //! One node's share of a job: it runs guest threads, and drives the protocols against the kernel.
 //!
+//! Below it, `tessellate-executor` has the cores and the link, and `tessellate-paging` the pages.
 //! Each module uses only those that come before it here, and a test checks that.
 //!
-//! - [`messages`] are what workers say to each other. [`stats`] count what they did, and [`tracing`] records it.
-//! - [`cores`] decides which threads run, and has them handle messages.
-//! - The [`link`] sends those, and a thread waits for the answer, or for anything else, at its [`mailbox`].
-//! - The [`lease`] says whether guest code may run, and [`lulls`] whether it should.
-//! - [`memory`] holds the pages. Above it are the migration of the [`directory`], [`discard`],
-//!   [`eviction`], [`huge`] frames, the [`splitter`] of pages, and the guest's [`mappings`].
 //! - [`threads`] lists and stops the guest threads, whose [`usage`] is summed.
 //! - [`sections`] knows which of them holds a shared mutex, and [`origin`] gets their system calls answered.
 //! - The [`sampler`] finds out what they are doing, and [`placement`] moves them.
@@ -23,42 +18,29 @@
 
 mod checkpoint;
 mod cohorts;
-mod cores;
-mod directory;
-mod discard;
 mod dispatch;
-mod eviction;
 mod faults;
 mod futex;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod guest;
-mod huge;
-mod lease;
 mod lines;
-mod link;
-mod lulls;
-mod mailbox;
-mod mappings;
-mod memory;
-mod messages;
 mod node;
 mod origin;
 mod placement;
 mod prefetch;
 mod sampler;
 mod sections;
-mod splitter;
-mod stats;
 mod threads;
-mod tracing;
 mod usage;
 mod visits;
 
 use std::sync::Arc;
 use std::{panic, process, thread};
 
+use tessellate_executor::{cores, lease, link, lulls, mailbox, messages, stats, tracing};
 use tessellate_net::{Handler, IoThreads, Loss, Mesh};
+use tessellate_paging::{directory, discard, eviction, huge, mappings, memory, splitter};
 use tessellate_store::Home;
 use tessellate_sys::{self as sys, Window};
 use tessellate_types::{NodeId, Usage};

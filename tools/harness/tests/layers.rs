@@ -2,18 +2,26 @@
 //! up, and none may use a later one. All may use what `lib.rs` itself defines.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use tessellate_harness::repository;
 
 /// Each with the further names that all its modules may use. The origin's host keeps parts of its
 /// files and processes for the next epoch, and they reach those through it.
-const CRATES: [(&str, &[&str]); 3] = [("launcher", &[]), ("origin", &["Host"]), ("rollback", &[])];
+const CRATES: [(&str, &[&str]); 6] = [
+    ("executor", &[]),
+    ("launcher", &[]),
+    ("origin", &["Host"]),
+    ("paging", &[]),
+    ("rollback", &[]),
+    ("worker", &[]),
+];
 
 /// A path below `src`, and its text.
 type Source = (PathBuf, String);
 
-fn sources(root: &Path) -> Vec<Source> {
+fn sources(name: &str) -> Vec<Source> {
+    let root = &repository().join(format!("crates/{name}/src"));
     let (mut unread, mut sources) = (vec![root.to_owned()], Vec::new());
     while let Some(path) = unread.pop() {
         if let Ok(entries) = fs::read_dir(&path) {
@@ -70,8 +78,25 @@ fn breaches(sources: &[Source], common: &[&str]) -> Vec<String> {
 #[test]
 fn each_module_uses_only_lower_ones() {
     for (name, common) in CRATES {
-        let breaches = breaches(&sources(&repository().join(format!("crates/{name}/src"))), common);
+        let breaches = breaches(&sources(name), common);
         assert!(breaches.is_empty(), "in {name}: {breaches:#?}");
+    }
+}
+
+#[test]
+fn each_type_of_a_worker_has_its_methods_where_it_is_defined() {
+    for name in ["executor", "paging", "worker"] {
+        for (path, text) in sources(name) {
+            let code = without_comments(&text);
+            let defined = [named_after(&code, "struct "), named_after(&code, "enum ")].concat();
+            for line in code.lines().filter(|it| it.starts_with("impl") && !it.contains(" for ")) {
+                let extended = first_word(line.rsplit(' ').nth(1).unwrap());
+                assert!(
+                    defined.contains(&extended),
+                    "in {name}: {path:?} adds methods to {extended}"
+                );
+            }
+        }
     }
 }
 

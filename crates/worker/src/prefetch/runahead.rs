@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use antidote::{Mutex, MutexGuard};
 use tessellate_policy::prefetch::{Amount, Predictor, Touch, Visit, shuffles_are_sparse};
-use tessellate_runahead::{Interpreter, LINE_SIZE, Miss, Paged, Pages, Present};
+use tessellate_runahead::{Interpreter, Miss, Pages};
 use tessellate_sys::thread::current_core;
-use tessellate_types::{Access, Addr, Extent, PageSet, Registers, Span};
+use tessellate_types::{Access, Addr, PageSet, Registers};
 
 use super::{Copier, pressure_on};
 use crate::link::Link;
@@ -171,25 +171,5 @@ impl Runahead<'_> {
             }
         }
         !self.memory.prefetch_with(actions, extent, access.into(), pages).is_empty()
-    }
-}
-
-impl Paged for &'static Memory {
-    fn present(&mut self, extent: Extent) -> Present {
-        let has = self.holdings(extent);
-        // Anything else would raise a signal.
-        let readable = has.resident & self.cached_mappings.readable(extent);
-        Present { held: has.held, writable: has.writable | has.split, readable }
-    }
-
-    fn read(&mut self, line: Addr, into: &mut [u8; LINE_SIZE]) -> bool {
-        if !self.window.split().contains(line.page()) {
-            return self.window.try_read(line, into).is_ok();
-        }
-        // An array of results is often still split when the next phase follows its pointers.
-        let shard = self.shard(line.page().extent());
-        let mut parts = Span::at(line, LINE_SIZE as u64).parts();
-        let is_here = parts.all(|(extent, parts)| shard.holdings(extent).resident.covers(parts));
-        is_here.then(|| self.window.split().read(line, into)).is_some()
     }
 }

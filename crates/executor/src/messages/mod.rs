@@ -130,6 +130,7 @@ pub enum PlacementMessage {
 }
 
 /// Takes apart mail, or a reply, that can only be of one kind.
+#[macro_export]
 macro_rules! unpack {
     ($mail:expr, $pattern:pat => $value:expr) => {
         match $mail {
@@ -138,4 +139,4 @@ macro_rules! unpack {
         }
     };
 }
-pub(crate) use unpack;
+pub use unpack;
