@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use tessellate_lines::{Line, Record};
+use tessellate_policy::tables::{Report, Verdict};
 use tessellate_protocol::mapping::Asker;
-use tessellate_types::{Addr, Extent, JobTime, PageSet, Registers, Span};
+use tessellate_types::{Addr, Extent, PageSet, Registers, Span};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LinesMessage {
@@ -12,8 +13,9 @@ pub enum LinesMessage {
     Visit(Box<LineVisit>),
     /// This instruction borrows lines there.
     Table(Addr, Span),
-    /// Forget them all, and find none until then.
-    NoTables(JobTime),
+    /// To the node that judges whether lines pay.
+    Report(Box<Report>),
+    Verdict(Verdict),
     /// From this node's pager, which needs these kept pages whole.
     Close(Extent, PageSet),
 }

@@ -4,13 +4,14 @@
 //! if no node could copy it, or if it is written beside another table. A look ahead must also show that most
 //! of the pages to come are absent and barely used, which is not so when threads append to bins.
 //!
-//! In a table, every instruction borrows lines unless its [`Gait`] shows that it streams.
+//! That only starts a trial: the [`Judge`] has lines lent for as long as they are measured to beat pages.
+//! Every instruction in a table then borrows, unless its [`Gait`] shows that it streams.
 
-mod review;
+mod judge;
 
 use std::time::Duration;
 
-pub use review::{Review, Tally};
+pub use judge::{Judge, REPORT_EVERY, Report, Tally, Verdict};
 use rustc_hash::FxHashMap;
 use tessellate_types::{Access, Addr, JobTime, PAGE_SIZE, Span};
 

@@ -289,7 +289,7 @@ impl Guest {
                     }),
                 };
                 note_lock_wait(&mut self.faults);
-                self.borrowing.on_resume();
+                self.borrowing.on_resume(&self.host.vcpu, &thread.registers);
                 match served {
                     // If it was interrupted, the instruction faults again wherever it next runs.
                     Ok(()) | Err(Miss::Interrupted) => Flow::Resume,

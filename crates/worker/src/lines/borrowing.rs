@@ -66,7 +66,7 @@ impl Borrowing {
         let page = fault.addr.page();
         let may_borrow = may_borrow && self.refused.take() != Some(page);
         if let Some(borrowed) = may_borrow.then(|| self.borrow(vcpu, registers, fault)).flatten() {
-            self.on_resume();
+            self.foresight.on_resume();
             return borrowed;
         }
         let Cause::Line { .. } = fault.cause else { return Borrowed::Not };
@@ -75,9 +75,10 @@ impl Borrowing {
         Borrowed::Ready
     }
 
-    /// The thread's miss has been served.
-    pub fn on_resume(&mut self) {
+    /// The thread's miss has been served by a page.
+    pub fn on_resume(&mut self, vcpu: &Vcpu, registers: &Registers) {
         self.foresight.on_resume();
+        self.foresight.survey(vcpu, registers);
     }
 
     fn unpin(&self) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessellate_lines::{Bytes, LINE_SIZE, Line, MOST_GUESSES};
-use tessellate_policy::tables::{Gaits, Outlook, Reach, Tempo};
+use tessellate_policy::tables::{Gaits, LIFE, Outlook, Reach, Tempo};
 use tessellate_runahead::Paged;
 use tessellate_runahead::scout::{Scout, Sight, Terrain};
 use tessellate_sys::{LineTable, Vcpu};
@@ -24,6 +24,8 @@ const TRIAL_LINES: usize = 64;
 const MOST_PATIENCE: usize = 16;
 /// However well it goes, the thread gets on with its work after about 3 ms.
 const MOST_STRETCHES: usize = 300;
+/// While pages are on trial, one fault in so many is followed by a look at how far the thread will get.
+const SURVEY_EVERY: u32 = 4;
 
 /// One thread's.
 pub struct Foresight {
@@ -35,18 +37,38 @@ pub struct Foresight {
     reach: Reach,
     /// In tables, since the last look.
     misses: usize,
+    /// It has lately taken a page of a table.
+    on_trial_until: JobTime,
     /// What the last look found, in order.
     pub listed: Vec<(Line, Access)>,
 }
 
 impl Foresight {
     pub fn new(parts: &'static Parts, shared: &'static Tables, mailbox: Rc<Mailbox>) -> Foresight {
-        let (tempo, gaits, reach, misses, listed) = Default::default();
-        Foresight { parts, shared, mailbox, tempo, gaits, reach, misses, listed }
+        let (tempo, gaits, reach, misses, on_trial_until, listed) = Default::default();
+        Foresight { parts, shared, mailbox, tempo, gaits, reach, misses, on_trial_until, listed }
     }
 
     pub fn on_resume(&mut self) {
         self.tempo.resumed = self.parts.link.now();
+    }
+
+    /// The thread has got a page.
+    pub fn survey(&mut self, vcpu: &Vcpu, registers: &Registers) {
+        let (trial, now) = (&self.shared.trial, self.tempo.resumed);
+        if now > self.on_trial_until || trial.lends() || !rand::random_ratio(1, SURVEY_EVERY) {
+            return;
+        }
+        let (known, mut memory) = (self.shared.known.read().clone(), self.parts.memory);
+        self.scout(vcpu, registers, &known, Source::PagesUntilMiss, MOST_GUESSES);
+        let is_here = |(line, access): &(Line, Access)| {
+            let present = memory.present(line.extent());
+            let pages = if *access == Access::Write { present.writable } else { present.readable };
+            pages.contains(line.page().slot())
+        };
+        let lines = self.listed.drain(..).take_while(is_here).count();
+        trial.lines.add(lines as u32 * SURVEY_EVERY);
+        trial.on_wait(lines);
     }
 
     /// For every miss in memory that could be lent.
@@ -65,15 +87,14 @@ impl Foresight {
         let table = table.inspect(|it| _ = is_scattered.then(|| it.1.store(now.0, Relaxed)));
         let table = table.map(|it| it.0);
         drop(known);
-        self.misses += usize::from(is_scattered && table.is_some());
         let (last_wait, is_frequent) = (self.tempo.last_wait(), self.tempo.on_miss(now));
         match table {
             _ if !is_scattered => return false,
             Some(span) if has_borrowed && span.contains(addr) => {
                 self.shared.review(self.parts, instruction, span, now)
             }
-            Some(span) => self.shared.add(instruction, hull(span, addr.page().span()), now),
-            None if gait.has_leapt && is_frequent && !self.shared.are_banned(now) => {
+            Some(span) => self.shared.add(self.parts, instruction, hull(span, addr.page().span())),
+            None if gait.has_leapt && is_frequent && !self.shared.is_banned(instruction, now) => {
                 let link = self.parts.link;
                 let Some(span) = self.find_table(vcpu, registers, addr, last_wait) else {
                     return false;
@@ -81,17 +102,23 @@ impl Foresight {
                 link.all().for_each(|to| {
                     link.tell(to, Peer::Lines(LinesMessage::Table(instruction, span)))
                 });
-                return span.contains(addr);
+                return false;
             }
             None => return false,
         }
+        if !self.shared.trial.lends() {
+            self.on_trial_until = now + LIFE;
+            return false;
+        }
+        self.misses += 1;
+        self.shared.trial.lines.add(1);
         true
     }
 
     /// Makes a new list, as if `span` were a table.
     pub fn look_in(&mut self, span: Span, vcpu: &Vcpu, registers: &Registers) {
         let trial = Known::default().with(Addr(registers.rip), span, JobTime::default());
-        self.scout(vcpu, registers, &trial, None, TRIAL_LINES);
+        self.scout(vcpu, registers, &trial, Source::Pages, TRIAL_LINES);
     }
 
     fn find_table(
@@ -143,13 +170,17 @@ impl Foresight {
         let used = self.listed.iter().skip(1).filter(|it| lines.take_use(it.0.addr())).count();
         drop(lines);
         let missed = std::mem::take(&mut self.misses).min(self.listed.len()).saturating_sub(1);
+        if !self.listed.is_empty() {
+            self.shared.trial.lines.add(used as u32);
+            self.shared.trial.on_wait(self.listed.len().min(1 + used + missed));
+        }
         let (most, gait) = (self.reach.next(used, missed, MOST_GUESSES), *self.gaits.latest());
         if let Some(access) = gait.access.filter(|_| most == 1) {
             self.listed.clear();
             return self.listed.push((Line::of(gait.last), access));
         }
         let known = self.shared.known.read().clone();
-        self.scout(vcpu, registers, &known, Some(held), most);
+        self.scout(vcpu, registers, &known, Source::Lines(held), most);
         self.gaits.latest().access = self.listed.first().map(|it| it.1);
     }
 
@@ -158,7 +189,7 @@ impl Foresight {
         vcpu: &Vcpu,
         registers: &Registers,
         known: &Known,
-        held: Option<&LineTable>,
+        source: Source,
         most: usize,
     ) {
         self.listed.clear();
@@ -172,7 +203,8 @@ impl Foresight {
             memory: self.parts.memory,
             mailbox: &self.mailbox,
             known,
-            held,
+            source,
+            has_missed: false,
             readable: FxHashMap::default(),
             patience: most.min(MOST_PATIENCE),
             stretches: 0,
@@ -183,12 +215,21 @@ impl Foresight {
     }
 }
 
+/// Where a look finds the content of tables.
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Lines(&'a LineTable),
+    Pages,
+    PagesUntilMiss,
+}
+
 /// What one look sees.
 struct Ground<'a> {
     memory: &'static Memory,
     mailbox: &'a Mailbox,
     known: &'a Known,
-    held: Option<&'a LineTable>,
+    source: Source<'a>,
+    has_missed: bool,
     readable: FxHashMap<Extent, PageSet>,
     patience: usize,
     stretches: usize,
@@ -208,6 +249,7 @@ impl Terrain for Ground<'_> {
     fn sight(&mut self, instruction: Addr, page: Page) -> Sight {
         let is_in_table = self.known.tables.iter().any(|it| it.0.contains(page.addr()));
         match () {
+            () if self.has_missed => Sight::Absent,
             () if is_in_table && self.known.borrowers.contains(&instruction) => Sight::Table,
             () if self.is_readable(page) => Sight::Readable,
             () if is_in_table => Sight::Table,
@@ -220,11 +262,13 @@ impl Terrain for Ground<'_> {
     }
 
     fn line(&mut self, line: Addr, sight: Sight) -> Option<Bytes> {
-        let may_be_here = match (sight, self.held) {
-            (Sight::Table, Some(held)) => return held.lock().read(line, Access::Read),
-            (Sight::Table, None) => self.is_readable(line.page()),
+        let may_be_here = match (sight, self.source) {
+            _ if self.has_missed => return None,
+            (Sight::Table, Source::Lines(held)) => return held.lock().read(line, Access::Read),
+            (Sight::Table, _) => self.is_readable(line.page()),
             _ => self.memory.window.split().contains(line.page()),
         };
+        self.has_missed = !may_be_here && matches!(self.source, Source::PagesUntilMiss);
         let mut bytes = [0; LINE_SIZE as usize];
         // Of a split page, the node may have only some words.
         for (nth, word) in (0..).zip(bytes.chunks_mut(8)).filter(|_| may_be_here) {
@@ -241,6 +285,7 @@ impl Terrain for Ground<'_> {
         // Other nodes' requests must not wait for the whole look.
         self.mailbox.admission().take_interrupt();
         self.stretches < MOST_STRETCHES.min(self.last_find.0 + self.patience)
+            && !self.has_missed
             && !self.mailbox.status.is_wanted()
     }
 }

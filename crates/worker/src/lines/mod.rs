@@ -2,6 +2,7 @@
 //!
 //! - A thread's [`borrowing`] turns its faults into needs and guesses. Its loans are in an [`account`].
 //! - Its [`foresight`] says which faults those are, and what to guess.
+//! - Nodes agree on the [`tables`], and hold a [`trial`] of lines against pages.
 //! - At a line that many write, it has a [`proxy`] on the keeper's node run its instructions.
 //! - The keepers are with the node's memory. Threads of the runtime's [`fetch`] the pages that they wish for.
 //!
@@ -13,6 +14,7 @@ mod fetch;
 mod foresight;
 mod proxy;
 mod tables;
+mod trial;
 
 use std::sync::Arc;
 
@@ -74,13 +76,14 @@ impl LentLines {
         self.with_outbox(|out| match message {
             LinesMessage::Frame(records) => self.receive(from, &records, out),
             LinesMessage::Visit(visit) => {
-                self.tables.lines_written.add(1);
+                self.tables.trial.lines_written.add(1);
                 self.proxies.on_visit(self, visit, out)
             }
             LinesMessage::Table(instruction, span) => {
-                self.tables.add(instruction, span, self.parts.link.now())
+                self.tables.add(&self.parts, instruction, span)
             }
-            LinesMessage::NoTables(until) => self.tables.forget(until),
+            LinesMessage::Report(report) => self.tables.trial.judge(&self.parts, from, *report),
+            LinesMessage::Verdict(verdict) => self.tables.obey(&self.parts, verdict),
             LinesMessage::Close(extent, pages) => out
                 .step(&mut self.parts.memory.kept.shard(extent), |it, post| {
                     it.keeper.close(extent, pages, &it.frames, post)
@@ -169,10 +172,8 @@ impl LentLines {
 
     fn receive_as_keeper(&self, from: NodeId, records: &[Record], out: &mut Outbox) {
         let shard = |record: &Record| self.parts.memory.kept.shard(record.line.extent());
-        let count =
-            |is_of_kind: fn(&&Record) -> bool| records.iter().filter(is_of_kind).count() as u32;
-        self.tables.lines_read.add(count(|it| matches!(it.body, Body::Back)));
-        self.tables.lines_written.add(count(|it| matches!(it.body, Body::Written(_))));
+        let written = records.iter().filter(|it| matches!(it.body, Body::Written(_)));
+        self.tables.trial.lines_written.add(written.count() as u32);
         for records in records.chunks(PREFETCHED_LINES) {
             records[1..].iter().for_each(|record| shard(record).frames.prefetch(record.line));
             for record in records {

@@ -6,20 +6,20 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
-use rustc_hash::FxHashSet;
-use tessellate_policy::tables::{Finder, LIFE, Review, Suspect, Tally};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tessellate_policy::tables::{Finder, LIFE, Report, Suspect, Verdict};
 use tessellate_runahead::scout::Scout;
 use tessellate_sys::per_core::PerCore;
 use tessellate_types::{Addr, Extent, JobTime, PAGE_SIZE, Span};
 
+use super::trial::{JUDGE, Trial};
 use crate::faults::Parts;
 use crate::messages::{LinesMessage, Peer, SHARDS};
-use crate::stats::Counter;
 
 /// A mapping this large is a reservation, in which threads' heaps lie far apart.
 const SPARSE_BYTES: u64 = 1 << 40;
-/// At each review so many nodes are reminded of the table, in case their threads have been held up.
-const REMINDED_NODES: usize = 3;
+/// A ban holds for other instructions too, but for one part in so many of its time.
+const GENERAL_BAN: u32 = 8;
 
 /// What all of a node's threads learn together.
 #[derive(Default)]
@@ -27,11 +27,9 @@ pub struct Tables {
     pub known: RwLock<Arc<Known>>,
     pub finder: Mutex<Finder>,
     pub scouts: PerCore<Mutex<Option<Scout>>>,
-    /// As in [`Tally`].
-    pub lines_read: Counter,
-    pub lines_written: Counter,
-    review: Mutex<Review>,
-    banned_until: AtomicU64,
+    pub trial: Trial,
+    /// Until when no instruction may find a table, and until when each of these may not.
+    bans: RwLock<(JobTime, FxHashMap<Addr, JobTime>)>,
     /// How many pages the node had evicted when the last suspect was new.
     evicted_before: AtomicU64,
 }
@@ -69,20 +67,31 @@ pub fn touched_bytes(Parts { link, memory, .. }: &Parts, area: Span) -> u64 {
 }
 
 impl Tables {
-    pub fn add(&self, instruction: Addr, span: Span, now: JobTime) {
-        let mut known = self.known.write();
-        if !self.are_banned(now) {
-            *known = Arc::new(known.with(instruction, span, now));
+    pub fn add(&self, parts: &Parts, instruction: Addr, span: Span) {
+        let (mut known, now) = (self.known.write(), parts.link.now());
+        if known.living(now).next().is_none() {
+            if now < self.bans.read().0 {
+                return;
+            }
+            self.trial.begin(parts, false);
         }
+        *known = Arc::new(known.with(instruction, span, now));
     }
 
-    pub fn forget(&self, until: JobTime) {
-        self.banned_until.fetch_max(until.0, Relaxed);
-        *self.known.write() = Arc::default();
+    pub fn obey(&self, parts: &Parts, verdict: Verdict) {
+        if let Verdict::Ban(length) = verdict {
+            let (mut known, mut bans, now) =
+                (self.known.write(), self.bans.write(), parts.link.now());
+            bans.0 = now + length / GENERAL_BAN;
+            bans.1
+                .extend(std::mem::take(&mut *known).borrowers.iter().map(|&it| (it, now + length)));
+        }
+        self.trial.begin(parts, verdict == Verdict::Lines);
     }
 
-    pub fn are_banned(&self, now: JobTime) -> bool {
-        now.0 < self.banned_until.load(Relaxed)
+    pub fn is_banned(&self, instruction: Addr, now: JobTime) -> bool {
+        let (all, each) = &*self.bans.read();
+        now < *all || each.get(&instruction).is_some_and(|&until| now < until)
     }
 
     pub fn on_suspect(&self, parts: &Parts, suspect: Suspect) {
@@ -103,30 +112,23 @@ impl Tables {
                 > self.evicted_before.load(Relaxed) + memory.frames.marks.budget
     }
 
-    /// `instruction` is about to borrow from `table`.
+    /// `instruction` has missed in `table`.
     pub fn review(&self, parts: &Parts, instruction: Addr, table: Span, now: JobTime) {
-        let Parts { link, memory, stats, .. } = parts;
-        let Some(mut review) = self.review.try_lock().filter(|it| it.is_due(now)) else { return };
-        let tally = Tally {
-            pages_kept: stats.pages_kept.get(),
-            pages_closed: stats.pages_closed.get(),
-            lines_read: self.lines_read.get(),
-            lines_written: self.lines_written.get(),
-        };
+        let Parts { link, memory, .. } = parts;
+        let Some(tally) = self.trial.take(parts, now) else { return };
         let tables = Vec::from_iter(self.known.read().living(now).map(|it| it.0));
         let bytes: u64 =
             tables.iter().filter(|it| self.trusts_size(parts, **it)).map(|it| it.len()).sum();
-        *memory.kept.tables.write() = (tables, now + LIFE / 2);
+        let has_borrowed = self.trial.lends();
+        if has_borrowed {
+            *memory.kept.tables.write() = (tables, now + LIFE / 2);
+        }
         let could_copy = bytes == 0
             || memory.frames.reserved() + bytes / PAGE_SIZE < memory.frames.marks.tight();
         let tell = |to, message| link.tell(to, Peer::Lines(message));
-        match review.hold(now, tally, could_copy) {
-            Some(ban) => link.all().for_each(|to| tell(to, LinesMessage::NoTables(now + ban))),
-            None => {
-                for to in link.all().choose_multiple(&mut rand::rng(), REMINDED_NODES) {
-                    tell(to, LinesMessage::Table(instruction, table));
-                }
-            }
-        }
+        // In case its threads have been held up for so long that it has forgotten.
+        let reminded = link.all().choose(&mut rand::rng()).expect("there is this node");
+        tell(reminded, LinesMessage::Table(instruction, table));
+        tell(JUDGE, LinesMessage::Report(Box::new(Report { tally, has_borrowed, could_copy })));
     }
 }
