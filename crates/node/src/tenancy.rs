@@ -31,6 +31,8 @@ use crate::worker::Assignment;
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 /// How long a worker lives without a control connection.
 pub(crate) const GRACE: Duration = Duration::from_secs(15);
+// A lost launcher's workers must be gone within 20 s.
+const _: () = assert!(SILENCE_LIMIT.as_millis() + GRACE.as_millis() <= 20_000);
 /// How long each level of the tree waits to hear that the one below has ended.
 pub const ENDING_PATIENCE: Duration = Duration::from_millis(500);
 

@@ -118,3 +118,20 @@ pub fn await_vacancy(
     }
     Ok(Some((version, record)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_lease_is_waited_for_if_its_workers_are_known_to_be_dead() {
+        let (far_off, epoch) = (Instant::now() + Duration::from_secs(86_400), Some(Epoch(1)));
+        let waits = |has_same_daemons, are_all_within_reach, deserted| {
+            let dead = Predecessor { dead_by: Some(far_off), has_same_daemons, epoch };
+            !dead.time_left(far_off, are_all_within_reach, deserted).is_zero()
+        };
+        assert!(!waits(true, true, None) && !waits(false, true, epoch));
+        assert!(waits(true, false, None) && waits(false, true, None));
+        assert!(waits(false, true, Some(Epoch(0))));
+    }
+}

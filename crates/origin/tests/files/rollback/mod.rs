@@ -97,6 +97,8 @@ impl Heard {
 struct Job {
     home: Arc<TempDir>,
     undo: TempDir,
+    /// A rollback sets files aside here, beside `undo`.
+    _directory: TempDir,
     settings: Settings,
     store: Store,
     image: Option<OriginImage>,
@@ -115,11 +117,13 @@ impl std::ops::Deref for Job {
 }
 
 impl Job {
-    fn prepare(undo: TempDir) -> Job {
+    fn prepare(directory: TempDir) -> Job {
+        let undo = TempDir::new_in(&directory).unwrap();
         Job {
             home: TempDir::new().unwrap().into(),
             settings: Settings { directory: Some(undo.path().into()), ..Settings::default() },
             undo,
+            _directory: directory,
             store: Store::default(),
             image: None,
             epoch: 0,
