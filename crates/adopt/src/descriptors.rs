@@ -12,6 +12,7 @@ use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat, major, minor};
 use rustix::net::{SocketAddrUnix, SocketType, getpeername, sockopt};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use tessellate_linux::calls::Fd;
+use tessellate_sys::process::FdInfo;
 
 use crate::Obstacles;
 
@@ -75,19 +76,16 @@ pub fn take(process: &Process, obstacles: &mut Obstacles) -> Result<Descriptors>
 
 impl Descriptors {
     fn note(&mut self, pid: i32, number: i32, obstacles: &mut Obstacles) -> Result<()> {
-        for line in fs::read_to_string(format!("/proc/{pid}/fdinfo/{number}"))?.lines() {
-            match line.split_once(":\t") {
-                Some(("flags", flags)) if i32::from_str_radix(flags, 8)? & libc::O_CLOEXEC != 0 => {
-                    self.close_on_exec.push(Fd(number));
-                }
-                Some(("lock", it)) if it.contains("FLOCK") || it.contains("OFDLCK") => {
-                    self.has_locks = true
-                }
+        let info = FdInfo::at(format!("/proc/{pid}/fdinfo/{number}"))?;
+        if info.flags()? & libc::O_CLOEXEC != 0 {
+            self.close_on_exec.push(Fd(number));
+        }
+        for lock in info.values("lock:") {
+            if lock.contains("FLOCK") || lock.contains("OFDLCK") {
+                self.has_locks = true;
+            } else {
                 // Such a one belongs to the process, and not to the open file.
-                Some(("lock", _)) => {
-                    obstacles.add(format!("its descriptor {number} has an fcntl lock"))
-                }
-                _ => {}
+                obstacles.add(format!("its descriptor {number} has an fcntl lock"));
             }
         }
         Ok(())

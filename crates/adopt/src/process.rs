@@ -145,7 +145,7 @@ pub fn read(
         alarm,
         pending,
         semaphores,
-        limits: tessellate_sys::child::limits(process.pid),
+        limits: tessellate_sys::limits::of_process(process.pid),
         children_cpu: CpuTimes {
             user: ticks(stat.cutime as u64),
             system: ticks(stat.cstime as u64),

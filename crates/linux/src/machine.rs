@@ -6,35 +6,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessellate_allocator::Advice;
 use tessellate_types::{
-    Addr, CpuModel, Extent, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState,
-    WINDOW,
+    Addr, Extent, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState, WINDOW,
 };
 
 use crate::calls::{Call, Caller, Layout, Located, Reply};
-use crate::{Errno, Thread};
-
-/// The cluster, as the one machine that the guest is told about. Fixed for a job.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Cluster {
-    pub cpus: u32,
-    pub memory_bytes: u64,
-    /// What the tightest node allows, since all threads may be gathered on one.
-    pub most_threads: u32,
-    /// What the node that runs forked children allows.
-    pub most_children: u32,
-    pub cpu_model: CpuModel,
-    /// `CLOCK_REALTIME` when the job clock read zero.
-    pub realtime_at_zero: Duration,
-    /// Whether ours takes the place of glibc's in the programs that are loaded.
-    pub has_allocator: bool,
-}
-
-impl Cluster {
-    /// When `CLOCK_REALTIME` reads `time`.
-    pub fn job_time_at(&self, time: Duration) -> JobTime {
-        JobTime(0) + time.saturating_sub(self.realtime_at_zero)
-    }
-}
+use crate::{Cluster, Errno, Thread};
 
 /// A wait was given up with no effect, because the thread is wanted: for a signal, a migration or
 /// a stop. Unless a signal handler runs, the guest must not be able to tell.

@@ -3,6 +3,13 @@
 //!
 //! A bad guess costs time and nothing else. The protocols take these choices as plain arguments,
 //! and are simulated with random ones.
+//!
+//! Each module uses only those that come before it here, and a test checks that.
+//!
+//! - Pages: [`contention`], [`eviction`], [`huge`] frames, [`splitting`] and [`tables`].
+//! - Fetching early: [`leaps`], and then [`heat`] and [`prefetch`], which use each other.
+//! - Threads: the [`scheduler`], [`spin`], critical [`sections`], [`visits`], [`cohorts`], a [`producer`] and [`placement`].
+//! - The job: the [`pace`] of checkpoints, and a node's [`slowness`].
 
 pub mod cohorts;
 pub mod contention;

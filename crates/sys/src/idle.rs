@@ -56,7 +56,7 @@ fn survey(cores: Vec<usize>) {
     }
 }
 
-/// Waiting for a disk counts as idle.
+/// Waiting for a disk counts as idle. `procfs` drops the cores' numbers, which have gaps if one is offline.
 fn idle_time(stat: &str, cores: &[usize]) -> Duration {
     let of_line = |line: &str| {
         let mut fields = line.strip_prefix("cpu")?.split(' ').map(|field| field.parse().ok());

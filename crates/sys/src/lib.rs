@@ -1,19 +1,32 @@
 //! The thin layer between the runtime and the host's kernel and CPU. All of the runtime's `unsafe`
 //! is here, and everything that it exports is safe to call. None of it needs root.
 //!
-//! - [`Window`] is the guest's memory on this node, and [`SplitPages`] the pages that it has in parts.
-//! - [`Vcpu`] runs guest code on the calling thread, and returns when it traps.
-//! - A [`LineTable`] holds the lines that it has borrowed.
-//! - [`stubs`] run its single instructions for the interpreter, and a [`sandbox`] whole blocks, without effects.
-//! - An [`interrupt`] borrows such a thread for messages and timers.
-//! - [`vdso`] lets it read the clock without trapping, and [`seccomp`] makes the older way trap.
-//! - [`cpu`] finds what the CPUs of a cluster have in common, and [`memory`] what this machine can spare.
-//! - [`child`] starts the real processes that a guest asks for.
-//! - [`trace`] follows a script that runs natively, and [`outsiders`] shields our other processes from signals.
-//! - [`socket`] makes a guest's calls on real sockets, from the plain bytes that it gave.
+//! Each module uses only those that come before it here, and a test checks that.
+//!
+//! The host:
+//!
+//! - [`cpu`] finds what the CPUs of a cluster have in common, and a [`fault`] is what one reports.
+//! - [`mapped`] memory, a [`slate`] that two processes share, our [`limits`], and the [`memory`] that this machine can spare.
+//! - A [`thread`], its [`timer`], [`idle`] cores and [`per_core`] values.
+//! - Files: a [`descriptor`], the [`disk`], a [`file_version`], a [`file_view`], and how to [`revalidate`] a name.
+//! - [`socket`] makes a guest's calls on real sockets, from the plain bytes that it gave. The [`resolver`] finds hosts.
+//! - [`ours`] says whether a directory or a peer is our user's. [`trace`] follows a script that runs natively.
 //! - [`sparse`] leaves the zero bytes out of pages, and [`letters`] shortens text such as DNA.
+//! - [`vdso`] lets the guest read the clock without trapping.
+//!
+//! Guest code. These use each other, since one handler of [`signals`] serves them all:
+//!
+//! - The [`window`] is the guest's memory on this node. It has [`split`] pages in parts, and borrows [`lines`].
+//! - A [`vcpu`] runs guest code on the calling thread, and returns when it traps. [`seccomp`] makes a vsyscall trap.
+//! - [`stubs`] run single instructions for the interpreter, and a [`sandbox`] whole blocks, without effects.
+//! - An [`interrupt`] borrows such a thread for messages and timers.
+//!
+//! Processes:
+//!
+//! - An [`alarm`], the [`first_signals`] and a file's [`lease`]. [`outsiders`] shields our other processes from signals.
 //! - [`frozen`] reads the threads of a process that is to be adopted.
-//! - [`ours`] says whether a directory or a peer is our user's, and [`capabilities`] gives up privileges.
+//! - Our own [`process`], each real [`child`] that a guest asks for, and the [`inbox`] of signals use each other.
+//! - [`capabilities`] gives up privileges, and the [`self_test`] tries this kernel.
 //!
 //! It takes over `SIGSEGV`, `SIGBUS`, `SIGILL`, `SIGFPE`, `SIGTRAP`, `SIGSYS`, `SIGURG`, `SIGVTALRM` and `SIGIO` for
 //! the whole process, and no thread may block the first two.

@@ -4,6 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::sync::LazyLock;
 
+use procfs::{FromRead, ProcessCGroup, ProcessCGroups};
+
 use crate::mapped::Mapped;
 
 /// A guest thread's timers: one for the lease, and one for profiling.
@@ -18,13 +20,13 @@ pub const LIFT_ADDRESS_LIMIT: &str = "raise it, by `h_vmem` under Grid Engine, `
 
 /// Whether `ulimit -v` is set.
 pub fn has_address_limit() -> bool {
-    crate::child::limits(0)[libc::RLIMIT_AS as usize][0] != libc::RLIM_INFINITY
+    of_process(0)[libc::RLIMIT_AS as usize][0] != libc::RLIM_INFINITY
 }
 
 /// How many guest threads fit here. A quarter of each limit is left for the runtime's own threads
 /// and for the user's other processes, which count against it too.
 pub fn guest_threads() -> u32 {
-    let limits = crate::child::limits(0);
+    let limits = of_process(0);
     let soft = |resource| limits[resource as usize][0];
     let tasks = soft(libc::RLIMIT_NPROC).min(cgroup("pids", "pids.max").unwrap_or(u64::MAX));
     let most = tasks.min(soft(libc::RLIMIT_SIGPENDING) / TIMERS_PER_THREAD);
@@ -34,7 +36,7 @@ pub fn guest_threads() -> u32 {
 }
 
 pub fn descriptors() -> u64 {
-    crate::child::limits(0)[libc::RLIMIT_NOFILE as usize][0]
+    of_process(0)[libc::RLIMIT_NOFILE as usize][0]
 }
 
 /// How many forked children fit here, at a descriptor each. A quarter of those that are free stay so.
@@ -58,6 +60,19 @@ fn most_mappings() -> u64 {
     *MOST
 }
 
+/// A process's soft and hard limits, by resource number. Zero is this process.
+pub fn of_process(process: i32) -> Vec<[u64; 2]> {
+    let read = |resource: usize| {
+        let mut limit = [0_u64; 2];
+        // SAFETY: `limit` has the layout of `struct rlimit`.
+        let result = unsafe {
+            libc::syscall(libc::SYS_prlimit64, process, resource, 0_usize, limit.as_mut_ptr())
+        };
+        (result == 0).then_some(limit)
+    };
+    (0..).map_while(read).collect()
+}
+
 /// Whether so many addresses can be made writable, though they will hardly be used. Neither
 /// `ulimit -d`, `ulimit -v` nor strict overcommit allows that.
 pub fn can_reserve(bytes: u64) -> bool {
@@ -66,22 +81,27 @@ pub fn can_reserve(bytes: u64) -> bool {
 
 /// The tightest limit of one controller on our cgroup. Version 1 keeps it in `old_file`.
 pub(crate) fn cgroup(controller: &str, old_file: &str) -> Option<u64> {
-    let memberships = fs::read_to_string("/proc/self/cgroup").ok()?;
-    tightest(&memberships, Path::new("/sys/fs/cgroup"), controller, old_file)
+    let memberships = ProcessCGroups::from_file("/proc/self/cgroup").ok()?;
+    tightest(memberships, Path::new("/sys/fs/cgroup"), controller, old_file)
 }
 
-fn tightest(memberships: &str, root: &Path, controller: &str, old_file: &str) -> Option<u64> {
-    let limit = |line: &str| {
-        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
-        let (root, file) = match controllers {
-            "" => (root.to_owned(), format!("{controller}.max")),
-            _ if controllers == controller => (root.join(controller), old_file.to_owned()),
+fn tightest(
+    memberships: ProcessCGroups,
+    root: &Path,
+    controller: &str,
+    old_file: &str,
+) -> Option<u64> {
+    let limit = |membership: ProcessCGroup| {
+        let group = membership.pathname.strip_prefix('/')?;
+        let (root, file) = match &membership.controllers[..] {
+            [] => (root.to_owned(), format!("{controller}.max")),
+            [only] if only == controller => (root.join(controller), old_file.to_owned()),
             _ => return None,
         };
         let limits = Path::new(group).ancestors().map(|group| root.join(group).join(&file));
         limits.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse::<u64>().ok()).min()
     };
-    memberships.lines().filter_map(limit).min()
+    memberships.into_iter().filter_map(limit).min()
 }
 
 #[cfg(test)]
@@ -94,7 +114,10 @@ mod tests {
         fs::create_dir_all(root.path().join("job/step")).unwrap();
         fs::write(root.path().join("job/memory.max"), "4096\n").unwrap();
         fs::write(root.path().join("job/step/memory.max"), "max\n").unwrap();
-        let limit = |memberships| tightest(memberships, root.path(), "memory", "unused");
+        let limit = |text: &str| {
+            let memberships = ProcessCGroups::from_read(text.as_bytes()).unwrap();
+            tightest(memberships, root.path(), "memory", "unused")
+        };
         assert_eq!(limit("3:cpu:/job\n0::/job/step"), Some(4096));
         assert_eq!(limit("0::/"), None);
     }

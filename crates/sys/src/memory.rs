@@ -1,10 +1,10 @@
 //! How much memory this process can have, and giving some back.
 
-use std::fs;
+use procfs::{Current, Meminfo};
 
 /// What is free on the machine, or could be freed.
 pub fn available_bytes() -> Option<u64> {
-    bytes_in(&fs::read_to_string("/proc/meminfo").ok()?, "MemAvailable:")
+    Meminfo::current().ok()?.mem_available
 }
 
 /// How much of a node's memory the guest may fill by default. The rest is for the runtime, page
@@ -24,12 +24,6 @@ pub fn cgroup_bytes() -> Option<u64> {
 /// The lesser of those two.
 pub fn usable_bytes() -> Option<u64> {
     Some(available_bytes()?.min(cgroup_bytes().unwrap_or(u64::MAX)))
-}
-
-/// Reads a line such as `VmRSS: 12 kB`, from a file in `/proc`.
-pub fn bytes_in(text: &str, label: &str) -> Option<u64> {
-    let line = text.lines().find_map(|line| line.strip_prefix(label))?;
-    Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
 }
 
 /// Each of glibc's arenas stays as large as it ever was, and by default there are eight for each core.

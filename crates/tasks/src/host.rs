@@ -16,7 +16,7 @@ use crate::table::Table;
 use crate::timers::Timer;
 
 pub fn first_table(job: Tid, program: &Path) -> Table {
-    let limits = tessellate_sys::child::limits(0);
+    let limits = tessellate_sys::limits::of_process(0);
     let mut table = Table::new(job, process::getuid().as_raw(), ignored_signals(), limits);
     [_, table.group, table.session] = relatives();
     table.process(job).name_after(program);

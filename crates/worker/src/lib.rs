@@ -8,7 +8,7 @@
 //! - The [`sampler`] finds out what they are doing, and [`placement`] moves them.
 //! - Each thread guesses what to [`prefetch`], joins [`cohorts`], serves its own [`faults`], borrows [`lines`], [`visits`] locks and makes its own [`futex`] calls.
 //! - [`guest`] is its trap loop, and [`checkpoint`] saves and restores all that.
-//! - [`node`] puts the parts together, and [`dispatch`] hands each message to one of them.
+//! - [`node`] puts the parts together, and [`dispatch`] hands each message to one of them. [`fuzz`] tries their decoder.
 //!
 //! Only guest threads, the evictor, the splitter, errands and checkpoints ever wait for another node.
 //! Whatever handles a message finishes without waiting.

@@ -1,10 +1,9 @@
 //! The CPU time and memory that this node has used, and what it last heard of the whole job's.
 
-use std::fs;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tessellate_sys::memory::bytes_in;
+use tessellate_sys::process::status;
 use tessellate_types::{JobTime, Overhead, PAGE_SIZE, Usage};
 
 use crate::memory::Memory;
@@ -88,10 +87,10 @@ impl Accounting {
 /// `guest_bytes` is asked before and after, and the larger counts: the two are not read at once.
 fn overhead(guest_bytes: impl Fn() -> u64) -> Option<Overhead> {
     let before = guest_bytes();
-    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let status = status("self").ok()?;
     let guest_bytes = before.max(guest_bytes());
     Some(Overhead {
-        runtime_bytes: bytes_in(&status, "VmRSS:")?.saturating_sub(guest_bytes),
-        page_table_bytes: bytes_in(&status, "VmPTE:")?,
+        runtime_bytes: (status.vmrss? << 10).saturating_sub(guest_bytes),
+        page_table_bytes: status.vmpte? << 10,
     })
 }

@@ -119,6 +119,5 @@ pub fn pass_on(audience: Arc<Mutex<Audience>>, stop_signals: &[i32]) -> Result<(
 
 /// As opposed to one of its later threads.
 fn is_process(tracee: Tracee) -> bool {
-    let status = std::fs::read_to_string(format!("/proc/{}/status", tracee.0));
-    status.is_ok_and(|status| status.contains(&format!("\nTgid:\t{}\n", tracee.0)))
+    tessellate_sys::process::status(tracee.0).is_ok_and(|it| it.tgid == tracee.0)
 }

@@ -8,13 +8,24 @@ use tessellate_harness::repository;
 
 /// Each with the further names that all its modules may use. The origin's host keeps parts of its
 /// files and processes for the next epoch, and they reach those through it.
-const CRATES: [(&str, &[&str]); 6] = [
+const CRATES: [(&str, &[&str]); 9] = [
     ("executor", &[]),
     ("launcher", &[]),
+    ("linux", &["context", "table", "Thread"]),
     ("origin", &["Host"]),
     ("paging", &[]),
+    ("policy", &[]),
     ("rollback", &[]),
+    ("sys", &[]),
     ("worker", &[]),
+];
+
+/// Modules that are one layer together, and so may use each other.
+const CIRCLES: [(&str, &str); 4] = [
+    ("linux", "files loader memory"),
+    ("policy", "heat prefetch"),
+    ("sys", "signals window split lines vcpu seccomp stubs sandbox interrupt"),
+    ("sys", "process child inbox"),
 ];
 
 /// A path below `src`, and its text.
@@ -51,10 +62,18 @@ fn named_after<'a>(code: &'a str, prefix: &str) -> Vec<&'a str> {
     paths.map(first_word).filter(|word| !word.is_empty()).collect()
 }
 
-fn breaches(sources: &[Source], common: &[&str]) -> Vec<String> {
+fn are_in_a_circle(name: &str, modules: [&str; 2]) -> bool {
+    let has_both =
+        |circle: &str| modules.iter().all(|&module| circle.split(' ').any(|it| it == module));
+    CIRCLES.iter().any(|&(owner, circle)| owner == name && has_both(circle))
+}
+
+fn breaches(name: &str, sources: &[Source], common: &[&str]) -> Vec<String> {
     let (_, root) = sources.iter().find(|(path, _)| path == "lib.rs").unwrap();
     let head: String = root.lines().take_while(|it| it.starts_with("//!")).collect();
-    let (layers, root) = (named_after(&head, "[`"), without_comments(root));
+    let (mut layers, root) = (named_after(&head, "[`"), without_comments(root));
+    layers.retain(|it| !it.starts_with(char::is_uppercase));
+    layers.push("tests");
     let layer = |name: &str| {
         let exports = |module| named_after(&root, &format!("use {module}::")).contains(&name);
         let own = layers.iter().position(|&it| it == name);
@@ -69,7 +88,9 @@ fn breaches(sources: &[Source], common: &[&str]) -> Vec<String> {
         };
         let way_up = "super::".repeat(path.trim_end_matches("/mod.rs").split('/').count());
         let used = [named_after(&code, "crate::"), named_after(&code, &way_up)].concat();
-        let higher = used.into_iter().filter(|it| layer(it) > Some(own) && !common.contains(it));
+        let is_above = |other| other > own && !are_in_a_circle(name, [layers[own], layers[other]]);
+        let higher =
+            used.into_iter().filter(|it| layer(it).is_some_and(is_above) && !common.contains(it));
         breaches.extend(higher.map(|it| format!("{path} uses {it}")));
     }
     breaches
@@ -78,7 +99,7 @@ fn breaches(sources: &[Source], common: &[&str]) -> Vec<String> {
 #[test]
 fn each_module_uses_only_lower_ones() {
     for (name, common) in CRATES {
-        let breaches = breaches(&sources(name), common);
+        let breaches = breaches(name, &sources(name), common);
         assert!(breaches.is_empty(), "in {name}: {breaches:#?}");
     }
 }
@@ -110,7 +131,7 @@ fn each_way_up_is_noticed() {
         ("stray.rs", ""),
     ];
     assert_eq!(
-        breaches(&sources.map(|(path, text)| (path.into(), text.into())), &[]),
+        breaches("sample", &sources.map(|(path, text)| (path.into(), text.into())), &[]),
         ["low/mod.rs uses B", "low/inner.rs uses high", "stray.rs is in no layer"]
     );
 }

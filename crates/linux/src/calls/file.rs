@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessellate_types::{Addr, FileId, FileVersion, JobTime, Region, Span, Usage};
+use tessellate_types::{Addr, FileId, FileVersion, JobTime};
 
-use super::{Accepted, Incoming, SocketCall};
-use super::{TimerReading, TimerSetting};
+use super::{
+    Accepted, Copies, DirectAccess, Entry, EpollEvent, Image, Incoming, Occasion, Overlap,
+    RangeLock, SocketCall, Status, Survey, TimerReading, TimerSetting, Timestamp,
+};
 use crate::Errno;
 
 /// The most file data in one message.
@@ -32,60 +34,6 @@ pub struct Located {
     pub range: Range<u64>,
     /// The first few of them, as a last check.
     pub sample: ByteBuf,
-}
-
-/// When a mapping is saved. It is *patched* when one of the program's calls changes its file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Occasion {
-    Plain,
-    /// Both have been given these bytes, so any difference from them is a later store.
-    AfterPatch {
-        start: u64,
-        bytes: ByteBuf,
-    },
-}
-
-impl Occasion {
-    /// As far as it concerns this part of the file.
-    pub fn within(&self, part: Range<u64>) -> Occasion {
-        let Occasion::AfterPatch { start, bytes } = self else { return self.clone() };
-        let [from, to] = [part.start, part.end]
-            .map(|it| it.saturating_sub(*start).min(bytes.len() as u64) as usize);
-        Occasion::AfterPatch {
-            start: part.start.max(*start).min(part.end),
-            bytes: bytes[from..to].to_vec().into(),
-        }
-    }
-}
-
-/// One access to a *direct* mapping, which the origin makes on the file itself, within one page.
-#[derive(Debug, Serialize, Deserialize)]
-#[rustfmt::skip]
-pub enum DirectAccess {
-    Load(u16),
-    Store(ByteBuf),
-    /// These two are atomic, lie in one aligned word, and get the number that they found.
-    Exchange { len: u8, expected: u64, new: u64 },
-    Add { len: u8, amount: u64 },
-    Wait { expected: u32, bitset: u32, timeout: Option<Duration> },
-    /// Gets the number that it woke.
-    Wake { count: u32, bitset: u32 },
-}
-
-/// Some of the files that have been mapped shared, and are not direct.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Copies {
-    All,
-    /// All, unless the caller is a child, which cannot stop the job's threads.
-    OfOwnProcess,
-    /// Those that may hold stores which another process could look for.
-    Unsaved,
-    /// Those that are small enough to be direct for a child's sake.
-    Small,
-    /// Those that a child may have changed since they were last read afresh.
-    Doubted,
-    /// The one that this leads to.
-    Open(Fd),
 }
 
 /// The file that a call is about.
@@ -366,98 +314,4 @@ pub enum FileReply {
     NeedsSweep,
     /// Nothing was read, because the file's text is made from a [`Survey`]. The call comes back.
     NeedsSurvey(Box<FileCall>),
-}
-
-/// The part that a call would touch of a file that is mapped.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Overlap {
-    pub file: FileId,
-    pub bytes: Range<u64>,
-    /// Whether the call changes them.
-    pub changes: bool,
-    /// A private mapping of the file has been writable, so any of them may hold stores.
-    pub was_copied: bool,
-    /// Its shared mappings hold nothing.
-    pub is_direct: bool,
-}
-
-/// How the guest's program was started.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Image {
-    pub args: Vec<Vec<u8>>,
-    pub env: Vec<Vec<u8>>,
-    pub stack_pointer: Addr,
-}
-
-/// What only the nodes know of the guest's process, for its files in `/proc`.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Survey {
-    pub usage: Usage,
-    /// The calling thread's.
-    pub thread_cpu: Duration,
-    pub regions: Vec<Region>,
-    pub heap: Span,
-}
-
-/// What `statx` says, from which `stat` can be made too.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Status {
-    /// The `STATX_*` bits of the fields that are known.
-    pub known: u32,
-    pub block_size: u32,
-    pub links: u32,
-    pub user: u32,
-    pub group: u32,
-    pub mode: u32,
-    pub inode: u64,
-    pub size: u64,
-    pub blocks: u64,
-    pub accessed: Timestamp,
-    pub born: Timestamp,
-    pub changed: Timestamp,
-    pub modified: Timestamp,
-    /// Major and minor: of the device that this file is, and of the one that it is on.
-    pub special_device: (u32, u32),
-    pub device: (u32, u32),
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Timestamp {
-    pub seconds: i64,
-    pub nanoseconds: i64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Entry {
-    pub inode: u64,
-    /// The directory's offset after this entry.
-    pub next: u64,
-    /// `DT_*`.
-    pub kind: u8,
-    pub name: ByteBuf,
-}
-
-impl Entry {
-    /// Where the name starts in a `struct linux_dirent64`.
-    const HEADER: usize = 19;
-
-    pub fn encoded_len(&self) -> usize {
-        (Entry::HEADER + self.name.len() + 1).next_multiple_of(8)
-    }
-}
-
-/// The fields of a `struct flock`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct RangeLock {
-    pub kind: i16,
-    pub whence: i16,
-    pub start: i64,
-    pub len: i64,
-    pub pid: i32,
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct EpollEvent {
-    pub events: u32,
-    pub data: u64,
 }

@@ -2,20 +2,26 @@
 
 mod file;
 mod layout;
+mod mapped;
 mod process;
+mod records;
 mod segment;
 mod semaphore;
 mod signal;
 mod socket;
+mod survey;
 
 pub use file::*;
 pub use layout::*;
+pub use mapped::*;
 pub use process::*;
+pub use records::*;
 pub use segment::*;
 pub use semaphore::*;
 use serde::{Deserialize, Serialize};
 pub use signal::*;
 pub use socket::*;
+pub use survey::*;
 use tessellate_types::Tid;
 
 /// Who asks. `process` differs from the job's only in a child that has not yet called `execve`.

@@ -366,9 +366,7 @@ impl Start {
             Mode::empty(),
         )?;
         // umask(2) reads it only by setting it, which other threads would notice.
-        let status = std::fs::read_to_string("/proc/thread-self/status")?;
-        let mask = status.lines().find_map(|line| line.strip_prefix("Umask:\t"));
-        let umask = mask.and_then(|it| u32::from_str_radix(it, 8).ok()).expect("Linux shows it");
+        let umask = tessellate_sys::process::status("thread-self")?.umask.expect("Linux shows it");
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Ok(Start { cwd: Description::new(cwd)?, umask, limit })
     }

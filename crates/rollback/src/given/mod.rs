@@ -6,7 +6,7 @@ mod settings;
 
 use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -16,6 +16,7 @@ use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl, fstat, tell};
 use serde::{Deserialize, Serialize};
 pub use settings::{Settings, Trust};
 use tessellate_hostfs::{Inode, Kind, is_out_of_reach};
+use tessellate_sys::process::FdInfo;
 
 use crate::saved::Key;
 
@@ -201,8 +202,7 @@ fn slots(
 }
 
 fn has_lock(file: &OwnedFd) -> bool {
-    let info = std::fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", file.as_raw_fd()));
-    info.is_ok_and(|info| info.lines().any(|line| line.starts_with("lock:")))
+    FdInfo::of(file).is_ok_and(|info| info.has_lock())
 }
 
 fn role(number: i32, file: &OwnedFd) -> Result<Role> {

@@ -13,6 +13,7 @@ use anyhow::Result;
 use rustix::fs::StatxAttributes;
 use rustix::process::{Pid, Signal, geteuid, pidfd_send_signal};
 use tessellate_hostfs::{Inode, Location, is_left_by_restore};
+use tessellate_sys::process::FdInfo;
 use tessellate_sys::process::Stat;
 
 use super::survey::regular;
@@ -68,8 +69,8 @@ impl Descriptor {
     }
 
     fn holds_lock(&self) -> bool {
-        let info = fs::read_to_string(self.link.to_string_lossy().replace("/fd/", "/fdinfo/"));
-        info.is_ok_and(|info| info.lines().any(|line| line.starts_with("lock:")))
+        let info = FdInfo::at(self.link.to_string_lossy().replace("/fd/", "/fdinfo/"));
+        info.is_ok_and(|info| info.has_lock())
     }
 }
 

@@ -13,7 +13,7 @@ use std::{fs, thread};
 
 use serde::{Deserialize, Serialize};
 
-use super::{fork_helper, kill, limits, reap};
+use super::{fork_helper, kill, reap};
 
 /// The first that is unlimited is used, so a job that a child starts marks its own with the next.
 const RESOURCES: [usize; 3] =
@@ -36,7 +36,7 @@ impl Mark {
     /// Puts it among the limits that a child is to have. Returns false if none can bear it.
     #[must_use]
     pub fn put_in(self, wanted: &mut [[u64; 2]]) -> bool {
-        let own = limits(0);
+        let own = crate::limits::of_process(0);
         let free = RESOURCES.into_iter().find(|&it| own[it][1] == libc::RLIM_INFINITY);
         free.inspect(|&it| wanted[it] = [wanted[it][0].min(self.0), self.0]).is_some()
     }

@@ -132,16 +132,3 @@ fn set_group(pid: i32, group: i32) -> io::Result<()> {
     // SAFETY: it takes no pointers.
     checked(unsafe { libc::setpgid(pid, group) }).map(drop)
 }
-
-/// A process's soft and hard limits, by resource number. Zero is this process.
-pub fn limits(process: i32) -> Vec<[u64; 2]> {
-    let read = |resource: usize| {
-        let mut limit = [0_u64; 2];
-        // SAFETY: `limit` has the layout of `struct rlimit`.
-        let result = unsafe {
-            libc::syscall(libc::SYS_prlimit64, process, resource, 0_usize, limit.as_mut_ptr())
-        };
-        (result == 0).then_some(limit)
-    };
-    (0..).map_while(read).collect()
-}

@@ -56,13 +56,9 @@ impl Observer {
 
     /// Whether one of this process's follows it.
     pub fn is_on(child: i32) -> bool {
-        let field = |pid: u32, name| {
-            let status = std::fs::read(format!("/proc/{pid}/status")).ok()?;
-            let status = String::from_utf8_lossy(&status);
-            status.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
-        };
-        let tracer = field(child as u32, "TracerPid:");
-        tracer.and_then(|it| field(it, "PPid:")) == Some(std::process::id())
+        let tracer =
+            crate::process::status(child).and_then(|it| crate::process::status(it.tracerpid));
+        tracer.is_ok_and(|it| it.ppid as u32 == std::process::id())
     }
 
     /// Each call waits until `see` has returned. After an error, the children go on unseen once

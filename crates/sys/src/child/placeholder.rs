@@ -16,8 +16,7 @@ use serde::Serialize;
 use super::line::{Order, Question};
 use super::reserved::{Failure, News, ONE_DESCRIPTOR, Settings, receive, send};
 use super::{
-    await_input, close_all_but, exit, kill, limits, reap, set_group, take_stop_or_continuation,
-    wait,
+    await_input, close_all_but, exit, kill, reap, set_group, take_stop_or_continuation, wait,
 };
 use crate::checked;
 use crate::inbox::Inbox;
@@ -95,7 +94,7 @@ fn start(socket: &mut UnixStream, launcher: i32) -> io::Result<()> {
     // Or its children's statuses could be lost.
     set_ignored(libc::SIGCHLD, false);
     close_all_but(&[socket.as_fd()])?;
-    let [_, most] = limits(0)[libc::RLIMIT_NOFILE as usize];
+    let [_, most] = crate::limits::of_process(0)[libc::RLIMIT_NOFILE as usize];
     set_limit(libc::RLIMIT_NOFILE as usize, [most; 2])?;
     send(socket, &Failure::Refused(errno))
 }
@@ -182,7 +181,9 @@ fn prepare(settings: &Settings, launcher: i32) -> io::Result<()> {
         }
     }
     // The job may have begun on a machine that allowed more.
-    for (resource, (&wanted, [_, most])) in settings.limits.iter().zip(limits(0)).enumerate() {
+    for (resource, (&wanted, [_, most])) in
+        settings.limits.iter().zip(crate::limits::of_process(0)).enumerate()
+    {
         set_limit(resource, wanted)
             .or_else(|_| set_limit(resource, wanted.map(|it| it.min(most))))?;
     }

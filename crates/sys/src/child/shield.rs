@@ -70,12 +70,6 @@ fn is_in_proc(thread: Tracee, file: u64) -> bool {
 }
 
 fn ignored_by(thread: Tracee) -> u64 {
-    let status = fs::read(format!("/proc/{}/status", thread.0)).unwrap_or_default();
-    let status = String::from_utf8_lossy(&status);
-    let set = |name| {
-        let digits = status.lines().find_map(|line| line.strip_prefix(name))?;
-        u64::from_str_radix(digits.trim(), 16).ok()
-    };
     let by_default: u64 = IGNORED_BY_DEFAULT.iter().map(|signal| 1 << (signal - 1)).sum();
-    set("SigIgn:").zip(set("SigCgt:")).map_or(0, |(ignored, caught)| ignored | by_default & !caught)
+    crate::process::status(thread.0).map_or(0, |it| it.sigign | by_default & !it.sigcgt)
 }

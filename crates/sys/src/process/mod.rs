@@ -1,5 +1,6 @@
 //! What `/proc` says of a process, and whether it has ended, to whoever shares its kernel.
 
+mod descriptors;
 pub mod first_thread;
 mod handle;
 pub mod semaphore_keys;
@@ -10,7 +11,9 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io, process};
 
+pub use descriptors::FdInfo;
 pub use handle::Handle;
+use procfs::process::Status;
 use rustix::process::getuid;
 
 pub struct Stat(procfs::process::Stat);
@@ -44,6 +47,13 @@ impl Stat {
         let ticks = [self.0.utime + self.0.stime, (self.0.cutime + self.0.cstime).max(0) as u64];
         ticks.map(|ticks| Duration::from_millis(TICK_MS * ticks))
     }
+}
+
+/// `process` is a pid, "self" or "thread-self". Its name need not be UTF-8.
+pub fn status(process: impl Display) -> io::Result<Status> {
+    let bytes = fs::read(format!("/proc/{process}/status"))?;
+    procfs::FromRead::from_read(String::from_utf8_lossy(&bytes).as_bytes())
+        .map_err(io::Error::other)
 }
 
 /// Names this kernel, namespace and user. `/proc` may hide another user's processes.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use tessellate_sys::child::Mark;
+use tessellate_sys::process::FdInfo;
 
 use crate::files::Description;
 
@@ -43,7 +44,5 @@ fn ends_of(pid: i32) -> io::Result<Vec<(Vec<u8>, bool)>> {
 
 /// Of another process's descriptor.
 fn open_flags(pid: i32, number: impl Display) -> io::Result<i32> {
-    let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{number}"))?;
-    let flags = info.lines().find_map(|line| line.strip_prefix("flags:\t"));
-    flags.and_then(|it| i32::from_str_radix(it, 8).ok()).ok_or(io::ErrorKind::InvalidData.into())
+    FdInfo::at(format!("/proc/{pid}/fdinfo/{number}"))?.flags()
 }

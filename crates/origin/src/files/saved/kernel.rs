@@ -1,26 +1,26 @@
 //! Reading state that only the kernel has, without disturbing it.
 
+use std::io;
 use std::os::fd::AsRawFd;
-use std::{fs, io};
 
 use anyhow::{Context, Result};
 use tessellate_linux::calls::EpollEvent;
+use tessellate_sys::process::FdInfo;
 
 use super::{Lock, Object};
 use crate::files::Description;
 
 /// A descriptor's page in `/proc/thread-self/fdinfo`.
-pub struct Info(String);
+pub struct Info(FdInfo);
 
 impl Info {
     pub fn of(file: &Description) -> io::Result<Info> {
-        fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", file.as_raw_fd())).map(Info)
+        FdInfo::of(&file.as_raw_fd()).map(Info)
     }
 
     /// The words of each line that starts with `label`.
     fn lines(&self, label: &str) -> impl Iterator<Item = Vec<&str>> {
-        let lines = self.0.lines().filter_map(move |line| line.strip_prefix(label));
-        lines.map(|line| line.split_whitespace().collect())
+        self.0.values(label).map(|line| line.split_whitespace().collect())
     }
 
     fn number(&self, label: &str) -> Option<u64> {
