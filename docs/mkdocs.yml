@@ -59,6 +59,9 @@ nav:
   - Design:
       - docs/architecture.md
       - docs/a-miss.md
+      - docs/paging.md
+      - docs/threads.md
+      - docs/control.md
       - docs/split-pages.md
       - docs/tables.md
       - docs/tracing.md

@@ -1,7 +1,7 @@
 # The journal
 
 One page for each design decision: the problem, the options with their figures, the choice, and the wrong guesses.
-A page describes the system as it was when the decision was made. [The architecture](../docs/architecture.md) describes it now.
+A page describes the system as it was when the decision was made. [The architecture](../docs/architecture.md) describes it now. Some pages use [older terms](older-terms.md).
 
 To begin, read [coherence-protocol](memory/coherence-protocol.md), [scheduling](several-nodes/scheduling.md), [split-pages](several-nodes/split-pages.md) and
 [new-pager-on-machines](scale/new-pager-on-machines.md).

@@ -30,8 +30,21 @@ Five cases waited for a policy to act. To see that forcing had not blunted them:
 
 ## What still keeps time
 
-Four tests in `cli` hold a whole job to 6, 10 or 20 s, and five cases have thresholds. They test promises and hangs, so their limits stay. A virtual clock would have to span
-the launcher, the daemons, the workers and the kernel's timers. The store's test of a silent peer now counts connections.
+A virtual clock for a whole job would have to span the launcher, the daemons, the workers and the kernel's timers. So these limits are unchanged, but only the campaign demands them.
+The price is that a slower recovery fails the gate only in its shares of the fault campaign and the promise check.
+
+| Test | Limit | What the gate checks besides the outcome |
+|---|--:|---|
+| `threads_run_on_while_a_checkpoint_waits_for_a_store` | 6 s | The program answers while the checkpoint still waits, and no store is given up |
+| `a_killed_worker_is_replaced_on_its_own_node` | 10 s | The loss was not found by silence |
+| `a_silent_node_is_replaced_by_a_spare...` | 20 s | The launcher allowed 8 s of its own ticks, and the lease was waited out |
+| `a_killed_launchers_workers_are_gone...` | 20 s | The two timers add up to no more, at compile time |
+| `displaced-threads-starve` | 12 s | No thread waits for the whole run. The scheduler's tests have a virtual clock |
+| `resume-over-ssh-waits-out-a-dead-lease` | 10 s | A unit test of when a lease is waited for |
+| `left-out-store-delays-later-takeovers` | 10 s | The same |
+| `evictions-hold-up-checkpoint-pause` | 5 s | Nothing. `slow-link-false-out-of-memory` has the same cause |
+
+`new-threads-starve-old-ones` and `spinning-thread-never-gets-its-word` show hangs, and keep their deadlines of 40 and 45 s. The store's test of a silent peer keeps 10 s for one wait of 2 s, and counts connections.
 
 The longest fixed sleeps, of 50, 17, 8 and 7 s, are the length of a fault or of one of the product's timers. No event could end them sooner, so they stay, and the longest cases start first.
 
