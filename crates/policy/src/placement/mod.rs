@@ -18,6 +18,7 @@
 //! | Beside the rule | |
 //! |---|---|
 //! | `scouts` | A few of a large crowd go first, and the rest follow only if those do well |
+//! | `filling` | A large crowd that is making a large heap goes to all nodes early |
 //! | `turnover` | Large teams of brief threads stay on the first node |
 //! | `outlay` | Time that goes on first copies is not held against a trial |
 //! | `shortfall` | Nor is the loss of a long phase that is ending |
@@ -30,6 +31,7 @@
 mod balance;
 mod controller;
 mod fetches;
+mod filling;
 mod leveller;
 mod outlay;
 mod phases;

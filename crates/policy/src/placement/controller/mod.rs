@@ -4,6 +4,7 @@ mod spreading;
 
 use tessellate_types::{Capacity, NodeId};
 
+use super::filling::Filling;
 use super::outlay::Outlay;
 use super::phases::{Phase, Start};
 use super::room::{PAGING_SPEED, Room, Trend, bytes_to_fetch};
@@ -48,6 +49,7 @@ pub struct Controller {
     gauge: Gauge,
     outlay: Outlay,
     has_needed_all: bool,
+    filling: Filling,
     sites: Sites,
     search: Search,
     scouts: Option<Scouts>,
@@ -109,6 +111,12 @@ impl Controller {
             self.shortfall = Shortfall::default();
             return self
                 .change_to(self.nodes.len(), "many threads are loading a large heap".into());
+        }
+        let moving_time = self.outlay.transfer_time(now.all.owned_bytes);
+        if !self.has_brief_teams() && self.filling.on_tick(now, &self.nodes, moving_time) {
+            self.has_needed_all |= !room.fits_one();
+            self.shortfall = Shortfall::default();
+            return self.change_to(self.nodes.len(), "many threads are making a large heap".into());
         }
         if self.scouts.is_some() {
             let (width, reason) = self.hear_scouts(now, room)?;
