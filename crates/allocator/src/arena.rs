@@ -3,13 +3,13 @@
 use core::cell::Cell;
 
 use crate::classes::{CLASSES, Class, LARGEST_SMALL};
-use crate::layout::{Entry, HeapId, Label, Link, Run, Segment, Tier, Use};
+use crate::layout::{Entry, HeapId, Label, Link, Run, Segment, TIERS, Tier, Use};
 use crate::runs::Runs;
 use crate::spans::Spans;
 use crate::{Advice, PAGE, limits, mixed, system};
 
-/// Room in earlier threads' slabs, and in those of other sizes, is left unused until slabs have this
-/// much room, and an eighth of their size.
+/// Room in earlier threads' slabs, and in those of other sizes, is left unused until a tier's slabs have this
+/// much room, and a sixteenth of all slabs' size. Holes among large blocks are no reason to scatter tiny ones.
 const TOLERATED_ROOM: usize = 2 << 20;
 /// In pages.
 const LARGEST_LEGACY: usize = 1024;
@@ -43,8 +43,8 @@ pub struct Arena {
     pub id: Cell<HeapId>,
     generation: Cell<u8>,
     slab_bytes: Cell<usize>,
-    /// In slabs.
-    given_bytes: Cell<usize>,
+    /// What is not given out of each tier's slabs, but for those set apart.
+    room: [Cell<usize>; TIERS],
     apart_pages: Cell<usize>,
     pub pages_since_collection: Cell<usize>,
     /// The mixed slab that a [series](crate::series) is filling, which counts as a block of it, and how far it has got.
@@ -108,11 +108,11 @@ impl Arena {
         let fill = |slab| (slab, take_vacant(slab, class, into));
         let reuse = || slabs.inherited.first().map(fill).or_else(|| self.take_mixed(class, into));
         let taken = (slabs.open.first().map(fill))
-            .or_else(|| self.is_wasteful().then(reuse).flatten())
+            .or_else(|| self.is_wasteful(Tier::of(class.size())).then(reuse).flatten())
             .or_else(|| self.open_slab(class).map(fill));
         let Some((slab, count)) = taken else { return 0 };
         slab.given.update(|given| given + count as u16);
-        self.given_bytes.update(|bytes| bytes + count * class.size());
+        self.room_for(class.size()).update(|room| room - count * class.size());
         count
     }
 
@@ -156,7 +156,7 @@ impl Arena {
         let block = mixed::take_at(slab, self.series_offset.get(), class)?;
         self.series_offset.update(|offset| offset + class.size());
         slab.given.update(|given| given + 1);
-        self.given_bytes.update(|bytes| bytes + class.size());
+        self.room_for(class.size()).update(|room| room - class.size());
         Some(block)
     }
 
@@ -165,13 +165,14 @@ impl Arena {
         self.series.take().inspect(|slab| self.release(slab, None));
         let pages = self.series_pages();
         let label = Label { owner: self.id.get(), tier: Tier::of(0) };
-        if !self.is_wasteful()
+        if !self.is_wasteful(label.tier)
             && let Some((slab, _)) = self.runs.take(label, pages)
         {
             slab.usage.set(Use::Mixed);
             slab.enter(0..pages, Class::MIXED, 0);
             slab.given.set(1);
             self.slab_bytes.update(|bytes| bytes + pages * PAGE);
+            self.room_for(0).update(|room| room + pages * PAGE);
             self.series.set(Some(slab));
             self.series_offset.set(0);
         }
@@ -190,7 +191,7 @@ impl Arena {
         slab.vacant.iter().for_each(|vacant| vacant.set(0));
         slab.given.set(1);
         self.apart_pages.update(|pages| pages + slab.pages());
-        self.given_bytes.update(|bytes| bytes + class.size());
+        self.room_for(class.size()).update(|room| room - slab.pages() * PAGE);
         // If each were at the start of its page, they would all compete for one set of the CPU's cache.
         Some(slab.start() + slab.first() % (slab.pages() * PAGE / class.size()) * class.size())
     }
@@ -236,7 +237,8 @@ impl Arena {
             }
             _ => invalid(),
         };
-        self.given_bytes.update(|bytes| bytes - size);
+        let freed = if run.usage.get() == Use::Apart { run.pages() * PAGE } else { size };
+        self.room_for(size).update(|room| room + freed);
         self.release(run, list);
         size
     }
@@ -251,6 +253,7 @@ impl Arena {
             }
             run.unlink();
             self.slab_bytes.update(|bytes| bytes - run.pages() * PAGE);
+            self.room[run.segment().label().tier.index()].update(|room| room - run.pages() * PAGE);
             self.runs.give_back(run, Use::Dirty);
         } else if let Some(list) = list {
             run.move_to(list);
@@ -281,11 +284,15 @@ impl Arena {
 
     /// The bytes of its pages in use, and of those the bytes that are not given out.
     pub fn usage(&self) -> (usize, usize) {
-        (self.runs.used_pages.get() * PAGE, self.slab_bytes.get() - self.given_bytes.get())
+        (self.runs.used_pages.get() * PAGE, self.room.iter().map(Cell::get).sum())
     }
 
-    fn is_wasteful(&self) -> bool {
-        self.usage().1 > TOLERATED_ROOM + self.slab_bytes.get() / 8 + self.apart_pages.get() * PAGE
+    fn room_for(&self, size: usize) -> &Cell<usize> {
+        &self.room[Tier::of(size).index()]
+    }
+
+    fn is_wasteful(&self, tier: Tier) -> bool {
+        self.room[tier.index()].get() > TOLERATED_ROOM + self.slab_bytes.get() / 16
     }
 
     fn open_slab(&'static self, class: Class) -> Option<&'static Run> {
@@ -305,6 +312,7 @@ impl Arena {
         // No thread has an odd generation, so none caches such a block.
         slab.enter(0..pages, class, self.generation.get() | u8::from(usage == Use::Apart));
         self.slab_bytes.update(|bytes| bytes + pages * PAGE);
+        self.room_for(class.size()).update(|room| room + pages * PAGE);
         Some(slab)
     }
 }

@@ -61,10 +61,11 @@ pub fn is_given_out(start: u64, end: u64, mut read: impl FnMut(u64) -> u16) -> b
     })
 }
 
-/// Whether any blocks at `addr` are known to be small.
-pub fn has_small_blocks(addr: u64) -> bool {
+/// The largest that a block at `addr` can be, if those there are known to be small.
+pub fn small_block_limit(addr: u64) -> Option<usize> {
     let at = addr.wrapping_sub(HEAPS_START) as usize;
-    at < HALF && Tier((at / SEGMENT % TIERS) as u8).largest() <= LARGEST_SMALL
+    let largest = Tier((at / SEGMENT % TIERS) as u8).largest();
+    (at < HALF && largest <= LARGEST_SMALL).then_some(largest)
 }
 
 /// The size of a block in a slab, going by the byte that `read` finds at an address.

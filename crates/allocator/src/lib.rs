@@ -78,6 +78,6 @@ pub const FEW_THREADS: usize = 4;
 
 /// The size of the mapping that holds the heaps.
 pub const HEAPS_BYTES: u64 = 8 << 40;
-pub use layout::{HEAPS_START, has_small_blocks, is_given_out, small_block_len};
+pub use layout::{HEAPS_START, is_given_out, small_block_len, small_block_limit};
 
 const PAGE: usize = 4096;

@@ -21,9 +21,10 @@ fn pages() -> usize {
     CPUS_AND_PAGES.0[1].load(Relaxed)
 }
 
-/// How many blocks a call site may set apart. Programs start about as many workers as they see CPUs.
-pub fn apart_blocks() -> u16 {
-    (4 * cpus()).clamp(128, 16384) as u16
+/// How many blocks a call site may set apart. Programs start about as many workers as they see CPUs,
+/// unless their latest `team` shows otherwise.
+pub fn apart_blocks(team: usize) -> u16 {
+    (4 * cpus()).max(team.min(32 * cpus()) * 5 / 4).clamp(128, 16384) as u16
 }
 
 /// How many pages a heap may use for them.

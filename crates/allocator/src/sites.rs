@@ -12,6 +12,8 @@ use crate::classes::Class;
 use crate::limits;
 
 const SLOTS: usize = 4096;
+/// A parent that sets more blocks apart between two threads has gone on to other work.
+const MOST_FOR_A_THREAD: u8 = 32;
 /// Odd, with its bits well mixed.
 const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -24,6 +26,9 @@ pub struct Site(u64);
 /// By a hash of site and class. A thread that is not a parent has none.
 pub struct Credits {
     is_parent: Cell<bool>,
+    /// How many threads it has made in a row, and how much credit it has spent since the last.
+    team: Cell<u16>,
+    spent: Cell<u8>,
     left: [Cell<u16>; SLOTS],
 }
 
@@ -42,12 +47,16 @@ impl Credits {
     pub fn spend(&self, site: Site, class: Class) -> bool {
         self.has(site, class) && {
             self.slot(site, class).update(|left| left - 1);
+            self.spent.update(|spent| spent.saturating_add(1));
             true
         }
     }
 
     pub fn restore(&self) {
-        let (is_new, full) = (!self.is_parent.replace(true), limits::apart_blocks());
+        let is_new = !self.is_parent.replace(true);
+        let goes_on = self.spent.take() <= MOST_FOR_A_THREAD && !is_new;
+        self.team.update(|team| if goes_on { team.saturating_add(1) } else { 1 });
+        let full = limits::apart_blocks(self.team.get().into());
         self.left.iter().for_each(|left| left.set(if is_new || left.get() > 0 { full } else { 0 }));
     }
 

@@ -12,21 +12,24 @@ const SCATTERED_RATE: f64 = 20e6;
 /// The copying begins once scattered misses have taken this long, within about `MEMORY`.
 const PATIENCE: f64 = 0.25;
 const MEMORY: f64 = 1.0;
+/// Any less may be a lull in a team's work, or a sample that came late.
+const LEAST_STRETCH: f64 = 0.1;
 /// A pipeline's stages.
 const FEW_THREADS: u32 = 3;
 
 #[derive(Default)]
 pub struct Solo {
+    lasted: f64,
+    interruptions: u32,
     waited: f64,
     is_picking: bool,
     is_copying: bool,
 }
 
 impl Solo {
-    /// Whether such a stretch is under way, even if the job has been gathered. Its misses should then
-    /// take whole extents: it goes through its own blocks, in no order, which idle nodes have read or written.
-    pub fn is_picking(&self) -> bool {
-        self.is_picking
+    /// The number of the serial stretch that is under way, even if the job has been gathered, or else zero.
+    pub fn stretch(&self) -> u32 {
+        if self.lasted > LEAST_STRETCH { self.interruptions + 1 } else { 0 }
     }
 
     /// Whether to copy, if that has changed.
@@ -34,6 +37,8 @@ impl Solo {
         let at_work = |it: &Sample| it.busy.min(it.awake + it.stalled);
         let (home, away) = samples.split_first()?;
         let is_serial = home.busy <= FEW_THREADS && away.iter().all(|it| at_work(it) == 0);
+        self.interruptions += u32::from(!is_serial && self.lasted > 0.0);
+        self.lasted = if is_serial { self.lasted + seconds } else { 0.0 };
         let fits = samples.iter().map(|it| it.owned_bytes).sum::<u64>() < first.memory_bytes;
         let is_scattered = away.iter().map(|it| it.send_rate).sum::<f64>() < SCATTERED_RATE;
         let waits = if is_scattered { home.cold_waits } else { 0.0 };

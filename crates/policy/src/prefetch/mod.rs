@@ -8,8 +8,10 @@
 //!
 //! A large table that is only read is not guessed at, but found by a [`survey`] and copied whole.
 //! A list of [`pointers`] is followed as a stream is, as far ahead as the thread has come.
+//! A thread that runs alone disturbs nobody, so it may go [`gleaning`] with no such proof.
 
 mod accuracy;
+mod gleaning;
 mod history;
 mod pointers;
 mod survey;
@@ -19,6 +21,7 @@ mod tests;
 use std::time::Duration;
 
 use accuracy::{Accuracy, Kind};
+pub use gleaning::{Gleaning, Lack};
 pub use history::History;
 use pointers::Trails;
 pub use pointers::{Foreseen, PAGE_WORDS, Pointers, Words};

@@ -176,15 +176,7 @@ impl Faults {
             plan.need.want |=
                 plan.need.extent.pages_in(Span { start: fault.addr.page().addr(), ..region.span });
         }
-        if region.mapping.backing == Backing::Zeroes
-            && self.parts.meter.is_some_and(|it| it.is_picking.load(Relaxed))
-            && let has = self.parts.memory.holdings(plan.need.extent)
-            && !has.resident.is_empty()
-            && let here = has.meeting(plan.need.goal)
-            && !here.covers(plan.need.pages)
-        {
-            plan.need.want |= plan.need.extent.pages_in(region.span) - here;
-        }
+        plan.serial_stretch = self.parts.meter.map_or(0, |it| it.serial_stretch.load(Relaxed));
         let access = access_of(&plan);
         let pins = self.fault_in(fault, region, &plan, wait)?;
         let (waited, is_fought) = (pins.waited, pins.are_fought);

@@ -149,7 +149,10 @@ impl Director {
             }
             None => {}
         }
-        self.placer.meter.iter().for_each(|it| it.is_picking.store(self.solo.is_picking(), SeqCst));
+        self.placer
+            .meter
+            .iter()
+            .for_each(|it| it.serial_stretch.store(self.solo.stretch(), SeqCst));
     }
 
     fn roam(&mut self, seconds: f64) {

@@ -1,7 +1,7 @@
 //! What a node's threads have been doing since the last tick.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use antidote::Mutex;
@@ -11,8 +11,8 @@ use tessellate_types::JobTime;
 
 #[derive(Default)]
 pub struct Meter {
-    /// See [`tessellate_policy::placement::Solo::is_picking`].
-    pub is_picking: AtomicBool,
+    /// See [`tessellate_policy::placement::Solo::stretch`].
+    pub serial_stretch: AtomicU32,
     useful: Nanoseconds,
     wasted: Nanoseconds,
     cold_waits: Nanoseconds,

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tessellate_allocator::has_small_blocks;
+use tessellate_allocator::small_block_limit;
 use tessellate_protocol::coherence::Goal;
 use tessellate_types::{Extent, PageSet};
 
@@ -38,15 +38,14 @@ pub fn held_hottest_first(memory: &Memory) -> Vec<(Extent, PageSet)> {
     held.into_iter().take(MOST_EXTENTS).map(|(_, extent, pages)| (extent, pages)).collect()
 }
 
-/// What this node has written in the allocator's slabs.
+/// What this node has written in the allocator's slabs. The smallest blocks save most misses, and are first.
 pub fn small_blocks(memory: &Memory) -> Vec<(Extent, PageSet)> {
     let mut held = memory.survey(|extent, has, _| {
-        let is_wanted = has_small_blocks(extent.span().start.0) && !has.dirty().is_empty();
-        is_wanted.then(|| (extent, has.dirty()))
+        let limit = small_block_limit(extent.span().start.0)?;
+        (!has.dirty().is_empty()).then(|| (limit, extent, has.dirty()))
     });
     held.sort_unstable();
-    held.truncate(MOST_EXTENTS);
-    held
+    held.into_iter().take(MOST_EXTENTS).map(|(_, extent, pages)| (extent, pages)).collect()
 }
 
 /// Fetches what other nodes offer, for as long as this one has room.

@@ -4,6 +4,7 @@
 
 mod arrival;
 mod copier;
+mod gleaning;
 mod pointers;
 mod runahead;
 
@@ -18,7 +19,7 @@ use pointers::Target;
 use runahead::{Interpreters, Runahead};
 use tessellate_figures::Doing;
 use tessellate_policy::prefetch::{
-    History, Pointers, Predictor, Pressure, Touch, Visit, shuffles_are_sparse,
+    Gleaning, History, Pointers, Predictor, Pressure, Touch, Visit, shuffles_are_sparse,
 };
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::PageFault;
@@ -52,6 +53,10 @@ pub struct FaultPlan {
     /// Where to run ahead from, if the thread has to wait.
     registers: Option<Registers>,
     target: Option<Target>,
+    /// Its mapping, if a thread that runs alone may glean there.
+    field: Option<Span>,
+    /// The number of the serial stretch that it is in, or zero.
+    pub serial_stretch: u32,
     /// Whether other nodes are likely to be waiting for the page too.
     is_hot: bool,
     /// Whether other threads here are likely to be fetching the same pages.
@@ -87,6 +92,7 @@ pub struct Prefetcher {
     mailbox: Rc<Mailbox>,
     history: History,
     pointers: RefCell<Pointers>,
+    gleaning: RefCell<Gleaning>,
     /// The pages that it has lately waited to write, here or on earlier nodes. The oldest is first.
     pub working_set: VecDeque<Page>,
 }
@@ -100,7 +106,7 @@ impl Prefetcher {
         mappings: MappingClient,
         mailbox: Rc<Mailbox>,
     ) -> Prefetcher {
-        let (history, pointers, working_set) = Default::default();
+        let (history, pointers, gleaning, working_set) = Default::default();
         Prefetcher {
             link,
             memory,
@@ -110,6 +116,7 @@ impl Prefetcher {
             mailbox,
             history,
             pointers,
+            gleaning,
             working_set,
         }
     }
@@ -199,7 +206,9 @@ impl Prefetcher {
         let may_be_listed =
             !is_hot && !is_in_step && !plan.is_scan() && region.mapping.backing == Backing::Zeroes;
         let target = may_be_listed.then_some(Target { addr: fault.addr, mapping: region.span });
-        FaultPlan { registers, target, is_hot, is_in_step, strides, lookup, ..plan }
+        let field =
+            (!plan.is_scan() && region.mapping.backing == Backing::Zeroes).then_some(region.span);
+        FaultPlan { registers, target, field, is_hot, is_in_step, strides, lookup, ..plan }
     }
 
     /// Returns whether a table is being copied. See [`Copier::take_turn`].
@@ -285,6 +294,8 @@ impl Prefetcher {
             claims,
             registers: None,
             target: None,
+            field: None,
+            serial_stretch: 0,
             is_hot: false,
             is_in_step: false,
             strides: false,
@@ -321,6 +332,13 @@ impl Prefetcher {
             self.follow_pointers(plan, registers);
             Runahead { link, memory, predictor, interpreters, copier, mappings, mailbox }
                 .run(registers, plan.is_hot);
+        }
+        if let Some(field) = plan.field
+            && plan.serial_stretch > 0
+            && memory.frames.awaited() < memory.bulk.intake.window()
+        {
+            let gleaning = &mut self.gleaning.borrow_mut();
+            gleaning::fetch(memory, gleaning, plan.serial_stretch, plan.need, field);
         }
     }
 
