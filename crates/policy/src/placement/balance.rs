@@ -56,8 +56,10 @@ pub struct Team {
 impl Team {
     /// Returns whether the team has just become too large for the `first` node.
     pub fn add(&mut self, site: Site, ordinal: u64, first: Capacity, now: JobTime) -> bool {
-        // The maker of a large team may be held up by its own threads. It has not finished until it sleeps.
-        let pause = if self.size >= LARGE_TEAM && !self.has_slept { LONGEST_PAUSE } else { WINDOW };
+        // The maker of a large team may be held up by its own threads, or by the layout that changes for
+        // them. It has not finished until it sleeps.
+        let is_large = self.size.max(self.last_size) >= LARGE_TEAM;
+        let pause = if is_large && !self.has_slept { LONGEST_PAUSE } else { WINDOW };
         if self.size == 0 || site != self.site || now.since(self.at) >= pause {
             *self = Team {
                 site,
