@@ -14,7 +14,7 @@ use core::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use crate::layout::{HeapId, Tier};
 use crate::lock::Lock;
 use crate::system::{self, Commit};
-use crate::{PAGE, limits};
+use crate::{Advice, PAGE, limits};
 
 /// If an inbox stands for more memory than so many batches, its owner may be asleep or gone.
 const BATCHES: usize = 2;
@@ -104,6 +104,9 @@ impl Inbox {
             return Posted::Refused;
         };
         self.fill(slots, blocks);
+        if matches!(posted, Posted::NeedsHelp) && self.tolerated_bytes.load(Relaxed) > 0 {
+            system::hint(Advice::Empty, &self.heads());
+        }
         posted
     }
 

@@ -62,10 +62,12 @@ pub enum Advice {
     Leave = 1,
     /// As `MADV_DONTNEED`.
     Discard = 2,
+    /// The caller is about to empty a large heap's inbox, which others go on filling if it waits for a core.
+    Empty = 3,
 }
 
 impl Advice {
-    pub const ALL: [Advice; 3] = [Advice::Fetch, Advice::Leave, Advice::Discard];
+    pub const ALL: [Advice; 4] = [Advice::Fetch, Advice::Leave, Advice::Discard, Advice::Empty];
 }
 
 /// The process had few threads when the caller was made. So it is more likely a stage of a pipeline,

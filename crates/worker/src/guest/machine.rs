@@ -102,6 +102,7 @@ impl Machine for Guest {
         let (pages, plan) = (spans.iter().flat_map(by_extent), &self.link.plan);
         match advice {
             Advice::Discard => self.mappings.discard_all(spans),
+            Advice::Empty => self.mailbox.admission().lead(),
             _ if plan.nodes == 1 || !plan.shortcuts.read_ahead => {}
             Advice::Leave => self.services.placer.bequeath(pages.collect()),
             Advice::Fetch => memory.with_actions(|actions| {
