@@ -11,8 +11,8 @@ $(OUT)/%: %.c
 	mkdir -p $(OUT)
 	$(CC) $(CFLAGS) -pthread -Wall -Wextra -o $@ $< $(LDFLAGS) -lm
 
-# Only scripts/bench-locks needs it, so the others need no C++ compiler.
-$(OUT)/idioms: idioms.cc
+# Only scripts/bench-locks and scripts/bench-tables need these, so the others need no C++ compiler.
+$(OUT)/%: %.cc
 	mkdir -p $(OUT)
 	$(CXX) $(CFLAGS) -pthread -fopenmp -Wl,-z,lazy -o $@ $<
 

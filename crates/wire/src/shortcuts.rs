@@ -34,16 +34,15 @@ pub struct Shortcuts {
     #[arg(long, value_enum, default_value_t = Visiting::Auto, hide = true, overrides_with = "visits")]
     pub visits: Visiting,
     /// When a thread borrows 64 bytes of a page, in place of fetching it all
-    // `auto` gains 4 to 90 times on a table that fits no node: turn it on for such a program. It is off
-    // because it takes some other heaps for tables, and then loses 5 times. See journal/several-nodes/lent-lines.md.
-    #[arg(long, value_enum, default_value_t = Lending::Never, hide = true, overrides_with = "lines")]
+    #[arg(long, value_enum, default_value_t = Lending::Auto, overrides_with = "lines")]
     pub lines: Lending,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 pub enum Lending {
-    /// For scattered accesses to a table that nodes can neither copy nor gather
+    /// In a table that fits no node, while that is measured to be quicker
     Auto,
+    /// Always fetch whole pages
     Never,
     /// For testing: at most misses, with guesses at random
     Random,

@@ -20,8 +20,8 @@ const FEWEST_WAITS: f64 = 16.;
 const PATIENCE: [u32; 2] = [2, 8];
 /// No list brings much more than this, so pages that do are left alone.
 const AMPLE_LINES_PER_WAIT: f64 = 256.;
-/// A page costs at most so many times as much to fetch as a line.
-const PAGE_COST: f64 = 4.;
+/// A wait for a page is taken to cost so many times as much as one for lines.
+const PAGE_COST: f64 = 2.;
 /// Probes and mistakes may each take one part in so many of the time.
 const THRIFT: f64 = 32.;
 /// Lines that gain more than this are doubted less often.
@@ -106,6 +106,11 @@ impl Tally {
         self.lines_after_waits / self.waits
     }
 
+    /// For a job's rates.
+    fn waits_of_one_node(&self) -> f64 {
+        self.lines / self.lines_per_wait().max(1.) / self.seconds
+    }
+
     /// Threads that seldom miss get through more lines than are counted, but their CPU time shows it.
     fn gain_over(&self, pages: &Tally) -> f64 {
         match pages.useful_seconds > (2. * self.useful_seconds).max(pages.seconds / 2.) {
@@ -124,21 +129,6 @@ impl Judge {
         let case = &mut self.case;
         let (rates, waits) = case.gather(from, report, now)?;
         let seconds = now.since(case.window_began).as_secs_f64();
-        if std::env::var_os("JUDGE").is_some() {
-            eprintln!(
-                "J {:.2} lends {} lines {:.0} y {:.1} waits {:.0} useful {:.2}/{:.0} kept {:.0} wr {:.0} copy {}",
-                now.0 as f64 / 1e9 % 1000.,
-                case.lends,
-                rates.lines,
-                rates.lines_per_wait(),
-                waits,
-                rates.useful_seconds,
-                rates.core_seconds,
-                rates.pages_kept,
-                rates.lines_written,
-                report.could_copy
-            );
-        } // DEBUG
         let verdict = match case.lends {
             true => case.judge_lines(rates, waits, seconds, report.could_copy)?,
             false => case.judge_pages(rates),
@@ -202,7 +192,8 @@ impl Case {
         self.lost_seconds = (self.lost_seconds + seconds * (1. - gain)).max(0.);
         self.has_paid |= self.lost_seconds == 0. && gain > 2.;
         // Pages go to their keepers only once, so that time says nothing. What a list brings does.
-        let is_moving = lines.pages_kept > lines.waits;
+        // A trickle is no excuse.
+        let is_moving = lines.pages_kept > self.pages.waits_of_one_node();
         let is_promising = waits < FEWEST_WAITS
             || PAGE_COST * lines.lines_per_wait() > self.pages.lines_per_wait();
         let faults =

@@ -37,6 +37,6 @@ fn a_job_that_lends_lines_goes_on_without_a_node() {
 
 #[test]
 fn a_table_that_fits_no_node_is_used_in_lines() {
-    let stats = scatter("--lines auto --memory-per-node 32M", "count 64 8 1 uniform");
+    let stats = scatter("--memory-per-node 32M", "count 64 8 1 uniform");
     policy::expect(stats.lines_lent > 20 * (stats.line_misses + stats.remote_faults), stats);
 }
