@@ -8,6 +8,7 @@
 
 use core::cell::{Cell, RefCell};
 
+use crate::blocks;
 use crate::classes::LARGEST_SMALL;
 use crate::layout::{self, HeapId, Label, Segment, TIERS, Tier};
 use crate::limits::{self, MOST_WAITING_BYTES};
@@ -16,12 +17,16 @@ use crate::lock::Lock;
 /// By tier, how many blocks make a batch if they have few owners.
 const USUAL_BATCH: [usize; TIERS] = [2048, 128, 8, 1];
 /// Batches grow with the number of owners, so that each still gets many blocks, up to these.
-const BATCH: [usize; TIERS] =
-    [MOST_WAITING_BYTES >> 10, MOST_WAITING_BYTES / LARGEST_SMALL, 256, 32];
+const BATCH: [usize; TIERS] = [MOST_WAITING_BYTES >> 10, 1024, 256, 32];
+/// To look up a block's size costs two misses. One in so many is measured, if they have several owners.
+const MEASURED: usize = 32;
+const SEVERAL_OWNERS: usize = 3;
 /// With fewer heaps, a thread that collects from all of them loses little by doing so in turn.
 const MANY_HEAPS: u16 = 64;
 /// For each tier. With a thousand owners, both steps then have as many destinations.
 const RELAYS: usize = 32;
+/// A short batch goes to fewer of them, so that each gets about this many blocks.
+const LEAST_RELAYED: usize = 12;
 /// The most blocks that a relay holds.
 const RELAYED: usize = 4096;
 
@@ -33,7 +38,31 @@ struct Batch<Blocks: ?Sized> {
     /// How many make it full, as of its first.
     most: usize,
     owners_last_time: usize,
+    /// Its blocks are taken to be as large as the tier's largest, halved so many times.
+    halvings: u32,
+    /// Since one was measured: how many blocks were sent, and a bit for each group of their owners.
+    unmeasured: usize,
+    groups: u32,
     blocks: Blocks,
+}
+
+impl Batch<[usize]> {
+    /// Comes before it is sent. One small block among large ones makes it only four times as long.
+    fn measure(&mut self, tier: Tier) {
+        let blocks = &self.blocks[..self.len];
+        self.groups = blocks.iter().fold(self.groups, |groups, &block| groups | 1 << group(block));
+        self.unmeasured += self.len;
+        if self.unmeasured < MEASURED || tier == Tier::of(0) {
+            return;
+        }
+        let size = match self.groups.count_ones() as usize >= SEVERAL_OWNERS {
+            // SAFETY: it is still given out, as far as its owner knows.
+            true if !layout::is_forked_child() => unsafe { blocks::size(blocks[0]) },
+            _ => tier.largest(),
+        };
+        let halvings = (tier.largest() / size.max(1)).max(1).ilog2();
+        (self.halvings, self.unmeasured, self.groups) = (halvings.min(self.halvings + 2), 0, 0);
+    }
 }
 
 #[repr(C)]
@@ -70,19 +99,20 @@ impl Outbox {
         }
     }
 
-    /// A block's size is in its owner's records, so each counts as the largest of its tier.
-    fn batch_blocks(&self, tier: Tier, owners: usize) -> usize {
+    /// A block's size is in its owner's records, so it is only estimated.
+    fn batch_blocks(&self, tier: Tier, owners: usize, halvings: u32) -> usize {
         let usual = USUAL_BATCH[tier.index()] * (owners / 4).max(1);
         let is_collecting = tier.largest() > LARGEST_SMALL && HeapId::next().0 > MANY_HEAPS;
         let collected = if is_collecting { self.collected_bytes.get() / tier.largest() } else { 0 };
-        usual.min(limits::waiting_bytes() / tier.largest()).max(collected).min(BATCH[tier.index()])
+        let allowed = limits::waiting_bytes() / (tier.largest() >> halvings);
+        (usual << halvings).min(allowed).max(collected).min(BATCH[tier.index()])
     }
 
     #[inline]
     pub fn add(&self, label: Label, block: usize, send: Send) {
         let batch = &mut *self.batch(label.tier).borrow_mut();
         if batch.len == 0 {
-            batch.most = self.batch_blocks(label.tier, batch.owners_last_time);
+            batch.most = self.batch_blocks(label.tier, batch.owners_last_time, batch.halvings);
         }
         batch.blocks[batch.len] = block;
         batch.len += 1;
@@ -102,15 +132,24 @@ impl Outbox {
 
     #[cold]
     fn flush(&self, batch: &mut Batch<[usize]>, tier: Tier, send: Send) {
+        batch.measure(tier);
         let blocks = &mut batch.blocks[..core::mem::take(&mut batch.len)];
+        let relays = RELAYS.min(1 << (blocks.len() / LEAST_RELAYED).max(1).ilog2());
+        let group = |block| group(block) % relays;
         blocks.sort_unstable_by_key(|&block| (group(block), label(block).owner));
         batch.owners_last_time = by_owner(blocks).count();
-        let is_scattered = batch.owners_last_time > 2 * RELAYS && tier.largest() <= LARGEST_SMALL;
+        // A collector deals with larger blocks' owners all at once.
+        let is_worker = self.collected_bytes.get() == 0;
+        let are_small = tier.largest() <= LARGEST_SMALL
+            || is_worker && tier.largest() >> batch.halvings <= 2 * LARGEST_SMALL;
+        let is_scattered = batch.owners_last_time > LEAST_RELAYED.max(2 * relays)
+            && HeapId::next().0 > MANY_HEAPS
+            && are_small;
         if !is_scattered || layout::is_forked_child() {
             return send(blocks);
         }
         // What waits in the relays is then no more than what may wait in the owners' own outboxes.
-        let most = RELAYED.min(batch.most * usize::from(HeapId::next().0) / RELAYS);
+        let most = RELAYED.min(batch.most * usize::from(HeapId::next().0) / relays);
         let relayed = &mut *self.relayed.borrow_mut();
         for blocks in blocks.chunk_by(|&a, &b| group(a) == group(b)) {
             if blocks.len() <= most / 4 {
