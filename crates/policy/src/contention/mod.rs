@@ -111,6 +111,10 @@ impl Contention {
 
     /// A thread is about to run with the page: it missed it, or was woken on a word in it.
     pub fn on_resume(&mut self, page: Page, access: Access, now: JobTime) {
+        // Among many parts, the one that was awaited longest has lost its record. It would leave before it was used.
+        if page.is_part() {
+            self.track(page, now).missed_at = now;
+        }
         let Some(record) = self.find(page) else { return };
         // Readers keep the writer waiting all together, and lose only a round trip to it.
         let wish = if access == Access::Read { record.residence / 8 } else { record.residence };
