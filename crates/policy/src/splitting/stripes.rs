@@ -17,7 +17,11 @@ const RECORD_LENS: std::ops::RangeInclusive<u64> = 24..=256;
 const MOST_EXTENTS: usize = 32;
 
 #[derive(Default)]
-pub struct Stripes(FxHashMap<Extent, Sightings>);
+pub struct Stripes {
+    extents: FxHashMap<Extent, Sightings>,
+    /// That any thread missed.
+    last_lock: Addr,
+}
 
 #[derive(Default)]
 struct Sightings {
@@ -31,11 +35,11 @@ struct Sightings {
 
 impl Stripes {
     pub fn on_miss(&mut self, lock: Addr, was_slow: bool) {
-        if self.0.len() > MOST_EXTENTS {
-            self.0.clear();
+        if self.extents.len() > MOST_EXTENTS {
+            self.extents.clear();
         }
         let Sightings { locks, slow_misses, slow_spells, array } =
-            self.0.entry(lock.page().extent()).or_default();
+            self.extents.entry(lock.page().extent()).or_default();
         if let Some((span, len)) = array
             && lock.0.abs_diff(span.start.0).is_multiple_of(*len)
         {
@@ -62,14 +66,20 @@ impl Stripes {
         }
     }
 
-    /// As much as lies in one page of the record that has `addr`.
+    /// A thread has missed at `lock`, after `last`. Returns whether it is going through an array by itself.
+    pub fn is_lone_scan(&mut self, last: Addr, lock: Addr) -> bool {
+        std::mem::replace(&mut self.last_lock, lock) == last
+            && self.record(lock).is_some_and(|it| it.len() == lock.0.abs_diff(last.0))
+    }
+
+    /// The record that has `addr`.
     pub fn record(&self, addr: Addr) -> Option<Span> {
         let (span, len) = self.array_in(addr.page().extent()).filter(|it| it.0.contains(addr))?;
-        Some(Span::at(addr - (addr - span.start) % len, len).intersect(addr.page().span()))
+        Some(Span::at(addr - (addr - span.start) % len, len))
     }
 
     pub fn array_in(&self, extent: Extent) -> Option<(Span, u64)> {
-        self.0.get(&extent)?.array
+        self.extents.get(&extent)?.array
     }
 }
 

@@ -5,7 +5,9 @@ use tessellate_policy::splitting::LOCK_APPROACH;
 use tessellate_policy::visits::approaches_lock;
 use tessellate_protocol::coherence::{Goal, Need, PinSet};
 use tessellate_sys::{Cause, PageFault};
-use tessellate_types::{Access, Addr, PAGE_SIZE, PageSet, Prot, Region, Registers, Sharing, Span};
+use tessellate_types::{
+    Access, Addr, PAGE_SIZE, Page, PageSet, Prot, Region, Registers, Sharing, Span,
+};
 
 use super::{Faults, Miss, Parts};
 use crate::mailbox::Patience::UntilWanted;
@@ -30,16 +32,16 @@ pub fn take_stripe(faults: &mut Faults, registers: &Registers, fault: PageFault)
     // The next page may be absent, which would cost a signal.
     let code =
         &mut [0; LOCK_APPROACH][..LOCK_APPROACH.min((PAGE_SIZE - rip.offset_in_page()) as usize)];
+    let mut want = PageSet::EMPTY;
     if memory.window.try_read(rip, code).is_ok() && approaches_lock(code) {
         // A library's function has the mutex as its first argument.
         let is_argument = fault.addr.0.wrapping_sub(registers.rdi) < MUTEX_LEN;
         let lock = if is_argument { Addr(registers.rdi) } else { fault.addr };
-        match std::mem::replace(&mut faults.last_lock, lock).0.abs_diff(lock.0) {
-            0 => {}
-            // A scan is better served by all of the page's parts at once.
-            step if splitter.stripes.lock().record(lock).is_some_and(|it| it.len() == step) => {
-                return false;
-            }
+        match std::mem::replace(&mut faults.last_lock, lock) {
+            last if last == lock => {}
+            last if splitter.stripes.lock().is_lone_scan(last, lock) => want = PageSet::ALL,
+            // Otherwise each word of the record would be missed in turn.
+            _ if fault.cause != Cause::Absent => splitter.stripes.lock().on_miss(lock, true),
             _ => faults.lock_missed_at = Some(link.now()),
         }
     }
@@ -50,8 +52,10 @@ pub fn take_stripe(faults: &mut Faults, registers: &Registers, fault: PageFault)
     });
     let suits =
         |it: Region| it.mapping.prot == Prot::READ_WRITE && it.mapping.sharing == Sharing::Private;
-    let record = record.filter(|_| memory.cached_mappings.region(fault.addr).is_some_and(suits));
-    let is_served = record.is_some_and(|record| fetch(faults, record).is_ok());
+    let region = || memory.cached_mappings.region(fault.addr);
+    let record =
+        record.filter(|&record| region().is_some_and(|it| suits(it) && it.span.covers(record)));
+    let is_served = record.is_some_and(|record| fetch(faults, record, want).is_ok());
     if is_served {
         faults.stall.on_fault(registers, fault);
     }
@@ -66,30 +70,35 @@ pub fn note_lock_wait(faults: &mut Faults) {
     }
 }
 
-fn fetch(faults: &mut Faults, record: Span) -> Result<(), Miss> {
-    let (Parts { memory, splitter, .. }, page) = (*faults.parts, record.start.page());
-    let has_marker = || memory.holdings(page.extent()).split.contains(page.slot());
+/// All of it, even from two pages. A holder that missed the rest would queue for its own lock's word to unlock it.
+fn fetch(faults: &mut Faults, record: Span, want: PageSet) -> Result<(), Miss> {
+    let Parts { memory, splitter, .. } = *faults.parts;
     faults.pinner.last_fault = record.start;
-    if !has_marker() {
-        // Only for reading, or the marker would go from node to node.
-        faults.pinner.pin(&PinSet::needs([(page, Goal::Read)]), Form::Filled, UntilWanted)?;
+    let mut needs = Vec::new();
+    for page in (record.start.page().0..=(record.end - 1).page().0).map(Page) {
+        let has_marker = || memory.holdings(page.extent()).split.contains(page.slot());
         if !has_marker() {
+            // Only for reading, or the marker would go from node to node.
+            faults.pinner.pin(&PinSet::needs([(page, Goal::Read)]), Form::Filled, UntilWanted)?;
+        }
+        if has_marker() {
+            let need = |(extent, pages)| Need { extent, goal: Goal::Write, pages, want };
+            needs.extend(record.intersect(page.span()).parts().map(need));
+        } else {
             // Not by this thread: a page is not split while others here have it pinned.
             splitter.suggest_split(page);
-            let pins = faults.pinner.pin(
-                &PinSet::needs([(page, Goal::Write)]),
-                Form::Filled,
-                UntilWanted,
-            )?;
-            pins.resume(&[(page, Access::Write)]);
-            return Ok(());
+            needs.extend(PinSet::needs([(page, Goal::Write)]));
         }
     }
-    let need = |(extent, pages)| Need { extent, goal: Goal::Write, pages, want: PageSet::EMPTY };
-    let needs = Vec::from_iter(record.parts().map(need));
-    // Pins are taken one after another.
+    // Pins are taken one after another, in this order.
+    needs.sort_unstable_by_key(|it| it.extent);
+    needs.dedup_by(|next, first| {
+        (next.extent == first.extent).then(|| first.pages |= next.pages).is_some()
+    });
     needs[1..].iter().for_each(|it| _ = memory.prefetch(it.extent, it.goal, it.pages));
     let pins = faults.pinner.pin(&needs, Form::Filled, UntilWanted)?;
-    pins.resume(&[(record.start.part(), Access::Write)]);
+    let first_of =
+        |it: &Need| it.pages.slots().next().map(|slot| (it.extent.page(slot), Access::Write));
+    pins.resume(&Vec::from_iter(needs.iter().filter_map(first_of)));
     Ok(())
 }
