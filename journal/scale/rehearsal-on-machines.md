@@ -167,6 +167,11 @@ And spreading the readers did not shorten `load`, which the launcher's one link 
 
 hifiasm was not run to its end, nor `bins` again. `scripts/bench-paths directory` failed to start, since we had not started its server.
 
+## The sixth try
+
+**The questions.** Why does the stand-in's `correct` take a third more CPU time than natively: is it us, or 32 busy machines on shared hosts? And what holds its short phases, which use under 4 cores?
+One host has neither those hosts nor their links.
+
 ## What to do next, by what it costs
 
 1. One thread that goes through what a team has read or written: 230 s of racon, and 60 of minimap2.
