@@ -172,6 +172,22 @@ hifiasm was not run to its end, nor `bins` again. `scripts/bench-paths directory
 **The questions.** Why does the stand-in's `correct` take a third more CPU time than natively: is it us, or 32 busy machines on shared hosts? And what holds its short phases, which use under 4 cores?
 One host has neither those hosts nor their links.
 
+At `bdc411c0` the stand-in that writes took 146 s, of which `correct` took 83. We timed that phase by how fast its output grew, for 20 to 35 s, on all the machines at once.
+
+| | Its whole time at that rate |
+|---|--:|
+| Natively, on each of the 32 | 1,260 to 2,400 s; 50 s for all together |
+| On one node, with 8 threads; six machines | 0.82 to 1.06 of the same machine's native time |
+| Spread on two nodes of one machine, with 32 threads; six machines | 1.01 to 1.27 |
+
+**So it was us.** 95% of its samples were in translated code, since it calls `memset` through a jump slot in a split page. Its hottest loads had been given checks while the array of shards was split, and kept them once it was whole.
+The shuffles moved only 30 to 60 MB/s a node, in 13,000 packets a second, with half of the cores idle. Copying the graph filled the links, at over 200 MB/s.
+A store that guesses too far takes pages of the graph from every node, and then all threads wait for 10 ms. We put that at 1% and left it.
+
+## The seventh try
+
+**The questions.** What does `correct` gain without its old checks? Do racon's serial stretches shrink, and do hifiasm and `bins` finish? How many misses a second can the cluster serve, beside bare messages?
+
 ## What to do next, by what it costs
 
 1. One thread that goes through what a team has read or written: 230 s of racon, and 60 of minimap2.

@@ -2,10 +2,14 @@
 //!
 //! Only pages that are executable and not writable are translated. Such a page can change only after
 //! its protection has, or after it has left the node, and the window tells us of both.
+//!
+//! An instruction keeps its check for as long as its cache lasts, though the page that it was for may
+//! be whole again. So a cache also ends some time after a join.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use tessellate_translate::{
@@ -16,6 +20,9 @@ use tessellate_types::{Addr, Page, Span};
 use super::runners;
 use crate::HUGE_PAGE_SIZE;
 use crate::mapped::Mapped;
+
+/// After a join, a cache lasts this long for each translation in it: some thirty times what one costs.
+const LIFE_PER_TRANSLATION: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Code {
@@ -30,6 +37,9 @@ pub struct Translations {
     /// What it was made from. This has its own lock, so that dropping a page waits for no translation.
     pages: Mutex<BTreeSet<Page>>,
     is_stale: AtomicBool,
+    made_at: Instant,
+    translations: AtomicU32,
+    has_seen_join: AtomicBool,
 }
 
 impl Code {
@@ -49,6 +59,18 @@ impl Code {
         if self.is_in_use.load(Ordering::SeqCst) {
             self.flush_if(|current| spans.iter().any(|&span| current.is_made_from(span)));
         }
+    }
+
+    pub fn on_join(&self) {
+        self.current.read().iter().for_each(|it| it.has_seen_join.store(true, Ordering::Relaxed));
+    }
+
+    /// The instructions that still need their checks get them again, as they first did.
+    pub fn drop_old_checks(&self, now: Instant) {
+        self.flush_if(|it| {
+            let life = LIFE_PER_TRANSLATION * it.translations.load(Ordering::Relaxed);
+            it.has_seen_join.load(Ordering::Relaxed) && now >= it.made_at + life
+        });
     }
 
     pub fn flush_if(&self, is_due: impl Fn(&Translations) -> bool) {
@@ -71,7 +93,14 @@ impl Translations {
         let layout =
             Layout { code: memory.code(0, 0) as u64, table: memory.table(0) as u64, ..layout };
         let cache = RwLock::new(Cache::new(layout, memory, checks_all));
-        Translations { cache, pages: Mutex::default(), is_stale: AtomicBool::new(false) }
+        Translations {
+            cache,
+            pages: Mutex::default(),
+            is_stale: false.into(),
+            made_at: Instant::now(),
+            translations: 0.into(),
+            has_seen_join: false.into(),
+        }
     }
 
     /// The host address. `fetch` copies bytes of one page, if they may be translated.
@@ -81,6 +110,9 @@ impl Translations {
         fetch: impl Fn(Addr, &mut [u8]) -> bool,
     ) -> Result<u64, Untranslated> {
         let found = self.cache.read().find(entrance);
+        if found.is_none() {
+            self.translations.fetch_add(1, Ordering::Relaxed);
+        }
         let source = Source { pages: &self.pages, fetch };
         found.map_or_else(|| self.cache.write().translate(entrance, &source), Ok)
     }

@@ -72,6 +72,7 @@ impl SplitPages {
 
     /// Revokes all of the page, and forgets its bytes.
     pub fn remove(&self, page: Page) {
+        self.code.on_join();
         let table = &mut *self.table.write();
         table.change(page.span(), |_| None);
         table.pages.remove(&page);

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use tessellate_translate::{Entrance, Layout, Untranslated};
 use tessellate_types::{Access, Addr, Prot, Span};
@@ -30,6 +31,7 @@ impl SplitPages {
     /// the addresses in split pages that they have used since the last review.
     pub fn review(&self) -> Vec<Addr> {
         self.reviews.fetch_add(1, Ordering::SeqCst);
+        self.code.drop_old_checks(Instant::now());
         let mut used = runners::sample();
         used.retain(|addr| self.contains(addr.page()));
         used
