@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import hashlib
 import os
 import random
 import subprocess as sp
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+from time import sleep
 
 from job import JOB, Job, leave, setting
 from machines import SHARED, Machine, now, say, sh
@@ -14,6 +16,7 @@ from machines import SHARED, Machine, now, say, sh
 FAULTS = ["worker", "reboot", "pause", "warning", "cut", "empty-disk", "reset"]
 # Longer than any lease.
 OUTAGE_S = 20
+CONTIGS = SHARED / "contigs.fa"
 
 
 def programs() -> dict[str, Path]:
@@ -36,37 +39,60 @@ def strike(job: Job, fault: str, node: Machine) -> None:
     node.send(SIGCONT) if fault == "pause" else node.cut(False) if fault == "cut" else node.boot()
 
 
+def program(bases: int) -> list[str]:
+    """Makes the reads of a genome. The stand-in's work is in proportion to its size."""
+    sh("/tmp/simreads", "-o", SHARED / "g", "-g", bases, "-c", 30, "-l", 250, "-i", 600, "-e", 30000, "-r", 0)
+    words = "/tmp/standin", "--profile", "larkspur", "--threads", setting("threads", 64), "-o", CONTIGS, SHARED / "g_1.fq", SHARED / "g_2.fq"
+    return [str(it) for it in words]
+
+
+def correcting_time(log: list[str]) -> float:
+    return [float(line.split()[1]) for line in log if line.startswith("correct ")][-1]
+
+
+def answer() -> str:
+    digest = hashlib.sha256(CONTIGS.read_bytes()).hexdigest()
+    CONTIGS.unlink()
+    return digest
+
+
+def natively(bases: int) -> tuple[str, float]:
+    """The answer, and the bases corrected in each second."""
+    log = sp.run(program(bases), check=True, capture_output=True, text=True).stderr
+    return answer(), bases / correcting_time(log.splitlines())
+
+
 def hour() -> None:
     """It gives the native answer, ends on all of its nodes, and keeps 80% of the pace that it has without faults.
-    The program runs three times, each for about `minutes`: natively, without faults, and with them."""
+    Pace is bases for each second. With faults it is that of the whole run, which would take `minutes` without them.
+    Without faults it is that of the main phase alone, in a run of `calm` minutes, so that the start does not lower it."""
     job, chance, period = Job(32), random.Random(seed := setting("seed", random.randrange(10**6))), setting("period", 120)
-    reads = [SHARED / "g_1.fq", SHARED / "g_2.fq"]
 
-    def program(output: str) -> list[str]:
-        return [str(it) for it in ("/tmp/standin", "--profile", "larkspur", "--threads", setting("threads", 64), "-o", SHARED / output, *reads)]
+    def spread(bases: int, has_faults: bool) -> tuple[str, float, int]:
+        command, began, faults = program(bases), now(), 0
+        job.launch("run", *job.where, "--job-dir", JOB, *setting("options", "").split(), "--", *command)
+        # Faults cease when the calm pace would have ended the job, so that the last node has time to return.
+        while has_faults and (due := (faults + 0.5) * period) < bases / calm:
+            job.run_for(began + due - now())
+            if not job.is_alive():
+                break
+            strike(job, FAULTS[(seed + faults) % len(FAULTS)], chance.choice([it for it in job.nodes if it is not job.front]))
+            faults += 1
+        job.run_for(10 * bases / native)
+        seconds = now() - began
+        if job.exit_status() != 0:
+            leave(1, f"with {faults} faults it did not finish: status {job.exit_status()}")
+        sleep(1)
+        return answer(), seconds, faults
 
-    def natively(bases: int) -> float:
-        sh("/tmp/simreads", "-o", SHARED / "g", "-g", bases, "-c", 30, "-l", 250, "-i", 600, "-e", 30000, "-r", 0)
-        began = now()
-        sp.run(program("native.fa"), check=True, capture_output=True)
-        return now() - began
-
-    def spread(output: str, faults: int) -> float:
-        began = now()
-        job.launch("run", *job.where, "--job-dir", JOB, *setting("options", "").split(), "--", *program(output))
-        for turn in range(faults):
-            job.run_for(began + (turn + 0.5) * period - now())
-            if job.is_alive():
-                strike(job, FAULTS[(seed + turn) % len(FAULTS)], chance.choice([it for it in job.nodes if it is not job.front]))
-        job.run_for(10 * native)
-        if job.exit_status() != 0 or (SHARED / output).read_bytes() != (SHARED / "native.fa").read_bytes():
-            leave(1, f"with {faults} faults it did not give the native answer: status {job.exit_status()}")
-        return now() - began
-
-    sample = 4000 * len(os.sched_getaffinity(0))
-    native = natively(int(sample * setting("minutes", 60) * 60 / natively(sample)))
-    say(f"seed {seed}; natively it takes {native:.0f} s")
-    calm = spread("calm.fa", 0)
-    stormy, count = spread("stormy.fa", faults := max(1, int(calm / period))), len(job.members())
-    text = f"the native answer after {faults} faults, in {stormy:.0f} s against {calm:.0f}: {calm / stormy:.0%} of its pace, ending on {count} nodes"
-    leave(int(calm / stormy < 0.8 or count < len(job.nodes)), text)
+    _, native = natively(10_000 + 2000 * (len(os.sched_getaffinity(0)) - 1))
+    spread(bases := int(native * setting("calm", 4) * 60), False)
+    calm = bases / correcting_time(job.said)
+    bases = int(calm * setting("minutes", 60) * 60)
+    say(f"seed {seed}; bases a second: {native:.1f} natively, {calm:.1f} without faults; now {bases} bases with them")
+    given, seconds, faults = spread(bases, True)
+    share, count = bases / seconds / calm, len(job.members())
+    text = f"after {faults} faults in {seconds:.0f} s: {share:.0%} of its pace, ending on {count} nodes"
+    say(f"contigs of hash {given} {text}")
+    is_right = natively(bases)[0] == given
+    leave(int(not is_right or share < 0.8 or count < len(job.nodes)), f"{'the native' if is_right else 'A WRONG'} answer {text}")
