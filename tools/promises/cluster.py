@@ -1,7 +1,7 @@
 """Machines for one trial: processes, network namespaces and disks. It runs inside namespaces of its own (see check)."""
 import fcntl, os, shutil, signal, struct, subprocess as sp, time, uuid
 
-ROUTER = '10.77.255.1'
+ROUTER = '10.94.255.1'
 
 # The machine's /var/tmp is its own disk, and its /tmp is in memory, so that is where its mirror goes.
 OWN_DISK = '''exec 3<"$0" 4<"$1"; mount -t tmpfs tmp /tmp && mount --no-canonicalize --bind /proc/self/fd/4 /var/tmp &&
@@ -144,15 +144,16 @@ class Machine:
 
     def __init__(self, number, folder):
         self.link = f'v{number}'
-        self.ip, self.boot_id = f'10.77.{number}.2', folder / f'boot{number}'
+        self.deputy_pid = 0
+        self.ip, self.boot_id = f'10.94.{number}.2', folder / f'boot{number}'
         self.reboot()
         self.holder = sp.Popen(['unshare', '-n', '-m', '--propagation', 'slave', 'sh', '-c',
                                 'mount --bind "$0" /proc/sys/kernel/random/boot_id && echo && exec sleep infinity', self.boot_id], stdout=sp.PIPE)
         self.holder.stdout.readline()
         sh('ip', '-batch', '-', input=f'link add v{number} type veth peer name e0 netns {self.holder.pid}\n'
-           f'addr add 10.77.{number}.1/24 dev v{number}\nlink set v{number} up\n'.encode())
+           f'addr add 10.94.{number}.1/24 dev v{number}\nlink set v{number} up\n'.encode())
         sh('nsenter', '-t', self.holder.pid, '-n', 'ip', '-batch', '-',
-           input=f'link set lo up\naddr add {self.ip}/24 dev e0\nlink set e0 up\nroute add default via 10.77.{number}.1\n'.encode())
+           input=f'link set lo up\naddr add {self.ip}/24 dev e0\nlink set e0 up\nroute add default via 10.94.{number}.1\n'.encode())
 
     def limit(self, rate):
         sh('tc', 'qdisc', 'replace', 'dev', self.link, 'root', 'tbf', 'rate', rate or '100gbit', 'burst', '128k' if rate else '16m', 'latency', '50ms')
@@ -201,7 +202,9 @@ class Node(Machine):
             f.write(struct.pack('q', seconds_ahead))
 
     def pids(self):
-        return family(self.daemon.pid) if self.is_up() else []
+        """The daemon and its workers. A launcher that it has started is left out: to kill that is to end the job by hand."""
+        spared = family(self.deputy_pid) if self.deputy_pid else []
+        return [pid for pid in family(self.daemon.pid) if pid not in spared] if self.is_up() else []
 
     def down(self):
         send(self.pids(), signal.SIGKILL)

@@ -82,7 +82,7 @@ class Recorder:
         if self.mode == 'ssh':
             (folder / 'hosts').write_text(''.join(f'{n.ip}\n' for n in self.nodes))
             cases = ''.join(f'{n.ip}) set -- ' + ' '.join(f"'{a}'" for a in n.enter()) + f' taskset -c {n.cpus} sh -c "$command";;\n' for n in self.nodes)
-            (folder / 'ssh').write_text(f'#!/bin/sh\nwhile :; do case $1 in 10.77.*) break;; esac; shift; done\nhost=$1; shift; command="$*"\ncase $host in\n{cases}esac\nexec "$@"\n')
+            (folder / 'ssh').write_text(f'#!/bin/sh\nwhile :; do case $1 in 10.94.*) break;; esac; shift; done\nhost=$1; shift; command="$*"\ncase $host in\n{cases}esac\nexec "$@"\n')
             (folder / 'ssh').chmod(0o755)
         self.start_nodes()
         background(self.serve, socket.create_server((ROUTER, 7000)))

@@ -188,7 +188,7 @@ class Unattended:
             note = json.loads((self.job / "status.json").read_text())
             if not deputy.pid and note["launcher_pid"] != old_pid:
                 self.front = deputy.machine = next((it for it in self.nodes if note["launcher_pid"] in pids_on(it)), self.front)
-                deputy.pid = note["launcher_pid"]
+                deputy.pid = deputy.machine.deputy_pid = note["launcher_pid"]
             with suppress(FileNotFoundError), log.open("rb") as file:
                 file.seek(offset)
                 for line in file.read().split(b"\n")[:-1]:

@@ -98,7 +98,7 @@ static void talk(void) {
   int n = sprintf(sent, "%lu %lx\n", out_step - 1, out_chain);
   for (;; close(server), server = -1) {
     if (server < 0) {
-      struct sockaddr_in to = {AF_INET, htons(port), {inet_addr("10.77.255.1")}};
+      struct sockaddr_in to = {AF_INET, htons(port), {inet_addr("10.94.255.1")}};
       server = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
       if (connect(server, (void *)&to, sizeof to)) { dprintf(2, "RESET connect %d\n", errno); usleep(100000); continue; }
     }
