@@ -6,6 +6,7 @@ use std::net::TcpListener;
 use std::process::{self, Child};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use crate::wards::Wards;
 use crate::{child, lifeline};
 
 const SECOND: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+const BETWEEN_SIGNS: Duration = Duration::from_secs(1);
 const REMEMBERED_ENDINGS: usize = 16;
 /// Less than a launcher waits for a new worker.
 const EXIT_PATIENCE: Timespec = Timespec { tv_sec: 8, tv_nsec: 0 };
@@ -104,16 +106,19 @@ impl Daemon {
         session.keep_alive(limits.stretch(SILENCE_LIMIT))?;
         let (tenant, is_new) = match self.find_or_start(&claim) {
             Ok(found) => found,
-            Err(error) => return Ok(session.send(&Started::Err((node, format!("{error:#}"))))?),
+            Err(error) => {
+                return Ok(session.send(&Some(Started::Err((node, format!("{error:#}")))))?);
+            }
         };
         tenant.connections.fetch_add(1, Ordering::SeqCst);
         tenant.seconds_alone.store(0, Ordering::SeqCst);
         let (daemon_pid, worker_pid) = (process::id(), tenant.pid);
         let own = Processes { node, daemon_pid, worker_pid, pid_space: pid_space() };
-        let started = tenant.wards.start(&claim, &self.credentials, own);
+        let start = || tenant.wards.start(&claim, &self.credentials, own);
+        let started = if tenant.levels == 0 { start() } else { giving_signs(&mut session, start) };
         if started.is_err() {
             self.evict(&tenant);
-            return Ok(session.send(started)?);
+            return Ok(session.send(&Some(started))?);
         }
         if tenant.attend(&mut session, started, || self.has_fenced(&tenant)).is_ok() {
             return Ok(session.send(&self.evict(&tenant))?);
@@ -204,6 +209,20 @@ impl Daemon {
     }
 }
 
+/// The holder must not blame this node for the time that those below it take.
+fn giving_signs<T>(session: &mut Session, work: impl FnOnce() -> T) -> T {
+    thread::scope(|scope| {
+        let (_until_done, done) = mpsc::channel::<()>();
+        // Without a thread, the work has as long as a node with none below it.
+        let _ = thread::Builder::new().spawn_scoped(scope, move || {
+            while done.recv_timeout(BETWEEN_SIGNS) == Err(RecvTimeoutError::Timeout)
+                && session.send(&None::<Started>).is_ok()
+            {}
+        });
+        work()
+    })
+}
+
 impl Tenant {
     /// Returns when the worker has ended or is to be. Fails if the connection does.
     fn attend(
@@ -212,7 +231,7 @@ impl Tenant {
         started: &Started,
         is_fenced: impl Fn() -> bool,
     ) -> Result<()> {
-        session.send(started)?;
+        session.send(&Some(started))?;
         let mut either =
             [PollFd::new(session, PollFlags::IN), PollFd::new(&self.pidfd, PollFlags::IN)];
         while retry_on_intr(|| poll(&mut either, Some(&SECOND)))? == 0 {

@@ -4,6 +4,7 @@
 //! ```text
 //! daemon:  its process id
 //! holder:  a Claim
+//! daemon:  None, each second while it starts those below it
 //! daemon:  the process ids of its whole branch, or who could not be started and why
 //! holder:  (), when it wants the branch ended
 //! daemon:  how its worker ended, when it has
@@ -202,10 +203,13 @@ impl Keeper {
         let (mut session, _): (_, u32) =
             Session::dial(address, &self.credentials, Purpose::Control, patience)?;
         session.keep_alive(limits.stretch(SILENCE_LIMIT))?;
-        // Longer than it waits for those below it, so that the right one is blamed.
-        session.set_patience(patience * (1 + 2 * membership.tree().height(*node)))?;
+        session.set_patience(patience)?;
         session.send(&self.claim)?;
-        let started = session.receive()?;
+        let started = loop {
+            if let Some(started) = session.receive()? {
+                break started;
+            }
+        };
         session.set_patience(PATIENCE)?;
         Ok((session, started))
     }
