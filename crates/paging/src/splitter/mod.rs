@@ -31,6 +31,8 @@ use crate::stats::Stats;
 
 /// How often terms are looked at, and threads are let out of translated code.
 const TICK: Duration = Duration::from_millis(20);
+/// While no page is split. Hundreds of nodes may share a host, and their ticks would fill its cores.
+const IDLE_TICK_PER_NODE: Duration = Duration::from_micros(500);
 /// In the test mode, one wait in this many is followed by a split.
 const RANDOM_SPLITS: u32 = 4;
 /// Conversions whose round trips overlap.
@@ -193,10 +195,12 @@ impl Splitter {
     pub fn serve(&self, mailbox: Mailbox, is_spread: impl Fn() -> bool) {
         self.thread.get_or_init(thread::current);
         let (mut next_tick, mut was_spread) = (self.link.now(), false);
+        let idle_tick = TICK.max(IDLE_TICK_PER_NODE * self.link.plan.nodes.into());
         loop {
             let now = self.link.now();
             if now >= next_tick {
-                next_tick = now + TICK;
+                next_tick =
+                    now + if self.memory.window.split().is_empty() { idle_tick } else { TICK };
                 self.memory.window.split().review();
                 // Threads that have been gathered use whole pages faster.
                 let has_gathered = std::mem::replace(&mut was_spread, is_spread()) && !was_spread;

@@ -89,6 +89,10 @@ impl SplitPages {
         shadows.clear(frame);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.in_use().is_none()
+    }
+
     pub fn contains(&self, page: Page) -> bool {
         self.in_use().is_some_and(|table| table.pages.contains_key(&page))
     }

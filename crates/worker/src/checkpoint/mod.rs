@@ -115,7 +115,7 @@ impl Checkpointer {
             Step::Settle { arrivals } => {
                 threads.await_arrivals(arrivals);
                 memory.refuse_offers(true);
-                let mailbox = self.parts.mailboxes.open();
+                let (mailbox, began) = (self.parts.mailboxes.open(), Instant::now());
                 // The second look is for a marker that was still on its way here.
                 while !(self.parts.lines.suspend()
                     && self.parts.visits.settle()
@@ -124,7 +124,8 @@ impl Checkpointer {
                     && splitter.join_all(&mailbox)
                     && mappings.authority.lock().is_settled())
                 {
-                    thread::sleep(SETTLE_POLL);
+                    // Nodes that wait long must leave their cores to the one that they wait for.
+                    thread::sleep((began.elapsed() / 16).clamp(SETTLE_POLL, 1000 * SETTLE_POLL));
                 }
                 report(relay, Progress::Settled);
             }

@@ -29,6 +29,8 @@ const PERIOD_PER_THREAD: Duration = Duration::from_micros(20);
 /// A longer gap means that this node was paused, and says nothing about its threads.
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 const TRAFFIC_PERIOD: Duration = Duration::from_millis(500);
+/// Counting traffic looks at every lane to every peer.
+const TRAFFIC_PERIOD_PER_PEER: Duration = Duration::from_millis(15);
 /// In one look, this many waits of a kind are examined, and stand for the rest.
 const EXAMINED: usize = 8;
 /// On an overloaded node, a thread that is only unlucky can wait three seconds for a page.
@@ -113,12 +115,13 @@ pub fn watch(sampler: &Sampler, memory: &Memory, table: &ThreadTable) {
     let link = sampler.link;
     tessellate_sys::thread::mark_latency_critical();
     let (mut last, mut period) = (link.now(), PERIOD);
+    let traffic_period = TRAFFIC_PERIOD.max(TRAFFIC_PERIOD_PER_PEER * link.plan.nodes.into());
     loop {
         thread::sleep(period);
         let now = link.now();
         let micros = now.since(mem::replace(&mut last, now)).min(LONGEST_GAP).as_micros() as u64;
         let threads = samples(table, now, link.cores.allowed().len());
-        sampler.count(totals(&threads, link.cores.allowed().len(), micros), TRAFFIC_PERIOD);
+        sampler.count(totals(&threads, link.cores.allowed().len(), micros), traffic_period);
 
         let (hot, waits) =
             (examine(memory, &threads, micros, now), long_waits(link.id, memory, &threads));
