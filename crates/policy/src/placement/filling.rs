@@ -18,7 +18,7 @@ const HORIZON: f64 = 60.0;
 /// It must have kept that up for so long, since a table is soon touched all over.
 const STEADY: f64 = 1.5;
 /// Once spread, the heap must grow at this share of that rate,
-const LEAST_PACE: f64 = 1.0 / 16.0;
+const LEAST_PACE: f64 = 1.0 / 64.0;
 /// over each spell of this length.
 const SPELL: f64 = 4.0;
 
