@@ -306,11 +306,8 @@ impl Predictor {
         let (source, required) =
             ((fault.instruction, Kind::Table), pressure.required(fault.access));
         let is_dense = visit == Visit::Dense && pressure.load < 1.0;
-        // Threads that each read their own slice of an array also come back to its extents. But one that
-        // strides only through a short record, and seldom into the next page, is looking that record up.
-        let is_in_record = fault.access == Access::Read
-            && self.accuracy.of((fault.instruction, Kind::Slice(0))) < TO_READ;
-        if self.scans(fault.instruction) && !is_in_record {
+        // Threads that each read their own slice of an array also come back to its extents.
+        if self.scans(fault.instruction) {
             return is_dense;
         }
         match visit {
