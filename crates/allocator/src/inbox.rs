@@ -146,9 +146,9 @@ impl Inbox {
         self.blocks[tray].iter().chain(spilled).skip(range.start).take(range.len())
     }
 
-    /// The pages that any posting writes to.
+    /// The pages that a posting is likely to write to.
     pub fn heads(&self) -> [[usize; 2]; 2] {
-        self.blocks.each_ref().map(|blocks| [blocks.as_ptr() as usize / PAGE * PAGE, PAGE])
+        self.blocks.each_ref().map(|blocks| [blocks.as_ptr() as usize / PAGE * PAGE, 4 * PAGE])
     }
 
     pub fn end_help(&'static self) {

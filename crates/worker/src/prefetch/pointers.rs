@@ -18,7 +18,6 @@ pub struct Target {
 struct View {
     memory: &'static Memory,
     mapping: Span,
-    goal: Goal,
 }
 
 pub fn follow(
@@ -29,7 +28,7 @@ pub fn follow(
     trails: &[Extent],
     goal: Goal,
 ) -> Foreseen {
-    let mut view = View { memory, mapping, goal };
+    let mut view = View { memory, mapping };
     let mut found = pointers.follow(registers, addr, trails, &mut view);
     for &input in &found.inputs {
         let len = view.block_len(input, &mut found.records).unwrap_or(1);
@@ -84,8 +83,8 @@ impl Words for View {
         self.may_fetch(page.addr()) && {
             let (extent, shard) = (page.extent(), self.memory.shard(page.extent()));
             let has = shard.holdings(extent);
-            !(has.meeting(self.goal) | has.split | shard.protocol.asked(extent))
-                .contains(page.slot())
+            // Records also point to what all tasks only read. To take that for writing would stop every node.
+            !(has.held | has.split | shard.protocol.asked(extent)).contains(page.slot())
         }
     }
 }
