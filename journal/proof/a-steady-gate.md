@@ -30,19 +30,23 @@ Five cases waited for a policy to act. To see that forcing had not blunted them:
 
 ## What still keeps time
 
-A virtual clock for a whole job would have to span the launcher, the daemons, the workers and the kernel's timers. So these limits are unchanged, but only the campaign demands them.
-The price is that a slower recovery fails the gate only in its shares of the fault campaign and the promise check.
+A virtual clock for a whole job would have to span the launcher, the daemons, the workers and the kernel's timers. So 2f969008 moved eight limits to the campaign, and gave the gate other checks where it could.
+A model that had not written that change found each replacement looser, and **put seven tests back as they were**. None of those is known to have failed by chance, and a limit is what each of them tests.
 
-| Test | Limit | What the gate checks besides the outcome |
-|---|--:|---|
-| `threads_run_on_while_a_checkpoint_waits_for_a_store` | 6 s | The program answers while the checkpoint still waits, and no store is given up |
-| `a_killed_worker_is_replaced_on_its_own_node` | 10 s | The loss was not found by silence |
-| `a_silent_node_is_replaced_by_a_spare...` | 20 s | The launcher allowed 8 s of its own ticks, and the lease was waited out |
-| `a_killed_launchers_workers_are_gone...` | 20 s | The two timers add up to no more, at compile time |
-| `displaced-threads-starve` | 12 s | No thread waits for the whole run. The scheduler's tests have a virtual clock |
-| `resume-over-ssh-waits-out-a-dead-lease` | 10 s | A unit test of when a lease is waited for |
-| `left-out-store-delays-later-takeovers` | 10 s | The same |
-| `evictions-hold-up-checkpoint-pause` | 5 s | Nothing. `slow-link-false-out-of-memory` has the same cause |
+| Test | Limit | What the gate checked instead | What that let through |
+|---|--:|---|---|
+| `threads_run_on_while_a_checkpoint_waits_for_a_store` | 6 s | The program answers while the checkpoint still waits | A pause of up to 10 s, where 4 are promised |
+| `a_killed_worker_is_replaced_on_its_own_node` | 10 s | The loss was not found by silence | Any other delay of the recovery |
+| `a_silent_node_is_replaced_by_a_spare...` | 20 s | The launcher allowed 8 s of its own ticks | Any delay after that |
+| `a_killed_launchers_workers_are_gone...` | 20 s | The two timers add up to no more | A timer that starts late |
+| `resume-over-ssh-waits-out-a-dead-lease` | 10 s | A unit test of when a lease is waited for | Its own bug, by a wrong input to that rule |
+| `left-out-store-delays-later-takeovers` | 10 s | The same | The same |
+| `evictions-hold-up-checkpoint-pause` | 5 s | Nothing | Its own bug |
+
+The unit test and the sum of the timers stay too.
+
+**`displaced-threads-starve` stays looser in the gate**, since it has failed on busy cores and then held on quiet ones. The gate allows under 29 s of the run's 30, and the campaign under 12 as before.
+So the gate sees its first bug, a wait of the whole run, but not the later waits of 12 to 22 s. The scheduler's tests cover those on a virtual clock, but for the kick that ends a turn which began late.
 
 `new-threads-starve-old-ones` and `spinning-thread-never-gets-its-word` show hangs, and keep their deadlines of 40 and 45 s. The store's test of a silent peer keeps 10 s for one wait of 2 s, and counts connections.
 

@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 
 use crate::live::{DAEMON, LiveJob, WORKER, signal};
-use crate::policy;
 use crate::recovery::segments;
 use crate::support::{is_alive, tessellate};
 
@@ -71,9 +70,8 @@ fn threads_run_on_while_a_checkpoint_waits_for_a_store() {
     let asked = Instant::now();
     signal(job.launcher.0.id(), Signal::USR1);
     job.await_output("ready\nUSR1\n");
-    // A store is given up after 10 s, with a warning that `assert_finishes` would find.
-    assert!(!checkpoint.is_finished());
-    policy::expect_within(6, asked);
+    // A store is given up after 10 s.
+    assert!(asked.elapsed() < Duration::from_secs(6));
     signal(job.pids[1][DAEMON], Signal::CONT);
     assert!(checkpoint.join().unwrap().succeeded());
     job.assert_finishes();

@@ -9,7 +9,6 @@ use rustix::process::Signal;
 use tessellate_harness::Proxy;
 
 use crate::live::{DAEMON, LiveJob, WORKER, signal};
-use crate::policy;
 use crate::support::{Daemon, KeyFile, assert_refused, eventually, is_alive, tessellate};
 
 struct Cluster {
@@ -70,7 +69,7 @@ fn a_killed_launchers_workers_are_gone_within_twenty_seconds() {
     signal(job.launcher.0.id(), Signal::KILL);
     let is_over = || !job.pids.iter().any(|node| is_alive(node[WORKER]));
     eventually("the workers to end", || is_over().then_some(()));
-    policy::expect_within(20, killed);
+    assert!(killed.elapsed() < Duration::from_secs(20));
 }
 
 #[test]

@@ -9,6 +9,6 @@ kill_disk
 checkpoint && "$ts" drain "$dir/job" 2 && checkpoint || unsure "the job did not do without that disk"
 kill -9 $job; wait $job; began=$SECONDS
 launch resume "$dir/job" || fails "resume was refused"
-! is_timed || [ $((SECONDS - began)) -lt 10 ] || fails "it went on after $((SECONDS - began)) s"
+[ $((SECONDS - began)) -lt 10 ] || fails "it went on after $((SECONDS - began)) s"
 finish
-holds "it went on"
+holds "it went on in time"
