@@ -19,10 +19,18 @@ pub struct Verdict {
     pub is_gain: Option<bool>,
 }
 
-/// A job that is still running is judged by what it has done lately.
+/// A job that is still running is judged by what it has done lately, if its start holds the estimate down.
 pub fn verdict(run: &Run, machines: Machines) -> Verdict {
-    let latest = run.latest_part();
-    let run = latest.as_ref().unwrap_or(run);
+    let speed_up = |run: &Run| estimate(run, machines).map(|it| it.speed_up());
+    let Some(latest) = run.latest_part().filter(|it| speed_up(it) > speed_up(run)) else {
+        return judge(run, machines);
+    };
+    let lately = judge(&latest, machines);
+    let reason = format!("This is by the last quarter of its time so far. {}", lately.reason);
+    Verdict { reason, ..lately }
+}
+
+fn judge(run: &Run, machines: Machines) -> Verdict {
     let Some(most) = estimate(run, machines) else {
         let reason = match run.children.outweigh(run.cpu_s) {
             Some(why) => format!("That is because {why}"),
@@ -75,7 +83,7 @@ pub fn advice(run: &Run, machines: Machines) -> Vec<String> {
 fn lately(run: &Run, machines: Machines) -> Option<String> {
     let latest = estimate(&run.latest_part()?, machines)?;
     Some(format!(
-        "The job has not finished, so its start weighs too much in the table. By the last quarter \
+        "The job has not finished, so the table may yet change. By the last quarter \
          of its time alone the speed-up is {:.1}, and the main limit is {}.",
         latest.speed_up(),
         latest.limit()

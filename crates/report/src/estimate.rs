@@ -226,10 +226,12 @@ impl Slice<'_> {
                 spread_s - ideal_s;
             estimate.spread_s += spread_s;
         } else {
-            *(if is_serial { &mut estimate.serial_s } else { &mut estimate.gathered_s }) +=
-                native_s;
+            // A shuffle may lose to one machine, but is not kept on one.
+            let is_fetching = was_spread && self.threads(&[Doing::Page]) > busy / 2.0;
+            let shared_s = if is_fetching { by_round_trips_s } else { &mut estimate.gathered_s };
+            *(if is_serial { &mut estimate.serial_s } else { &mut *shared_s }) += native_s;
             let is_sharing = !is_serial || self.totals.remote_faults > 0;
-            *(if is_sharing { &mut estimate.gathered_s } else { &mut estimate.serial_s }) += lost_s;
+            *(if is_sharing { shared_s } else { &mut estimate.serial_s }) += lost_s;
             estimate.spread_s += native_s + lost_s;
         }
         estimate.native_s += native_s;
@@ -291,6 +293,17 @@ mod tests {
         let running = Run { state: "running".into(), ..finished.clone() };
         let blames_it = |run| crate::advice::verdict(run, MACHINES).reason.contains("serial");
         assert_eq!([&finished, &running].map(blames_it), [true, false]);
+    }
+
+    #[test]
+    fn a_running_job_is_not_judged_by_one_shuffle_which_counts_as_waits() {
+        let wide = second(&[(Doing::Computing, 8), (Doing::Core, 56)], 0, 0);
+        let shuffle = second(&[(Doing::Computing, 1), (Doing::Page, 63)], 500, 0);
+        let finished = trial(&[vec![wide; 6], vec![shuffle; 2]].concat());
+        let running = Run { state: "running".into(), ..finished.clone() };
+        let reason = |run| crate::advice::verdict(run, MACHINES).reason;
+        assert_eq!(reason(&running), reason(&finished));
+        check(&[shuffle], 0.5, "waits");
     }
 
     #[test]
