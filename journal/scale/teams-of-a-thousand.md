@@ -104,9 +104,57 @@ The rehearsal on a host of 32 cores, as 32 nodes of one core, with its inputs cu
 On 32 machines minimap2 now ends, with the native answer, in 503 s: **2.3x**, in one run. The scouts twice kept its sort gathered. But the heap then grew from 24.6 GB to over 27.8 and outgrew its node, so it was spread after all.
 The sort and the statistics took 108 s, against 21 natively. The index took 80 s to copy, and each batch then took over 20 s.
 
+## hifiasm's rounds
+
+On 32 machines at `41cec404`, one run was stopped after 1,100 s, in its second round of four. Those machines were about 1.6 times slower than the native run's.
+
+| Phase | Seconds | Natively | What held it |
+|---|--:|--:|---|
+| count | 200 | 100 | Gathered. Each of 300 batches makes 1,024 threads |
+| index, each time | 244 to 251 | 57 | The same, with four teams for each batch. 2.3 cores were useful and 2.0 wasted |
+| correct 1 | 274 | 611 | 30 s to copy the index, 40 s on over 200 cores and 50 s on about 90. Then 150 s of light passes, with most of its 21 layouts |
+| correct 2 | over 137 | 329 | No more than 156 cores were busy |
+
+**So 2.5x is out of reach while a thread costs what it does.** The target is 684 s, of which the phases that cannot be spread take 387 natively with 8 threads. On four cores, 1,024 threads made a small index take 1.8 times as long
+natively, and 2.4 times on one node. Each thread makes four calls to the origin and wakes a host thread twice. A cure would hand out ids in batches, and run a new thread on the host of one that exits. It is not built.
+
+| Change | Result |
+|---|---|
+| A team stays one while the layout changes for it | Kept. Here and on the machines, round 2 was spread by its record and gathered at once by another team's. We put that down to a pause of its maker, which looked like a new team. A unit test checks that much, and no whole run does |
+| The thread that empties a large inbox goes first for a core | Kept, **and not measured**. Behind 1,000 others it waits 2.5 s, in which minimap2's sort frees about the 3 GB by which its heap outgrew the node |
+| A page that was fetched for visitors stays for 4 ms (`9c8b094a`) | Not kept. The model below took 8.8 s for 8.7, and with arrays 20.9 for 15.0, on a busier host |
+| A large crowd may fight for a fifth of the job's age (`a28ad111`) | Not kept. It was for racon's two gatherings, which came in a step of tiny tasks that is probably best gathered. It also failed three models |
+
+**In both programs the longest waits are for a thread's own counter.** Once any thread of `kt_for` steals, the counters' pages stay whole, and every other task begins with a visit to the first node.
+In a model on 32 nodes with 32 sleeping tasks for each of 1,024 threads, which cannot take less than 6.5 s:
+
+| Seconds | With visits | `--visits never` |
+|---|--:|--:|
+| Counters alone | 8.7 | 9.8 |
+| And two arrays of results | 15.0 | 11.0 |
+
+A visit took nearly three tries on average, since stealers and nodes that had given up visiting kept taking the page away.
+
+## Programs of new shapes
+
+`scratch/shapes.c` in `62b87010` builds an index by counting, summing and filling with atomic additions, and then maps four batches. It uses a pool with barriers, or OpenMP.
+These are single runs on a quiet host of 32 cores, at `41f51b79` with default options and nodes 1 ms apart. All gave the native answer, which took the pool 17.5 s on 32 cores.
+
+| Threads | Nodes x cores | Seconds | Of those, until the index was built | A warm batch; 4.2 natively |
+|---|---|--:|--:|--:|
+| A pool of 1,024 | 32 x 1 | 30.6 | 4.2 | 5.5 |
+| OpenMP, 1,024 | 32 x 1 | 29.4 | 5.2 | 5.5 |
+| OpenMP, 1,024 | 8 x 4 | 26.0 | 2.2 | 5.8 |
+| A pool of 1,024 | 4 x 8 | 26.4 | 1.5 | 6.1 |
+| OpenMP, 32 | 4 x 8 | 28.0 | 1.1 | 6.7 |
+
+With 1,024 threads, scouts kept the index gathered, and mapping was spread once, within half a second. With 32 the job was gathered needlessly once, for 0.1 s.
+
 ## What is left
 
-- Find why the heap grows during that sort. We suspect freed blocks that wait in inboxes, while the one thread that empties each waits for a core.
+- Check on machines that minimap2's sort now stays gathered.
+- Brief threads, and the counters of threads that steal.
+- A maker that sleeps on a mutex in the middle of its loop may still be taken to have finished its team.
 - The index is copied only once it is missed, and nearly all cores wait for it.
 - Each task's stores to the arrays of results miss, since a thread has too few tasks for its stride to be learnt.
 - The stand-in's `contigs` copies its graph to every node for 4 s of work. To gather it would move as much through one link.

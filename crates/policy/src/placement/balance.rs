@@ -196,3 +196,14 @@ fn parents_that_make_threads_side_by_side_do_not_pick_one_node() {
     assert_eq!([make(0, 3), make(1, 6), make(2, 9)], [0; 3]);
     assert_eq!([make(0, 10), make(1, 11), make(2, 12)], [1, 2, 0]);
 }
+
+#[test]
+fn a_pause_while_the_layout_changes_does_not_begin_another_team() {
+    let (first, mut team) = (Capacity { cores: 8, memory_bytes: 1 << 30 }, Team::default());
+    let mut announced = |site, ordinals: std::ops::Range<u64>, now| {
+        ordinals.filter(|&ordinal| team.add(Site::at(site), ordinal, first, now)).count()
+    };
+    assert_eq!(announced(1, 1..100, JobTime(0)), 1);
+    assert_eq!(announced(2, 100..110, JobTime(0)), 1);
+    assert_eq!(announced(2, 110..200, JobTime(0) + 2 * WINDOW), 0);
+}
