@@ -80,9 +80,9 @@ impl Survey {
         let averaged = self.areas.len().clamp(AVERAGED.0, AVERAGED.1) as f32;
         let area = self.areas.entry(number).or_default();
         let outline = area.outline();
-        let left = outline & !area.copied;
-        if left & bit != 0 {
-            let by_chance = (area.looked_up & left).count_ones() as f32 / left.count_ones() as f32;
+        if outline & bit != 0 {
+            let by_chance =
+                (area.looked_up & outline).count_ones() as f32 / outline.count_ones() as f32;
             let excess = f32::from(area.looked_up & bit != 0) - by_chance;
             self.crowding += (excess - self.crowding) / CROWDING_AVERAGED;
         }
@@ -129,10 +129,9 @@ impl Survey {
         self.areas.get(&number).is_some_and(|area| area.copied & bit != 0)
     }
 
-    /// Any more must be found on new evidence. What the phase before did there must not hide it.
+    /// Any more must be found on new evidence.
     pub fn doubt(&mut self) {
         self.foreseen = 0.0;
-        self.areas.values_mut().for_each(|it| *it = Area { copied: it.copied, ..Area::default() });
     }
 }
 
@@ -173,25 +172,6 @@ mod tests {
         assert!(inside > 24_000 && inside > outline.len() / 2, "{inside} of {}", outline.len());
         outline.into_iter().for_each(|extent| survey.note_copied(extent));
         assert_eq!(survey.uncopied().count(), 0);
-    }
-
-    #[test]
-    fn what_an_earlier_phase_hid_is_found_after_the_first_copy() {
-        let mut survey = Survey::default();
-        let is_hidden = |it: &Extent| it.0 < 10 * 1024;
-        for extent in (0..10 * 1024).map(Extent) {
-            survey.on_lookup(Some(extent), STEP, JobTime(0));
-            survey.on_other_miss(extent);
-        }
-        find(&mut survey, STEP, |_, _| ()).unwrap();
-        assert_eq!(survey.uncopied().filter(is_hidden).count(), 0);
-        Vec::from_iter(survey.uncopied()).into_iter().for_each(|it| survey.note_copied(it));
-        survey.doubt();
-        let is_found = (0..100_000).map(in_table).filter(is_hidden).any(|extent| {
-            survey.on_lookup(Some(extent), STEP, survey.last_lookup + STEP);
-            survey.has_found_table()
-        });
-        assert!(is_found && survey.uncopied().count() > 200);
     }
 
     #[test]
