@@ -114,6 +114,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [new-pager-on-machines](scale/new-pager-on-machines.md): two failures that one host had hidden, and why real programs gain little on a slow link
 - [checkpoints-of-a-large-heap](scale/checkpoints-of-a-large-heap.md): where a pause of seconds went, and pacing checkpoints by what they cost
 - [capacity](scale/capacity.md): a 240 GB heap
+- [bins](scale/bins.md): its floor, leaving a node early, a part that lost its residence, and batches of frees
 - [large-heaps](scale/large-heaps.md): why `bins` stood still, gathering on a few nodes, half a heap in each node, and a 240 GB run that did not finish
 - [wide-invalidation](scale/wide-invalidation.md): pages that hundreds of nodes read
 - [directory-rate](scale/directory-rate.md): how many faults the directory can serve, and passing a page straight down a queue
