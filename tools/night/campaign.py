@@ -16,6 +16,7 @@ from pathlib import Path
 import disks
 import hour
 import nodes
+import requeue
 from job import leave, move_in
 
 EVERYWHERE, OWN_DISKS = "standing,ssh,slurm", "standing,store"
@@ -52,13 +53,14 @@ CAMPAIGN = {
     "two-neighbours nodes=32 which=8,9,10,11,12,13,14,15": "standing",
     "rack-out-of-order": "store",
     "where-the-copies-are": OWN_DISKS,
+    "requeue": "slurm",
 }
 
 
 def play(binary: str, name: str) -> None:
     try:
-        scenario = {**vars(nodes), **vars(disks), "hour": hour.hour}[name.replace("-", "_")]
-        move_in(binary, hour.programs() if name == "hour" else {})
+        scenario = {**vars(nodes), **vars(disks), "hour": hour.hour, "requeue": requeue.requeue}[name.replace("-", "_")]
+        move_in(binary, hour.programs() | requeue.programs() if name in ("hour", "requeue") else {})
         scenario()
     except Exception as error:
         traceback.print_exc()
