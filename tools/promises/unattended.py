@@ -22,7 +22,7 @@ INCIDENT_S = 12
 class Deputy:
     """A launcher that a node has started. It stands in for a child process of ours."""
 
-    def __init__(self, who: int, machine: object) -> None:
+    def __init__(self, who: int, machine: Any) -> None:
         self.who, self.machine, self.pid, self.said = who, machine, 0, ""
         self.returncode: int | None = None
         self.waiter = threading.Thread()
