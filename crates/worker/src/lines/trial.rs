@@ -56,11 +56,6 @@ impl Trial {
         let (verdict, correction) =
             (judge.hear(from, report, link.now()), judge.correction(report));
         drop(judge);
-        if std::env::var_os("JUDGE").is_some()
-            && let Some(it) = verdict
-        {
-            eprintln!("V {it:?}");
-        } // DEBUG
         let tell = |to, verdict| link.tell(to, Peer::Lines(LinesMessage::Verdict(verdict)));
         match (verdict, correction) {
             (Some(verdict), _) => link.all().for_each(|to| tell(to, verdict)),
