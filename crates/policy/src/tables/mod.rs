@@ -1,7 +1,8 @@
 //! Which misses are served by lines, and how far to look ahead of them.
 //!
 //! A node [`Finder`] samples each instruction's scattered misses. The area that they cover becomes a *table*
-//! if no node could copy it, or if it is written beside another table. A look ahead must also show that most
+//! if no node could copy it, if most of its lines are written, or if some are beside another table.
+//! A look ahead must also show that most
 //! of the pages to come are absent and barely used, which is not so when threads append to bins.
 //!
 //! That only starts a trial: the [`Judge`] has lines lent for as long as they are measured to beat pages.
@@ -12,8 +13,8 @@ mod judge;
 use std::time::Duration;
 
 pub use judge::{Judge, REPORT_EVERY, Report, Tally, Verdict};
-use rustc_hash::FxHashMap;
-use tessellate_types::{Access, Addr, JobTime, PAGE_SIZE, Span};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tessellate_types::{Access, Addr, Extent, JobTime, PAGE_SIZE, Span};
 
 /// Their ends then miss a table's by 1% of it.
 const SAMPLES: usize = 128;
@@ -26,6 +27,10 @@ const WIDEST_GAP: u64 = 16;
 /// So many more looks must speak for a table than against, where one against counts twice.
 const VOTES: i8 = 2;
 const MOST_DOUBT: i8 = 8;
+/// How many lines a look at a suspect lists.
+pub const TRIAL_LINES: usize = 64;
+/// Threads that fight over an area for this long are not about to be gathered.
+const UNGATHERED: Duration = Duration::from_secs(2);
 /// A table is forgotten when no thread has borrowed from it for this long.
 pub const LIFE: Duration = Duration::from_secs(3);
 /// An instruction's evidence is forgotten after a pause of this long, such as when the job was gathered.
@@ -57,6 +62,7 @@ struct Sample {
     /// Since when each of its samples has covered an area.
     since: Option<JobTime>,
     votes: i8,
+    extents: FxHashSet<Extent>,
 }
 
 /// An area that may be a table.
@@ -64,6 +70,8 @@ struct Sample {
 pub struct Suspect {
     pub span: Span,
     pub age: Duration,
+    /// The very extents that were missed are more than the node has room for.
+    pub overflows: bool,
 }
 
 /// What a look ahead has found in a suspect.
@@ -72,7 +80,7 @@ pub struct Outlook {
     pub lines: usize,
     pub pages: usize,
     pub missing_pages: usize,
-    pub is_written: bool,
+    pub written_lines: usize,
 }
 
 impl Finder {
@@ -83,6 +91,7 @@ impl Finder {
         addr: Addr,
         now: JobTime,
         last_wait: Duration,
+        room: u64,
     ) -> Option<Suspect> {
         let sample = self.0.entry(instruction).or_default();
         if now > std::mem::replace(&mut sample.last, now) + LONGEST_PAUSE + last_wait {
@@ -91,12 +100,17 @@ impl Finder {
         if let Err(place) = sample.lines.binary_search(&(addr.0 / LINE)) {
             sample.lines.insert(place, addr.0 / LINE);
         }
+        let overflows = sample.extents.len() as u64 * Extent::SIZE > room;
+        sample.extents.extend((!overflows).then(|| addr.page().extent()));
         if sample.lines.len() < SAMPLES {
             return None;
         }
-        let span = main_area(&std::mem::take(&mut sample.lines));
+        // A table of small blocks is in many threads' heaps, which lie far apart.
+        let lines = std::mem::take(&mut sample.lines);
+        let span = main_area(&lines).filter(|it| !overflows || it.len() > room);
+        let span = span.or(overflows.then(|| span_of(&lines)));
         sample.since = span.map(|_| sample.since.unwrap_or(now));
-        Some(Suspect { span: span?, age: now.since(sample.since?) })
+        Some(Suspect { span: span?, age: now.since(sample.since?), overflows })
     }
 
     /// For the verdict on the instruction's last suspect. Returns whether that settles it.
@@ -111,21 +125,25 @@ fn main_area(lines: &[u64]) -> Option<Span> {
     let mut gaps = Vec::from_iter(lines.windows(2).map(|pair| pair[1] - pair[0]));
     let widest = *gaps.select_nth_unstable(SAMPLES / 2).1 * WIDEST_GAP;
     let area = lines.chunk_by(|a, b| b - a <= widest).max_by_key(|area| area.len())?;
-    let span = Span { start: Addr(area[0] * LINE), end: Addr((area.last()? + 1) * LINE) };
-    (area.len() >= SAMPLES / 4 && span.len() >= SMALLEST_COMPANION)
-        .then(|| Span { start: span.start.page_floor(), end: span.end.page_ceil() })
+    Some(span_of(area)).filter(|it| area.len() >= SAMPLES / 4 && it.len() >= SMALLEST_COMPANION)
+}
+
+fn span_of(lines: &[u64]) -> Span {
+    let [start, end] = [lines[0], lines[lines.len() - 1] + 1].map(|it| Addr(it * LINE));
+    Span { start: start.page_floor(), end: end.page_ceil() }
 }
 
 impl Suspect {
     /// `room` is the most bytes that the node could copy.
     pub fn is_worth_a_look(&self, room: u64, has_table: bool) -> bool {
         let len = self.span.len();
-        has_table || len >= SMALLEST && len > room
+        has_table || len >= SMALLEST && (len > room || self.age > UNGATHERED)
     }
 
     /// If it was worth a look.
-    pub fn is_table(&self, room: u64, outlook: Outlook) -> bool {
-        let Outlook { lines, pages, missing_pages, is_written } = outlook;
+    pub fn is_table(&self, room: u64, has_table: bool, outlook: Outlook) -> bool {
+        let Outlook { lines, pages, missing_pages, written_lines } = outlook;
+        let is_written = written_lines >= if has_table { 1 } else { TRIAL_LINES / 2 };
         (self.span.len() > room || is_written) && lines <= 4 * pages && 4 * missing_pages > pages
     }
 }
@@ -237,7 +255,7 @@ mod tests {
     use super::*;
 
     const TABLE: Span = Span { start: Addr(1 << 40), end: Addr((1 << 40) + (1 << 30)) };
-    const SPARSE: Outlook = Outlook { lines: 64, pages: 64, missing_pages: 48, is_written: false };
+    const SPARSE: Outlook = Outlook { lines: 64, pages: 64, missing_pages: 48, written_lines: 0 };
 
     fn scattered(nth: u64) -> Addr {
         TABLE.start + (nth.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 34)
@@ -248,7 +266,7 @@ mod tests {
         let mut finder = Finder::default();
         let suspects = (0..milliseconds).filter_map(|nth| {
             let addr = if nth % 8 == 0 { Addr(nth << 20) } else { scattered(nth) };
-            finder.on_leap(Addr(1), addr, JobTime(nth * 1_000_000), Duration::ZERO)
+            finder.on_leap(Addr(1), addr, JobTime(nth * 1_000_000), Duration::ZERO, u64::MAX)
         });
         *Vec::from_iter(suspects).last().unwrap()
     }
@@ -258,13 +276,27 @@ mod tests {
         let (young, old) = (suspect_after(300), suspect_after(3000));
         assert!(TABLE.covers(young.span) && young.span.len() > TABLE.len() / 10 * 9);
         let (small, large) = (TABLE.len() / 2, TABLE.len() * 2);
-        let written = Outlook { is_written: true, ..SPARSE };
-        assert!(young.is_worth_a_look(small, false) && young.is_table(small, SPARSE));
-        assert!(!old.is_worth_a_look(large, false) && old.is_table(large, written));
-        assert!(!old.is_table(large, SPARSE));
+        let written = Outlook { written_lines: 64, ..SPARSE };
+        assert!(young.is_worth_a_look(small, false) && young.is_table(small, false, SPARSE));
+        assert!(old.is_worth_a_look(large, false) && old.is_table(large, false, written));
+        let marked = Outlook { written_lines: 3, ..SPARSE };
+        assert_eq!([false, true].map(|it| old.is_table(large, it, marked)), [false, true]);
         assert_eq!([false, true].map(|it| young.is_worth_a_look(large, it)), [false, true]);
-        assert!(!old.is_table(small, Outlook { missing_pages: 2, ..written }));
-        assert!(!old.is_table(small, Outlook { pages: 4, missing_pages: 4, ..written }));
+        assert!(!old.is_table(small, false, Outlook { missing_pages: 2, ..written }));
+        assert!(!old.is_table(small, false, Outlook { pages: 4, missing_pages: 4, ..written }));
+    }
+
+    #[test]
+    fn many_heaps_are_one_suspect_if_their_missed_extents_do_not_fit() {
+        let suspect = |room| {
+            let mut finder = Finder::default();
+            let addr = |nth| scattered(nth) + ((nth % 16) << 36);
+            (0..4000).find_map(|nth| {
+                finder.on_leap(Addr(1), addr(nth), JobTime(0), Duration::ZERO, room)
+            })
+        };
+        assert!(suspect(1 << 28).is_some_and(|it| it.overflows && it.span.len() > 14 << 36));
+        assert!(suspect(1 << 35).is_none());
     }
 
     #[test]

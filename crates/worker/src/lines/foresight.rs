@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessellate_lines::{Bytes, LINE_SIZE, Line, MOST_GUESSES};
-use tessellate_policy::tables::{Gaits, LIFE, Outlook, Reach, Tempo};
+use tessellate_policy::tables::{Gaits, LIFE, Outlook, Reach, TRIAL_LINES, Tempo};
 use tessellate_runahead::Paged;
 use tessellate_runahead::scout::{Scout, Sight, Terrain};
 use tessellate_sys::{LineTable, Vcpu};
@@ -18,8 +18,6 @@ use crate::mailbox::Mailbox;
 use crate::memory::Memory;
 use crate::messages::{LinesMessage, Peer};
 
-/// How many lines a look at a suspected table lists.
-const TRIAL_LINES: usize = 64;
 /// A look ends after so many stretches that list nothing: about a round trip.
 const MOST_PATIENCE: usize = 16;
 /// However well it goes, the thread gets on with its work after about 3 ms.
@@ -130,13 +128,15 @@ impl Foresight {
     ) -> Option<Span> {
         let (instruction, memory, now) =
             (Addr(registers.rip), self.parts.memory, self.parts.link.now());
-        let suspect = self.shared.finder.try_lock()?.on_leap(instruction, addr, now, last_wait)?;
         let (marks, reserved) = (memory.frames.marks, memory.frames.reserved());
-        self.shared.on_suspect(self.parts, suspect);
         let room = PAGE_SIZE * if reserved < marks.low() { marks.tight() } else { marks.roomy() };
-        let is_too_large = suspect.span.len() > room
-            && self.shared.trusts_size(self.parts, suspect.span)
-            && touched_bytes(self.parts, suspect.span) > room;
+        let suspect =
+            self.shared.finder.try_lock()?.on_leap(instruction, addr, now, last_wait, room)?;
+        self.shared.on_suspect(self.parts, suspect);
+        let is_too_large = suspect.overflows
+            || suspect.span.len() > room
+                && self.shared.trusts_size(self.parts, suspect.span)
+                && touched_bytes(self.parts, suspect.span) > room;
         let room = if is_too_large { room } else { u64::MAX };
         let has_table = self.shared.known.read().living(now).next().is_some();
         suspect.is_worth_a_look(room, has_table).then_some(())?;
@@ -155,12 +155,12 @@ impl Foresight {
             lines: lines.len(),
             pages: pages.len(),
             missing_pages: pages.iter().filter(is_missing).count(),
-            is_written: lines.iter().any(|it| it.1 == Access::Write),
+            written_lines: lines.iter().filter(|it| it.1 == Access::Write).count(),
         };
         self.shared
             .finder
             .lock()
-            .vote(instruction, suspect.is_table(room, outlook))
+            .vote(instruction, suspect.is_table(room, has_table, outlook))
             .then_some(suspect.span)
     }
 
