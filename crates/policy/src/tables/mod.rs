@@ -13,8 +13,8 @@ mod judge;
 use std::time::Duration;
 
 pub use judge::{Judge, REPORT_EVERY, Report, Tally, Verdict};
-use rustc_hash::{FxHashMap, FxHashSet};
-use tessellate_types::{Access, Addr, Extent, JobTime, PAGE_SIZE, Span};
+use rustc_hash::FxHashMap;
+use tessellate_types::{Access, Addr, JobTime, PAGE_SIZE, Span};
 
 /// Their ends then miss a table's by 1% of it.
 const SAMPLES: usize = 128;
@@ -62,7 +62,6 @@ struct Sample {
     /// Since when each of its samples has covered an area.
     since: Option<JobTime>,
     votes: i8,
-    extents: FxHashSet<Extent>,
 }
 
 /// An area that may be a table.
@@ -70,8 +69,6 @@ struct Sample {
 pub struct Suspect {
     pub span: Span,
     pub age: Duration,
-    /// The very extents that were missed are more than the node has room for.
-    pub overflows: bool,
 }
 
 /// What a look ahead has found in a suspect.
@@ -91,7 +88,6 @@ impl Finder {
         addr: Addr,
         now: JobTime,
         last_wait: Duration,
-        room: u64,
     ) -> Option<Suspect> {
         let sample = self.0.entry(instruction).or_default();
         if now > std::mem::replace(&mut sample.last, now) + LONGEST_PAUSE + last_wait {
@@ -100,17 +96,12 @@ impl Finder {
         if let Err(place) = sample.lines.binary_search(&(addr.0 / LINE)) {
             sample.lines.insert(place, addr.0 / LINE);
         }
-        let overflows = sample.extents.len() as u64 * Extent::SIZE > room;
-        sample.extents.extend((!overflows).then(|| addr.page().extent()));
         if sample.lines.len() < SAMPLES {
             return None;
         }
-        // A table of small blocks is in many threads' heaps, which lie far apart.
-        let lines = std::mem::take(&mut sample.lines);
-        let span = main_area(&lines).filter(|it| !overflows || it.len() > room);
-        let span = span.or(overflows.then(|| span_of(&lines)));
+        let span = main_area(&std::mem::take(&mut sample.lines));
         sample.since = span.map(|_| sample.since.unwrap_or(now));
-        Some(Suspect { span: span?, age: now.since(sample.since?), overflows })
+        Some(Suspect { span: span?, age: now.since(sample.since?) })
     }
 
     /// For the verdict on the instruction's last suspect. Returns whether that settles it.
@@ -125,12 +116,9 @@ fn main_area(lines: &[u64]) -> Option<Span> {
     let mut gaps = Vec::from_iter(lines.windows(2).map(|pair| pair[1] - pair[0]));
     let widest = *gaps.select_nth_unstable(SAMPLES / 2).1 * WIDEST_GAP;
     let area = lines.chunk_by(|a, b| b - a <= widest).max_by_key(|area| area.len())?;
-    Some(span_of(area)).filter(|it| area.len() >= SAMPLES / 4 && it.len() >= SMALLEST_COMPANION)
-}
-
-fn span_of(lines: &[u64]) -> Span {
-    let [start, end] = [lines[0], lines[lines.len() - 1] + 1].map(|it| Addr(it * LINE));
-    Span { start: start.page_floor(), end: end.page_ceil() }
+    let span = Span { start: Addr(area[0] * LINE), end: Addr((area.last()? + 1) * LINE) };
+    (area.len() >= SAMPLES / 4 && span.len() >= SMALLEST_COMPANION)
+        .then(|| Span { start: span.start.page_floor(), end: span.end.page_ceil() })
 }
 
 impl Suspect {
@@ -266,7 +254,7 @@ mod tests {
         let mut finder = Finder::default();
         let suspects = (0..milliseconds).filter_map(|nth| {
             let addr = if nth % 8 == 0 { Addr(nth << 20) } else { scattered(nth) };
-            finder.on_leap(Addr(1), addr, JobTime(nth * 1_000_000), Duration::ZERO, u64::MAX)
+            finder.on_leap(Addr(1), addr, JobTime(nth * 1_000_000), Duration::ZERO)
         });
         *Vec::from_iter(suspects).last().unwrap()
     }
@@ -284,19 +272,6 @@ mod tests {
         assert_eq!([false, true].map(|it| young.is_worth_a_look(large, it)), [false, true]);
         assert!(!old.is_table(small, false, Outlook { missing_pages: 2, ..written }));
         assert!(!old.is_table(small, false, Outlook { pages: 4, missing_pages: 4, ..written }));
-    }
-
-    #[test]
-    fn many_heaps_are_one_suspect_if_their_missed_extents_do_not_fit() {
-        let suspect = |room| {
-            let mut finder = Finder::default();
-            let addr = |nth| scattered(nth) + ((nth % 16) << 36);
-            (0..4000).find_map(|nth| {
-                finder.on_leap(Addr(1), addr(nth), JobTime(0), Duration::ZERO, room)
-            })
-        };
-        assert!(suspect(1 << 28).is_some_and(|it| it.overflows && it.span.len() > 14 << 36));
-        assert!(suspect(1 << 35).is_none());
     }
 
     #[test]

@@ -128,15 +128,13 @@ impl Foresight {
     ) -> Option<Span> {
         let (instruction, memory, now) =
             (Addr(registers.rip), self.parts.memory, self.parts.link.now());
+        let suspect = self.shared.finder.try_lock()?.on_leap(instruction, addr, now, last_wait)?;
         let (marks, reserved) = (memory.frames.marks, memory.frames.reserved());
-        let room = PAGE_SIZE * if reserved < marks.low() { marks.tight() } else { marks.roomy() };
-        let suspect =
-            self.shared.finder.try_lock()?.on_leap(instruction, addr, now, last_wait, room)?;
         self.shared.on_suspect(self.parts, suspect);
-        let is_too_large = suspect.overflows
-            || suspect.span.len() > room
-                && self.shared.trusts_size(self.parts, suspect.span)
-                && touched_bytes(self.parts, suspect.span) > room;
+        let room = PAGE_SIZE * if reserved < marks.low() { marks.tight() } else { marks.roomy() };
+        let is_too_large = suspect.span.len() > room
+            && self.shared.trusts_size(self.parts, suspect.span)
+            && touched_bytes(self.parts, suspect.span) > room;
         let room = if is_too_large { room } else { u64::MAX };
         let has_table = self.shared.known.read().living(now).next().is_some();
         suspect.is_worth_a_look(room, has_table).then_some(())?;
