@@ -1,8 +1,7 @@
 //! Which misses are served by lines, and how far to look ahead of them.
 //!
 //! A node [`Finder`] samples each instruction's scattered misses. The area that they cover becomes a *table*
-//! if no node could copy it, if most of its lines are written, or if some are beside another table.
-//! A look ahead must also show that most
+//! if no node could copy it, or if it is written beside another table. A look ahead must also show that most
 //! of the pages to come are absent and barely used, which is not so when threads append to bins.
 //!
 //! That only starts a trial: the [`Judge`] has lines lent for as long as they are measured to beat pages.
@@ -27,10 +26,6 @@ const WIDEST_GAP: u64 = 16;
 /// So many more looks must speak for a table than against, where one against counts twice.
 const VOTES: i8 = 2;
 const MOST_DOUBT: i8 = 8;
-/// How many lines a look at a suspect lists.
-pub const TRIAL_LINES: usize = 64;
-/// Threads that fight over an area for this long are not about to be gathered.
-const UNGATHERED: Duration = Duration::from_secs(2);
 /// A table is forgotten when no thread has borrowed from it for this long.
 pub const LIFE: Duration = Duration::from_secs(3);
 /// An instruction's evidence is forgotten after a pause of this long, such as when the job was gathered.
@@ -77,7 +72,7 @@ pub struct Outlook {
     pub lines: usize,
     pub pages: usize,
     pub missing_pages: usize,
-    pub written_lines: usize,
+    pub is_written: bool,
 }
 
 impl Finder {
@@ -125,13 +120,12 @@ impl Suspect {
     /// `room` is the most bytes that the node could copy.
     pub fn is_worth_a_look(&self, room: u64, has_table: bool) -> bool {
         let len = self.span.len();
-        has_table || len >= SMALLEST && (len > room || self.age > UNGATHERED)
+        has_table || len >= SMALLEST && len > room
     }
 
     /// If it was worth a look.
-    pub fn is_table(&self, room: u64, has_table: bool, outlook: Outlook) -> bool {
-        let Outlook { lines, pages, missing_pages, written_lines } = outlook;
-        let is_written = written_lines >= if has_table { 1 } else { TRIAL_LINES / 2 };
+    pub fn is_table(&self, room: u64, outlook: Outlook) -> bool {
+        let Outlook { lines, pages, missing_pages, is_written } = outlook;
         (self.span.len() > room || is_written) && lines <= 4 * pages && 4 * missing_pages > pages
     }
 }
@@ -243,7 +237,7 @@ mod tests {
     use super::*;
 
     const TABLE: Span = Span { start: Addr(1 << 40), end: Addr((1 << 40) + (1 << 30)) };
-    const SPARSE: Outlook = Outlook { lines: 64, pages: 64, missing_pages: 48, written_lines: 0 };
+    const SPARSE: Outlook = Outlook { lines: 64, pages: 64, missing_pages: 48, is_written: false };
 
     fn scattered(nth: u64) -> Addr {
         TABLE.start + (nth.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 34)
@@ -264,14 +258,13 @@ mod tests {
         let (young, old) = (suspect_after(300), suspect_after(3000));
         assert!(TABLE.covers(young.span) && young.span.len() > TABLE.len() / 10 * 9);
         let (small, large) = (TABLE.len() / 2, TABLE.len() * 2);
-        let written = Outlook { written_lines: 64, ..SPARSE };
-        assert!(young.is_worth_a_look(small, false) && young.is_table(small, false, SPARSE));
-        assert!(old.is_worth_a_look(large, false) && old.is_table(large, false, written));
-        let marked = Outlook { written_lines: 3, ..SPARSE };
-        assert_eq!([false, true].map(|it| old.is_table(large, it, marked)), [false, true]);
+        let written = Outlook { is_written: true, ..SPARSE };
+        assert!(young.is_worth_a_look(small, false) && young.is_table(small, SPARSE));
+        assert!(!old.is_worth_a_look(large, false) && old.is_table(large, written));
+        assert!(!old.is_table(large, SPARSE));
         assert_eq!([false, true].map(|it| young.is_worth_a_look(large, it)), [false, true]);
-        assert!(!old.is_table(small, false, Outlook { missing_pages: 2, ..written }));
-        assert!(!old.is_table(small, false, Outlook { pages: 4, missing_pages: 4, ..written }));
+        assert!(!old.is_table(small, Outlook { missing_pages: 2, ..written }));
+        assert!(!old.is_table(small, Outlook { pages: 4, missing_pages: 4, ..written }));
     }
 
     #[test]

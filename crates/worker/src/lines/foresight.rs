@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessellate_lines::{Bytes, LINE_SIZE, Line, MOST_GUESSES};
-use tessellate_policy::tables::{Gaits, LIFE, Outlook, Reach, TRIAL_LINES, Tempo};
+use tessellate_policy::tables::{Gaits, LIFE, Outlook, Reach, Tempo};
 use tessellate_runahead::Paged;
 use tessellate_runahead::scout::{Scout, Sight, Terrain};
 use tessellate_sys::{LineTable, Vcpu};
@@ -18,6 +18,8 @@ use crate::mailbox::Mailbox;
 use crate::memory::Memory;
 use crate::messages::{LinesMessage, Peer};
 
+/// How many lines a look at a suspected table lists.
+const TRIAL_LINES: usize = 64;
 /// A look ends after so many stretches that list nothing: about a round trip.
 const MOST_PATIENCE: usize = 16;
 /// However well it goes, the thread gets on with its work after about 3 ms.
@@ -153,12 +155,12 @@ impl Foresight {
             lines: lines.len(),
             pages: pages.len(),
             missing_pages: pages.iter().filter(is_missing).count(),
-            written_lines: lines.iter().filter(|it| it.1 == Access::Write).count(),
+            is_written: lines.iter().any(|it| it.1 == Access::Write),
         };
         self.shared
             .finder
             .lock()
-            .vote(instruction, suspect.is_table(room, has_table, outlook))
+            .vote(instruction, suspect.is_table(room, outlook))
             .then_some(suspect.span)
     }
 
