@@ -124,17 +124,59 @@ And one thread's closing scan of the array took a round trip for each record.
 
 `bins` itself is not cured. Its threads start on node 0, and each leaves 16 MB or more of open chunks there.
 
-## Why it is off by default
+## Five false tables
 
 We turned it on once the simulator and short campaigns had passed. Those show that answers are right, and say nothing of the rule for when to borrow. That rule then took five other things for tables:
 a shuffle, minimap2's index, the stand-in's graph twice, and one thread's heap that just filled a node. Each of the first four got a stricter rule, and the fifth passed the strictest.
 There, six runs in ten took over 25 s in place of 5, with two lines for each miss. No answer was wrong.
 
 Under that strictest rule, a second run on 32 machines (`bafc5c4a`) made 44,000 updates a second. Every node borrowed and each page was kept once, but there was about one wait for each extent,
-and the waits filled the run. We do not know whether the machines or our other changes made the move so slow.
+and the waits filled the run.
+The statistics point to an uneven start. Placement kept the threads on two nodes for the first 1.6 s, while they filled the table. Node 1 peaked at 5.6 GB, where an even share is 2.1, and in the next run node 0 still had 6.4 GiB after 10 s.
+One node sends about 190 MB/s, so that is 30 s. Nearly every list has a line in that node's share, so all threads wait until it is empty. Keepers other than the hashed homes would avoid the move. We did not build them.
 
-Three things would let us turn it on:
+## Judging by the outcome
 
-- A trial that is judged by its result. Nodes give lines up only if pages bounce or a copy would do. They should also compare progress with what pages gave.
-- No loss on the real programs, the stand-in and the cases in `tests/bugs`, on full nodes as well as roomy ones.
-- A long run on 32 machines that explains that second figure, with a checkpoint and a lost machine.
+A sixth rule would have met a sixth program. So finding a table now only starts a trial, and lines are on by default. Node 0 adds up all nodes' progress, first with pages and then with lines.
+
+| Measure of progress | Verdict |
+|---|---|
+| Lines for each wait, against a fixed bar | Reasoned only. False tables had 2 to 11, but a walk has 1 and gains four times |
+| Useful CPU time | It reads 0.00 to 0.02 cores both ways with skewed keys, where lines gain. It stays as a veto, for threads that seldom miss |
+| A model of which pages would have been present | Reasoned only. It knows nothing of prefetching |
+| **The table's lines that threads get through** | Built. With lines they are counted. With pages, the scout runs after one fault in four, and counts those before the next miss |
+
+What the judge measured, in thousands of lines a second. Four nodes of one core, 200 us apart, and a table of twice a node's memory; one run each, on a busy host.
+
+| | Pages | Lines, while pages move home | Lines, afterwards |
+|---|--:|--:|--:|
+| `count` | 31 | 1,008 | 3,450 |
+| `lookup` | 44 | 834 | 3,200 |
+| `count`, `zipf` | 45 | 95 | 266 |
+| `walk` | 65 | 78 | 267 |
+| `buckets mutexes` | 143 | **40** | 1,200 |
+| `maps cuckoo` | 70 | 78 | 1,350 |
+| The fifth false table, on two nodes | 61 | 2.8 | given up after 0.6 s |
+
+The move can look like a loss, and takes 12 to 30 s on machines. So it is excused, if a list brings at least half as many lines as a page did.
+My first excuse was that more pages were kept than lists were made, with a quarter as many lines. The fifth false table kept a trickle of pages, and so lost 30 times for 4 s. The move must now outrun one node's faults.
+That program then took 3.5 to 19.7 s in six runs, with a median of 7.2, against 2.9, 10.1 and 12.1 with `--lines never`. The stand-in began no trial on nodes that were 77 and 87% full.
+
+The first measure of pages costs about 0.1 s. Pages are cold then, which favours lines, so they are measured again for ever longer. Only unit tests have run long enough to reach those later probes.
+
+### Wider rules, which we took out
+
+With a judge, the finder could be bolder. The commit "Try lines on tables of small blocks, and on written tables that fit a node" has two such rules. Updates a second on the same nodes, one run each:
+
+| | `--lines never` | Today | With those rules |
+|---|--:|--:|--:|
+| `maps cuckoo` | 17,000 | 370,000 | not run |
+| `maps chains` | 27,000 | 19,000, not found | 49,000 |
+| `maps shards` | 7,800 | 7,500, not found | 5,700, not found |
+| `buckets stripes` | not run | 44,000, not found | 34,000, not found |
+| `count`, spread, in a table that fits a node | 232,000 | not run | 1,429,000 |
+
+- *Many heaps are one table, if the extents that one instruction has missed exceed a node's room.* The whole run of `chains` took 8.2 s in place of 4.3, probably since each thread then had to fetch its own nodes back. The judge does not see that cost.
+- *An area that fits a node is a table, if half of the lines ahead are written and threads have stayed spread for 2 s.* The stand-in began no trial under it, on 32 nodes. It is worth having, but was not tried on hifiasm or minimap2.
+
+In `stripes` most looks find nearly all of the next pages present, so they vote against. In `shards` no instruction gets as far as a look.
