@@ -151,6 +151,7 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         "pages_closed": total(|node| node.pages_closed),
         "remote_additions": total(|node| node.remote_additions),
         "visits": total(|node| node.visits),
+        "stays": total(|node| node.stays),
         "origin_calls": total(|node| node.origin_calls),
         "huge_first_touches": total(|node| node.huge_first_touches),
         "input_bytes_read_directly": total(|node| node.input_bytes_read_directly),

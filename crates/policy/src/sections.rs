@@ -1,12 +1,18 @@
 //! The mutexes that a node shares with others. A thread that holds one holds up every node, so it goes first.
 
 use smallvec::SmallVec;
-use tessellate_types::{Addr, JobTime};
+use tessellate_types::{Addr, JobTime, Tid};
 
 use crate::contention::COOLED;
 
 /// Where glibc's mutex names the thread that holds it.
 pub const OWNER_OFFSET: u64 = 8;
+
+/// Whether these first bytes of a lock say that the thread holds it. A `FILE`'s lock has its thread pointer.
+pub fn names_holder(lock: [u8; 16], thread: Tid, thread_pointer: u64) -> bool {
+    let owner = &lock[OWNER_OFFSET as usize..];
+    owner.starts_with(&thread.0.to_le_bytes()) || owner == thread_pointer.to_le_bytes()
+}
 
 /// Each is looked at whenever a thread is preempted.
 const MOST_MUTEXES: usize = 4;

@@ -53,8 +53,7 @@ pub struct Terms {
     pub attempts: u32,
     /// It has waited long enough for a lock, and may go home to sleep or spin on it.
     pub may_sleep: bool,
-    /// Its section may be long. If it cannot be finished here, the thread takes the lock home.
-    pub may_keep_lock: bool,
+    pub may_be_long: bool,
     pub sweep: Sweep,
 }
 
@@ -66,7 +65,7 @@ pub struct Commit {
     pub stored: Vec<Span>,
     /// It made a locked access to the host's bytes.
     pub has_locked: bool,
-    /// Its section took many steps, or is not finished.
+    /// Its section took many steps.
     pub is_long: bool,
     pub has_left_section: bool,
     /// Its first locked access was to the lock of such a section.

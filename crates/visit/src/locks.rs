@@ -5,7 +5,8 @@
 //! what has followed them before.
 
 use rustc_hash::FxHashMap;
-use tessellate_types::Addr;
+use tessellate_policy::sections::OWNER_OFFSET;
+use tessellate_types::{Addr, Tid};
 
 /// For each instruction that is known, whether it takes locks.
 #[derive(Default)]
@@ -13,6 +14,10 @@ pub struct Takers(FxHashMap<u64, bool>);
 
 pub struct Locks<'a> {
     takers: &'a mut Takers,
+    /// What a lock may call the visitor: its id, or its thread pointer.
+    names: (Tid, u64),
+    /// The first that it took, once that is known to be a lock.
+    pub outer: Option<Addr>,
     /// Each with the instruction that took it.
     taken: Vec<(Addr, u64)>,
     pub is_inside: bool,
@@ -27,9 +32,20 @@ pub struct Locks<'a> {
 }
 
 impl Locks<'_> {
-    pub fn new(takers: &mut Takers) -> Locks<'_> {
+    pub fn new(takers: &mut Takers, names: (Tid, u64)) -> Locks<'_> {
         let (taken, is_inside, freed, first, last, locked_accesses, loser) = Default::default();
-        Locks { takers, taken, is_inside, freed, first, last, locked_accesses, loser }
+        Locks {
+            takers,
+            names,
+            outer: None,
+            taken,
+            is_inside,
+            freed,
+            first,
+            last,
+            locked_accesses,
+            loser,
+        }
     }
 
     /// The thread took it before this visit.
@@ -55,10 +71,20 @@ impl Locks<'_> {
     #[inline]
     pub fn on_store(&mut self, addr: Addr, bytes: &[u8]) {
         if let Some(index) = self.taken.iter().position(|it| it.0 == addr && is_zero(bytes)) {
-            self.takers.0.insert(self.taken.remove(index).1, true);
+            self.confirm(index);
+            self.taken.remove(index);
             self.freed.push(addr);
             self.review();
+        } else if let Some(index) = self.taken.iter().position(|it| it.0 + OWNER_OFFSET == addr)
+            && (bytes == self.names.0.0.to_le_bytes() || bytes == self.names.1.to_le_bytes())
+        {
+            self.confirm(index);
         }
+    }
+
+    fn confirm(&mut self, index: usize) {
+        self.takers.0.insert(self.taken[index].1, true);
+        self.review();
     }
 
     pub fn has_freed_first(&self) -> bool {
@@ -78,6 +104,8 @@ impl Locks<'_> {
     }
 
     fn review(&mut self) {
+        let is_sure = |it: &&(Addr, u64)| self.takers.0.get(&it.1) == Some(&true);
+        self.outer = self.outer.or_else(|| self.taken.iter().find(is_sure).map(|it| it.0));
         self.is_inside = self.taken.iter().any(|(_, rip)| self.takers.0.get(rip) != Some(&false));
     }
 }

@@ -72,7 +72,7 @@ fn host() -> OnePage {
 }
 
 /// It lends these `lines` of its own page.
-fn visit(host: &mut OnePage, lines: u64, may_keep_lock: bool) -> Result<Commit, Obstacle> {
+fn visit(host: &mut OnePage, lines: u64, may_be_long: bool) -> Result<Commit, Obstacle> {
     let (rip, rbx, rsi, rax) = (CODE.0, LOCK.0, OWN.0, libc::SYS_write as u64);
     let visitor = Visitor {
         registers: Registers { rip, rbx, rsi, rax, rdx: 1, ..Registers::default() },
@@ -86,7 +86,7 @@ fn visit(host: &mut OnePage, lines: u64, may_keep_lock: bool) -> Result<Commit, 
         expects_lock: true,
         attempts,
         may_sleep: false,
-        may_keep_lock,
+        may_be_long,
         sweep,
     };
     let mut runner = Runner::new().unwrap();
@@ -117,18 +117,12 @@ fn a_visit_that_meets_an_obstacle_leaves_no_trace() {
         (OnePage { file: Err(Obstacle::Unsuitable), ..host() }, 1, Obstacle::Unsuitable),
     ];
     for (before, lines, obstacle) in cases {
-        let mut after = before.clone();
-        assert_eq!(visit(&mut after, lines, false).err(), Some(obstacle));
-        assert_eq!(after, before);
+        for may_be_long in [false, true] {
+            let mut after = before.clone();
+            assert_eq!(visit(&mut after, lines, may_be_long).err(), Some(obstacle));
+            assert_eq!(after, before);
+        }
     }
-}
-
-#[test]
-fn a_visitor_may_take_its_lock_home_to_make_a_write_there() {
-    let mut host = OnePage { file: Err(Obstacle::Unsuitable), ..host() };
-    let registers = visit(&mut host, 1, true).unwrap().visitor.registers;
-    assert_eq!(host.bytes[..5], [1, 0, 0, 0, 1]);
-    assert_eq!(registers.rip, CODE.0 + SECTION[..8].concat().len() as u64);
 }
 
 #[test]

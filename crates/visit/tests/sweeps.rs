@@ -94,7 +94,7 @@ fn sweep(runner: &mut Runner, world: &mut World) -> u32 {
             expects_lock: true,
             attempts: 0,
             may_sleep: false,
-            may_keep_lock: false,
+            may_be_long: false,
             sweep,
         };
         let commit = runner.run(world, &visitor, terms).unwrap();

@@ -151,6 +151,8 @@ pub struct NodeStats {
     pub remote_additions: u64,
     /// Those that committed.
     pub visits: u64,
+    /// Sections for which a thread came here in person.
+    pub stays: u64,
     /// The lines that its threads borrowed, how often one waited for a line, and how often one went to it.
     pub lines_lent: u64,
     pub line_misses: u64,

@@ -197,6 +197,8 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::Query(asker, question, nodes) => node.queries.ask(asker, question, nodes),
 
         Peer::Thread(image, working_set) => node.hosts.receive(*image, working_set),
+        Peer::InPerson(image, leg) => node.hosts.receive_in_person(*image, leg),
+        Peer::Summons(summons) => _ = node.visits.on_summons(summons),
         Peer::Visit(visit) => node.visits.on_visit(visit),
         Peer::Swept(pages) => node.visits.on_swept(&pages),
         Peer::CallBack(asker) => node.visits.on_call_back(asker),

@@ -140,7 +140,7 @@ impl Futexes<'_> {
         }
         // A mutex wakes one waiter at a time, and on other nodes each would take a trip of its page.
         // One that is awake queues for the page instead, and wakes its neighbours when that comes.
-        if is_convoy && woken > 0 {
+        if woken > 0 && (is_convoy || self.sections.is_hosted(word)) {
             let rouse = Op::Wake { count: u32::MAX, bitset, whom: Whom::OneOfEachOther };
             self.send_futex(self.mailbox.ticket(), word, rouse);
             self.await_wake();

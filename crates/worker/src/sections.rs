@@ -3,6 +3,7 @@
 
 use antidote::Mutex;
 use tessellate_policy::sections::{self, OWNER_OFFSET};
+use tessellate_policy::visits::MEETING_PLACE;
 use tessellate_types::{Addr, Tid};
 
 use crate::link::Link;
@@ -13,11 +14,21 @@ pub struct Sections {
     memory: &'static Memory,
     /// No other lock is taken while this one is held.
     known: Mutex<sections::Sections>,
+    /// Those that other nodes' threads come to in person. The same holds for its lock.
+    hosted: Mutex<sections::Sections>,
 }
 
 impl Sections {
     pub fn new(link: &'static Link, memory: &'static Memory) -> Sections {
-        Sections { link, memory, known: Mutex::default() }
+        Sections { link, memory, known: Mutex::default(), hosted: Mutex::default() }
+    }
+
+    pub fn on_stay(&self, lock: Addr) {
+        [&self.known, &self.hosted].iter().for_each(|it| it.lock().on_use(lock, self.link.now()));
+    }
+
+    pub fn is_hosted(&self, word: Addr) -> bool {
+        self.link.id == MEETING_PLACE && self.hosted.lock().words(self.link.now()).contains(&word)
     }
 
     /// A thread is about to sleep on `word`, or to wake another. Returns whether it is a shared mutex.
@@ -26,6 +37,7 @@ impl Sections {
         let place = shard.protocol.place_of(word);
         let is_shared = shard.policy.contention.is_shared_mutex(place, now);
         drop(shard);
+        let is_shared = is_shared || self.is_hosted(word);
         if is_shared {
             self.known.lock().on_use(word, now);
         }
@@ -33,8 +45,19 @@ impl Sections {
     }
 
     pub fn held_by(&self, thread: Tid) -> Option<Addr> {
+        self.naming(&[thread.0 as u32])
+    }
+
+    /// A `FILE`'s lock names its holder by its thread pointer.
+    pub fn is_any_held_by(&self, thread: Tid, thread_pointer: u64) -> bool {
+        self.naming(&[thread.0 as u32, thread_pointer as u32]).is_some()
+    }
+
+    fn naming(&self, names: &[u32]) -> Option<Addr> {
         let words = self.known.lock().words(self.link.now());
-        words.into_iter().find(|&word| self.peek(word + OWNER_OFFSET) == Some(thread.0 as u32))
+        words.into_iter().find(|&word| {
+            self.peek(word + OWNER_OFFSET).is_some_and(|it| it != 0 && names.contains(&it))
+        })
     }
 
     /// A load from a page that is away would cost a signal.

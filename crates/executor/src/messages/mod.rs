@@ -16,7 +16,7 @@ use tessellate_protocol::mapping::{self, Asker, Request};
 use tessellate_protocol::{Ticket, coherence};
 use tessellate_types::{Extent, JobTime, NodeId, Page, PageSet, Registers, Span, Tid, Usage};
 use tessellate_wire::{Down, ThreadImage, Up};
-pub use visit::{Homecoming, Visit, VisitEnd};
+pub use visit::{Homecoming, Leg, Pass, Summons, Visit, VisitEnd};
 
 /// A message with more pages than this would hold up the faults behind it.
 pub const MOST_URGENT_PAGES: u32 = 4;
@@ -48,6 +48,8 @@ pub enum Peer {
 
     /// With its working set, if that is to follow it.
     Thread(Box<ThreadImage>, Vec<Page>),
+    InPerson(Box<ThreadImage>, Leg),
+    Summons(Summons),
     Visit(Box<Visit>),
     /// Ends that visit, if it is waiting.
     CallBack(Asker),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessellate_protocol::mapping::Asker;
-use tessellate_types::{Access, Addr, Page, Span, Tid};
+use tessellate_types::{Access, Addr, JobTime, NodeId, Page, Span, Tid};
 use tessellate_visit::{Sweep, Terms, Visitor};
 
 /// It is answered exactly once.
@@ -26,6 +26,30 @@ pub enum VisitEnd {
     /// It was still waiting when it was called back.
     CalledBack,
     Unsuitable,
+    /// With how many nodes have lately visited the page.
+    Summons(Summons, u32),
+}
+
+/// The thread is to come in person. So are all that miss at that lock `until` then.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Summons {
+    pub lock: Addr,
+    pub until: JobTime,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Leg {
+    Out(Pass),
+    /// With the pages that are to follow it.
+    Home(Vec<Page>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pass {
+    pub lock: Addr,
+    pub home: NodeId,
+    /// How many times in a row it may be found outside the section, and stay.
+    pub patience: u8,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

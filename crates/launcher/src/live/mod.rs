@@ -50,7 +50,7 @@ pub enum Event {
     Halt(anyhow::Error),
     /// The program has ended, with this status.
     Ended(u8),
-    Finished(NodeId, NodeStats),
+    Finished(NodeId, Box<NodeStats>),
     Trouble(NodeId, Trouble),
 }
 
@@ -231,7 +231,7 @@ impl LiveEpoch {
                 Answer::Checkpoint(progress) => self.on_progress(node, progress),
                 Answer::Finished(stats) => {
                     self.watch.history.lock().hear(node, stats.usage);
-                    self.report(Event::Finished(node, *stats));
+                    self.report(Event::Finished(node, stats));
                 }
             }
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessellate_types::{Addr, JobTime, NodeId, PAGE_SIZE, PART_SIZE, Page, Span, Tid};
 
+use super::summons::is_in_lock;
 use super::{FAILURE, MOST_DOUBT, MOST_RECORDS};
 
 /// A node is one of a page's crowd for one or two of these after its last visit.
@@ -15,6 +16,8 @@ const MANY_BYSTANDERS: u8 = 6;
 const FIRST_VISITS: u8 = 64;
 /// So many visits cost about as much as a split, and a later look at every part.
 const LONE_VISITS: u8 = 64;
+/// The shortest and the longest time for which threads come in person, before visits are tried again.
+const TERMS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(16)];
 
 /// The pages whose locks threads try in turn. A sweep takes a few visits if those are all on one node, and
 /// otherwise a miss for each page or part. So they stay whole at the meeting place, whatever a budget says.
@@ -59,6 +62,17 @@ pub struct Crowds {
     pages: FxHashMap<Page, Crowd>,
     /// The last thread that came for each, and how many times in a row it has.
     counters: FxHashMap<Addr, (Tid, u8)>,
+    /// For each lock that has had a hard section.
+    efforts: FxHashMap<Addr, Effort>,
+    /// Those whose threads have lately been told to come in person, and until when.
+    summonses: Vec<(Addr, JobTime)>,
+}
+
+#[derive(Default)]
+struct Effort {
+    doubt: u8,
+    term: Duration,
+    until: JobTime,
 }
 
 #[derive(Default)]
@@ -103,7 +117,36 @@ impl Crowds {
             if is_finished { doubt.saturating_sub(1) } else { MOST_DOUBT.min(*doubt + FAILURE) };
     }
 
-    /// If so, it is better that one thread takes a lock home than that the page leaves.
+    /// A section `is_hard` if it took long to interpret, or could not be. Returns until when the lock's
+    /// threads are to come in person, if that is news.
+    pub fn on_effort(&mut self, lock: Addr, is_hard: bool, now: JobTime) -> Option<JobTime> {
+        if !is_hard {
+            self.efforts.entry(lock).and_modify(|it| it.doubt = it.doubt.saturating_sub(1));
+            return None;
+        }
+        if self.efforts.len() == MOST_RECORDS {
+            self.efforts.clear();
+        }
+        let Effort { doubt, term, until } = self.efforts.entry(lock).or_default();
+        *doubt = MOST_DOUBT.min(*doubt + FAILURE);
+        if *doubt == MOST_DOUBT && now >= *until {
+            let grown =
+                if now.since(*until) < *term + CROWD_PERIOD { 4 * *term } else { Duration::ZERO };
+            *term = grown.clamp(TERMS[0], TERMS[1]);
+            (*doubt, *until) = (FAILURE, now + *term);
+            self.summonses.retain(|it| now < it.1);
+            self.summonses.push((lock, *until));
+            return Some(*until);
+        }
+        None
+    }
+
+    /// The lock that a miss at `addr` is for, if that still holds.
+    pub fn summons(&self, addr: Addr, now: JobTime) -> Option<(Addr, JobTime)> {
+        self.summonses.iter().copied().filter(|it| now < it.1 && is_in_lock(addr, it.0)).max()
+    }
+
+    /// If so, the odd long section is interpreted to its end.
     pub fn mostly_finish(&self, page: Page) -> bool {
         self.pages.get(&page).is_none_or(|it| it.doubt < MOST_DOUBT)
     }

@@ -7,13 +7,18 @@
 //! The host counts the nodes, in [`Crowds`]. A node's [`Habits`] say which pages are worth a try.
 
 mod crowds;
+mod needs;
 mod strays;
+mod summons;
 
 use std::time::Duration;
 
 pub use crowds::{Crowds, SweptPages};
+pub use needs::{Needs, Pointers};
 use rustc_hash::FxHashMap;
 use strays::Strays;
+pub use summons::AFTER_SUMMONS;
+use summons::Summonses;
 use tessellate_types::{Access, Addr, JobTime, NodeId, Page};
 
 use crate::contention::COOLED;
@@ -72,6 +77,10 @@ struct Account {
 }
 
 impl Budget {
+    pub fn worked(&self) -> Duration {
+        self.worked
+    }
+
     pub fn on_miss(&mut self, now: JobTime) {
         self.worked += self.working_since.take().map_or(Duration::ZERO, |it| now.since(it));
     }
@@ -121,6 +130,7 @@ pub struct Habits {
     /// Words that only share a page with a lock, and when that was found.
     bystanders: FxHashMap<Addr, JobTime>,
     pub strays: Strays,
+    pub summonses: Summonses,
 }
 
 /// The parts of a page share its host, its doubt and its ban.

@@ -18,7 +18,7 @@ use crate::{Commit, Host, Obstacle, Patch, Sweep, Terms, Visitor};
 
 /// About 0.3 ms of the host's time.
 const MOST_STEPS: u32 = 12_000;
-/// For the odd long section. To finish it at home would keep its lock for many round trips.
+/// For the odd long section. In person it would keep its lock while it mapped what visitors have left.
 const MOST_STEPS_INSIDE: u32 = 400_000;
 /// A thread that has come to no lock after so many is doing something else.
 const MOST_STEPS_TO_LOCK: u32 = 64;
@@ -42,6 +42,7 @@ pub struct Runner {
     stretches: Stretches,
     /// The last mutex that was found locked, while it stays so.
     blocking: Option<Addr>,
+    outer_lock: Option<Addr>,
     /// For a visitor's lent pages.
     room: Vec<Lent>,
 }
@@ -72,8 +73,13 @@ struct Pass<'a, H> {
 
 impl Runner {
     pub fn new() -> io::Result<Runner> {
-        let (takers, stretches, blocking, room) = Default::default();
-        Ok(Runner { text: Text::new()?, takers, stretches, blocking, room })
+        let (takers, stretches, blocking, outer_lock, room) = Default::default();
+        Ok(Runner { text: Text::new()?, takers, stretches, blocking, outer_lock, room })
+    }
+
+    /// That of the last visitor's first section, whether or not it committed.
+    pub fn outer_lock(&self) -> Option<Addr> {
+        self.outer_lock
     }
 
     /// The program's code may have changed since the last visit.
@@ -91,7 +97,7 @@ impl Runner {
             self.stretches = Stretches::default();
             self.text = Text::new().or(Err(Obstacle::Unsuitable))?;
         }
-        let mut limit = if terms.may_keep_lock { MOST_STEPS_INSIDE } else { MOST_STEPS };
+        let mut limit = if terms.may_be_long { MOST_STEPS_INSIDE } else { MOST_STEPS };
         let mut vectors = VectorState(vec![0; VectorState::SIZE]);
         visitor.vectors.apply(&mut vectors.0);
         loop {
@@ -101,7 +107,7 @@ impl Runner {
                 vectors: vectors.clone(),
                 bytes: Bytes::new(
                     host,
-                    Locks::new(&mut self.takers),
+                    Locks::new(&mut self.takers, (terms.thread, visitor.registers.fs_base)),
                     Lent::unpack(visitor, &mut self.room),
                     word,
                 ),
@@ -125,7 +131,8 @@ impl Runner {
                 pass.bytes.locks.on_arrival_with(mutex);
             }
             let stop = pass.run(limit, terms).err();
-            let mut obstacle = pass.objection(stop, terms.may_keep_lock);
+            let mut obstacle = pass.objection(stop);
+            self.outer_lock = pass.bytes.locks.outer;
             if obstacle.is_none() {
                 obstacle = pass.calls.commit(pass.bytes.host).err();
             }
@@ -262,12 +269,11 @@ impl<H: Host> Pass<'_, H> {
     }
 
     /// What stopped it, if that makes this a bad place to commit.
-    fn objection(&mut self, stop: Option<Obstacle>, may_keep_lock: bool) -> Option<Obstacle> {
+    fn objection(&mut self, stop: Option<Obstacle>) -> Option<Obstacle> {
         let Bytes { locks, is_approaching, has_changed_any, .. } = &mut self.bytes;
         stop.filter(|stop| match stop {
             _ if self.steps == 0 => true,
             Obstacle::Unsuitable if locks.is_inside && locks.doubt() => false,
-            Obstacle::Unsuitable if may_keep_lock && self.steps_to_exit == 0 => false,
             _ if locks.is_inside => true,
             // A thread may spin for an answer to its own store, as at a barrier.
             Obstacle::Locked(word) => locks.last == Some(*word) || !*has_changed_any,
@@ -281,7 +287,7 @@ impl<H: Host> Pass<'_, H> {
         self.stretches.on_visit(!self.swept.is_empty());
         let (registers, lent) = (self.save(), self.bytes.patches());
         Commit {
-            is_long: self.bytes.locks.is_inside || self.steps > MOST_STEPS,
+            is_long: self.steps > MOST_STEPS,
             has_left_section: self.steps_to_exit > 0,
             came_for_lock: self.bytes.locks.has_freed_first(),
             visitor: Visitor {

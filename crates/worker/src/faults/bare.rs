@@ -2,7 +2,7 @@
 
 use tessellate_pager::Form;
 use tessellate_protocol::coherence::PinSet;
-use tessellate_types::{Access, Region, Span};
+use tessellate_types::{Access, Extent, Region, Sharing, Span};
 
 use super::direct::check_not_direct;
 use super::{Faults, Miss};
@@ -19,6 +19,39 @@ pub fn fetch_bare(
     let region = faults.pinner.region_allowing(span.start, access, false);
     region.is_ok_and(|it| suitable(it) && check_not_direct(faults, it).is_ok())
         && fetch(faults, span, access).is_ok()
+}
+
+impl Faults {
+    /// The same for all of these, which are asked for at once. Each ends with its region.
+    pub fn fetch_all(&mut self, spans: &[(Span, Access)], suitable: fn(Region, Access) -> bool) {
+        let (memory, mut lacking) = (self.parts.memory, Vec::new());
+        for &(span, access) in spans {
+            let region = self.pinner.region_allowing(span.start, access, false).ok();
+            let region =
+                region.filter(|&it| it.mapping.sharing == Sharing::Private && suitable(it, access));
+            let Some(span) = region.map(|it| it.span.intersect(span)) else { continue };
+            for extent in Extent::covering(span.page_aligned()) {
+                let has = memory.holdings(extent);
+                let ready = (has.meeting(access.into()) & has.resident) - has.split;
+                let pages = extent.pages_in(span.page_aligned()) - ready;
+                lacking.push((extent, pages, pages - has.split, span, access));
+            }
+        }
+        memory.with_actions(|actions| {
+            for &(extent, _, whole, _, access) in lacking.iter().filter(|it| !it.2.is_empty()) {
+                memory.prefetch_with(actions, extent, access.into(), whole);
+            }
+        });
+        for (extent, pages, _, span, access) in lacking {
+            for page in pages.slots().map(|slot| extent.page(slot)) {
+                if self.mailbox.status.is_wanted()
+                    || fetch(self, span.intersect(page.span()), access).is_err()
+                {
+                    return;
+                }
+            }
+        }
+    }
 }
 
 fn fetch(faults: &mut Faults, span: Span, access: Access) -> Result<(), Miss> {

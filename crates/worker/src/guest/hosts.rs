@@ -11,6 +11,7 @@ use tessellate_wire::{Consistency, ThreadImage};
 
 use super::{Guest, Services, spin};
 use crate::link::Link;
+use crate::messages::Leg;
 use crate::prefetch::fetch_on_arrival;
 
 /// Enough for a whole team of the main job, while it is gathered.
@@ -68,9 +69,24 @@ impl HostThreads {
 
     /// Runs a thread that a node has sent: a new one, or one that is migrating.
     pub fn receive(&'static self, image: ThreadImage, working_set: Vec<Page>) {
+        self.services.faults.stats.migrations.add(u32::from(image.moves > 0));
+        self.admit(image, working_set);
+    }
+
+    /// Runs one that is on its way to a lock, or back.
+    pub fn receive_in_person(&'static self, image: ThreadImage, leg: Leg) {
+        match leg {
+            Leg::Out(pass) => {
+                self.services.visits.expect(image.thread.tid, pass);
+                self.admit(image, Vec::new());
+            }
+            Leg::Home(pages) => self.admit(image, pages),
+        }
+    }
+
+    fn admit(&'static self, image: ThreadImage, working_set: Vec<Page>) {
         let Services { link, threads, faults, .. } = self.services;
         threads.expect(true);
-        faults.stats.migrations.add(u32::from(image.moves > 0));
         // They come while its host thread wakes. A stop waits for the thread, and then for its
         // transfers, so they cannot cross a cut.
         fetch_on_arrival(link, faults.memory, &image.thread.registers, &working_set);

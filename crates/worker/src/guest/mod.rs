@@ -16,7 +16,7 @@ mod traps;
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use child::Child;
@@ -101,6 +101,10 @@ impl Guest {
         let (status, kicker) = (mailbox.status.clone(), host.vcpu.kicker());
         let handle = Arc::new(ThreadHandle::new(status, kicker, placed_by_hand, moves));
         services.threads.join(caller.thread, handle.clone(), is_in_child);
+        if services.visits.expects(caller.thread) {
+            handle.is_staying.store(true, Relaxed);
+            link.cores.hurry(mailbox.admission().task());
+        }
         mailbox.admission().start();
         Guest {
             link,
@@ -170,8 +174,13 @@ impl Guest {
         }
         self.check_lease();
         trace::emit(|| Event::Arrival { thread: self.tid });
+        self.traveller.on_arrival(&mut self.faults, &thread);
         loop {
-            self.mailbox.admission().pause(|| faults.sections.held_by(self.tid).is_some());
+            let holds = || faults.sections.is_any_held_by(self.tid, thread.registers.fs_base);
+            match self.traveller.stay.as_mut().is_some_and(|stay| stay.keeps_core()) {
+                true => self.mailbox.admission().take_interrupt(),
+                false => self.mailbox.admission().pause(holds),
+            }
             if std::mem::take(&mut self.origin.has_read_in_bulk) {
                 self.let_links_drain();
             }
@@ -181,8 +190,13 @@ impl Guest {
                 threads.park(&self.mailbox, self.capture(thread.clone()));
             }
             if let Some(to) = self.destination(&thread) {
-                return self.depart(thread, to);
+                return self.depart(thread, to, Guest::migrate);
             }
+            let may_move = thread.separate_child.is_none() && !self.faults.is_forked_child();
+            if let Some(to) = self.traveller.destination().filter(|_| may_move) {
+                return self.depart(thread, to, |guest, image| guest.traveller.depart(image));
+            }
+            self.handle.is_staying.store(self.traveller.stay.is_some(), Relaxed);
             let is_poked = self.mailbox.status.is_raised(Interrupt::Poke);
             let flow = match thread.separate_child {
                 _ if thread.is_stopped && !is_poked => {
@@ -194,6 +208,7 @@ impl Guest {
                 None if !thread.knows_cores() => {
                     let core = thread.only_core(self);
                     self.confine(core);
+                    self.traveller.on_resume();
                     Flow::Resume
                 }
                 None => self.run_until_trap(&mut thread),
@@ -237,6 +252,11 @@ impl Guest {
 
     fn run_until_trap(&mut self, thread: &mut Thread) -> Flow {
         let let_go = thread.registers;
+        if let Some(stay) = &mut self.traveller.stay {
+            stay.on_resume();
+            self.spin.on_wait();
+            self.check_lease();
+        }
         self.host.vcpu.ignore_arrivals(self.link.cores.is_coalescing());
         let trap = match self.faults.is_stuck() {
             true => self.force_one_instruction(&mut thread.registers),
@@ -251,6 +271,9 @@ impl Guest {
         }
         self.mailbox.status.wait_state.on_trap(&thread.registers);
         let _span = traps::trap(self.services.faults.memory, self.tid, &thread.registers, &trap);
+        if let Some(stay) = &mut self.traveller.stay {
+            stay.on_trap(&mut self.faults, [&let_go, &thread.registers], &trap);
+        }
         self.on_trap(thread, let_go, trap)
     }
 
@@ -332,25 +355,36 @@ impl Guest {
         ThreadImage { thread, vector_state, cpu_time, moves: self.moves, placed_by_hand }
     }
 
-    fn depart(&mut self, thread: Thread, to: NodeId) {
+    fn depart(
+        &mut self,
+        thread: Thread,
+        to: NodeId,
+        pack: fn(&mut Guest, Box<ThreadImage>) -> Peer,
+    ) {
         trace::emit(|| Event::Departure { thread: self.tid, to });
         self.mappings.await_sweeper();
         self.moves += 1;
         let image = Box::new(self.capture(thread));
+        let message = pack(self, image);
+        self.services.threads.note_sent(to);
+        self.services.threads.leave(self.tid);
+        self.link.tell(to, message);
+    }
+
+    fn migrate(&mut self, image: Box<ThreadImage>) -> Peer {
         // Other threads may be using the same pages.
         let working_set = match self.services.threads.is_alone() {
             true => self.faults.prefetcher.take_working_set(),
             false => Vec::new(),
         };
-        self.services.threads.note_sent(to);
-        self.services.threads.leave(self.tid);
-        self.link.tell(to, Peer::Thread(image, working_set));
+        Peer::Thread(image, working_set)
     }
 
     /// Stalls while the node has no lease, and arranges to be kicked when this one ends at the latest.
     fn check_lease(&self) {
         let end = self.services.lease.await_valid(&self.mailbox);
-        let next_look = self.spin.next_look();
+        let next_look =
+            self.spin.next_look().or(self.traveller.stay.as_ref().map(|it| it.next_look));
         self.host.lease_end.set(next_look.map_or(end, |soon| end.min(sys::uptime() + soon)));
     }
 

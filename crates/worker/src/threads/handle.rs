@@ -21,6 +21,8 @@ pub struct ThreadHandle {
     pub status: Arc<Status>,
     /// It stays where the user put it until the layout next changes.
     pub placed_by_hand: AtomicBool,
+    /// It is here only for one critical section, so placement leaves it alone.
+    pub is_staying: AtomicBool,
     kicker: Kicker,
     moves: u64,
     destination: Mutex<Option<NodeId>>,
@@ -39,6 +41,7 @@ impl ThreadHandle {
         ThreadHandle {
             status,
             placed_by_hand: placed_by_hand.into(),
+            is_staying: false.into(),
             kicker,
             moves,
             destination,
@@ -70,7 +73,7 @@ impl ThreadHandle {
     }
 
     pub fn is_movable(&self) -> bool {
-        !self.placed_by_hand.load(SeqCst) && !self.is_leaving()
+        !self.placed_by_hand.load(SeqCst) && !self.is_staying.load(Relaxed) && !self.is_leaving()
     }
 
     pub fn on_tick(&self, is_active: bool) {
@@ -79,6 +82,7 @@ impl ThreadHandle {
 
     pub fn is_busy(&self) -> bool {
         (self.history.load(Relaxed) & RECENT_TICKS).count_ones() >= 2
+            && !self.is_staying.load(Relaxed)
     }
 
     /// A move gives up the fault in hand. So where a fault takes longer than the time between random

@@ -15,10 +15,12 @@ use super::bench::Bench;
 use super::errand::{Errand, Order};
 use crate::faults::Parts;
 use crate::link::Link;
-use crate::messages::{Homecoming, Peer, PeerReply, Visit, VisitEnd};
+use crate::messages::{Homecoming, Peer, PeerReply, Summons, Visit, VisitEnd};
 
 /// A section that stores to a part of a split page is taken to store to so many bytes from there.
 const GUARDED_BYTES: u64 = 128;
+/// A visitor that still lacks something after so many comes in person.
+const MOST_ATTEMPTS: u32 = 8;
 
 #[derive(Default)]
 pub struct Host {
@@ -151,9 +153,35 @@ fn attempt(
         trace::span(|| Event::Note { text: "visit served".into(), value: visit.terms.word.0 });
     bench.process = visit.process;
     let page = visit.terms.word.page();
-    let terms = Terms { may_keep_lock: crowds.mostly_finish(page), ..visit.terms };
+    let (from, now) = (visit.asker.node, visits.parts.link.now());
+    let summon = |crowds: &mut Crowds, (lock, until)| {
+        Ok(VisitEnd::Summons(Summons { lock, until }, crowds.on_visit(page, from, now)))
+    };
+    if let Some(standing) = crowds.summons(visit.terms.word, now) {
+        return summon(crowds, standing);
+    }
+    let terms = Terms { may_be_long: crowds.mostly_finish(page), ..visit.terms };
     let outcome = runner.run(bench, &visit.visitor, terms);
     bench.release_files();
+    let is_hopeless = match outcome {
+        Err(Obstacle::Unsuitable) => true,
+        Err(Obstacle::Lacks(..)) => terms.attempts >= MOST_ATTEMPTS,
+        _ => false,
+    };
+    let is_hard = is_hopeless || outcome.as_ref().is_ok_and(|it| it.is_long && it.swept.is_empty());
+    if let Some(lock) = runner.outer_lock().filter(|_| is_hard || outcome.is_ok()) {
+        let is_hard = is_hard && crowds.on_visit(page, from, now) > 1;
+        let until = crowds.on_effort(lock, is_hard, now);
+        if let Some(until) = until {
+            let (link, summons) = (visits.parts.link, Summons { lock, until });
+            if visits.on_summons(summons) {
+                link.all().for_each(|node| link.tell(node, Peer::Summons(summons)));
+            }
+        }
+        if is_hopeless {
+            return summon(crowds, (lock, until.unwrap_or(now)));
+        }
+    }
     match outcome {
         Ok(commit) => Ok(VisitEnd::Done(Box::new(conclude(visits, bench, crowds, visit, commit)))),
         Err(Obstacle::Lacks(span, access)) => remedy(visits, visit, span, access),

@@ -2,6 +2,7 @@
 //!
 //! A thread that misses becomes a [`traveller`], with a [`loan`] of the pages in its [`luggage`]. The word's owner is
 //! its [`host`], and runs it on a [`bench`] of withdrawn pages. What it must wait for there is an [`errand`].
+//! If the section is too long to interpret, or needs more than a visit can do, the thread goes [`in_person`] for a [`stay`].
 //!
 //! The thread waits for its answer whatever happens, so it neither moves, stops nor takes a signal
 //! while it is away. No visit is under way, then, at a checkpoint or a fork. If either node is lost,
@@ -12,30 +13,35 @@
 mod bench;
 mod errand;
 mod host;
+mod in_person;
 mod loan;
 mod luggage;
+mod stay;
 mod traveller;
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU32, fence};
+use std::sync::atomic::{AtomicU32, AtomicU64, fence};
 use std::sync::{Arc, OnceLock, mpsc};
 
 use antidote::Mutex;
 use crossbeam_queue::SegQueue;
 use errand::{Errand, Errands};
 use host::Host;
+use rustc_hash::FxHashMap;
+use stay::Places;
 use tessellate_policy::visits::{Habits, MEETING_PLACE, SweptPages};
 use tessellate_protocol::futex::{Answer, Op};
 use tessellate_protocol::mapping::Asker;
-use tessellate_types::{Access, Addr, NodeId, Page, Region, Sharing};
+use tessellate_types::{Access, Addr, NodeId, Page, Region, Sharing, Tid};
 use tessellate_wire::Placement;
+use traveller::Past;
 pub use traveller::Traveller;
 
 use crate::faults::Parts;
 use crate::lease::Lease;
 use crate::mailbox::{Mail, Mailbox, Mailboxes};
 use crate::memory::Memory;
-use crate::messages::{Peer, SHARDS, Visit, unpack};
+use crate::messages::{Pass, Peer, SHARDS, Visit, unpack};
 use crate::placement::Placer;
 
 pub struct Visits {
@@ -43,9 +49,14 @@ pub struct Visits {
     mailboxes: &'static Mailboxes,
     placer: &'static Placer,
     lease: Arc<Lease>,
-    /// No other lock is taken while either of these is held.
+    /// No other lock is taken while one of these five is held.
     habits: Mutex<Habits>,
     swept: Mutex<SweptPages>,
+    places: Mutex<Places>,
+    expected: Mutex<FxHashMap<Tid, Pass>>,
+    absent: Mutex<FxHashMap<Tid, Past>>,
+    /// Spares most misses a look at the habits.
+    summoned_until: AtomicU64,
     /// How many of this node's threads are on visits.
     away: AtomicU32,
     /// Its lock comes before all others.
@@ -72,6 +83,7 @@ impl Visits {
         lease: Arc<Lease>,
     ) -> Visits {
         let (habits, swept, away, host, inbox, errands, relief) = Default::default();
+        let (places, expected, absent, summoned_until) = Default::default();
         Visits {
             parts,
             mailboxes,
@@ -79,6 +91,10 @@ impl Visits {
             lease,
             habits,
             swept,
+            places,
+            expected,
+            absent,
+            summoned_until,
             away,
             host,
             inbox,

@@ -17,17 +17,20 @@ use tessellate_wire::Visiting;
 
 use super::loan::Loan;
 use super::luggage::{Luggage, is_own, pages_from};
+use super::stay::Stay;
 use super::{Visits, is_known_plain, is_plain, locate};
 use crate::cores::Wake;
 use crate::faults::{Faults, Miss, Parts, fetch_bare};
 use crate::mailbox::{Mail, Mailbox, Patience};
-use crate::messages::{Homecoming, Peer, PeerReply, Visit, VisitEnd, unpack};
+use crate::messages::{Homecoming, Pass, Peer, PeerReply, Visit, VisitEnd, unpack};
 
 /// Enough to follow a page on its last tour of many nodes. To give up sooner would start another.
 const MOST_ATTEMPTS: u32 = 40;
 /// A thread that needs more pages than this fetches them sooner by itself, since it then guesses.
 const MOST_FETCHES: usize = 24;
 const MOST_FETCHES_BEFORE_LOCK: usize = 2;
+/// In the test mode, one visit in this many is made in person.
+const RANDOM_STAYS: u32 = 64;
 const BUFFER_PAGES: u64 = 17;
 /// A visit is called back after this long and so many round trips.
 const LONGEST_WAIT: (Duration, u32) = (Duration::from_millis(40), 16);
@@ -35,20 +38,31 @@ const LONGEST_WAIT: (Duration, u32) = (Duration::from_millis(40), 16);
 const LONGEST_QUEUE: Duration = Duration::from_millis(500);
 
 pub struct Traveller {
-    visits: &'static Visits,
-    mailbox: Rc<Mailbox>,
-    budget: Budget,
-    luggage: Luggage,
+    pub(super) visits: &'static Visits,
+    pub(super) mailbox: Rc<Mailbox>,
+    pub(super) past: Past,
+    /// It is about to go to a lock in person.
+    pub(super) pass: Option<Pass>,
+    /// It has come here so.
+    pub stay: Option<Stay>,
     /// The page or part that is being fetched, if it may turn out to have a lock.
     undecided: Option<Page>,
-    /// The shortest that it has seen.
-    round_trip: Duration,
-    /// Of its last visit that committed.
-    last_cost: Duration,
     /// Its last visit was waiting when the thread was wanted. That may happen every time, so the next may sleep.
     was_interrupted: bool,
     /// From its last visit, until its next fault.
     sweep: Sweep,
+}
+
+/// What a thread has learnt. That waits on its node while it is away in person.
+#[derive(Default)]
+pub(super) struct Past {
+    pub budget: Budget,
+    luggage: Luggage,
+    /// The shortest that it has seen.
+    round_trip: Duration,
+    /// Of its last visit that committed.
+    last_cost: Duration,
+    pub worked_at_stay: Option<Duration>,
 }
 
 /// One miss that is to be served by a visit.
@@ -60,6 +74,8 @@ struct Journey {
     unit: Page,
     /// Its page is swept, or is about to be.
     is_swept: bool,
+    /// Its lock, if threads have lately gone to that in person.
+    hosted: Option<Addr>,
     to_fetch: Vec<Page>,
     /// How many of the node's threads were away during its last attempt.
     company: u32,
@@ -67,19 +83,8 @@ struct Journey {
 
 impl Traveller {
     pub fn new(visits: &'static Visits, mailbox: Rc<Mailbox>) -> Traveller {
-        let (budget, luggage, undecided, round_trip, last_cost, was_interrupted, sweep) =
-            Default::default();
-        Traveller {
-            visits,
-            mailbox,
-            budget,
-            luggage,
-            undecided,
-            round_trip,
-            last_cost,
-            was_interrupted,
-            sweep,
-        }
+        let (past, pass, stay, undecided, was_interrupted, sweep) = Default::default();
+        Traveller { visits, mailbox, past, pass, stay, undecided, was_interrupted, sweep }
     }
 
     /// Serves a fault of the thread's own code, by a visit or else by fetching the page.
@@ -90,11 +95,18 @@ impl Traveller {
         thread: &mut Thread,
         fault: PageFault,
     ) -> Result<(), Miss> {
+        if let Some(stay) = &mut self.stay {
+            // The instruction faults again at home, if it must.
+            return match stay.is_over() {
+                true => Ok(()),
+                false => stay.watch(fault, || faults.on_fault(&thread.registers, fault)),
+            };
+        }
         let served = match self.try_visit(faults, vcpu, thread, fault) {
             true => Ok(()),
             false => faults.on_fault(&thread.registers, fault).inspect(|()| self.on_fetched()),
         };
-        self.budget.on_resume(self.visits.parts.link.now());
+        self.past.budget.on_resume(self.visits.parts.link.now());
         served
     }
 
@@ -117,24 +129,32 @@ impl Traveller {
     ) -> bool {
         let Parts { link, meter, .. } = self.visits.parts;
         let began = link.now();
-        self.budget.on_miss(began);
+        self.past.budget.on_miss(began);
         // Workers that are searching for tasks are as hungry as those that sleep.
         if self.visits.swept.lock().is_being_swept(fault.addr.page(), began) {
             faults.note(Producer::on_wake);
         }
-        if faults.is_producer() {
+        if faults.is_producer() || faults.is_forked_child() {
             return false;
         }
-        let journey = self.plan(thread, fault).filter(|_| !faults.is_forked_child());
-        let Some(mut journey) = journey else { return false };
+        let summons = self.visits.summons_for(fault.addr, began);
+        if let Some((lock, _)) = summons.filter(|it| began < it.1) {
+            return self.set_out(lock);
+        }
+        let Some(mut journey) = self.plan(thread, fault, summons.map(|it| it.0)) else {
+            return false;
+        };
+        if link.plan.shortcuts.visits == Visiting::Random && rand::random_ratio(1, RANDOM_STAYS) {
+            return self.set_out(fault.addr);
+        }
         let _span = trace::span(|| Event::Note { text: "visit".into(), value: fault.addr.0 });
-        self.luggage.begin(&thread.registers);
+        self.past.luggage.begin(&thread.registers);
         let goes_on = self.travel(faults, vcpu, thread, &mut journey);
         meter.iter().for_each(|meter| meter.on_repeat(link.now().since(began)));
         goes_on
     }
 
-    fn plan(&mut self, thread: &Thread, fault: PageFault) -> Option<Journey> {
+    fn plan(&mut self, thread: &Thread, fault: PageFault, hosted: Option<Addr>) -> Option<Journey> {
         let (Parts { link, memory, .. }, word) = (self.visits.parts, fault.addr);
         let (mode, rip) = (link.plan.shortcuts.visits, Addr(thread.registers.rip));
         let sweep = std::mem::take(&mut self.sweep);
@@ -156,7 +176,7 @@ impl Traveller {
             expects_lock,
             attempts: 0,
             may_sleep: std::mem::take(&mut self.was_interrupted),
-            may_keep_lock: false,
+            may_be_long: false,
             sweep,
         };
         let is_swept = sweep.leads_to(word) || self.visits.is_swept(word.page());
@@ -167,6 +187,7 @@ impl Traveller {
                 && Addition::decode(code, &thread.registers).is_some(),
             unit,
             is_swept,
+            hosted,
             to_fetch: Vec::new(),
             company: 1,
         };
@@ -178,7 +199,11 @@ impl Traveller {
         let is_chosen = match mode {
             _ if is_private && !is_withdrawn => false,
             Visiting::Random => rand::random(),
-            _ => is_swept || self.is_worthwhile(&journey, rip, fault.access, is_withdrawn),
+            _ => {
+                is_swept
+                    || hosted.is_some()
+                    || self.is_worthwhile(&journey, rip, fault.access, is_withdrawn)
+            }
         };
         (is_chosen && is_known_plain(memory, word)).then_some(journey)
     }
@@ -200,7 +225,7 @@ impl Traveller {
         if !habits.strays.on_miss(rip, word, unit.is_part()) {
             return false;
         }
-        let can_pay = self.budget.afford(expects_lock.then_some(rip));
+        let can_pay = self.past.budget.afford(expects_lock.then_some(rip));
         if let Err(cost) = can_pay {
             habits.on_failure(unit, cost, now);
         }
@@ -215,7 +240,7 @@ impl Traveller {
         journey: &mut Journey,
     ) -> bool {
         let (Visits { parts: Parts { link, .. }, habits, .. }, unit) = (self.visits, journey.unit);
-        let mut next = journey.is_swept.then_some(MEETING_PLACE);
+        let mut next = (journey.is_swept || journey.hosted.is_some()).then_some(MEETING_PLACE);
         let is_at_random = link.plan.shortcuts.visits == Visiting::Random;
         while journey.terms.attempts < MOST_ATTEMPTS {
             let known = next.or_else(|| habits.lock().host(unit));
@@ -244,11 +269,20 @@ impl Traveller {
                 VisitEnd::CalledBack if self.mailbox.status.is_wanted() => {
                     self.was_interrupted = true
                 }
+                VisitEnd::CalledBack if journey.hosted.is_some() => {
+                    return journey.hosted.is_some_and(|lock| self.set_out(lock));
+                }
                 // Here the thread can fetch pages as well as an errand, and it guesses too.
                 VisitEnd::CalledBack if host == link.id && journey.terms.may_sleep => return false,
                 VisitEnd::CalledBack => journey.terms.may_sleep = true,
-                VisitEnd::Lacks(..) | VisitEnd::Unsuitable => {
-                    habits.lock().on_failure(unit, cost.min(self.round_trip), now);
+                VisitEnd::Summons(summons, crowd) if self.visits.on_summons(summons) => {
+                    if crowd == 1 {
+                        habits.lock().on_failure(unit, cost, now);
+                    }
+                    return self.set_out(summons.lock);
+                }
+                VisitEnd::Lacks(..) | VisitEnd::Unsuitable | VisitEnd::Summons(..) => {
+                    habits.lock().on_failure(unit, cost.min(self.past.round_trip), now);
                     return false;
                 }
             }
@@ -272,8 +306,8 @@ impl Traveller {
         let began = link.now();
         let _waiting = (status.stall(), status.show(Doing::FoughtPage, word));
         let (host, _) = locate(memory, &self.mailbox, word)?;
-        if self.round_trip.is_zero() {
-            self.round_trip = link.now().since(began);
+        if self.past.round_trip.is_zero() {
+            self.past.round_trip = link.now().since(began);
         }
         self.visits.habits.lock().set_host(unit, host, link.now());
         Some(host)
@@ -288,7 +322,7 @@ impl Traveller {
         host: NodeId,
     ) -> VisitEnd {
         let (terms, parts) = (journey.terms, &self.visits.parts);
-        let luggage = self.luggage.pages(&thread.registers);
+        let luggage = self.past.luggage.pages(&thread.registers);
         let mut loan = Loan::new(parts, &Vec::from_iter(luggage.iter().map(|it| it.0)));
         let least = if host == parts.link.id { u64::MAX } else { 0 };
         let lines =
@@ -317,8 +351,9 @@ impl Traveller {
             }
         }
         let took = parts.link.now().since(began);
-        if host != parts.link.id && (self.round_trip.is_zero() || took < self.round_trip) {
-            self.round_trip = took;
+        if host != parts.link.id && (self.past.round_trip.is_zero() || took < self.past.round_trip)
+        {
+            self.past.round_trip = took;
         }
         end
     }
@@ -331,8 +366,8 @@ impl Traveller {
             Visiting::Random => Duration::from_millis(1),
             _ => {
                 LONGEST_WAIT.0
-                    + LONGEST_WAIT.1 * self.round_trip
-                    + LONGEST_QUEUE.min(2 * self.last_cost)
+                    + LONGEST_WAIT.1 * self.past.round_trip
+                    + LONGEST_QUEUE.min(2 * self.past.last_cost)
             }
         };
         let (mut patience, mut limit) = (Patience::UntilWanted, limit);
@@ -364,12 +399,13 @@ impl Traveller {
             let is_mine = (has.writable - has.split).contains(page.slot());
             let is_ready = is_mine && has.resident.contains(page.slot());
             if !is_needed {
-                if !(is_ready && self.luggage.add(page)) {
+                if !(is_ready && self.past.luggage.add(page)) {
                     break;
                 }
-            } else if is_ready && !is_copy && self.luggage.add_record(registers, span) {
+            } else if is_ready && !is_copy && self.past.luggage.add_record(registers, span) {
                 break;
-            } else if !((is_mine || is_own(registers, page.addr())) && self.luggage.add(page)) {
+            } else if !((is_mine || is_own(registers, page.addr())) && self.past.luggage.add(page))
+            {
                 journey.to_fetch.push(page);
             } else if !is_ready {
                 fetch_bare(faults, page.span(), Access::Write, |it| {
@@ -389,18 +425,18 @@ impl Traveller {
             stats.remote_fault(cost);
             stats.remote_additions.add(journey.is_addition.into());
         }
-        self.luggage.on_visit(|page| visitor.lent.iter().any(|it| it.0 == page));
+        self.past.luggage.on_visit(|page| visitor.lent.iter().any(|it| it.0 == page));
         if let Some(addr) = news.lacked.filter(|&addr| is_own(&visitor.registers, addr)) {
-            self.luggage.add_around(addr);
+            self.past.luggage.add_around(addr);
         }
-        (self.sweep, self.last_cost) = (news.sweep, cost);
+        (self.sweep, self.past.last_cost) = (news.sweep, cost);
         let (mut habits, now) = (self.visits.habits.lock(), link.now());
         news.stored.iter().for_each(|&unit| habits.on_stored(unit, host, now));
         if journey.is_swept {
             return habits.set_host(journey.unit, host, now);
         }
         let cores = link.cores.allowed().len() as u32;
-        self.budget.on_visit(cost * cores / journey.company.max(cores), news.crowd);
+        self.past.budget.on_visit(cost * cores / journey.company.max(cores), news.crowd);
         habits.strays.on_visit(journey.instruction, news.came_for_lock);
         match () {
             () if news.is_bystander => habits.on_bystander(journey.terms.word, now),

@@ -84,7 +84,7 @@ impl<'a> Supervisor<'a> {
         while !awaited.is_empty() {
             let done = match self.event_before(deadline) {
                 Some(Event::Finished(node, stats)) => {
-                    figures[node.index()] = stats;
+                    figures[node.index()] = *stats;
                     vec![node]
                 }
                 // Those below it can no longer be heard.
