@@ -16,6 +16,11 @@ $(OUT)/%: %.cc
 	mkdir -p $(OUT)
 	$(CXX) $(CFLAGS) -pthread -fopenmp -Wl,-z,lazy -o $@ $<
 
+# This one needs zlib's headers too.
+$(OUT)/sections: sections.cc
+	mkdir -p $(OUT)
+	$(CXX) $(CFLAGS) -pthread -o $@ $< -lz
+
 $(OUT)/digest.py: digest.py
 	install -D $< $@
 
