@@ -101,7 +101,7 @@ fn a_section_changes_the_host_the_loan_and_the_file_once() {
     let (mut host, mut own) = (host(), [7; 4096]);
     let Commit { visitor, .. } = visit(&mut host, 1, false).unwrap();
     visitor.lent[0].1.apply(&mut own);
-    assert_eq!(own[..2], [8, 7]);
+    assert_eq!((own[0], &own[1..]), (8, &[7; 4095][..]));
     assert_eq!(host.bytes[..5], [0, 0, 0, 0, 1]);
     assert_eq!(host.file, Ok(vec![8]));
     assert_eq!(visitor.registers.rip, CODE.0 + SECTION.concat().len() as u64 - 2);

@@ -1,4 +1,4 @@
-//! A sweep that is replayed ends just as one that is interpreted.
+//! A sweep that is replayed, or that brings only some lines of a page, ends just as any other.
 
 use tessellate_types::{Addr, JobTime, Registers, Tid, VectorState};
 use tessellate_visit::{Host, Obstacle, Patch, Runner, Sweep, Terms, Visitor};
@@ -80,13 +80,18 @@ impl Host for World {
 
 /// In as many visits as it takes. Returns how many stretches were replayed.
 fn sweep(runner: &mut Runner, world: &mut World) -> u32 {
+    sweep_sending(runner, world, || u64::MAX)
+}
+
+/// Each visit brings those `lines` of the stack.
+fn sweep_sending(runner: &mut Runner, world: &mut World, mut lines: impl FnMut() -> u64) -> u32 {
     let (mut sweep, mut replays) = (Sweep::default(), 0);
     runner.begin_batch();
     while world.registers.rip != CODE.0 + SWEEP.concat().len() as u64 - 2 {
         let visitor = Visitor {
             registers: world.registers,
             vectors: Patch::from_zeroes(&VectorState::initial().0),
-            lent: vec![(STACK.page(), Patch::from_zeroes(&world.stack))],
+            lent: vec![(STACK.page(), Patch::excerpt(&world.stack, lines()))],
         };
         let terms = Terms {
             thread: Tid(1),
@@ -97,7 +102,10 @@ fn sweep(runner: &mut Runner, world: &mut World) -> u32 {
             may_be_long: false,
             sweep,
         };
-        let commit = runner.run(world, &visitor, terms).unwrap();
+        let commit = match runner.run(world, &visitor, terms) {
+            Err(Obstacle::Lacks(span, _)) if span.start.page() == STACK.page() => continue,
+            outcome => outcome.unwrap(),
+        };
         commit.visitor.lent.iter().for_each(|(_, patch)| patch.apply(&mut world.stack));
         (world.registers, sweep) = (commit.visitor.registers, commit.sweep);
         replays += commit.replays;
@@ -105,16 +113,34 @@ fn sweep(runner: &mut Runner, world: &mut World) -> u32 {
     replays
 }
 
-#[test]
-fn any_change_to_what_a_stretch_used_is_noticed() {
+fn world() -> World {
     let (rip, rbx, rsi, rsp) = (CODE.0, QUEUES.0, SETTING.0, STACK.0 + 2048);
-    let mut world = World {
+    World {
         code: [SWEEP.concat(), vec![0; 256]].concat(),
         queues: vec![0; (COUNT * QUEUE_BYTES).next_multiple_of(4096)],
         setting: [0; 8],
         stack: vec![0; 4096],
         registers: Registers { rip, rbx, rsi, rsp, rdi: COUNT as u64, ..Registers::default() },
-    };
+    }
+}
+
+#[test]
+fn it_makes_no_difference_which_lines_of_the_stack_are_sent() {
+    // The stack's accesses lie in lines 31 and 32, and at some offsets across both.
+    for (offset, left_out) in (0..16).flat_map(|offset| [1, 2, 3].map(|it| (offset, it))) {
+        let mut whole = World { stack: (1..=255).cycle().take(4096).collect(), ..world() };
+        whole.registers.rsp += offset;
+        whole.registers.rsp -= 10;
+        let (mut partial, mut lines) = (whole.clone(), [3 ^ left_out, 3].into_iter().cycle());
+        sweep(&mut Runner::new().unwrap(), &mut whole);
+        sweep_sending(&mut Runner::new().unwrap(), &mut partial, || lines.next().unwrap() << 31);
+        assert!(partial == whole, "at offset {offset}, without lines {left_out:#b}");
+    }
+}
+
+#[test]
+fn any_change_to_what_a_stretch_used_is_noticed() {
+    let mut world = world();
     let changes: [fn(&mut World, usize, u8); 10] = [
         |_, _, _| (),
         |world, queue, _| world.queues[queue + 8] = 1,
