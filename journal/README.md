@@ -129,6 +129,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [rehearsal on machines](scale/rehearsal-on-machines.md): what limits each program on 32 of them
 - [service cores](scale/service-cores.md): polling against signals, and shared shootdowns
 - [teams of a thousand](scale/teams-of-a-thousand.md): scouts, the thread that collects results, held starts, and work stealing
+- [one-thread-after-a-team](scale/one-thread-after-a-team.md): a lone thread's misses buy the areas around them
 - [placement on many nodes](scale/placement-on-many-nodes.md): first copies as an investment, teams placed at birth, and lone threads
 
 ## Operating it
