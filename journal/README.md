@@ -102,6 +102,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [lent lines](several-nodes/lent-lines.md): the prototype, kept pages, hot lines, why parts stay, and arrays of locks
 - [scout](several-nodes/scout.md): running ahead in compiled code, and five wrong guesses about what a table is
 - [teams](several-nodes/teams.md): making and joining them, lulls for a thread that hands out tasks, and the allocator's inbox
+- [in-person](several-nodes/in-person.md): a thread migrates to its lock for a section that cannot visit
 - [pools](several-nodes/pools.md): an idle worker's sweep of a thousand queues, by visits and replay
 - [producers](several-nodes/producers.md): a producer that stays ahead, a task's blocks in one page, lists of pointers, and packed DNA
 - [visits](several-nodes/visits.md): running a critical section where its lock is

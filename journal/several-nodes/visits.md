@@ -148,4 +148,4 @@ on 32 machines, `output rounds 1024 200 20` made 134,000 visits for 66,000 write
   The rest is thinly spread over signals, copies, sealing, and a store to the launcher for each write. Gathering those stores is the next thing to try.
 - `queue` gave 5 to 8 operations a round trip in five runs, and `8a4011b0` gave 4.7 beside them. We have not found why that commit no longer gives the 17 above. The producer's misses on reused pages take the time.
 - A node runs one visit at a time, which is about 40,000 a second for a counter. Locks that have toured all end on node 0.
-- A section that reads a file cannot visit.
+- A section that reads a file cannot visit. Its thread now [goes in person](in-person.md).
