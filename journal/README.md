@@ -95,6 +95,7 @@ Each folder is a section below. A bug that has been fixed has a short `fix.md` b
 - [gathered-jobs](several-nodes/gathered-jobs.md): custody of the directory, and scouts
 - [one-rule-for-placement](several-nodes/one-rule-for-placement.md): what replaced scouts and credit, judged by replaying real programs
 - [scorecard](several-nodes/scorecard.md): the figures against the targets, most of which were missed
+- [the whole table](several-nodes/the-whole-table.md): all 24 programs on four nodes, most of which lose, and the directory's rate
 - [programs-that-gain](several-nodes/programs-that-gain.md): what stops real programs from gaining
 - [flye-is-slow-not-stuck](several-nodes/flye-is-slow-not-stuck.md): telling slowness from a livelock, in a program full of spin locks
 - [hand-overs](several-nodes/hand-overs.md): a core at once for a mutex's next thread, and its pages and file with it
