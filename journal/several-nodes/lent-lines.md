@@ -162,7 +162,26 @@ The move can look like a loss, and takes 12 to 30 s on machines. So it is excuse
 My first excuse was that more pages were kept than lists were made, with a quarter as many lines. The fifth false table kept a trickle of pages, and so lost 30 times for 4 s. The move must now outrun one node's faults.
 That program then took 3.5 to 19.7 s in six runs, with a median of 7.2, against 2.9, 10.1 and 12.1 with `--lines never`. The stand-in began no trial on nodes that were 77 and 87% full.
 
-The first measure of pages costs about 0.1 s. Pages are cold then, which favours lines, so they are measured again for ever longer. Only unit tests have run long enough to reach those later probes.
+The first measure of pages costs about 0.1 s. Pages are cold then, which favours lines, so they are measured again for ever longer. A walk of 22 s had two such probes, and kept its lines.
+
+**A stall can fool the judge.** With 32 nodes on four cores and a checkpoint every 6 s, lines fell from 260,000 a second to 200 for over a second. Pages then made 550, and won.
+The table was not found again in the remaining 40 s, and the job had not ended.
+
+### With default options
+
+Four nodes of 8 cores, 200 us apart; `659e4096` and `420e2316` in turn. Thousands a second. Every run that ended was right.
+
+| | `659e4096` | `420e2316` | `75158aa1`, earlier: median | Target |
+|---|---|---|--:|--:|
+| `count` | | 2,922, 4,879, 3,868 | 5,193 | 3,000 |
+| `lookup` | | 1,888, 5,220, 4,170 | 4,866 | 3,000 |
+| `count`, `repeats` | | 1,797, 2,258, 1,654 | 1,700 | 1,500 |
+| `count`, `zipf` | | 335, 361, 296 | 359 | 300 |
+| `walk` | | **208, 227, 201** | 204 | 500 |
+| jellyfish | 34, 32, 47 | 1,029, 1,091, 975 | 1,058 | 30 times |
+
+These runs last 3 s, so the stricter rule and the trial of pages both count against them. The release had 200,000 k-mers, against 5 million.
+jellyfish is 30 times as fast by these medians, but is no faster than before: the release's earlier median was 52. ABySS ran out of memory under both, with a filter of half the cluster's 512 MiB.
 
 ### Wider rules, which we took out
 
