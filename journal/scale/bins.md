@@ -35,6 +35,8 @@ And a thread's scan of the array takes its neighbours too only if no other threa
 
 **A wrong guess:** that the queues at a few records came from their lying in two pages. Fetching both halves changed nothing. A log of one record's faults showed the lost residence.
 
+**The last three cures have not been tried on the machines**, nor with more than 256 threads. The one run there, at `41cec404`, was stopped at 140 s with 24 GB.
+
 ## What it costs
 
 A crowd that stops just short of filling its node is now spread, where one node may have been several times quicker. Its phase would have lasted under a minute there, and a job makes that mistake once.
