@@ -74,7 +74,39 @@ So a node must also run threads and move pages, and be late for a minute. Pace i
 The guest sleeps, so it loses nothing with a node. One that computes would keep three quarters of its pace on three nodes of four.
 A CPU that only has a slow clock answers on time, and is not found. A node whose memory the heap needs is named, and keeps its threads.
 
-## A share of the hour
+## The hour
 
-The whole hour has not been run. `hour minutes=1 period=100` ran once, with 32 nodes on three cores. After a reboot and a pause it gave the native answer on all 32 nodes, in 308 s against 212: 69% of its pace, where 80% is wanted.
-The reboot came before the first checkpoint, and cost 60 s by itself. From there it took 250 s, with the pause, two returns and a checkpoint every few seconds. Without faults it took three times as long as natively, which was not looked into.
+`hour bases=24000 seed=4104 options=--placement=spread` ran once, with 32 nodes on two cores of a busy host, shortly before lent lines became the default.
+With 29 faults it took 3,674 s, and ended on all 32 nodes. Without faults one repeat of its 39 took 92 s before and 78 s after. So it kept **83% of the better pace**, and 97% of the worse.
+Its contigs have yet to be compared with a native run's.
+
+| Fault | Until threads ran again | Until the node was back |
+|---|--:|--:|
+| A worker is killed | 1 to 2 s | at once |
+| A pause, cut or reboot of 20 s | 10 to 11 s, of which 8 are the lease | 26 to 33 s |
+| SIGTERM, and a reboot 20 s later | under 3 s, with nothing undone | 45 to 49 s |
+
+`auto` learned from the first failure, and then committed about every 11 s. The delay for a node's growth only lengthens the usual interval, which Young's period replaces when it is shorter.
+The first fault came before any checkpoint, and cost 70 s. That is most of why an earlier run of five minutes kept only 69%. Nothing in recovery was changed since.
+
+Three ways to time the run without faults more cheaply were tried:
+
+| Option | Outcome |
+|---|---|
+| A smaller genome, and bases for each second | Wrong: it gave 49%. The stand-in waits for its graph to come from memory, so pace falls with size, and more with 32 copies of the graph on two cores. Spread, 93,000 bases went at 164 a second; natively, 12,000 went at 777 |
+| Automatic placement on two cores | Of two short runs, one ended on one node and one on 32. That factor of two hides what faults cost. The hour with default options has not been run |
+| **The same reads, repeated** | Chosen. With `--min-count` raised to match, the graph is the same |
+
+## A crowd under constant checkpoints
+
+A trial of the promise check (seed 174793, number 6, unattended) broke `no-hang`: 1,024 threads made no step for 130 s after a recovery, with `--checkpoint-every 200ms --split-at-random --visits random` on a host with twice as much load as cores.
+The step then came, and was right. There were 75 checkpoints in 100 s of that. One repeat of its plan passed, with up to 10 s for a step between faults.
+
+| Steps in 15 s, four nodes on one busy core, one run each | |
+|---|--:|
+| None of those options | 16 (17 at bdc411c0) |
+| Checkpoints every 200 ms | 8 |
+| With random splits; with random visits | 5; 4 |
+| All three | 3 (2 at bdc411c0) |
+
+Each pause cancels every futex wait, and each thread then needs a core and a message to wait again. Our guess is that this took the whole 200 ms. It is not proven, and not mended.

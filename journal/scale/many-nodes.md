@@ -88,3 +88,26 @@ The stand-in with a thread on each of 999 nodes had not loaded its reads after 9
 all. Every phase passes one lock through every thread, and here each step waits for several starved processes.
 
 Still from one process to all, though not in turn: the roll call, and stopping other threads for a `fork`.
+
+## With several streams to each peer
+
+At bdc411c0, 1,000 nodes on three cores never began an empty job: they took each other for silent. A profile of 500 showed three threads that should have been asleep.
+
+| Thread | Share of the CPU | Why | Now |
+|---|--:|---|---|
+| The sampler | 31% | Twice a second it locked every lane to every peer, to count bytes | 15 ms between counts for each peer, if that is longer |
+| A checkpoint's | 16% | It looked every 100 us whether the node had settled | It sleeps for a sixteenth of what it has waited |
+| The splitter | 14% | It woke every 20 ms with no page split | 0.5 ms for each node, if that is longer |
+
+They were changed together, and the next run had ten cores, so the gain of each is not known. One run of `scripts/campaign-nodes` at 1eb10b32:
+
+| | |
+|---|---|
+| The program runs after | 3.7 s |
+| Litmus, migrating | 300 trials in 6.7 s, all right |
+| A store to a page with 500 sharers | 15 ms |
+| An idle node: median and most | 0.32 and 1.61% of a core, which **fails** the limit of 1%; 10 and 23 MB |
+| A checkpoint of 1,000 threads | **Failed**: the host's 32,768 process ids ran out. A worker that could not start a thread panicked, and the job went back to its start |
+| The stand-in with 4,096 migrating threads, on 128 nodes | Right, in 14 s |
+
+A node has over 20 threads when idle, so 1,000 on one host need a larger `kernel.pid_max`.
