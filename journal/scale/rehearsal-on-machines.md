@@ -188,6 +188,24 @@ A store that guesses too far takes pages of the graph from every node, and then 
 
 **The questions.** What does `correct` gain without its old checks? Do racon's serial stretches shrink, and do hifiasm and `bins` finish? How many misses a second can the cluster serve, beside bare messages?
 
+**These machines were an older kind.** Nine of them ran `correct` natively at a rate that gives 1,860 to 3,010 s, which is 1.6 times as long as the last cluster's. So their times cannot be set beside the kept native runs,
+and the gain from dropping old checks could not be told. On one Intel host, with a graph that fits the cache, it was 2%.
+
+| Run, at about `a4640b46` | Result | What held it |
+|---|---|---|
+| The stand-in that writes | 227 s | correct 138, of which 20 with most threads waiting, during its first checkpoint |
+| racon | 410 s | load 67, align 138 in eight layouts, windows 34 (it was 147), consensus 155, end 16 |
+| hifiasm, stopped at 1,100 s | In its second correction | Counting took 200 s and each index 250, on one node, where natively they take 100 and 58. The first correction kept 240 cores busy for 40 s, and took 274 in all |
+| `bins`, stopped at 120 s | 25 GB made | Spread, its threads fought over parts for 30 s, and it was gathered |
+| `bench-paths directory` | 35,000 misses a second | Bare single messages reached 95,000. The slowest 1% took 309 ms |
+
+**A wrong guess:** that the stand-in waited because the shuffle had hidden part of its graph from the survey. With a cure for that (`f3709ded`, taken out again), the same waits came during the first checkpoint, and the shuffle moved 45 GB in place of 27.
+That run lost a machine near the end, which we had not destroyed. It went on from its checkpoint on 31, and was stopped at our limit.
+
+## The eighth try
+
+**The question,** which was written here only after the machines had started. What does the final code reach on each target, and what do `659e4096` and `49ee6da` take on the same machines?
+
 ## What to do next, by what it costs
 
 1. One thread that goes through what a team has read or written: 230 s of racon, and 60 of minimap2.
