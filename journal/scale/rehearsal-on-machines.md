@@ -206,10 +206,25 @@ That run lost a machine near the end, which we had not destroyed. It went on fro
 
 **The question,** which was written here only after the machines had started. What does the final code reach on each target, and what do `659e4096` and `49ee6da` take on the same machines?
 
+The machines were of the faster kind again: 27 of them ran `correct` natively at rates that give 1,190 to 2,550 s, with a median of 1,610. [The figures](../../docs/scale.md) are in the manual.
+
+| Run | Phases, in seconds |
+|---|---|
+| `larkspur` | 8 before `correct`, 86 in it on 224 cores, and 6 after |
+| The stand-in that writes | graph 19, correct 87, graph 13, contigs 10 |
+| racon | load 50, align 140 in eleven layouts, windows 35, consensus 182, end 23 |
+| minimap2, stopped at 520 s | minimizers 177, sort 57, statistics 24, and overlap unfinished after moving 410 GB |
+| `lean` with 242 GB | load 48, partition 32, graph with the checkpoint and the loss 131, correct 86, partition 11, graph 44, contigs 46 |
+
+**Dropping old checks gained nothing that we can show:** `correct` took 87 and 88 s, against 83 and 89 before. So the cost may be translation itself, and not its checks.
+Time ran out before `659e4096`, `49ee6da`, `bins` and `count` had their turns.
+
+A thread that forked during a [stay](../several-nodes/in-person.md) hung, which the gate's `churn::fork` found. A stay that is over serves no faults, and a forked child cannot go home. The stay now ends there.
+
 ## What to do next, by what it costs
 
-1. One thread that goes through what a team has read or written: 230 s of racon, and 60 of minimap2.
-2. `bins`, which placement gathers.
-3. A rule for lent lines that can be on by default. Its mistakes got 2 to 11 lines for each wait, and `count` gets hundreds.
-4. Copy a table while it is being built: the stand-in waits twice for its graph, and minimap2 for its index.
-5. Keep minimap2's sort with its data when the heap is just over one node.
+1. The rate of misses, which has fallen, and which bounds the projected night.
+2. A gathered node with many threads leaves half of its cores idle: hifiasm's indexes.
+3. racon's tiny tasks, which are spread and gathered again and again, and its workers' first reads of their input.
+4. Jump slots in a split page, which keep threads in translated code.
+5. Copy a table while it is being built: the stand-in waits twice for its graph, and minimap2 for its index.
