@@ -193,6 +193,8 @@ impl Guest {
                 return self.depart(thread, to, Guest::migrate);
             }
             let may_move = thread.separate_child.is_none() && !self.faults.is_forked_child();
+            // A stay that is over serves no faults, and this thread cannot go home to have them served.
+            self.traveller.stay.take_if(|_| !may_move);
             if let Some(to) = self.traveller.destination().filter(|_| may_move) {
                 return self.depart(thread, to, |guest, image| guest.traveller.depart(image));
             }

@@ -2,7 +2,7 @@
 //!
 //! A thread that misses becomes a [`traveller`], with a [`loan`] of the pages in its [`luggage`]. The word's owner is
 //! its [`host`], and runs it on a [`bench`] of withdrawn pages. What it must wait for there is an [`errand`].
-//! If the section is too long to interpret, or needs more than a visit can do, the thread goes [`in_person`] for a [`stay`].
+//! If the section is too long to interpret, or needs more than a visit can do, the thread goes in person for a [`stay`].
 //!
 //! The thread waits for its answer whatever happens, so it neither moves, stops nor takes a signal
 //! while it is away. No visit is under way, then, at a checkpoint or a fork. If either node is lost,
@@ -13,13 +13,12 @@
 mod bench;
 mod errand;
 mod host;
-mod in_person;
 mod loan;
 mod luggage;
 mod stay;
 mod traveller;
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64, fence};
 use std::sync::{Arc, OnceLock, mpsc};
 
@@ -29,10 +28,10 @@ use errand::{Errand, Errands};
 use host::Host;
 use rustc_hash::FxHashMap;
 use stay::Places;
-use tessellate_policy::visits::{Habits, MEETING_PLACE, SweptPages};
+use tessellate_policy::visits::{AFTER_SUMMONS, Habits, MEETING_PLACE, SweptPages};
 use tessellate_protocol::futex::{Answer, Op};
 use tessellate_protocol::mapping::Asker;
-use tessellate_types::{Access, Addr, NodeId, Page, Region, Sharing, Tid};
+use tessellate_types::{Access, Addr, JobTime, NodeId, Page, Region, Sharing, Tid};
 use tessellate_wire::Placement;
 use traveller::Past;
 pub use traveller::Traveller;
@@ -41,7 +40,7 @@ use crate::faults::Parts;
 use crate::lease::Lease;
 use crate::mailbox::{Mail, Mailbox, Mailboxes};
 use crate::memory::Memory;
-use crate::messages::{Pass, Peer, SHARDS, Visit, unpack};
+use crate::messages::{Pass, Peer, SHARDS, Summons, Visit, unpack};
 use crate::placement::Placer;
 
 pub struct Visits {
@@ -203,6 +202,27 @@ impl Visits {
             }
         }
         host.is_idle()
+    }
+
+    /// Returns whether threads are to obey it.
+    pub fn on_summons(&self, Summons { lock, until }: Summons) -> bool {
+        self.summoned_until.fetch_max(until.0, Relaxed);
+        self.habits.lock().summonses.add(lock, until, self.parts.link.now())
+    }
+
+    /// The lock at `addr`, and when its summons ends or has lately ended.
+    fn summons_for(&self, addr: Addr, now: JobTime) -> Option<(Addr, JobTime)> {
+        let has_any = now.since(JobTime(self.summoned_until.load(Relaxed))) < AFTER_SUMMONS;
+        has_any.then(|| self.habits.lock().summonses.find(addr, now))?
+    }
+
+    /// The thread is about to be started here.
+    pub fn expect(&self, thread: Tid, pass: Pass) {
+        self.expected.lock().insert(thread, pass);
+    }
+
+    pub fn expects(&self, thread: Tid) -> bool {
+        self.expected.lock().contains_key(&thread)
     }
 }
 

@@ -13,7 +13,7 @@ use tessellate_sys::{Addition, Cause, PageFault, Vcpu};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, NodeId, PAGE_SIZE, Page, Registers, Span};
 use tessellate_visit::{Patch, Sweep, Terms, Visitor};
-use tessellate_wire::Visiting;
+use tessellate_wire::{ThreadImage, Visiting};
 
 use super::loan::Loan;
 use super::luggage::{Luggage, is_own, pages_from};
@@ -22,7 +22,7 @@ use super::{Visits, is_known_plain, is_plain, locate};
 use crate::cores::Wake;
 use crate::faults::{Faults, Miss, Parts, fetch_bare};
 use crate::mailbox::{Mail, Mailbox, Patience};
-use crate::messages::{Homecoming, Pass, Peer, PeerReply, Visit, VisitEnd, unpack};
+use crate::messages::{Homecoming, Leg, Pass, Peer, PeerReply, Visit, VisitEnd, unpack};
 
 /// Enough to follow a page on its last tour of many nodes. To give up sooner would start another.
 const MOST_ATTEMPTS: u32 = 40;
@@ -31,6 +31,8 @@ const MOST_FETCHES: usize = 24;
 const MOST_FETCHES_BEFORE_LOCK: usize = 2;
 /// In the test mode, one visit in this many is made in person.
 const RANDOM_STAYS: u32 = 64;
+/// Some threads that go in person never come back.
+const MOST_ABSENT: usize = 4096;
 const BUFFER_PAGES: u64 = 17;
 /// A visit is called back after this long and so many round trips.
 const LONGEST_WAIT: (Duration, u32) = (Duration::from_millis(40), 16);
@@ -444,5 +446,56 @@ impl Traveller {
             () if news.crowd == 1 => habits.on_failure(journey.unit, cost, now),
             () => habits.on_success(journey.unit, now),
         }
+    }
+
+    /// For a thread that has missed at `lock`. Returns whether it is to go.
+    fn set_out(&mut self, lock: Addr) -> bool {
+        let Parts { link, splitter, memory, .. } = self.visits.parts;
+        if link.id == MEETING_PLACE || self.visits.is_gathered() {
+            return false;
+        }
+        if memory.window.split().contains(lock.page()) {
+            splitter.on_visit(lock.page());
+        }
+        let (summonses, past) = (&mut self.visits.habits.lock().summonses, &mut self.past);
+        if let Some(before) = past.worked_at_stay.replace(past.budget.worked()) {
+            summonses.on_return(lock, past.budget.worked() - before);
+        }
+        self.pass = Some(Pass { lock, home: link.id, patience: summonses.patience(lock) });
+        true
+    }
+
+    /// Before the thread first runs on this node.
+    pub fn on_arrival(&mut self, faults: &mut Faults, thread: &Thread) {
+        let pass = self.visits.expected.lock().remove(&thread.tid);
+        self.stay = pass.map(|pass| Stay::new(self.visits, pass, thread.tid, &thread.registers));
+        self.stay.iter_mut().for_each(|stay| stay.prepare(faults, &self.mailbox));
+        self.past = self.visits.absent.lock().remove(&thread.tid).unwrap_or_default();
+        self.on_resume();
+    }
+
+    /// Its last wait was no work.
+    pub fn on_resume(&mut self) {
+        self.past.budget.on_resume(self.visits.parts.link.now());
+    }
+
+    pub fn destination(&mut self) -> Option<NodeId> {
+        self.stay.take_if(|_| self.visits.is_gathered());
+        let home = self.stay.as_ref().filter(|it| it.is_over()).map(|it| it.pass.home);
+        home.or(self.pass.map(|_| MEETING_PLACE))
+    }
+
+    /// The message that takes the thread there.
+    pub fn depart(&mut self, image: Box<ThreadImage>) -> Peer {
+        let Some(pass) = self.pass.take() else {
+            let pages = self.stay.take().map(|it| it.to_take_home());
+            return Peer::InPerson(image, Leg::Home(pages.unwrap_or_default()));
+        };
+        let mut absent = self.visits.absent.lock();
+        if absent.len() == MOST_ABSENT {
+            absent.clear();
+        }
+        absent.insert(image.thread.tid, std::mem::take(&mut self.past));
+        Peer::InPerson(image, Leg::Out(pass))
     }
 }
