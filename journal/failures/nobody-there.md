@@ -82,9 +82,9 @@ Its contigs have yet to be compared with a native run's.
 
 | Fault | Until threads ran again | Until the node was back |
 |---|--:|--:|
-| A worker is killed | 1 to 2 s | at once |
-| A pause, cut or reboot of 20 s | 10 to 11 s, of which 8 are the lease | 26 to 33 s |
-| SIGTERM, and a reboot 20 s later | under 3 s, with nothing undone | 45 to 49 s |
+| A worker is killed | 2 s | at once |
+| A pause, cut or reboot of 20 s | 10 to 11 s, of which 8 are the lease | 26 to 40 s; four times, 73 to 339 s |
+| SIGTERM, and a reboot 20 s later | 3 s, with nothing undone | 45 to 58 s |
 
 `auto` learned from the first failure, and then committed about every 11 s. The delay for a node's growth only lengthens the usual interval, which Young's period replaces when it is shorter.
 The first fault came before any checkpoint, and cost 70 s. That is most of why an earlier run of five minutes kept only 69%. Nothing in recovery was changed since.

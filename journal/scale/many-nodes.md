@@ -109,5 +109,6 @@ They were changed together, and the next run had ten cores, so the gain of each 
 | An idle node: median and most | 0.32 and 1.61% of a core, which **fails** the limit of 1%; 10 and 23 MB |
 | A checkpoint of 1,000 threads | **Failed**: the host's 32,768 process ids ran out. A worker that could not start a thread panicked, and the job went back to its start |
 | The stand-in with 4,096 migrating threads, on 128 nodes | Right, in 14 s |
+| 8,192 threads on 128 nodes, on three busy cores | **No run finished.** Those of `ring` all ran after 32 s, and a checkpoint took 21 s; it was stopped at 70 s, before its final check. `teams 8192 2` was stopped at 35 s |
 
 A node has over 20 threads when idle, so 1,000 on one host need a larger `kernel.pid_max`.
