@@ -21,34 +21,36 @@ pub fn fetch_bare(
         && fetch(faults, span, access).is_ok()
 }
 
-impl Faults {
-    /// The same for all of these, which are asked for at once. Each ends with its region.
-    pub fn fetch_all(&mut self, spans: &[(Span, Access)], suitable: fn(Region, Access) -> bool) {
-        let (memory, mut lacking) = (self.parts.memory, Vec::new());
-        for &(span, access) in spans {
-            let region = self.pinner.region_allowing(span.start, access, false).ok();
-            let region =
-                region.filter(|&it| it.mapping.sharing == Sharing::Private && suitable(it, access));
-            let Some(span) = region.map(|it| it.span.intersect(span)) else { continue };
-            for extent in Extent::covering(span.page_aligned()) {
-                let has = memory.holdings(extent);
-                let ready = (has.meeting(access.into()) & has.resident) - has.split;
-                let pages = extent.pages_in(span.page_aligned()) - ready;
-                lacking.push((extent, pages, pages - has.split, span, access));
-            }
+/// The same for all of these, which are asked for at once. Each ends with its region.
+pub fn fetch_all(
+    faults: &mut Faults,
+    spans: &[(Span, Access)],
+    suitable: fn(Region, Access) -> bool,
+) {
+    let (memory, mut lacking) = (faults.parts.memory, Vec::new());
+    for &(span, access) in spans {
+        let region = faults.pinner.region_allowing(span.start, access, false).ok();
+        let region =
+            region.filter(|&it| it.mapping.sharing == Sharing::Private && suitable(it, access));
+        let Some(span) = region.map(|it| it.span.intersect(span)) else { continue };
+        for extent in Extent::covering(span.page_aligned()) {
+            let has = memory.holdings(extent);
+            let ready = (has.meeting(access.into()) & has.resident) - has.split;
+            let pages = extent.pages_in(span.page_aligned()) - ready;
+            lacking.push((extent, pages, pages - has.split, span, access));
         }
-        memory.with_actions(|actions| {
-            for &(extent, _, whole, _, access) in lacking.iter().filter(|it| !it.2.is_empty()) {
-                memory.prefetch_with(actions, extent, access.into(), whole);
-            }
-        });
-        for (extent, pages, _, span, access) in lacking {
-            for page in pages.slots().map(|slot| extent.page(slot)) {
-                if self.mailbox.status.is_wanted()
-                    || fetch(self, span.intersect(page.span()), access).is_err()
-                {
-                    return;
-                }
+    }
+    memory.with_actions(|actions| {
+        for &(extent, _, whole, _, access) in lacking.iter().filter(|it| !it.2.is_empty()) {
+            memory.prefetch_with(actions, extent, access.into(), whole);
+        }
+    });
+    for (extent, pages, _, span, access) in lacking {
+        for page in pages.slots().map(|slot| extent.page(slot)) {
+            if faults.mailbox.status.is_wanted()
+                || fetch(faults, span.intersect(page.span()), access).is_err()
+            {
+                return;
             }
         }
     }

@@ -19,7 +19,7 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-pub use bare::fetch_bare;
+pub use bare::{fetch_all, fetch_bare};
 pub use copy::{
     Originals, compare_exchange, copy_in, copy_to, copy_touched_pages, read_touched_pages,
 };

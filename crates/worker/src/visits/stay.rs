@@ -16,7 +16,7 @@ use tessellate_types::{Access, Addr, JobTime, Page, Registers, Tid};
 
 use super::luggage::pages_from;
 use super::{Visits, is_plain};
-use crate::faults::{Faults, Parts, copy_in};
+use crate::faults::{Faults, Parts, copy_in, fetch_all};
 use crate::mailbox::{Mailbox, Patience};
 use crate::messages::Pass;
 
@@ -101,7 +101,7 @@ impl Stay {
             && !wave.is_empty()
         {
             // A page that is fetched for a store no longer follows its file.
-            faults.fetch_all(&wave, |region, access| {
+            fetch_all(faults, &wave, |region, access| {
                 access == Access::Read || is_plain(region) && region.mapping.file().is_none()
             });
             self.look_for_pointers();
