@@ -12,6 +12,45 @@ A run on many cores was at 95eaa8e9, by someone who wrote none of the code: the 
 None of its 59 trials broke a promise, and every job finished. They had 300 faults, of 113 of the 117 kinds, and 359 confirmed checkpoints.
 It did not exercise `one-owner`, `no-spinning`, `sharded`, `code-as-linked`, `upgrade`, `cpu-features` or `wire`.
 
+## With lines lent by default, and threads that go to a lock in person
+
+A model that wrote none of the product ran these on three cores, with up to nine trials at once, often beside a build or the gate.
+Lines are lent by default in the last two commits, and threads go in person in the last.
+
+| Commit | Run | Seed | Trials | Faults | Trials that broke a promise |
+|---|---|--:|--:|--:|---|
+| a4640b46 | All workloads | 536217 | 20 | 64 | None |
+| a4640b46 | `--forced` | 931035 | 6 | 14 | None |
+| a4640b46 | `--unattended` | 730443 | 33 | 88 | None |
+| 0e0b8d93 | All workloads | 121427 | 5 | 33 | None |
+| 0e0b8d93 | `--forced` | 904534 | 4 | 14 | None |
+| 0e0b8d93 | `--unattended` | 174793 | 10 | 16 | 1: `no-hang` (6) |
+| 420e2316 | All workloads | 191705 | 26 | 110 | None |
+| 420e2316 | `--forced` | 501610 | 11 | 33 | None |
+| 420e2316 | `--unattended` | 692973 | 100 | 202 | 2: `finishes` and `halt` (95, 98) |
+
+No trial gave a wrong answer. **The check was not repeated after 2912821c and 99eb8075**, which change how threads go in person.
+The first mends a hang of a child that is forked during a stay. The gate found that, and these trials did not.
+
+**Trial 6 made no step for over 100 s.** It had 1,024 threads under `--split-at-random --visits random --checkpoint-every 200ms`. Checkpoints kept committing, and the next step came, and was right, while its stacks were being taken.
+So it crawled, and was not deadlocked. The cause is unknown, and it is not mended. Our comparison with bdc411c0 showed nothing, since the cores were too busy for either to make a step.
+
+**Trials 95 and 98 halted with "cannot start a thread".** A run of 1,000 nodes had used up the host's 32,768 process ids in those minutes. They were not run again.
+They do show that an unattended job halts on such a passing shortage, and does not wait it out.
+
+`scripts/campaign-memory --trials 4000 --seconds 12 --jobs 1`, with seed 1799455608 at 420e2316, passed 22 of its 23 runs. The memory tester with `--migrate-every 5ms --checkpoint-every 100ms` failed with that same message, in those minutes.
+
+At that commit 53 runs of `sections`, `scatter`, `buckets`, `idioms`, `bins` and the like, with spread threads and nothing else forced, gave right answers. Nearly all lost a worker once or twice.
+In the text that `sections` wrote, each thread's lines were in order, with none repeated or skipped.
+
+| Changed test | Verdict |
+|---|---|
+| Eight limits on time, moved out of the gate | Looser. [Seven are back, and one stays looser](a-steady-gate.md#what-still-keeps-time) |
+| `silent-head-stalls-the-start-of-workers` | As strict. While open it ran only in a campaign, and a campaign still demands 20 s, which held in three runs. The gate now allows 40, where the bug takes 56 |
+| The check spares a deputy when it kills that node's daemon | The judge is unchanged. The fault is narrower, as the documents are: a launcher that is only killed is not replaced |
+| The hour of `campaign-night` | By reading, it keeps its faults, its 80% and its native answer. The pace without faults is now scaled up from two short runs, whose answers are no longer compared |
+| A visitor that takes its lock home, deleted | Its mechanism went too |
+
 ## With lent lines and batched visits
 
 The check's small guests seldom earn a visit or a lent line. So some trials now force them, `--forced` runs only those, and the guest `pool` sweeps a pool's locks.
@@ -27,6 +66,16 @@ A model that wrote none of the product ran these on three cores, with four to se
 | a8d574a3 | `--forced`, six workloads | 680049 | 8 | 34 | None |
 | a8d574a3 | Programs that fail | 362775 | 17 | 47 | 2: `disk-bounded`, where the recorder missed the message below |
 | a8d574a3 | `--unattended` | 406891 | 6 | 13 | None |
+| 472d43b0 | All workloads | 651105 | 12 | 61 | None |
+| 472d43b0 | `--forced` | 762873 | 4 | 21 | None |
+| 472d43b0 | `--unattended` | 782075 | 8 | 15 | 1: `right-answer` (3). The check itself killed the launcher that had taken over; mended by d4e0e413 |
+| 472d43b0 | Fault campaign | 7789 | 10 | 49 | None |
+| bafc5c4a | All workloads | 712156 | 34 | 165 | None |
+| bafc5c4a | `--forced` | 238635 | 17 | 77 | None |
+| bafc5c4a | `--unattended` | 789805 | 9 | 16 | None. Four more at this commit were cut short, to take a newer build |
+| bafc5c4a | Two takeovers in a row | 367805 | 1 | 3 | None |
+| 08ec7e64 | All workloads | 894953 | 24 | 110 | None |
+| 08ec7e64 | `--unattended` | 63472 | 4 | 6 | None. Trial 3 ended before its last comparison, by an error of the check's; mended by 1a21132b |
 
 **`disk-bounded` is not kept as it is worded.** The list says that stores are emptied when the program ends, but one that fails now keeps its checkpoint, so that `resume` can try again.
 That is wanted, so the list names it as an exception. The recorder runs `remove` only after that message and a status other than 0, and still demands empty stores.
@@ -34,10 +83,11 @@ That is wanted, so the list names it as an exception. The recorder runs `remove`
 **A node that was paused during a recovery stalled it for 56 s**, where 20 are promised. To find the worst moment, a preloaded library stopped a daemon at its first, second or later connection or disk call after the kill.
 That showed another bug, of 27 s: each step of the opening waited for that node afresh. With silence remembered (68a8704c), the fault campaign's trial took 18.1, 18.5 and 22.4 s.
 With a shorter wait for the greeting too (3f8c67b7), it took 6 to 13 s in nine runs, and 57 s in one. A wrong guess was the 30 s that a new worker has for its first heartbeat; stopping it as it made each thread cost at most 13 s.
-The cause is `silent-head-stalls-the-start-of-workers`, **which is open**. It needs a tree of several levels, and 659e4096 has it too.
+The cause is `silent-head-stalls-the-start-of-workers`, since fixed. It needs a tree of several levels, and 659e4096 has it too.
 
 At 7a01e87e, 36 runs of `scatter`, `buckets`, `idioms`, `shuffle`, `bins` and the like, with spread threads and nothing else forced, gave right answers; nearly all lost a worker once or twice.
 `scripts/campaign-memory` had no failure with `--seconds 12` at 1d209879, or with `--trials 4000` at a8d574a3. On such starved cores, few of its trials race.
+At bafc5c4a it had none with `--trials 8000 --seconds 20`, and 29 runs of workloads with killed workers and 30 stops with piped input were right.
 
 ## On the way to 0.2.0
 
