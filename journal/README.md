@@ -6,7 +6,7 @@ A page describes the system as it was when the decision was made. [The architect
 To begin, read [coherence-protocol](memory/coherence-protocol.md), [scheduling](several-nodes/scheduling.md), [split-pages](several-nodes/split-pages.md) and
 [new-pager-on-machines](scale/new-pager-on-machines.md).
 
-Each folder is a section below. A bug that has been fixed has a short `fix.md` beside [its case](../tests/bugs/README.md).
+Each folder is a section below. Each bug has a short page in `bugs/`, named after [its case](../tests/bugs/README.md).
 
 ## Memory
 

@@ -40,7 +40,7 @@ And for 13fc655 against dd36da0, with the last 20 or so, which change the schedu
 
 Other costs, measured on a loaded host:
 
-- When a standing daemon on another machine is killed, recovery takes 7.4 to 8.0 s, and took 0.8 s: [its lease is waited out](../../tests/bugs/cases/refused-connection-is-taken-for-death/fix.md).
+- When a standing daemon on another machine is killed, recovery takes 7.4 to 8.0 s, and took 0.8 s: [its lease is waited out](refused-connection-is-taken-for-death.md).
 - Redirected output is copied at the exit: a job that only writes 1.5 GB to its standard output took 6 to 9 s, against 2 to 3 s.
 - 500 MB of piped input took 3.1 s, against 2.2 s (one run each).
 - Python's `subprocess.run` took about 24 ms, against 19.

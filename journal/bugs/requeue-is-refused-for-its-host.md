@@ -2,7 +2,7 @@
 
 **Showed.** A script that mentions `HOST` was refused on another node, if its shell exported that and not `HOSTNAME`, and Slurm knew the node by another name.
 
-**Cause.** Since [the fix for sweeps](../../tests/bugs/cases/sweep-over-temp-shares-one-job/fix.md), `HOST` was excused only if another variable agreed with it.
+**Cause.** Since [the fix for sweeps](sweep-over-temp-shares-one-job.md), `HOST` was excused only if another variable agreed with it.
 
 **Fix.** Within one Slurm job, a `HOST` that is this machine's name is no difference.
 

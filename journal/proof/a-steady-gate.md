@@ -54,7 +54,7 @@ The longest fixed sleeps, of 50, 17, 8 and 7 s, are the length of a fault or of 
 
 ## Three failures
 
-- **143 for 125** was a bug in the launcher, and older than the change of its signals that we first suspected: [a replaced launcher said that the job had stopped](../../tests/bugs/cases/replaced-launcher-says-that-the-job-has-stopped/fix.md).
+- **143 for 125** was a bug in the launcher, and older than the change of its signals that we first suspected: [a replaced launcher said that the job had stopped](../bugs/replaced-launcher-says-that-the-job-has-stopped.md).
 - **MEGAHIT timed out.** Its twelve runs shared one minute, and need 18 s on quiet cores, against 0.9 s natively. Each run now has its own minute, and beside the busy loops all took 80 s.
   The slowness is ours, and is not mended here. In `assemble`, 5.8 of the 6.4 s of misses are spent at the holder. The threads meet at OpenMP barriers. The node that loses a page
   misses it at once, so its residence doubles up to 30 ms, while the winner only waits for the loser. With `OMP_WAIT_POLICY=passive` the step takes 4.1 s for 5.7.

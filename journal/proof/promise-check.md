@@ -240,7 +240,7 @@ a takeover may kill a paused launcher (`one-launcher`), a status of 0 may become
 
 | | Promise | Cause |
 |---|---|---|
-| A | `halt` | A regression: [`old-write-error-fails-the-restore`](../../tests/bugs/cases/old-write-error-fails-the-restore/fix.md) |
+| A | `halt` | A regression: [`old-write-error-fails-the-restore`](../bugs/old-write-error-fails-the-restore.md) |
 | B | `runs-again-soon` | `resume-over-ssh-waits-out-a-dead-lease` |
 | C, D | | The harness gave a job an output file of root's, and left SIGINT ignored |
 | J | `output-file` | As S. The judge then took such a 125 for the program's own status, and no longer does |
@@ -250,8 +250,8 @@ a takeover may kill a paused launcher (`one-launcher`), a status of 0 may become
 | P | `slight-faults` | `dropped-srun-connection-loses-the-node`, **which is open**. Work is lost, but the answer is right |
 | Q | `slurm` | `lost-first-node-leaves-slurm-job-idle` |
 | R | `finishes` | `reset-on-first-node-halts-slurm-job` |
-| S | `output-file` | [`resume-empties-a-finished-jobs-output`](../../tests/bugs/cases/resume-empties-a-finished-jobs-output/fix.md), fixed after ef1ef7d but for a corner that is a known issue |
-| T | `disk-bounded` | A store held 176 MB where 170 are allowed: [`lost-nodes-stores-are-never-swept`](../../tests/bugs/cases/lost-nodes-stores-are-never-swept/fix.md) |
+| S | `output-file` | [`resume-empties-a-finished-jobs-output`](../bugs/resume-empties-a-finished-jobs-output.md), fixed after ef1ef7d but for a corner that is a known issue |
+| T | `disk-bounded` | A store held 176 MB where 170 are allowed: [`lost-nodes-stores-are-never-swept`](../bugs/lost-nodes-stores-are-never-swept.md) |
 
 ## The fault campaign
 
@@ -278,12 +278,12 @@ a takeover may kill a paused launcher (`one-launcher`), a status of 0 may become
 | | Cause |
 |---|---|
 | E | `adopted-output-is-counted-from-the-adoption` |
-| F | A regression: [`commit-changes-a-files-ctime`](../../tests/bugs/cases/commit-changes-a-files-ctime/fix.md) |
+| F | A regression: [`commit-changes-a-files-ctime`](../bugs/commit-changes-a-files-ctime.md) |
 | G | A regression, fixed by aa9b577: with the undo log lost, a restore took the end of the job's own journal for another's |
-| H | [`lost-log-loses-what-job-first-changed`](../../tests/bugs/cases/lost-log-loses-what-job-first-changed/fix.md) and [`lost-log-invites-deleting-moved-data`](../../tests/bugs/cases/lost-log-invites-deleting-moved-data/fix.md) |
+| H | [`lost-log-loses-what-job-first-changed`](../bugs/lost-log-loses-what-job-first-changed.md) and [`lost-log-invites-deleting-moved-data`](../bugs/lost-log-invites-deleting-moved-data.md) |
 | I | `python-starts-slowly-under-random-splits`, **which is open**. Its imports took a fifth longer at 3577603 than at 455349f, and nobody knows why |
 | K | `pause-during-recovery-stalls-a-minute` |
-| M | A wrong answer: [`rollback-keeps-a-later-link-of-a-fifo`](../../tests/bugs/cases/rollback-keeps-a-later-link-of-a-fifo/fix.md) |
+| M | A wrong answer: [`rollback-keeps-a-later-link-of-a-fifo`](../bugs/rollback-keeps-a-later-link-of-a-fifo.md) |
 
 Each case in these two tables has been fixed, unless it is said to be open. [Changes to the tests were checked too](../reviews/tests.md).
 
@@ -303,5 +303,5 @@ All ran on one host with 32 cores, beside other work, but for the miniature. The
 | `scripts/campaign-miniature` | The native answer. The heap reached 93%, and the pause was 128 ms. Its one checkpoint held 2.4 GB of a heap that reached 5.3, so it does not show a checkpoint of the full heap |
 | `.ci/run` on a clean clone, at a load of about 35 | It passed |
 
-At ef1ef7d and a load of 60 to 100, `.ci/run` failed three tests. `displaced-threads-starve` showed [a real bug](../../tests/bugs/cases/displaced-threads-starve/fix.md), now fixed.
+At ef1ef7d and a load of 60 to 100, `.ci/run` failed three tests. `displaced-threads-starve` showed [a real bug](../bugs/displaced-threads-starve.md), now fixed.
 The two `translated::exceptions` ran out of their minute, and take under 5 s on quiet cores.

@@ -44,7 +44,7 @@ stricter, since it checks the bytes and each length. With its FIFO, `adopt-kille
 
 Held, adopted or refused: a copy of half a file, and one with a length far beyond its end, by the descriptors' own offsets. The fifth and sixth arguments' registers came back as they were.
 
-Broke, and fixed: [a copy within one file went too far](../../tests/bugs/cases/adopt-copies-a-file-into-itself-twice/fix.md).
+Broke, and fixed: [a copy within one file went too far](../bugs/adopt-copies-a-file-into-itself-twice.md).
 
 Weak, by reading: if the call for the rest fails with `EDQUOT` or `ESTALE`, the program gets that error and not the first part's count.
 

@@ -5,9 +5,9 @@
 That daemon is spared, since the mark comes from the job's random id.
 
 **Broke, and is fixed.** All four were worse than at 13fc655:
-[a semaphore that a child held](../../tests/bugs/cases/childs-hold-on-semaphore-never-ends/fix.md), [an idle loop in the background](../../tests/bugs/cases/idle-loop-keeps-job-from-ending/fix.md),
-[a daemon with piped input](../../tests/bugs/cases/daemon-with-piped-input-keeps-job-from-ending/fix.md) and [a signal by a pid from a file](../../tests/bugs/cases/signal-for-program-kills-subshell/fix.md).
-An older one is fixed too: [a wait for a lock went on with another file](../../tests/bugs/cases/restarted-lock-uses-another-file/fix.md).
+[a semaphore that a child held](../bugs/childs-hold-on-semaphore-never-ends.md), [an idle loop in the background](../bugs/idle-loop-keeps-job-from-ending.md),
+[a daemon with piped input](../bugs/daemon-with-piped-input-keeps-job-from-ending.md) and [a signal by a pid from a file](../bugs/signal-for-program-kills-subshell.md).
+An older one is fixed too: [a wait for a lock went on with another file](../bugs/restarted-lock-uses-another-file.md).
 
 **Broke, and is open.** `spinning-orphan-keeps-job-from-ending` and `unhandled-signal-for-program-kills-subshell` are the price of fixes: at 13fc655 every orphan was killed,
 and every signal went to the program. `restarted-sendfile-uses-another-file` and `forked-child-cannot-be-signalled-after-resume` are what the fixes did not reach.
@@ -25,7 +25,7 @@ after a signal has interrupted the wait for it, with and without `SA_RESTART`.
 
 ## The last fixes
 
-**Broke, and open.** [So that a job that has forked can end](../../tests/bugs/cases/vfork-child-holds-up-forking-jobs-end/fix.md), a child of `vfork` is killed even if it would soon have gone on: `exit-kills-child-that-is-being-started`.
+**Broke, and open.** [So that a job that has forked can end](../bugs/vfork-child-holds-up-forking-jobs-end.md), a child of `vfork` is killed even if it would soon have gone on: `exit-kills-child-that-is-being-started`.
 13fc655 kills it too. No fix has been tried.
 
 ## Spools, and placeholders that are parents
@@ -34,7 +34,7 @@ after a signal has interrupted the wait for it, with and without `SA_RESTART`.
 `make -j`, nested subshells, and a pool whose workers stop, continue and kill commands, also as a user who is not root. A command's status, error output and file came once across a recovery and a resume,
 and a forked child saw its commands' stops and statuses after both.
 
-**Broke.** [One read of a finished command's output was short](../../tests/bugs/cases/read-of-a-finished-commands-output-is-short/fix.md), which is fixed. `abandoned-command-runs-to-its-end` is open: it is the price of the spool.
+**Broke.** [One read of a finished command's output was short](../bugs/read-of-a-finished-commands-output-is-short.md), which is fixed. `abandoned-command-runs-to-its-end` is open: it is the price of the spool.
 A disk that others fill while a spooled command runs now halts the job, with the remedy, since the command may have lacked the room that the spool took.
 
 **Changed tests.** The eleven cases that were closed or added for these fixes all fail at b3363f6, and the 27 original cases hold. `child-sees-launchers-high-descriptors` now accepts a halt, but only with status 125,
@@ -53,8 +53,8 @@ Yama was only reasoned about: at scope 1 the placeholder names the launcher as i
 
 ## The end of a job, again
 
-**Broke, and is fixed.** Status 0 stood over any child that slept or waited without the signs that were looked for: [`idle-forked-child-is-killed-at-exit`](../../tests/bugs/cases/idle-forked-child-is-killed-at-exit/fix.md).
-[A command that ran ahead and changed a file](../../tests/bugs/cases/command-that-ran-ahead-halts-the-job/fix.md) now halts the job.
+**Broke, and is fixed.** Status 0 stood over any child that slept or waited without the signs that were looked for: [`idle-forked-child-is-killed-at-exit`](../bugs/idle-forked-child-is-killed-at-exit.md).
+[A command that ran ahead and changed a file](../bugs/command-that-ran-ahead-halts-the-job.md) now halts the job.
 
 **Weak spots.** After a status other than 0, children have only 15 s, even at work.
 `scontrol`, `sinfo` and `munge` inherit the launcher's blocked signals. They wait for none, so the only effect is that `SIGTERM` does not cut them short.
@@ -64,7 +64,7 @@ Yama was only reasoned about: at scope 1 the placeholder names the launcher as i
 **Held,** also as a user who is not root: Python's pools that fork or spawn, its manager, resource tracker and `subprocess`, Perl's forked workers, process substitution and `coproc`.
 So did the first lines of `gzip -dc`, `pigz`, `tac` and a small `sort`, read around a checkpoint. 2,500 queued signals from commands, a forked child and strangers each came once and in order, also across a recovery.
 
-**Broke, and is fixed.** [Watchdogs that wait for the program's end](../../tests/bugs/cases/watchdog-misses-programs-end/fix.md) gave 125, and so did a `sort` with scratch files whose pipe was closed unread.
+**Broke, and is fixed.** [Watchdogs that wait for the program's end](../bugs/watchdog-misses-programs-end.md) gave 125, and so did a `sort` with scratch files whose pipe was closed unread.
 
 **Weak spots.** `untraced-watchdog-misses-programs-end` is open, and a traced one that waits on a `pidfd` is no better off. A script that has killed its timer, `(sleep 100; kill $$) &`, ends 35 s late.
 Python's `forkserver` fails, as it always has, since it passes descriptors over a socket. R was not tried.
@@ -75,7 +75,7 @@ Python's `forkserver` fails, as it always has, since it passes descriptors over 
 
 **Held.** 300 commands at once. 2,000 in turn left no thread or descriptor behind. Commands die with a killed launcher, and see their parent alive after its thread's exit, a recovery and a drain. The excuse for `sort` hides no act of the command after it.
 
-**Broke, and is fixed.** [An orphan's command was lost](../../tests/bugs/cases/orphans-command-is-lost/fix.md), and [a command at `ulimit -u` caused a panic](../../tests/bugs/cases/commands-thread-cannot-start/fix.md).
+**Broke, and is fixed.** [An orphan's command was lost](../bugs/orphans-command-is-lost.md), and [a command at `ulimit -u` caused a panic](../bugs/commands-thread-cannot-start.md).
 
 Since then an orphan's `system`, `popen` and second `execvp` work, as do 20 commands that start while the program ends. An orphan's command dies with a killed launcher.
 
@@ -85,7 +85,7 @@ Since then an orphan's `system`, `popen` and second `execvp` work, as do 20 comm
 
 Held after a resume, as natively: a command's `SIGSTOP`, `SIGCONT`, `SIGWINCH` and `SIGKILL`, and signal 0 once the child has been waited for. So did the cases for watchdogs.
 
-Broke, and fixed: [a launcher that had the old pid](../../tests/bugs/cases/kill-of-program-hits-child-after-resume/fix.md).
+Broke, and fixed: [a launcher that had the old pid](../bugs/kill-of-program-hits-child-after-resume.md).
 
 Weak, by reading: a command in a pid namespace of its own is taken to mean our pids. If another of the job's processes has the old pid, it gets the child's signal.
 

@@ -2,7 +2,7 @@
 
 Each case was run again, and the takeover's waits, the stand-in stores, the strikes, the stamps and the record's second key were read for holes. None was found by reading.
 
-`resume-over-ssh-waits-out-a-dead-lease` had under 2 s to spare. [The wait is now skipped](../../tests/bugs/cases/resume-over-ssh-waits-out-a-dead-lease/fix.md) where the old daemons are seen to be dead.
+`resume-over-ssh-waits-out-a-dead-lease` had under 2 s to spare. [The wait is now skipped](../bugs/resume-over-ssh-waits-out-a-dead-lease.md) where the old daemons are seen to be dead.
 
 Broke, and open: `killed-resume-ties-job-to-the-wrong-nodes`, and `checkpoints-are-not-placed-by-free-space`. The second is what is left of
 `disks-of-the-advised-size-hold-no-checkpoint`: the advice and `doctor` are now right, but a job needs as much room as it did.
@@ -14,7 +14,7 @@ Changed tests: `doctor`'s now want a fault where they wanted a warning, which is
 Tried: an old daemon that is stopped, with its worker alive, and new daemons in another pid namespace. Both resumes waited 8 s. By reading: a reused pid, another machine and a store that missed the mark
 all mean a wait, a worker dies with its daemon, and a recovery waits for a cut-off node before it drops it from the record.
 
-Broke, and fixed: a resume does not, so [one that was killed forgot the lease](../../tests/bugs/cases/killed-resume-forgets-a-live-lease/fix.md). That was at 13fc655 too.
+Broke, and fixed: a resume does not, so [one that was killed forgot the lease](../bugs/killed-resume-forgets-a-live-lease.md). That was at 13fc655 too.
 
 Changed test: `only_the_owner_can_read_anything` counts 11 paths and not 10. The new one is the daemon's note, and its mode is checked like the others', so the test is as strict.
 
@@ -25,9 +25,9 @@ Changed test: `only_the_owner_can_read_anything` counts 11 paths and not 10. The
 Held: moves to wholly and partly other nodes and back, with disks wiped in between; the loss of a node with its disk and then of the directory, and the reverse; a directory deleted under a running job;
 full, small and failed mirror disks; names and links planted by another user; `remove` after two moves. The ssh and Slurm tests pass with 1 GiB under `/tmp` and `/var/tmp`, and leave 33 MiB.
 
-Broke, and fixed: [a node that used its own mirror was lost](../bugs/own-mirror-loses-a-healthy-node.md), [`--from-copies` took over another job](../../tests/bugs/cases/from-copies-takes-over-another-job/fix.md),
-[a cleaned mirror was of no use](../../tests/bugs/cases/cleaned-mirror-holds-no-usable-copy/fix.md), and, since jobs share a mirror, [one's start could spoil another's write](../bugs/starting-daemon-deletes-a-live-draft.md)
-and [each ended job slowed every start](../../tests/bugs/cases/ended-jobs-hold-up-each-daemons-start/fix.md).
+Broke, and fixed: [a node that used its own mirror was lost](../bugs/own-mirror-loses-a-healthy-node.md), [`--from-copies` took over another job](../bugs/from-copies-takes-over-another-job.md),
+[a cleaned mirror was of no use](../bugs/cleaned-mirror-holds-no-usable-copy.md), and, since jobs share a mirror, [one's start could spoil another's write](../bugs/starting-daemon-deletes-a-live-draft.md)
+and [each ended job slowed every start](../bugs/ended-jobs-hold-up-each-daemons-start.md).
 
 Changed tests: `only_the_owner_can_read_anything` counts the spare ledger too, and checks its mode. `from-copies-trusts-a-rolled-back-disk` runs as before unless `KEEPS_STATE` is set.
 The changes to the fault campaign, the recovery model's verdicts, the instruction fuzzer and the judge only add limits or drop excuses. The fuzzer's seeds are fixed.
@@ -49,7 +49,7 @@ To give that one a new identity too would halt a job of two nodes at the next lo
 Held, for root and for another user: their cases. For the other user also: mirrors wiped whole under a running job, twenty other jobs that start on the mirrors of one that commits every 50 ms,
 and Python reading `gzip -dc` through a stop and a resume.
 
-Broke, and fixed: [one read of a resized pipe was still short](../../tests/bugs/cases/read-of-a-resized-pipe-is-short/fix.md). So was [a cleaned mirror that another job renamed](../../tests/bugs/cases/cleaned-mirror-is-renamed-by-another-job/fix.md).
+Broke, and fixed: [one read of a resized pipe was still short](../bugs/read-of-a-resized-pipe-is-short.md). So was [a cleaned mirror that another job renamed](../bugs/cleaned-mirror-is-renamed-by-another-job.md).
 
 Changed tests: `no-disk-for-the-second-copy` only gained checks. `either-copy-lets-a-job-go-on` names its job, and is still refused for its older checkpoint.
 The first of these and the three new cases for mirrors each fail with the fixes taken out.
@@ -60,7 +60,7 @@ Held, on four hosts: two nodes lost and the launcher killed at random moments, w
 So it did when the old launcher was stopped just before or just after it took a lost store's lock, and woke once a successor had committed. One that sleeps with the lock costs its successor that node.
 `--from-copies` went on after one, two and three of four mirrors had been left out for failing. Not tried: any of this on NFS.
 
-Broke: the limit on memory [halted jobs that fit and could commit](../../tests/bugs/cases/job-that-fits-halts-for-small-mirrors/fix.md). It is taken out, so `job-outgrows-its-mirrors` is open.
+Broke: the limit on memory [halted jobs that fit and could commit](../bugs/job-that-fits-halts-for-small-mirrors.md). It is taken out, so `job-outgrows-its-mirrors` is open.
 
 Weak: a mirror that is merely full is left out like a failing one, which doubles the load on another for five minutes. A quota is not seen at the start.
 
@@ -69,7 +69,7 @@ Changed tests: `only_the_owner_can_read_anything` counts the job's own identity 
 ## Two caveats that stay
 
 - **The halt on a full disk** is not that of a failed checkpoint, which still only warns. It comes when the program's own write fails where we take room. Without it, programs
-  [gave 0 with their output cut short](../../tests/bugs/cases/committed-checkpoint-crowds-out-the-output/fix.md), and to make room by deleting the checkpoint would undo a confirmation. This was read, and not run again.
+  [gave 0 with their output cut short](../bugs/committed-checkpoint-crowds-out-the-output.md), and to make room by deleting the checkpoint would undo a confirmation. This was read, and not run again.
 - **A requeued job's old mirrors** are its second copy until it has committed elsewhere, and by then Slurm lets it start nothing there. Only another Slurm job, on the user's account, could empty them.
   That was not tried: `requeued-job-leaves-its-old-mirrors`.
 
@@ -95,7 +95,7 @@ Changed tests:
 Held: a worker and then the launcher killed under `flock` of a file, of a directory, shared, by a shell's descriptor and by `lockf`. Each job went on by the same command, by `resume` or by a standby, and none halted.
 A requeue runs the same command again, but was not tried under Slurm. By reading, `run` blanks a finished record before it says where that is, so a standby cannot come between.
 
-Broke, and fixed: [output to one's own file in a closed directory](../../tests/bugs/cases/unreadable-output-halts-the-job/fix.md) still halted the job.
+Broke, and fixed: [output to one's own file in a closed directory](../bugs/unreadable-output-halts-the-job.md) still halted the job.
 
 Weak: a takeover halts while the old launcher is only paused, or NFS still keeps a dead machine's lock. A standby that is over 10 s early in a used directory gives the last job's status.
 The stores' refusal of planted files was only read.

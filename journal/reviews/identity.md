@@ -88,7 +88,7 @@ A requeue is not held to it, and neither is a file outside the working directory
 
 ## A fourth look
 
-**Broke, and fixed.** [An import after a listing](../../tests/bugs/cases/import-hides-a-scripts-listing/fix.md), [`HOST` at a requeue](../bugs/requeue-is-refused-for-its-host.md), and [a preamble in Slurm's log](../../tests/bugs/cases/preamble-hides-a-gap-in-slurms-log/fix.md).
+**Broke, and fixed.** [An import after a listing](../bugs/import-hides-a-scripts-listing.md), [`HOST` at a requeue](../bugs/requeue-is-refused-for-its-host.md), and [a preamble in Slurm's log](../bugs/preamble-hides-a-gap-in-slurms-log.md).
 
 **Open.** `import-hides-a-listing-under-pythonpath` and `early-standby-gives-the-last-jobs-status`.
 
@@ -98,7 +98,7 @@ A requeue is not held to it, and neither is a file outside the working directory
 
 ## Python's start
 
-**Broke, and fixed.** [Python seemed to start twice](../../tests/bugs/cases/python-seems-to-start-twice/fix.md).
+**Broke, and fixed.** [Python seemed to start twice](../bugs/python-seems-to-start-twice.md).
 
 **Held,** as a child and as the program itself: with 3.6, 3.8, 3.10, 3.11 and 3.13, a script's own listing counted. With 3.8, 3.11 and 3.13, a new file beside the script did not.
 

@@ -6,13 +6,13 @@ file, dropped, remapped and protected the same pages. A mapping of 96 MiB came t
 
 **Broke, and fixed.** The first three were made or widened by the fixes.
 
-- [Long writes to a mapped file were mixed](../../tests/bugs/cases/long-writes-to-mapped-file-are-mixed/fix.md)
-- [A child of `vfork` held up the job's end](../../tests/bugs/cases/vfork-child-holds-up-mapped-jobs-end/fix.md)
-- [A record became a mixture of two writers'](../../tests/bugs/cases/mapped-record-is-mixed-with-others/fix.md)
-- [A write to a large mapped file undid another process's bytes](../../tests/bugs/cases/write-to-large-mapping-reverts-others-bytes/fix.md)
-- [An idle child's stores were lost](../../tests/bugs/cases/idle-childs-mapped-stores-are-lost/fix.md)
-- [A private mapping missed writes after a guess](../../tests/bugs/cases/private-mapping-misses-writes-beside-stores/fix.md)
-- [Reading ahead missed stores that a new file announced](../../tests/bugs/cases/read-ahead-misses-stores-told-by-a-name/fix.md)
+- [Long writes to a mapped file were mixed](../bugs/long-writes-to-mapped-file-are-mixed.md)
+- [A child of `vfork` held up the job's end](../bugs/vfork-child-holds-up-mapped-jobs-end.md)
+- [A record became a mixture of two writers'](../bugs/mapped-record-is-mixed-with-others.md)
+- [A write to a large mapped file undid another process's bytes](../bugs/write-to-large-mapping-reverts-others-bytes.md)
+- [An idle child's stores were lost](../bugs/idle-childs-mapped-stores-are-lost.md)
+- [A private mapping missed writes after a guess](../bugs/private-mapping-misses-writes-beside-stores.md)
+- [Reading ahead missed stores that a new file announced](../bugs/read-ahead-misses-stores-told-by-a-name.md)
 
 **Broke, and open.** `private-mapping-misses-some-own-changes`, `read-ahead-misses-stores-told-by-a-count` and `mapped-store-of-old-value-is-lost`. The last
 is new with the baselines. They stay, since without them a program undoes others' writes to pages that it has merely read.
@@ -29,11 +29,11 @@ it, and Python's `multiprocessing` shared an array with forked workers. Neither 
 
 **Broke, and fixed.** The first three held at 13fc655.
 
-- [A store over the program's own write was lost, or halted the job](../../tests/bugs/cases/store-over-own-write-is-lost/fix.md)
-- [A long write undid later stores](../../tests/bugs/cases/long-write-undoes-later-stores/fix.md)
-- [A child of `vfork` held up a job that had forked](../../tests/bugs/cases/vfork-child-holds-up-forking-jobs-end/fix.md)
-- [A signal lost an orphan's stores](../../tests/bugs/cases/signal-loses-orphans-mapped-stores/fix.md)
-- [Reading ahead missed what `chdir` or `statfs` learned of](../../tests/bugs/cases/read-ahead-misses-stores-told-by-chdir/fix.md)
+- [A store over the program's own write was lost, or halted the job](../bugs/store-over-own-write-is-lost.md)
+- [A long write undid later stores](../bugs/long-write-undoes-later-stores.md)
+- [A child of `vfork` held up a job that had forked](../bugs/vfork-child-holds-up-forking-jobs-end.md)
+- [A signal lost an orphan's stores](../bugs/signal-loses-orphans-mapped-stores.md)
+- [Reading ahead missed what `chdir` or `statfs` learned of](../bugs/read-ahead-misses-stores-told-by-chdir.md)
 
 **Broke, and open.** `mapping-misses-other-processes-stores` and `growing-write-undoes-later-stores` are old. `refilled-shared-array-halts` is new: an
 ordinary Python program meets the halt for mixed records. The halt stays, since without it that program's array would be a mixture.
@@ -79,16 +79,16 @@ The tests of an old directory wait for events, and again need two reports within
 **Held.** 39 ways to end, move, replace or truncate a writable shared mapping, small and large, against Linux. Eight ways to replace a mapping under readers.
 
 **Broke, and fixed.** 21 ways to change a file were tried under 12 kinds of mapping, at three sizes. That and reading found
-[lost stores when two threads call `mprotect`](../../tests/bugs/cases/racing-mprotects-lose-stores/fix.md), [pages that outlived a truncation](../../tests/bugs/cases/private-mapping-keeps-truncated-pages/fix.md),
-[stores that were taken for holes](../../tests/bugs/cases/mapped-stores-are-taken-for-holes/fix.md) and [a hole that filled the memory](../../tests/bugs/cases/hole-in-mapped-file-fills-memory/fix.md).
+[lost stores when two threads call `mprotect`](../bugs/racing-mprotects-lose-stores.md), [pages that outlived a truncation](../bugs/private-mapping-keeps-truncated-pages.md),
+[stores that were taken for holes](../bugs/mapped-stores-are-taken-for-holes.md) and [a hole that filled the memory](../bugs/hole-in-mapped-file-fills-memory.md).
 
 **Only read.** Another process's change is missed by the watch if it falls within one of the program's own changes to that file, or in the same tick of the
 file's clock.
 
 ## The watch and clean pages
 
-**Broke, and fixed.** [An overwritten program](../../tests/bugs/cases/overwritten-program-changes-in-mid-run/fix.md), which was new with clean pages. [Many readers](../../tests/bugs/cases/private-mapping-misses-writes-among-many-readers/fix.md),
-[a first thread in `vfork`](../../tests/bugs/cases/mapping-is-stale-while-first-thread-is-in-vfork/fix.md) and [a collapsed range](../../tests/bugs/cases/private-stores-outlive-a-collapse/fix.md). **Open:** `long-write-fills-writable-mapping`.
+**Broke, and fixed.** [An overwritten program](../bugs/overwritten-program-changes-in-mid-run.md), which was new with clean pages. [Many readers](../bugs/private-mapping-misses-writes-among-many-readers.md),
+[a first thread in `vfork`](../bugs/mapping-is-stale-while-first-thread-is-in-vfork.md) and [a collapsed range](../bugs/private-stores-outlive-a-collapse.md). **Open:** `long-write-fills-writable-mapping`.
 
 **Held.** Fifteen mappings against a model: private and shared, of named, deleted, replaced and closed files and of memfds, and a deleted library. They were written, truncated,
 moved, patched under `mprotect` and read by forked children, through three killed workers and a resume on more nodes, with and without eviction. Sleeps and waits were not cut short while another
@@ -99,7 +99,7 @@ deleted from NFS cannot be read again, which halts the job. No file server was t
 
 ## Kept code, and dropping among many readers
 
-**Broke, and fixed.** [Unread pages of an overwritten program](../../tests/bugs/cases/overwritten-program-supplies-unread-pages/fix.md). **Fixed later:** `overwritten-library-is-half-old`. Both are older than clean pages.
+**Broke, and fixed.** [Unread pages of an overwritten program](../bugs/overwritten-program-supplies-unread-pages.md). **Fixed later:** `overwritten-library-is-half-old`. Both are older than clean pages.
 
 **Held.** A program, a library and a mapped input were each overwritten or replaced, before and after a checkpoint, and a worker was killed. No answer was worse than before clean pages.
 
@@ -107,11 +107,11 @@ deleted from NFS cannot be read again, which halts the job. No file server was t
 copy has gone. It runs only when a privately mapped file changes or is suspected to have, or when `mremap` moves such a mapping. The simulator does not model it.
 An adopted program is guarded against overwriting only after its first recovery, and a script's interpreter is not. A job that loses a node before its first checkpoint starts again with the program as it then is.
 
-Twelve threads stored to a private mapping, and moved others, while its file was written, with checkpoints, eviction and migration. No store was lost. That found [a split page](../../tests/bugs/cases/split-page-stops-following-its-file/fix.md).
+Twelve threads stored to a private mapping, and moved others, while its file was written, with checkpoints, eviction and migration. No store was lost. That found [a split page](../bugs/split-page-stops-following-its-file.md).
 
 ## The overwritten program, and split pages
 
-**Broke, and fixed.** [A mapped script](../../tests/bugs/cases/edited-mapped-script-halts-job/fix.md) could not be edited. `--split-at-random` still made a page stop following its file. By reading, so could a split ahead of a striding thread.
+**Broke, and fixed.** [A mapped script](../bugs/edited-mapped-script-halts-job.md) could not be edited. `--split-at-random` still made a page stop following its file. By reading, so could a split ahead of a striding thread.
 
 **Held.** No job halted, through checkpoints and a killed worker, when its program was replaced by renaming, moved, deleted, linked, touched, rewritten with the same bytes, made execute-only
 for a user who is not root, copied up in overlayfs, or left by `execve`. Nor did one whose script was edited, or one that was resumed on a copy. A sparse program of 2 GiB recovered within 3 s.

@@ -7,8 +7,8 @@
 - Messages that are put off may overtake each other, as the protocol and the simulator allow.
 - A frozen disk under files that the program has written and left alone holds no thread.
 
-**What broke.** [One stuck call held every thread](../../tests/bugs/cases/stuck-call-holds-every-thread/fix.md), [a stop waited for ever](../../tests/bugs/cases/stop-waits-for-a-stuck-disk/fix.md), and the wait
-for half an interval [could prevent every checkpoint](../../tests/bugs/cases/frequent-failures-prevent-checkpoints/fix.md). [A stuck file server](../../tests/bugs/cases/stuck-file-server-holds-every-thread/fix.md) held them too.
+**What broke.** [One stuck call held every thread](../bugs/stuck-call-holds-every-thread.md), [a stop waited for ever](../bugs/stop-waits-for-a-stuck-disk.md), and the wait
+for half an interval [could prevent every checkpoint](../bugs/frequent-failures-prevent-checkpoints.md). [A stuck file server](../bugs/stuck-file-server-holds-every-thread.md) held them too.
 
 **Changed tests.** None. `recovery-limit-is-reset-by-an-empty-checkpoint` allows eight recoveries, and a node of last resort is left out after six.
 
@@ -67,7 +67,7 @@ probably because the `srun`s woke and ended the daemons first. That would be the
 Later checkpoints and a `SIGTERM` to the new daemons worked. A drained node stayed out. Nodes that Slurm had marked as down did not delay the halt.
 When a firewall refused calls to living daemons, second ones were started on the same stores, and the output was right. The stand-in for `ssh` was a script.
 
-**Broke.** A job that went on with fewer nodes [ran out of memory later](../../tests/bugs/cases/job-outgrows-the-daemons-that-are-left/fix.md).
+**Broke.** A job that went on with fewer nodes [ran out of memory later](../bugs/job-outgrows-the-daemons-that-are-left.md).
 
 **Weak spots.**
 
@@ -77,7 +77,7 @@ When a firewall refused calls to living daemons, second ones were started on the
 
 ## Turns by age, and turns that begin late
 
-This is about the later fixes of [displaced-threads-starve](../../tests/bugs/cases/displaced-threads-starve/fix.md).
+This is about the later fixes of [displaced-threads-starve](../bugs/displaced-threads-starve.md).
 
 **Held,** with 64 to 1,024 threads on one or two cores: test-and-set locks, ticket locks, spinning barriers and mutexes. Signals and an exit among 300 busy threads, also with frequent
 checkpoints and moves. Peterson's lock under `--consistency sequential`. Each of the three unit tests fails when its part of the fix is taken out.

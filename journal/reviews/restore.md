@@ -20,7 +20,7 @@ bytes survive. The test of unknown links asks for the right content where it acc
 By reading, a power cut cannot put the note ahead of the log. Inputs that are renamed twice, around one child, and deleted by another. Others' files in nested new directories. Chains of renames without the log.
 The fixes for what is set aside were only read, and their cases run.
 
-**Broke.** [An older file, once a child has run](../../tests/bugs/cases/rollback-after-a-child-deletes-older-file/fix.md), which is fixed, and `rollback-after-a-child-deletes-others-new-file`, which is open.
+**Broke.** [An older file, once a child has run](../bugs/rollback-after-a-child-deletes-older-file.md), which is fixed, and `rollback-after-a-child-deletes-others-new-file`, which is open.
 
 **Changed tests.** The fault campaign's operator does only what the halt says, and what judges the result is unchanged, so it is as strict.
 
@@ -36,10 +36,10 @@ The fixes for what is set aside were only read, and their cases run.
 Its files were as natively with the log lost once, twice, after a resume, and before the changes were made again. The spare is private, and goes at the end and with `remove`.
 A home that is read-only or absent costs a warning.
 
-**Broke, and fixed.** [The spare took the room of the program's output](../../tests/bugs/cases/spare-log-crowds-out-output/fix.md), and [a damaged one gave no remedy](../../tests/bugs/cases/damaged-spare-log-halts-without-a-remedy/fix.md).
+**Broke, and fixed.** [The spare took the room of the program's output](../bugs/spare-log-crowds-out-output.md), and [a damaged one gave no remedy](../bugs/damaged-spare-log-halts-without-a-remedy.md).
 
 **Only read.** A home that does not answer holds up the job's changes to files while there is a spare. Each job has its own 64 MiB, so many can fill a quota between them.
-A takeover kills only a process that holds the lock on an earlier launcher's sign of life. It [took the numbers in `/proc` for its own](../../tests/bugs/cases/takeover-kills-a-stranger-under-another-proc/fix.md), which is fixed.
+A takeover kills only a process that holds the lock on an earlier launcher's sign of life. It [took the numbers in `/proc` for its own](../bugs/takeover-kills-a-stranger-under-another-proc.md), which is fixed.
 
 **Changed tests.** The 14 cases that were fixed or added fail without their fixes. `checkpoint-holds-later-writes-to-deleted-file` and `lost-log-invites-deleting-moved-data` still fail with the runtime that had those bugs.
 The first now holds the checkpoint up where it raced with it. The second removes the spare too, so it takes the same path as before. The other three only gained checks.
@@ -54,7 +54,7 @@ A child that began before the spare was made, and fills the disk, halts the job 
 **Tried, and held.** Shortening a held file on XFS, ext4 and ext4 with `bigalloc`: beside a fast appender, on a full disk, and with a kill or an error at each step.
 44 random programs that make, link, move and remove FIFOs, sockets and symbolic links, with the restore killed at a random call, against native runs. Eight trials of the fault campaign.
 
-**Broke, and fixed.** [A collapse that fails halfway](../../tests/bugs/cases/failed-collapse-leaves-zeros-in-a-shared-file/fix.md) and [a needless halt](../../tests/bugs/cases/name-made-during-restore-is-taken-for-a-link/fix.md). Both were new.
+**Broke, and fixed.** [A collapse that fails halfway](../bugs/failed-collapse-leaves-zeros-in-a-shared-file.md) and [a needless halt](../bugs/name-made-during-restore-is-taken-for-a-link.md). Both were new.
 
 Files that are continued by seeking, ZIP archives among them, came back right with nothing set aside.
 
@@ -70,7 +70,7 @@ Files that are continued by seeking, ZIP archives among them, came back right wi
 
 ## The stores' note of a change
 
-**Broke, and fixed.** [A change during the first checkpoint](../../tests/bugs/cases/change-during-first-checkpoint-is-told-to-no-store/fix.md).
+**Broke, and fixed.** [A change during the first checkpoint](../bugs/change-during-first-checkpoint-is-told-to-no-store.md).
 
 **Open.** `change-that-no-store-heard-of-is-made-twice`, and `lost-log-halts-for-a-change-that-was-undone`, a needless halt that the note brought.
 

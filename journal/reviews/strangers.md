@@ -12,7 +12,7 @@ believed none and waited for none. Such a name does keep `resume` from starting.
 
 ## MUNGE
 
-**Broke, and fixed.** [It was required even if Slurm does without it](../../tests/bugs/cases/unused-munge-stops-slurm-jobs/fix.md).
+**Broke, and fixed.** [It was required even if Slurm does without it](../bugs/unused-munge-stops-slurm-jobs.md).
 
 ## A second review
 

@@ -4,9 +4,9 @@
 job had not written, and one with `/dev/null`. `>log 2>&1` across a stop. What is left for the shell in a pipe and in a file after a recovery, also with a child that reads. A socket as input. A retry in a pipeline whose
 input was only handed to a child.
 
-**Broke, and fixed.** Two were new: [`head`](../../tests/bugs/cases/head-fails-output-that-fits-its-pipe/fix.md) and [a pipe of packets](../../tests/bugs/cases/pipe-of-packets-halts-the-job/fix.md). The rest were older:
-[an empty pipe](../../tests/bugs/cases/rerun-keeps-the-end-of-an-empty-pipe/fix.md), [a named pipe](../../tests/bugs/cases/retry-reads-on-in-a-named-pipe/fix.md), [a standby's log](../../tests/bugs/cases/standby-takes-its-log-for-the-output/fix.md),
-[a terminal](../../tests/bugs/cases/resume-ends-the-terminals-input/fix.md) and [a dead reader's pipe](../../tests/bugs/cases/bytes-left-in-a-dead-readers-pipe-are-lost/fix.md).
+**Broke, and fixed.** Two were new: [`head`](../bugs/head-fails-output-that-fits-its-pipe.md) and [a pipe of packets](../bugs/pipe-of-packets-halts-the-job.md). The rest were older:
+[an empty pipe](../bugs/rerun-keeps-the-end-of-an-empty-pipe.md), [a named pipe](../bugs/retry-reads-on-in-a-named-pipe.md), [a standby's log](../bugs/standby-takes-its-log-for-the-output.md),
+[a terminal](../bugs/resume-ends-the-terminals-input.md) and [a dead reader's pipe](../bugs/bytes-left-in-a-dead-readers-pipe-are-lost.md).
 
 **Still open.** `resume-ends-a-childs-terminal-input`, `rollback-cuts-others-lines-in-shared-output` and `kill-during-release-to-log-stops-requeue`. Each case's head says why.
 
@@ -20,8 +20,8 @@ hands on the record of descriptors, as a launcher does. The fault recorder's new
 **Tried, and held.** Packets of odd sizes in pipes of 4 KiB and 1 MiB, and as output. `2>&1 | head -1` with output that fits. A rerun with a file, a socket or `/dev/null` where the pipe had been empty.
 A standby with `>>log 2>&1`, with and without a checkpoint, and with the job's own file. The fix for a named pipe was only read, and its case run.
 
-**Broke, and fixed.** [The `/dev/null` that `nohup` really gives](../../tests/bugs/cases/nohup-ends-the-terminals-input/fix.md), and [a dead reader's pipe that others write to](../../tests/bugs/cases/dead-readers-bytes-are-lost-among-others/fix.md).
-The fix for a dead reader also [emptied a shared named pipe](../../tests/bugs/cases/stop-empties-a-shared-named-pipe/fix.md).
+**Broke, and fixed.** [The `/dev/null` that `nohup` really gives](../bugs/nohup-ends-the-terminals-input.md), and [a dead reader's pipe that others write to](../bugs/dead-readers-bytes-are-lost-among-others.md).
+The fix for a dead reader also [emptied a shared named pipe](../bugs/stop-empties-a-shared-named-pipe.md).
 
 **Still open.** `rerun-is-refused-after-head`. Users would expect it to run again, but that would discard the output of a finished program whose reader failed.
 
@@ -35,7 +35,7 @@ The fix for a dead reader also [emptied a shared named pipe](../../tests/bugs/ca
 
 ## Shared outputs, logs and terminals
 
-**Broke, and fixed.** [A short release was found in another's line](../../tests/bugs/cases/others-line-passes-for-a-release/fix.md), which was new. With `2>&1`, [the warning of lines set aside was cut off](../../tests/bugs/cases/set-aside-warning-goes-back-with-the-log/fix.md).
+**Broke, and fixed.** [A short release was found in another's line](../bugs/others-line-passes-for-a-release.md), which was new. With `2>&1`, [the warning of lines set aside was cut off](../bugs/set-aside-warning-goes-back-with-the-log.md).
 
 **Held.** `>log 2>&1` is as it is natively, but for our messages, after a lost worker or launcher, with threads, children, `pwrite`, `ftruncate` and `fallocate`.
 `make`, `cc`, `git`, Python and Perl run at the terminal's stand-in, and four kinds of reader halt. Reruns and resumes after `| head`.
@@ -46,7 +46,7 @@ The fix for a dead reader also [emptied a shared named pipe](../../tests/bugs/ca
 
 ## The copy of Slurm's log
 
-**Broke, and fixed.** [A full disk left a gap in the log](../../tests/bugs/cases/full-disk-leaves-a-gap-in-slurms-log/fix.md), in two ways.
+**Broke, and fixed.** [A full disk left a gap in the log](../bugs/full-disk-leaves-a-gap-in-slurms-log.md), in two ways.
 
 **Held.** A kill at a write or a sync of the copy. A failed write or sync of the copy leads to a refusal, or to a whole log.
 

@@ -2,55 +2,55 @@
 
 ## A standby's log as the output
 
-True at 13fc655: `resume --standby >standby.log` sent the program's output there. It is [fixed](../../tests/bugs/cases/standby-takes-its-log-for-the-output/fix.md), and has a case.
+True at 13fc655: `resume --standby >standby.log` sent the program's output there. It is [fixed](../bugs/standby-takes-its-log-for-the-output.md), and has a case.
 
 ## A launcher killed while it releases output to a log
 
-True: the requeued job halted, and asked for `--output-received`. It is [fixed](../../tests/bugs/cases/kill-during-release-to-log-stops-requeue/fix.md), and has a case.
+True: the requeued job halted, and asked for `--output-received`. It is [fixed](../bugs/kill-during-release-to-log-stops-requeue.md), and has a case.
 A pipe cannot say what it has had, so there the halt stays.
 
 ## An exit that cannot be recorded
 
 True, and no answer is wrong. The job's output is on disk and its stores are closed, so it rightly gives the program's status. The same command is then refused, since
-nothing says how the job ended. It did not name the remedy, which is `remove`, and now does: [its case](../../tests/bugs/cases/unrecorded-exit-hides-the-remedy/fix.md).
+nothing says how the job ended. It did not name the remedy, which is `remove`, and now does: [its case](../bugs/unrecorded-exit-hides-the-remedy.md).
 It does not start afresh by itself, because one closed store is no proof that the others cannot give the job back.
 
 ## Spools that are read back unsynced
 
-True at 13fc655, and fixed with [held output](../../tests/bugs/cases/held-output-turns-to-zeroes-on-nfs/fix.md). Replayed input uses the same `Spool`, which keeps its bytes in memory until a sync has
+True at 13fc655, and fixed with [held output](../bugs/held-output-turns-to-zeroes-on-nfs.md). Replayed input uses the same `Spool`, which keeps its bytes in memory until a sync has
 succeeded. Blocks that are copied aside are in a `disk::Scratch`, which syncs before a read and remembers a failure. A checkpoint's sync that uses up the program's error
 halts the job (`Tracker::sync_content`).
 
 ## The fault campaign's seed 325752, trial 9
 
 It still failed at b3363f6, with "fewer than half of the former nodes can be fenced". A node came back with an old disk, whose copy was not synced, and lost its identity in the
-blackout that followed. It passes with [the fix of that](../../tests/bugs/cases/restored-store-is-lost-with-power/fix.md).
+blackout that followed. It passes with [the fix of that](../bugs/restored-store-is-lost-with-power.md).
 
 ## A confirmed checkpoint that `resume` refused on overlayfs
 
 Reproduced, by random calls on the files of a lower layer before and after a checkpoint. A file with two hard links gets another inode when it is copied up, and two places missed that:
-[a descriptor that was open before](../../tests/bugs/cases/copy-up-of-an-open-file-stops-resume/fix.md), and [an open for writing](../../tests/bugs/cases/copy-up-at-an-open-stops-resume/fix.md). Both are fixed, and have cases.
+[a descriptor that was open before](../bugs/copy-up-of-an-open-file-stops-resume.md), and [an open for writing](../bugs/copy-up-at-an-open-stops-resume.md). Both are fixed, and have cases.
 The message of the first sighting was not kept, so it cannot be said which it was.
 
 ## `--hosts localhost,OTHER`
 
-True: such a job could never commit. It is now [refused at the start](../../tests/bugs/cases/localhost-among-hosts-never-commits/fix.md), and `doctor` finds it.
+True: such a job could never commit. It is now [refused at the start](../bugs/localhost-among-hosts-never-commits.md), and `doctor` finds it.
 
 ## One node's disk is full and another node is lost
 
-True: the full store could not be fenced, so a job of three halted. It now [goes on](../../tests/bugs/cases/full-disk-and-lost-node-halt-the-job/fix.md), and has a case.
+True: the full store could not be fenced, so a job of three halted. It now [goes on](../bugs/full-disk-and-lost-node-halt-the-job.md), and has a case.
 
 ## A copy into a split page that makes no progress
 
-It cannot happen now, on any CPU. Copies [go a page at a time](../../tests/bugs/cases/torn-word-beside-split-page/fix.md), so none runs from a whole page into a split one.
+It cannot happen now, on any CPU. Copies [go a page at a time](../bugs/torn-word-beside-split-page.md), so none runs from a whole page into a split one.
 
 ## Strict overcommit
 
-It is [fixed with `ulimit -d`](../../tests/bugs/cases/data-limit-panics-workers/fix.md): each worker tries such a mapping as it starts, whatever may refuse it. Only that limit was run, since the other is a setting of the whole host.
+It is [fixed with `ulimit -d`](../bugs/data-limit-panics-workers.md): each worker tries such a mapping as it starts, whatever may refuse it. Only that limit was run, since the other is a setting of the whole host.
 
 ## A list of touched extents that outgrows a frame
 
-It cannot happen now: [a message may be of any size](../../tests/bugs/cases/gathering-a-wide-heap-panics/fix.md).
+It cannot happen now: [a message may be of any size](../bugs/gathering-a-wide-heap-panics.md).
 
 ## A leak after a join
 
@@ -62,12 +62,12 @@ True, and [fixed](../bugs/trim-meets-a-heap-not-begun.md).
 
 ## The overflow uid
 
-True, and [fixed](../../tests/bugs/cases/unmapped-user-passes-for-ours/fix.md).
+True, and [fixed](../bugs/unmapped-user-passes-for-ours.md).
 
 ## A cluster that is over 98% full
 
 True, but loading is not the cause. On four nodes of 64 MiB, a heap of 246 MiB was stopped and resumed. One of 249 MiB halted after a resume, and so did a run of about that size with no stop.
-It is [fixed](../../tests/bugs/cases/nearly-full-cluster-halts/fix.md), and so is [the size in the message](../../tests/bugs/cases/out-of-memory-names-the-first-cluster/fix.md).
+It is [fixed](../bugs/nearly-full-cluster-halts.md), and so is [the size in the message](../bugs/out-of-memory-names-the-first-cluster.md).
 
 ## Nearly full nodes that had not ended
 
@@ -117,7 +117,7 @@ In each of them all five had returned from `sigwait` and ended, and the count wa
 
 ## A self-checking model of files, on two mounts of one NFS client
 
-Running it again found a bug, [since fixed](../../tests/bugs/cases/renamed-directory-stops-resume-on-nfs/fix.md). We have neither the first sighting's message nor its program, so it cannot be said whether it was that.
+Running it again found a bug, [since fixed](../bugs/renamed-directory-stops-resume-on-nfs.md). We have neither the first sighting's message nor its program, so it cannot be said whether it was that.
 
 We ran `tools/promises/guests/fsfuzz.c` on the kernel's NFS 4.2 under `scripts/in-kernel`, without `O_TMPFILE` and `RENAME_EXCHANGE`, which NFS lacks. The launcher was struck three times in a trial,
 and each `resume` used the other mount. The first trial halted with "restoring .../.nfsXXXX: it is missing". A directory that moves has all its entries recorded, and that takes in the hidden name of a deleted file.
@@ -133,8 +133,8 @@ It still fails there, in four of six seeds, but it reads the directories itself 
 all six agreed with the model at every step. The three whose undo directory was on NFS too then failed the last check, that this directory is empty but for one name.
 We take the others for `.nfs` names of files that the test still has open, but did not list them. The test is unchanged, and CI runs it only on a local disk.
 
-What has been fixed since: [the listing](../../tests/bugs/cases/replaced-file-shows-in-listing-on-nfs/fix.md), [`rmdir` over files that we hold](../../tests/bugs/cases/rmdir-fails-on-nfs-over-files-we-hold/fix.md)
-and [over what was set aside](../../tests/bugs/cases/set-aside-keeps-a-directory-from-going/fix.md), [a second takeover](../../tests/bugs/cases/second-takeover-halts-on-nfs/fix.md), and [a stale name](../../tests/bugs/cases/stale-nfs-name-makes-rollback-delete-a-file/fix.md).
+What has been fixed since: [the listing](../bugs/replaced-file-shows-in-listing-on-nfs.md), [`rmdir` over files that we hold](../bugs/rmdir-fails-on-nfs-over-files-we-hold.md)
+and [over what was set aside](../bugs/set-aside-keeps-a-directory-from-going.md), [a second takeover](../bugs/second-takeover-halts-on-nfs.md), and [a stale name](../bugs/stale-nfs-name-makes-rollback-delete-a-file.md).
 Their cases imitate NFS.
 
 ## Only the plain ledger is short of memory, or has more than three nodes
