@@ -1,0 +1,11 @@
+# `busy-job-directory-fails-every-checkpoint`
+
+**Found by** a model that wrote none of the code, testing disks and power cuts.
+
+**Showed.** Sixteen hosts hold 200 MiB. Their job's directory is on a drive of 10 MB/s, so a checkpoint should take under a minute. Their mirrors are quick. Every checkpoint is "given up, since a disk is stuck or far too slow". Nothing is left out, so the next fares the same. The job never has a checkpoint.
+
+**Cause.** After 5 s of saving, all 16 stores in the directory write 8 MiB at once, which takes over 10 s. The mirrors are half of the stores, so the middle one is a mirror, and all 16 are condemned (crates/store/src/trial.rs:116, 130). The save is called off if each of them could be spared by itself (crates/launcher/src/commit/coordinator/fitness.rs:160, 167). `leave_out` then asks whether all can be spared together, and leaves none out (fitness.rs:200). Confirmed: with NODES=4 the samples are fewer, and the same heap is committed to the same drive in 30 s.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/busy-job-directory-fails-every-checkpoint`.

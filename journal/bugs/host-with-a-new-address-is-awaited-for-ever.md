@@ -1,0 +1,11 @@
+# `host-with-a-new-address-is-awaited-for-ever`
+
+**Found by** a model that wrote none of the code, testing unattended running and adoption.
+
+**Showed.** A job runs over ssh on three named hosts, with --store. Two restart, and come back with their disks and their names, but with new addresses, as under DHCP or in a cloud. `ssh node1 true` works. The job says "waiting for node[1-2]" for ever, and never logs in there. `tessellate join DIR node1` fails with "No route to host".
+
+**Cause.** A daemon's address is the number in $SSH_CONNECTION. crates/launcher/src/pool/post.rs:165 starts a new daemon only once that old address refuses a call. One that nobody has any more never does. Read, and confirmed by the message of `join`.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/host-with-a-new-address-is-awaited-for-ever`.

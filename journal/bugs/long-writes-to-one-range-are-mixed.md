@@ -1,0 +1,11 @@
+# `long-writes-to-one-range-are-mixed`
+
+**Found by** a model that wrote none of the code, testing threads and locks.
+
+**Showed.** two threads each write 4 MiB over the same range of a file, by one `pwrite`. The file should hold one or the other. It often has some MiB of each, with status 0. It takes one node and no option. `long-writes-to-mapped-file-are-mixed` was mended only for files that are mapped.
+
+**Cause.** crates/origin/src/files/write.rs:112-119 writes each MiB as it comes, and nothing keeps another writer of that file out between them. By reading.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/long-writes-to-one-range-are-mixed`.

@@ -1,0 +1,11 @@
+# `make-keeps-a-stopped-runs-half-target`
+
+**Found by** a model that wrote none of the code, testing leads in pipelines and commands.
+
+**Showed.** In a real Slurm, the script is `exec make`, and a recipe is `tessellate run -- tool >out`. The advised `--signal=USR1` stops the run. `make` keeps the half target. The next submission says "up to date", and is COMPLETED with 30 of 60 lines. The stopped job is never taken up. Natively the time limit's SIGTERM reaches `make`, which deletes the target.
+
+**Cause.** Slurm's warning reaches only the steps. The launcher exits with 143, and does not die of a signal, so `make` takes it for an ordinary failure. Only `--binary` passes a stop on to the script (crates/wrap/src/lib.rs:90). Read, and the control confirms it.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/make-keeps-a-stopped-runs-half-target`.

@@ -1,0 +1,11 @@
+# `proc-mounts-is-gone-after-a-resume`
+
+**Found by** a model that wrote none of the code, testing checkpoints, resuming and upgrades.
+
+**Showed.** A program asks what its root file system is, by `getmntent`, and reads its network's routes. It does so before and after a stop and a `resume`. The answers should be the same. Afterwards /proc/mounts, /etc/mtab, /proc/self/mountinfo, /proc/self/root and all of /proc/net give ENOENT, with no warning, and the status is 0. tests/guests/interfaces.c dies of SIGSEGV so.
+
+**Cause.** /proc/self is made to lead to the job's first pid (crates/origin/src/files/made_up/tree.rs:52), and these names under it are left to the kernel (:120). After a resume that pid is nobody's, or a stranger's, whose mounts and root the program would then get. Read, and the outcome fits.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/proc-mounts-is-gone-after-a-resume`.

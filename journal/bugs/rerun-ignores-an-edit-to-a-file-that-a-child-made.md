@@ -1,0 +1,11 @@
+# `rerun-ignores-an-edit-to-a-file-that-a-child-made`
+
+**Found by** a model that wrote none of the code, testing leads in pipelines and commands.
+
+**Showed.** A command of the program's reads `settings`, or writes and uses the defaults if there are none. The job is stopped, the user edits that file, and gives the same command, which names it. It goes on, and answers for the defaults with status 0 and no warning. The file keeps the edit, so it seems to have been used.
+
+**Cause.** `settle` (crates/identity/src/children.rs:67) forgets the child's failed look, since the child then made the file. Nothing notes how the child left it, so a later change is not seen. Read; a child that reads the file again after making it has the command refused.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/rerun-ignores-an-edit-to-a-file-that-a-child-made`.

@@ -1,0 +1,11 @@
+# `rerun-undoes-an-edit-to-an-input-it-never-wrote`
+
+**Found by** a model that wrote none of the code, testing files, pipelines and schedulers.
+
+**Showed.** a program opens its settings with O_RDWR, only reads them, and calls `system("true")`. It is stopped. The user edits the settings, and gives the command again. It should be refused. The edit is undone, and the job ends with status 0 and the answer for the old settings. A warning says that blocks were set aside. Neither the program nor its child ever wrote the file.
+
+**Cause.** `will_start_child` (crates/origin/src/files/guard.rs:130) counts every writable descriptor that a child inherits as written. The next cut then drops the file from the inputs (crates/identity/src/lib.rs:231), and saves it as an output. Read, and the control confirms that the child is needed.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/rerun-undoes-an-edit-to-an-input-it-never-wrote`.

@@ -1,0 +1,11 @@
+# `rollback-takes-again-a-lock-that-another-has-used`
+
+**Found by** a model that wrote none of the code, testing leads in the core.
+
+**Showed.** Ten orders lie in todo/ or done/, and are moved only under a `flock`. The job takes that lock and counts todo/. A checkpoint follows. It counts done/ and lets go. Another process then takes the lock, and moves four orders. A worker is killed. The job goes on in the middle of its section, with the lock again, and prints 14. No native run could. Status 0, and no warning.
+
+**Cause.** crates/origin/src/files/saved/rebuild.rs:296 takes each saved lock again, as if it had been held all along. Nothing notes that the job has let go since the checkpoint. The check of inputs catches this only for a file's content (that halts), and not for names. Read; the outcome fits it.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/rollback-takes-again-a-lock-that-another-has-used`.

@@ -1,0 +1,11 @@
+# `stuck-errand-holds-every-thread`
+
+**Found by** a model that wrote none of the code, testing leads in the cluster.
+
+**Showed.** A critical section reads a mapped file whose server has stopped giving data. The visit is called back, and on its next try the thread no longer needs that page. No thread waits for the server. The next checkpoint then stops them all for as long as it is away. After 45 s, `status` says only "running".
+
+**Cause.** The visit's errand stays (crates/worker/src/visits/host.rs:97), so its host is never idle. Settling has no deadline (crates/worker/src/checkpoint/mod.rs:120; crates/launcher/src/epoch/rounds/take.rs:123). Read. The launcher's stacks showed only that read to be stuck, and not the cut.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/stuck-errand-holds-every-thread`.

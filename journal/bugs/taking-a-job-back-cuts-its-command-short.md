@@ -1,0 +1,11 @@
+# `taking-a-job-back-cuts-its-command-short`
+
+**Found by** a model that wrote none of the code, testing leads in the cluster.
+
+**Showed.** A node has taken a job over, and the program is running a command with `system`. The user comes back and gives `resume`. The node's launcher exits at once, and the command is killed half way. `resume` then halts, since that command cannot be undone. The job was healthy until then. Now only --rerun-children goes on, which repeats what the command has done.
+
+**Cause.** crates/launcher/src/deputy.rs:263 calls `process::exit` whatever the job is doing. Read, and confirmed by both logs.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/taking-a-job-back-cuts-its-command-short`.
