@@ -6,6 +6,7 @@
 
 mod from_1;
 mod from_2;
+mod from_3;
 
 pub use self::from_1::UNKNOWN;
 use crate::schema::Name;
@@ -25,7 +26,7 @@ pub enum Step {
 }
 
 pub fn from(format: u32) -> &'static [Step] {
-    [from_1::STEPS, from_2::STEPS][format as usize - 1]
+    [from_1::STEPS, from_2::STEPS, from_3::STEPS][format as usize - 1]
 }
 
 pub fn apply(format: u32, file: Name, root: &mut Value) {
