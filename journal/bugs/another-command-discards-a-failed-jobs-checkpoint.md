@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/earlier.rs:56 clears a failed job away before it asks whether the command is the same. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** Only the same command clears a failed job away. Another is refused, as it is beside a stopped job.
 
 **Test.** `tests/bugs/cases/another-command-discards-a-failed-jobs-checkpoint`.
+
+**Cost.** It needs a `remove` first.

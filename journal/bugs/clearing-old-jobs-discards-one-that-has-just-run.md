@@ -6,6 +6,8 @@
 
 **Cause.** crates/tessellate/src/jobs.rs:62 takes the age from that directory's own note. crates/launcher/src/remove.rs:67 knows a directory to be superseded only through the state directory, and only if it can see the newer one. The record in etcd is up to date, so `is_outdated` does not help. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** The record notes the highest revision that a launcher has stamped in its directory. A directory whose stamp is lower gets no `discard::Title`, so only it is cleared. Asking the stores was rejected, since they may be out of reach, and the record is ended first.
 
 **Test.** `tests/bugs/cases/clearing-old-jobs-discards-one-that-has-just-run`.
+
+**Cost.** A field in the record, in format 4.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/earlier.rs:56 forgets any failed job that it finds in the record. It asks neither whether the directory is a copy, as crates/launcher/src/remove.rs:67 does, nor whether the command is the same. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** Whatever a job has outside its directory is deleted only through a `discard::Title`, which a copy does not get. Another command is refused beside a failed job's checkpoint.
 
 **Test.** `tests/bugs/cases/run-in-a-copy-discards-the-originals-checkpoint`.
+
+**Cost.** Another command with the `--job-dir` of a failed job needs a `remove` first.

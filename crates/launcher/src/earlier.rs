@@ -8,16 +8,16 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tessellate_record::Version;
-use tessellate_store::Store;
+use tessellate_store::{Store, seal};
 use tessellate_types::JobId;
 
 use crate::client::last_status;
+use crate::discard::{Title, is_its_job, is_last_job};
 use crate::job_dir::{JobDir, is_local};
-use crate::pool::Pool;
 use crate::record::{self, JobRecord, OtherFormat, Register};
 use crate::state_files::StateFiles;
 use crate::status::State;
-use crate::{Recipe, Site, commit, deputy, parameters, tell_user, warn_user, witness};
+use crate::{Recipe, Site, deputy, parameters, tell_user, warn_user};
 
 const REMEDIES: &str = "finish that with `tessellate resume`, discard it with `tessellate remove`, \
                         or choose another --job-dir";
@@ -53,9 +53,13 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
     let known = Vec::from_iter(former.iter().chain(&earlier).map(|it| it.job));
     refuse_other_job(job_dir, &known)?;
     let way = match earlier {
-        Some(it) if it.failed_with.is_some() => {
+        Some(it) if it.failed_with.is_some() && it.exit_status.is_none() => {
+            ensure!(
+                it.recipe.identity() == recipe.identity(),
+                "the record holds the checkpoint of another command, which has failed: {REMEDIES}"
+            );
             let version = register.swap(version, &record::blank())?;
-            forget(&it, site);
+            Title::of_command(site, &it).into_iter().for_each(|title| title.discard(&it));
             clear_up(job_dir, &it);
             Way::Clear(version)
         }
@@ -67,7 +71,7 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
         {
             let version = register.swap(version, &record::blank())?;
             tell_user("starting afresh, since the program had ended: its unread output is dropped");
-            forget(&it, site);
+            Title::of_command(site, &it).into_iter().for_each(|title| title.discard(&it));
             clear_up(job_dir, &JobRecord { holder: None, ..it });
             Way::Clear(version)
         }
@@ -126,37 +130,11 @@ fn clear_up(job_dir: &Path, earlier: &JobRecord) {
         warn_user("another command was cut short here, and its files are not undone");
     }
     let _ = fs::remove_dir_all(JobDir::undo_directory(job_dir, earlier.job));
-    StateFiles::remove_spare_log(earlier.job);
+    if !seal::is_broken(job_dir) {
+        StateFiles::remove_spare_log(earlier.job);
+    }
     let stores = earlier.stores.iter().filter(|name| is_local(name));
     stores.for_each(|name| Store::demolish(&job_dir.join(name)));
-}
-
-pub const LEFT: &str = "any checkpoints on the nodes' own disks are left";
-
-/// Clears up what a job has outside its directory.
-pub fn forget(record: &JobRecord, site: &Site) {
-    forget_elsewhere(record, site);
-    for files in [StateFiles::of_user(), StateFiles::of_machine()].into_iter().flatten() {
-        let _ = files.retire(record.job, true);
-    }
-    StateFiles::remove_spare_log(record.job);
-    witness::Xattr::remove(record);
-}
-
-fn forget_elsewhere(record: &JobRecord, site: &Site) {
-    let stores = Vec::from_iter(record.stores.iter().filter(|name| !is_local(name)));
-    if stores.is_empty() || record.recipe.checkpoint_every.is_none() {
-        return;
-    }
-    let site = &Site { may_lack_hosts: true, ..site.clone() };
-    let left = match Pool::start(&record.recipe.nodes, record.recipe.key.as_ref(), site, true) {
-        Ok(pool) if commit::is_outdated(&pool, record) => {
-            return warn_user(&format!("the job has run since from another directory, so {LEFT}"));
-        }
-        Ok(mut pool) => commit::forget(&mut pool, record, stores),
-        Err(_) => stores,
-    };
-    commit::warn_of_leftovers(record, left);
 }
 
 impl JobRecord {
@@ -228,15 +206,6 @@ pub fn check_resumption(site: &Site, job: JobId) -> Result<()> {
         );
     }
     refuse_other_job(job_dir, &[job])
-}
-
-/// Whether a launcher of that job has used the directory.
-pub fn is_its_job(job_dir: &Path, job: JobId) -> bool {
-    is_last_job(job_dir, job) || JobDir::undo_directory(job_dir, job).exists()
-}
-
-fn is_last_job(job_dir: &Path, job: JobId) -> bool {
-    last_status(job_dir).is_ok_and(|it| it.is_of(job))
 }
 
 /// Whether its program has failed, and `resume` could try again.

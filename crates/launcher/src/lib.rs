@@ -15,7 +15,7 @@
 //! - The [`board`] outlasts the epochs. The [`monitor`] shows it, and [`signals`] and [`control`] put orders on it.
 //! - The [`steward`] changes the members as nodes come and go. A job that lacks too many waits, with [`backoff`].
 //! - The job's [`course`] passes through one [`epoch`] after another, and may be kept for a [`retry`]. The [`driver`] runs those.
-//! - [`outlets`] is what any launcher does once it has the record. First it asks whose is whatever [`earlier`] jobs have left.
+//! - [`outlets`] is what any launcher does once it has the record. First it asks whether it may [`discard`] whatever [`earlier`] jobs have left.
 //! - [`remove`] discards a job, [`resume`] takes one over, and [`run`] starts one.
 
 mod adoptee;
@@ -27,6 +27,7 @@ mod commit;
 mod control;
 mod course;
 mod deputy;
+mod discard;
 mod driver;
 mod earlier;
 mod epoch;

@@ -6,14 +6,13 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tessellate_record::{Error, Version};
-use tessellate_store::{Store, seal};
+use tessellate_store::Store;
 
 use crate::client::{last_status, status};
-use crate::earlier::{self, LEFT, forget};
+use crate::discard::{LEFT, Title, is_its_job};
 use crate::job_dir::{JobDir, POINTER};
 use crate::record::{self, JobRecord, OtherFormat, Register};
-use crate::state_files::StateFiles;
-use crate::{STOPPED, Site, pool, warn_user};
+use crate::{STOPPED, Site, earlier, pool, warn_user};
 
 const RUNNING: &str = "the job is running: stop it first";
 
@@ -24,19 +23,16 @@ pub fn remove(site: &Site) -> Result<()> {
     ensure!(is_job, "there is no job in {}", job_dir.display());
     let is_shared = record::pointer(job_dir).is_some();
     match record::read(&register) {
-        Ok(Some((_, it))) if is_shared && !earlier::is_its_job(job_dir, it.job) => {
+        Ok(Some((_, it))) if is_shared && !is_its_job(job_dir, it.job) => {
             refuse_if_running(job_dir)?
         }
-        Ok(Some((_, it))) if is_copy(job_dir, &it) => {
-            refuse_if_running(job_dir)?;
-            if it.exit_status.is_none() {
-                warn_user(&format!("{} is a copy, so {LEFT}", job_dir.display()));
+        Ok(Some(found)) => match Title::of_directory(site, &found.1) {
+            Some(title) => {
+                let vacant = record::await_vacancy(&register, found)?.context(RUNNING)?;
+                title.discard(&end(&register, vacant)?);
             }
-        }
-        Ok(Some(found)) => {
-            let vacant = record::await_vacancy(&register, found)?.context(RUNNING)?;
-            forget(&end(&register, vacant)?, site);
-        }
+            None => refuse_if_running(job_dir)?,
+        },
         Ok(None) => refuse_if_running(job_dir)?,
         Err(_) if is_shared && earlier::has_finished(job_dir) => {}
         Err(error) => match error.downcast_ref() {
@@ -61,17 +57,6 @@ fn refuse_if_running(job_dir: &Path) -> Result<()> {
         ensure!(!status(job_dir)?.state.is_active(), RUNNING);
     }
     Ok(())
-}
-
-/// Then the record in etcd and the nodes' stores are the original's, which may be running.
-fn is_copy(job_dir: &Path, record: &JobRecord) -> bool {
-    let entries = StateFiles::of_user().map(|files| files.unfinished()).unwrap_or_default();
-    let last_used = entries.into_iter().find(|it| it.job == record.job).map(|it| it.job_dir);
-    let is_original = |other: &Path| {
-        earlier::is_its_job(other, record.job)
-            && fs::canonicalize(other).ok() != fs::canonicalize(job_dir).ok()
-    };
-    seal::is_broken(job_dir) || last_used.is_some_and(|other| is_original(&other))
 }
 
 /// Says in the record that the job is over, which deposes a launcher that was only paused.

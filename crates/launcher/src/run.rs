@@ -61,6 +61,7 @@ fn run_with(outlets: Outlets, mut recipe: Recipe, site: &Site) -> Result<u8> {
         checkpoints_committed: 0,
         recoveries: 0,
         revision: 0,
+        stamped: 0,
         holder: None,
         may_have_rival: false,
         may_lack_store: false,

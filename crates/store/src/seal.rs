@@ -1,7 +1,8 @@
 //! Tells a directory from a copy of it, with no witness and no clock.
 //!
-//! The seal is a file that holds its own inode number and time of birth, which no copy keeps. It is
-//! made anew as the directory moves on, so that a restore which skips unchanged files replaces it too.
+//! The seal is a file that holds the inode number and time of birth of itself and of its directory, which
+//! no copy keeps, even one of hard links. It is made anew as the directory moves on, so that a restore
+//! which skips unchanged files replaces it too.
 
 use std::fs::{self, Metadata};
 use std::io::{self, Write};
@@ -15,7 +16,8 @@ const DRAFT: &str = "seal.draft-";
 pub fn renew(directory: &Path) -> io::Result<()> {
     let mut draft = tempfile::Builder::new().prefix(DRAFT).tempfile_in(directory)?;
     let (inode, born) = identity(&draft.as_file().metadata()?);
-    write!(draft, "{inode} {born}")?;
+    let (place, place_born) = identity(&directory.metadata()?);
+    write!(draft, "{inode} {born} {place} {place_born}")?;
     draft.as_file().sync_all()?;
     draft.persist(directory.join(NAME))?;
     Ok(())
@@ -27,10 +29,16 @@ pub fn is_broken(directory: &Path) -> bool {
         let file = tessellate_sys::ours::open(&directory.join(NAME)).ok()?;
         let (inode, born) = identity(&file.metadata().ok()?);
         let text = io::read_to_string(file).ok()?;
-        let (sealed_inode, sealed_born) = text.split_once(' ')?;
-        let sealed_born: u128 = sealed_born.parse().ok()?;
+        let sealed: Vec<u128> = text.split(' ').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+        let (&[sealed_inode, sealed_born], sealed_place) = sealed.split_first_chunk()?;
         // One machine's kernel may give times of birth where another's does not.
-        Some(sealed_inode.parse() != Ok(inode) || born.min(sealed_born) > 0 && born != sealed_born)
+        let differ = |a: u128, b: u128| (a.min(b) > 0).then_some(a != b);
+        let (place, place_born) = identity(&directory.metadata().ok()?);
+        // Before format 4 it named no directory. In an overlay, a directory's number does not last.
+        let has_moved = sealed_place.first_chunk().is_some_and(|&[number, born]| {
+            differ(born, place_born).unwrap_or(number != place.into())
+        });
+        Some(has_moved || sealed_inode != inode.into() || differ(born, sealed_born) == Some(true))
     };
     look().unwrap_or(false)
 }

@@ -1,9 +1,10 @@
 //! From format 3 to format 4.
 
-use super::Step::{self, Edit};
+use super::Step::{self, Edit, Zeroes};
 use crate::value::Value::Bool;
 
 pub const STEPS: &[Step] = &[
     // The record and the stores.
     Edit("JobRecord", |it| *it.at("lacks_facts") = Bool(true)),
+    Zeroes("JobRecord", &["stamped"]),
 ];

@@ -142,6 +142,7 @@ impl Keeper {
         let mut record = self.record();
         change(&mut record)?;
         record.revision += u64::from(self.is_trusted());
+        record.stamped = record.stamped.max(self.stamp.as_ref().map_or(0, Stamp::written));
         while let Some(register) = &self.register {
             let asked_at = uptime();
             let bytes = encode(&record);

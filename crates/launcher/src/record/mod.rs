@@ -16,6 +16,7 @@ pub use holder::Holder;
 pub use keeper::{BEAT, Deposed, Keeper};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+pub use stamp::Stamp;
 pub use takeover::{Predecessor, await_vacancy, falls_silent, look, read};
 use tessellate_formats::{self as formats, Kind};
 use tessellate_protocol::commit;
@@ -45,6 +46,8 @@ pub struct JobRecord {
     pub recoveries: u64,
     /// Counts its rewritings, by launchers that had found it to be no copy from the past.
     pub revision: u64,
+    /// The job's present directory has a [`Stamp`] of this revision, or a later one.
+    pub stamped: u64,
     /// `None` until it is first claimed, and once its launcher has stepped down.
     pub holder: Option<Holder>,
     /// Set until the holder has waited out a launcher whose threads may have been running when it took over.

@@ -4,6 +4,7 @@
 //! that, so its revision is noted in the undo directory too.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
 use anyhow::{Result, ensure};
@@ -20,6 +21,7 @@ pub struct Stamp {
     /// Each launcher has a file of its own, so one that wakes late cannot replace its successor's.
     name: String,
     may_be_lost: bool,
+    written: AtomicU64,
 }
 
 impl Stamp {
@@ -27,11 +29,23 @@ impl Stamp {
         let job_dir = site.job_dir.as_deref().filter(|_| super::location(site).is_some())?;
         let directory = JobDir::undo_directory(job_dir, record.job);
         let name = format!("{PREFIX}-{}", record.standing.epoch.0);
-        Some(Stamp { directory, name, may_be_lost: site.keep_new_files })
+        Some(Stamp { directory, name, may_be_lost: site.keep_new_files, written: 0.into() })
     }
 
     pub fn write(&self, revision: u64) -> io::Result<()> {
-        super::write_whole(&self.directory.join(&self.name), revision.to_string())
+        super::write_whole(&self.directory.join(&self.name), revision.to_string())?;
+        self.written.fetch_max(revision, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// The highest that this launcher has written.
+    pub fn written(&self) -> u64 {
+        self.written.load(Ordering::Relaxed)
+    }
+
+    /// Whether the job has gone on without this directory.
+    pub fn is_behind(&self, record: &JobRecord) -> bool {
+        self.highest().unwrap_or(0) < record.stamped
     }
 
     fn highest(&self) -> Option<u64> {
