@@ -6,6 +6,8 @@
 
 **Cause.** The scrubber keeps only "not sound" of a read's error (crates/store/src/scrub.rs:101), and damage only earns a warning (crates/launcher/src/commit/coordinator/fitness.rs:103). The new copy's place is chosen by distance, which gives the same store (crates/protocol/src/commit/copies.rs:64). Writing it clears the finding (scrub.rs:62). A trial would pass too, since it never reads its sample back (crates/store/src/trial.rs:39). Confirmed: the segment's inode there changes every 10 s.
 
-**Open.** No fix has been tried yet.
+**Fix.** A store that lists a damaged segment is tried before any copy is made again, and the trial reads its sample back past the cache. The same trial decides when it is taken back. A disk that passes, but spoils a copy and then its replacement, fails every trial for an hour.
 
 **Test.** `tests/bugs/cases/copies-are-remade-on-the-disk-that-spoils-them`.
+
+**Cost.** A damaged copy costs a trial of 8 MiB at each store.

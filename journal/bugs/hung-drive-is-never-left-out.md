@@ -6,6 +6,8 @@
 
 **Cause.** An inspection only lists each store (crates/launcher/src/commit/coordinator/fitness.rs:48). The kernel answers all of a listing from its caches (crates/store/src/server.rs:183, disk/job.rs:42). The scrubber's read does hang, but nobody times it, so its last finding stands (crates/store/src/scrub.rs:77, 90). The earlier cases use `fsfreeze`, which stops the opening of the lock file. A hung drive does not. Confirmed: the same fault under a witness (NODE=3) is noticed.
 
-**Open.** No fix has been tried yet.
+**Fix.** The scrubber's reads pass the cache, and are now timed. While it rests it reads a page every second, and it rests for a minute at most. A listing says if a read has waited 2 s, and the launcher then tries the disks, mirrors too.
 
 **Test.** `tests/bugs/cases/hung-drive-is-never-left-out`.
+
+**Cost.** One read of a page a second at each store.

@@ -6,6 +6,8 @@
 
 **Cause.** Copies are remade by `inspect`, which runs only after 10 s of idle waiting. Its clock starts afresh in each `await_occasion` (crates/launcher/src/epoch/rounds/mod.rs:342), and it does not run during the 30 s of retries (mod.rs:193). An attempt itself mends only if a store was left out or taken back (take.rs:39), or if it gets to its commit. Confirmed: EVERY=1h has the copies back within 10 s.
 
-**Open.** No fix has been tried yet.
+**Fix.** The time of the next inspection is kept in `Rounds`, and no attempt resets it. It is looked at between the retries of a delayed checkpoint too.
 
 **Test.** `tests/bugs/cases/no-copy-is-remade-while-checkpoints-wait`.
+
+**Cost.** The stores are listed every 10 s even if checkpoints are more frequent.

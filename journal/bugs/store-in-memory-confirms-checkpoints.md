@@ -6,6 +6,8 @@
 
 **Cause.** Only mirrors look at the kind of file system (crates/hosts/src/mirror.rs:52). `Store::open` does not (crates/store/src/server.rs:59), and `fsync` succeeds on tmpfs. Only read.
 
-**Open.** No fix has been tried yet.
+**Fix.** A `--store` on tmpfs or ramfs is refused (`Store::open_on`), for standing and hired nodes. The exception is a node whose machine the user has named, where the promise already takes their word: a dozen tests of full disks need that. The launcher then warns. This case names its machines, and so sees only the warning. `unnamed-machines-store-in-memory-confirms` is the same without the names, and demands the refusal.
 
 **Test.** `tests/bugs/cases/store-in-memory-confirms-checkpoints`.
+
+**Cost.** A node that had its `--store` in memory no longer starts.

@@ -4,12 +4,11 @@ use std::io::{self, Write};
 use std::time::Instant;
 
 use rand::RngCore;
-use rustix::fs::{statfs, statvfs};
+use rustix::fs::statvfs;
 use serde::{Deserialize, Serialize};
 use tessellate_store::Store;
 
 const SAMPLE_BYTES: usize = 16 << 20;
-const TMPFS_MAGIC: i64 = 0x0102_1994;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Disk {
@@ -35,7 +34,7 @@ fn try_out(store: &Store) -> io::Result<Disk> {
     Ok(Disk {
         machine: store.machine().to_string(),
         free_bytes: space.f_bavail * space.f_frsize,
-        is_memory: statfs(store.path())?.f_type == TMPFS_MAGIC,
+        is_memory: tessellate_store::is_in_memory(store.path()),
         bytes_per_second: (SAMPLE_BYTES as f64 / began.elapsed().as_secs_f64()) as u64,
     })
 }

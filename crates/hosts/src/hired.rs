@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use tessellate_net::{Credentials, Handover};
 use tessellate_node::lifeline::{self, Attendance};
-use tessellate_store::{Machine, Store, unless_stuck};
+use tessellate_store::{Store, unless_stuck};
 use tessellate_sys::{ours, outsiders, thread as cores};
 
 use crate::orders::{Daemon, Orders, Report, Shelf};
@@ -160,12 +160,12 @@ fn open_store(
             (path, Store::stand_in(path.as_ref(), credentials.clone()))
         }
         Shelf::Own(path) => {
-            let machine = host.machine.clone().map(Machine).map_or_else(Machine::this, Ok)?;
+            let machine = host.machine.clone();
             let (place, credentials) = (PathBuf::from(path), credentials.clone());
             let domain = host.domain.clone().or_else(slurm::own_switch);
             let open = move || {
                 place.parent().map_or(Ok(()), ours::check_place)?;
-                Ok(Store::open(&place, machine, credentials)?.in_domain(domain))
+                Ok(Store::open_on(&place, machine, credentials)?.in_domain(domain))
             };
             (path, unless_stuck(OPEN_PATIENCE, open).flatten())
         }

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::statfs;
 use tessellate_net::Credentials;
-use tessellate_store::{Machine, Store};
+use tessellate_store::{Machine, Store, is_in_memory};
 use tessellate_sys::ours;
 
 use crate::Host;
@@ -14,8 +14,6 @@ use crate::orders::own_directory;
 
 /// Not `$TMPDIR`, which a scheduler empties when the job fails, and a later launcher may not have.
 const PLACES: [&str; 2] = ["/var/tmp", "/tmp"];
-/// tmpfs and ramfs.
-const IN_MEMORY: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 const OF_OTHER_MACHINES: [u32; 14] = [
     0x0000_6969, // NFS
     0x0bd0_0bd0, // Lustre
@@ -49,7 +47,7 @@ pub fn open(host: &Host, credentials: &Credentials) -> Result<Store> {
 
 fn open_in(place: &Path, host: &Host, credentials: &Credentials) -> Result<Store> {
     let place = fs::canonicalize(place)?;
-    ensure!(!IN_MEMORY.contains(&(statfs(&place)?.f_type as u32)), "it is in memory");
+    ensure!(!is_in_memory(&place), "it is in memory");
     ensure!(is_here(&place), "it is not on the node's own disk");
     ours::check_place(&place)?;
     let directory = ours::untaken(own_directory(&place, host));

@@ -31,7 +31,7 @@ pub use buffer::Buffer;
 pub use client::{Catalog, Client, Home, Lag, Reader, Routine, Stripe, Writer, at_each};
 pub use error::{Cause, Error};
 pub use request::Inventory;
-pub use server::{Machine, Store};
+pub use server::{Machine, Store, is_in_memory};
 pub use tessellate_protocol::commit::{Ledger, Mark, Refusal};
 pub use tessellate_types::{Author, Block, Checkpoint, Segment};
 pub use trial::unless_stuck;

@@ -88,9 +88,17 @@ pub struct Inventory {
     pub segments: BTreeMap<Segment, u64>,
     /// Those of them that must not be counted on. Some of their blocks may still be sound.
     pub damaged: BTreeSet<Segment>,
+    /// A read of its disk has been waiting for seconds.
+    pub is_held_up: bool,
+    pub is_in_memory: bool,
 }
 
 impl Inventory {
+    /// Whether its disk should be tried before it is counted on.
+    pub fn is_suspect(&self) -> bool {
+        self.is_held_up || !self.damaged.is_empty()
+    }
+
     /// How many more bytes of large segments the store would take.
     pub fn room_bytes(&self) -> u64 {
         let margin = self.disk.as_ref().map_or(0, |disk| crate::disk::margin_bytes(disk.bytes));

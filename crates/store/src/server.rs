@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, fs, thread};
 
-use rustix::fs::{StatVfsMountFlags, statvfs};
+use rustix::fs::{StatVfsMountFlags, statfs, statvfs};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 use tessellate_net::bulk;
@@ -20,7 +20,7 @@ use crate::copying::{self, Stop};
 use crate::disk::{Directory, Fetched, Spool};
 use crate::request::{Answer, MOST_READ_BYTES, Progress, Request, TRANSFER_PATIENCE};
 use crate::scrub::Scrubber;
-use crate::trial::write_sample;
+use crate::trial::{spoiling, write_sample};
 use crate::{Cause, Client, Inventory};
 
 /// A checkpoint may be long in the writing, but a client that is paused for good must not keep its
@@ -44,6 +44,13 @@ impl fmt::Display for Machine {
     }
 }
 
+/// Whether the file system that has this place, or would, is tmpfs or ramfs.
+pub fn is_in_memory(path: &Path) -> bool {
+    let path = Path::new(".").join(path);
+    let kind = path.ancestors().find_map(|it| statfs(it).ok()).map(|it| it.f_type as u32);
+    matches!(kind, Some(0x0102_1994 | 0x8584_58f6))
+}
+
 pub struct Store {
     directory: Directory,
     scrubber: Arc<Scrubber>,
@@ -60,6 +67,19 @@ impl Store {
         let directory = Directory::prepare(path)?;
         let (identity, scrubber) = (directory.identity()?, Scrubber::start(directory.clone())?);
         Ok(Store { identity, directory, scrubber, machine, domain: None, credentials })
+    }
+
+    /// The same, on the machine that the user has named, or else on this one. This one's memory is
+    /// refused, since what it holds is lost at a restart.
+    pub fn open_on(
+        path: &Path,
+        machine: Option<String>,
+        credentials: Credentials,
+    ) -> io::Result<Store> {
+        if machine.is_none() && is_in_memory(path) {
+            return Err(io::Error::other("it is in memory, and checkpoints need a disk"));
+        }
+        Store::open(path, machine.map(Machine).map_or_else(Machine::this, Ok)?, credentials)
     }
 
     /// For a node that stands in for a machine. Its identity is its directory's name.
@@ -131,7 +151,10 @@ impl Store {
             Request::Relay(relay) => session.send(&Answer::Ok(self.relay(&relay))),
             Request::Trial(job) => {
                 session.send(&Answer::Ok(self.directory.backlog_bytes()))?;
-                let sample = |_| Ok(write_sample(&self.directory)?);
+                let sample = |_| match self.scrubber.has_relapsed() {
+                    true => Err(spoiling().into()),
+                    false => Ok(write_sample(&self.directory)?),
+                };
                 session.send(&shelf(job).list().and_then(sample))
             }
             Request::Read { segment, offset, len } => {
@@ -192,12 +215,14 @@ impl Store {
             domain: self.domain.clone(),
             ledger: ledger.unwrap_or_default(),
             is_ledger_damaged: ledger.is_none(),
+            is_in_memory: is_in_memory(self.path()),
             is_copy: shelf.is_copy(),
             deserted_epoch: shelf.deserted_epoch(),
             disk: fs::File::open(self.path()).and_then(Disk::of).ok(),
             free_bytes: writable.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
             damaged: segments.keys().copied().filter(|&it| !self.scrubber.is_sound(it)).collect(),
             segments,
+            is_held_up: self.scrubber.is_held_up(),
         })
     }
 

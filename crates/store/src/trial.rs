@@ -1,16 +1,16 @@
 //! Tells a disk that is dead, stuck or far too slow from one that only has much to do.
 //!
-//! In a *trial* a store says how much it has yet to write, and then writes and syncs a sample. Only a
+//! In a *trial* a store says how much it has yet to write, and then writes a sample and reads it back. Only a
 //! comparison condemns a slow one, since all of a job's disks may be slow.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{iter, thread};
 
 use rustix::fs::fstatvfs;
 
-use crate::disk::Directory;
+use crate::disk::{Directory, Uncached};
 use crate::{Cause, Client, Error};
 
 const SAMPLE_BYTES: u64 = 8 << 20;
@@ -44,7 +44,14 @@ pub fn write_sample(directory: &Directory) -> io::Result<()> {
     let mut bytes = vec![0; if is_roomy { SAMPLE_BYTES as usize } else { 4096 }];
     blake3::Hasher::new().finalize_xof().fill(&mut bytes);
     sample.write_all(&bytes)?;
-    sample.sync_data()
+    sample.sync_data()?;
+    let mut found = Vec::new();
+    Uncached::new(&sample).read_to_end(&mut found)?;
+    if found == bytes { Ok(()) } else { Err(spoiling()) }
+}
+
+pub fn spoiling() -> io::Error {
+    io::Error::other("its disk spoils what it is given")
 }
 
 /// How far one store has come.

@@ -28,7 +28,7 @@ use tessellate_launcher::{Stopped, tell_user};
 use tessellate_net::{Credentials, Key};
 use tessellate_node::lifeline;
 use tessellate_origin::CannotRun;
-use tessellate_store::{Machine, Store};
+use tessellate_store::Store;
 use tessellate_types::{NodeId, OWN_FAILURE, Tid};
 
 use crate::cli::{Command, usage};
@@ -155,8 +155,7 @@ fn serve(
 ) -> Result<()> {
     let credentials = credentials(key_file::read(key)?);
     let open = |path: &Path| {
-        let machine = machine.map(Machine).map_or_else(Machine::this, Ok)?;
-        Store::open(path, machine, credentials.clone())
+        Store::open_on(path, machine, credentials.clone())
             .map(|store| store.in_domain(domain))
             .with_context(|| format!("cannot use {} (choose another --store)", path.display()))
     };

@@ -51,6 +51,13 @@ pub fn identify(
                 }
                 answer => answer?,
             };
+            if inventory.is_in_memory && !is_local(&members[node].name) {
+                warn_user(&format!(
+                    "the store of {} is in memory, and counts as a disk only on your word: a \
+                     restart would lose its checkpoints",
+                    inventory.machine
+                ));
+            }
             seen.insert(inventory.machine);
             members[node].store = inventory.identity;
         }

@@ -72,6 +72,32 @@ pub(super) fn errands<Store: Ord + Clone>(
     Ok(errands)
 }
 
+/// A third copy of each segment that is all in one domain, if the job could outlast that domain. So
+/// it is when the segment was written while other domains had fewer members.
+pub(super) fn dispersals<Store: Ord + Clone>(
+    needs: &BTreeSet<Segment>,
+    members: &Roll<Store>,
+    shelves: &Shelves<Store>,
+) -> Vec<Errand<Store>> {
+    let inside = || shelves.iter().filter(|(store, _)| members.contains(store));
+    let mut rooms = BTreeMap::from_iter(inside().map(|(store, it)| (store, it.room_bytes)));
+    let disperse = |&segment: &Segment| {
+        let mut holders = inside().filter(|(_, it)| it.segments.contains_key(&segment));
+        let (from, first) = holders.next()?;
+        let is_beside = |(_, it): (_, &Shelf)| it.domain == first.domain;
+        if !holders.all(is_beside)
+            || 2 * inside().filter(|&it| is_beside(it)).count() > members.len()
+        {
+            return None;
+        }
+        let elsewhere = rooms.iter_mut().filter(|(to, _)| shelves[to].domain != first.domain);
+        let (&to, room) = elsewhere.max_by_key(|(_, room)| **room)?;
+        *room = room.checked_sub(first.segments[&segment])?;
+        Some(Errand { segment, from: from.clone(), to: to.clone() })
+    };
+    needs.iter().filter_map(disperse).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use tessellate_types::{Author, Checkpoint, Epoch, JobId};
@@ -127,6 +153,24 @@ mod tests {
         (shelves[4].room_bytes, shelves[6].domain) = (9, 0);
         let errands = errands(&needs, &members, &shelves.into_iter().enumerate().collect());
         assert_eq!(Vec::from_iter(errands.unwrap().iter().map(|it| it.to)), [5, 7, 8]);
+    }
+
+    #[test]
+    fn a_segment_leaves_a_domain_that_the_job_could_outlast() {
+        let targets = |domains: &[usize]| {
+            let shelf = |(store, &domain): (usize, &usize)| {
+                let segments = (store < 2).then_some((PART, 10)).into_iter().collect();
+                (
+                    store,
+                    Shelf { domain, segments, room_bytes: 8 + store as u64, ..Shelf::default() },
+                )
+            };
+            let shelves = domains.iter().enumerate().map(shelf).collect();
+            let errands = dispersals(&[PART].into(), &(0..domains.len()).collect(), &shelves);
+            Vec::from_iter(errands.iter().map(|it| it.to))
+        };
+        assert_eq!(targets(&[0, 0, 1, 1]), [3]);
+        assert!(targets(&[0, 1, 0, 1]).is_empty() && targets(&[0, 0, 1]).is_empty());
     }
 
     #[test]

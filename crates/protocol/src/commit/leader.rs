@@ -5,7 +5,7 @@ use std::mem;
 
 use tessellate_types::{Checkpoint, Segment};
 
-use super::copies::{errands, machines};
+use super::copies::{dispersals, errands, machines};
 use super::{Errand, Mark, Record, Roll, Saved, Shelves, Sweep};
 
 /// Decides what is written where, and in which order, for one epoch.
@@ -228,6 +228,19 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         }
         let holders = self.holders();
         let task = self.task.as_mut().expect("an outcome follows a step");
+        if task.kind == Kind::Mend && !task.has_copied {
+            // One segment that is gone must not leave the others with one copy.
+            let is_held = |it: &&Segment| shelves.values().any(|at| at.segments.contains_key(it));
+            let held = task.needs.iter().filter(is_held).copied().collect();
+            let mut errands = errands(&held, &holders, &shelves)?;
+            if errands.is_empty() && self.mirrors.is_none() {
+                errands = dispersals(&held, &holders, &shelves);
+            }
+            task.has_copied = !errands.is_empty();
+            if task.has_copied {
+                return Ok(Step::Copy(errands));
+            }
+        }
         let errands = errands(&task.needs, &holders, &shelves)?;
         match (task.kind, machines(&holders, &shelves)) {
             (_, 0) | (Kind::Commit, 1) => Err(Setback::TooFewCopies),

@@ -1,5 +1,5 @@
-//! Which stores are in use. One whose disk is dead, stuck or far too slow is *left out*: it is asked
-//! nothing, its copies do not count, and its node's memory goes to two other machines.
+//! Which stores are in use. One whose disk is dead, stuck, spoiling or far too slow is *left out*: it is
+//! asked nothing, its copies do not count, and its node's memory goes to two other machines.
 //!
 //! One that is taken back is believed no more than any other. Only the copies that it lists count, and
 //! the next commit must mark it.
@@ -57,6 +57,11 @@ impl Coordinator {
             failures.into_iter().next().map_or(Ok(()), Err)?;
         }
         self.check_mirrors();
+        // Before any copy is made again, or it could go to the disk that spoiled the last.
+        let suspects = &mem::take(&mut self.suspects) - &self.out;
+        if suspects.into_iter().any(|name| self.can_spare(&[name].into())) {
+            self.try_disks();
+        }
         Ok(self.replica_for(0).is_some())
     }
 
@@ -103,6 +108,7 @@ impl Coordinator {
         if !inventory.damaged.is_empty() && self.has_warned_of.insert(member.store.clone()) {
             warn_user(&format!("the store at {} has damaged segments", member.address));
         }
+        self.suspects.extend(inventory.is_suspect().then(|| member.name.clone()));
         self.berths.insert(member.store.clone(), Berth::of(&inventory));
         self.disks.extend(inventory.disk);
         self.machines.insert(member.store.clone(), inventory.machine);
@@ -119,6 +125,8 @@ impl Coordinator {
                 Err(error) => failures.push(error),
             }
         }
+        let suspects = inventories.iter().filter(|(_, it)| it.is_suspect());
+        self.suspects.extend(suspects.map(|(mirror, _)| mirror.name.clone()));
         self.choose_mirrors(|mirror| {
             inventories.iter().find(|it| it.0.name == mirror.name).map(|it| it.1.clone())
         });

@@ -54,6 +54,8 @@ pub struct Coordinator {
     left_out: LeftOut,
     /// The members and mirrors that are left out now. It follows `left_out` only between tasks.
     out: BTreeSet<Name>,
+    /// Those whose last listings have asked for a trial.
+    suspects: BTreeSet<Name>,
     /// What trials have found during a checkpoint, and has yet to be acted on.
     pub(super) unfit: Arc<Mutex<Vec<store::Error>>>,
     /// The addresses of the stores that have been made to write before the first commit.
@@ -103,6 +105,7 @@ impl Coordinator {
             berths: BTreeMap::new(),
             left_out,
             out,
+            suspects: BTreeSet::new(),
             unfit,
             touched,
             choice,

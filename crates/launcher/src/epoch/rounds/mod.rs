@@ -39,7 +39,7 @@ const RETRIES: u32 = 3;
 const SOON: Duration = Duration::from_secs(1);
 /// A store's failure is most often the first sign of a lost node, which is reported otherwise.
 const GRACE: Duration = Duration::from_secs(1);
-/// How often the stores are asked whether scrubbing has found anything, if no checkpoint asks.
+/// How often the stores are asked whether scrubbing has found anything, whatever else goes on.
 const INSPECTION: Duration = Duration::from_secs(10);
 
 pub struct Rounds {
@@ -62,6 +62,7 @@ pub struct Rounds {
     child_patience: Duration,
     /// How long threads that have stopped wait for the calls of the others.
     call_patience: Duration,
+    next_inspection: Instant,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -103,6 +104,7 @@ impl Rounds {
             patience: DISK_PATIENCE,
             child_patience: DISK_PATIENCE,
             call_patience: DISK_PATIENCE,
+            next_inspection: Instant::now() + INSPECTION,
         }
     }
 
@@ -194,6 +196,7 @@ impl Rounds {
                 && started.elapsed() < DELAY_PATIENCE
             {
                 self.rest(RETRY_PAUSE)?;
+                self.inspect_if_due();
                 outcome = self.take(order.as_ref());
             }
             if outcome.as_ref().is_err_and(Error::is::<LetGo>) {
@@ -251,6 +254,13 @@ impl Rounds {
                 node.checkpoint_bytes = self.coordinator.committed_bytes(member);
                 node.is_store_left_out = self.coordinator.is_left_out(member);
             }
+        }
+    }
+
+    fn inspect_if_due(&mut self) {
+        if self.next_inspection <= Instant::now() {
+            self.inspect();
+            self.next_inspection = Instant::now() + INSPECTION;
         }
     }
 
@@ -339,9 +349,12 @@ impl Rounds {
 
     /// Waits for an order, or until a checkpoint is due.
     fn await_occasion(&mut self, since: Instant) -> Result<Option<Arc<Order>>, Over> {
-        let mut inspected = Instant::now();
         loop {
             self.rest(Duration::ZERO)?;
+            // A stop has no time to spare, and its commit makes the copies.
+            if !self.board.next_order().is_some_and(|it| matches!(it.operation, Operation::Stop)) {
+                self.inspect_if_due();
+            }
             let is_wanted = self.job.wants_checkpoint.load(Ordering::Relaxed);
             let fullest = self.fullest_bytes();
             let usual = self.board.experience.lock().interval(self.pace, fullest, Instant::now());
@@ -354,13 +367,8 @@ impl Rounds {
                 self.job.wants_checkpoint.store(false, Ordering::Relaxed);
                 return Ok(order);
             }
-            match INSPECTION.checked_sub(inspected.elapsed()) {
-                Some(until_next) => drop(self.answers.recv_timeout(left.min(until_next))),
-                None => {
-                    self.inspect();
-                    inspected = Instant::now();
-                }
-            }
+            let until_next = self.next_inspection.saturating_duration_since(Instant::now());
+            let _ = self.answers.recv_timeout(left.min(until_next));
         }
     }
 
