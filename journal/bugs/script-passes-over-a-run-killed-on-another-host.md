@@ -1,0 +1,11 @@
+# `script-passes-over-a-run-killed-on-another-host`
+
+**Found by** a model that tested pipelines under Slurm and over ssh, and wrote none of the code.
+
+**Showed.** in a real Slurm, a `--binary` script skips a step whose output is there. Its run has a checkpoint, and is killed, as at the end of KillWait. The next submission begins at once on another node, as in a chain by `--dependency`. It should give 125 and name the run, as it does on the same node. It is COMPLETED, and its next step has taken 30 of 60 lines.
+
+**Cause.** crates/tessellate/src/wrapper.rs:59 counts only runs that are Stopped or Halted. For 90 s, crates/launcher/src/client.rs:95 says that a dead launcher of another host is running. Read, and the control confirms it.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/script-passes-over-a-run-killed-on-another-host`.
