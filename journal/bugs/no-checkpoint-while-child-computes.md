@@ -1,0 +1,11 @@
+# `no-checkpoint-while-child-computes`
+
+**Showed.** the program waits for a command that is busy with something other than writing to it. No checkpoint is taken meanwhile, and the loss of one node halts the job with status 125. The same holds for a writer with more output than there is room to spool, and for one that writes to a named pipe, a socket, a pipe in an epoll set, or a pipe that a child has open for reading too.
+
+**Cause.** a running program cannot be saved, and only one that waits for room in a pipe can be let finish (crates/origin/src/files/feeds).
+
+**Tried.** no more than that. To keep it alive through a rollback is wrong if it uses a file of the job's, and gives a checkpoint that no new launcher can use.
+
+**Open.** A fix is left to try.
+
+**Test.** `tests/bugs/cases/no-checkpoint-while-child-computes`.

@@ -1,0 +1,11 @@
+# `rollback-is-unnoticed-without-extended-attributes`
+
+**Showed.** rollback-is-unnoticed-on-another-machine, where the working directory can have no extended attribute, as on NFS 3.
+
+**Cause.** no witness is left, and a new name cannot be told from one that the user made during the stop.
+
+**Tried.** witnesses in /var/tmp and on the working directory. A file beside the output would do, but programs list, pack and remove their directories. Also a halt at any new name in a working directory on another file system, if no witness is left. This case then held, but a sound job halted too once its user had made one file there during the stop, so that was not kept. After the rollback nothing is left that differs between the two.
+
+**Open.** A fix is left to try.
+
+**Test.** `tests/bugs/cases/rollback-is-unnoticed-without-extended-attributes`.
