@@ -6,6 +6,8 @@
 
 **Cause.** A daemon's address is the number in $SSH_CONNECTION. crates/launcher/src/pool/post.rs:165 starts a new daemon only once that old address refuses a call. One that nobody has any more never does. Read, and confirmed by the message of `join`.
 
-**Open.** No fix has been tried yet.
+**Fix.** A silent host is given a new daemon, by its name, as soon as that leads to another address, at any `join`, and otherwise after ten minutes.
+
+**Cost.** A login to a host that is only paused may delay its return by 90 s.
 
 **Test.** `tests/bugs/cases/host-with-a-new-address-is-awaited-for-ever`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/hosts/src/callback.rs:58 starts a thread for every caller. The 10 s at line 81 are for each read, and not for the greeting. Read, and confirmed by the outcome.
 
-**Open.** No fix has been tried yet.
+**Fix.** One thread serves all callers of a port. Each has 10 s in all, and the ports share the room that a gate has.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/idle-callers-use-up-the-launchers-descriptors`.

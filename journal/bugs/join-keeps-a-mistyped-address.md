@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/pool/hired.rs:129 returns any host of that name that it has been told of, and drops the new line's settings. Read, and confirmed by the message.
 
-**Open.** No fix has been tried yet.
+**Fix.** A host that has failed to join takes the settings of the next `join`.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/join-keeps-a-mistyped-address`.

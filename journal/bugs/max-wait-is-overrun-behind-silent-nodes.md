@@ -6,6 +6,8 @@
 
 **Cause.** The limit is looked at only between attempts (crates/launcher/src/backoff.rs:60), and each attempt waits out the silent nodes. Read, and borne out by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** Five more attempts followed the end of the wait. Now none does, if the job has said that it was waiting. With `0s` they are still made, since they are its only ones.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/max-wait-is-overrun-behind-silent-nodes`.

@@ -6,6 +6,8 @@
 
 **Cause.** Only `run` and `resume` look at the mode (crates/tessellate/src/run.rs:32, :86), and they only warn. main.rs:156 and doctor.rs:50 do not look. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** `key_file::read` refuses a key that all users, a shared group or an access list can reach and read.
+
+**Cost.** Such a key needs `chmod 600` before any command takes it.
 
 **Test.** `tests/bugs/cases/node-takes-a-key-that-all-can-read`.

@@ -6,6 +6,8 @@
 
 **Cause.** `turn_newcomers_away` (crates/launcher/src/driver.rs:276) bars every node that was not in the last epoch, for good (crates/launcher/src/pool/choice.rs:121). Confirmed by the messages.
 
-**Open.** No fix has been tried yet.
+**Fix.** If the error names a newcomer, only that one is turned away.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/one-unsuitable-node-bars-a-sound-one`.

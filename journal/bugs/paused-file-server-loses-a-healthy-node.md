@@ -6,6 +6,8 @@
 
 **Cause.** crates/origin/src/lib.rs:171 asks whether a call is quick, on the thread that reads the nodes' messages. That calls `tell` (crates/origin/src/files/read.rs:142), which waits for the kernel's lock of the offset, which the stuck `read` holds. No node is heard meanwhile, and crates/net/src/mesh/upkeep.rs:144-153 blames one. Read, and the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** While one of the launcher's handlers is stuck, neither the mesh nor the supervisor counts silence. No call that uses a file's offset is served on the thread that reads messages.
+
+**Cost.** A small `read` or an `lseek` from another machine goes through the origin's pool of threads, unless the file is on loan. That was not timed.
 
 **Test.** `tests/bugs/cases/paused-file-server-loses-a-healthy-node`.

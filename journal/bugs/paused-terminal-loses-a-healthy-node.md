@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/live/mod.rs:308 writes a worker's warning to standard error on the thread that reads the nodes' messages. While that blocks, no node is heard, and crates/net/src/mesh/upkeep.rs:144-153 counts the launcher's own deafness against the node. Read, and the control confirms the trigger.
 
-**Open.** No fix has been tried yet.
+**Fix.** While one of the launcher's handlers is stuck, neither the mesh nor the supervisor counts silence.
+
+**Cost.** The job still pauses while a warning waits for the terminal, and a real loss is noticed only after that.
 
 **Test.** `tests/bugs/cases/paused-terminal-loses-a-healthy-node`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/hosts/src/crew.rs:136 calls `env::current_exe()` for each new daemon. Confirmed by the message of `join`.
 
-**Open.** No fix has been tried yet.
+**Fix.** The path of the executable is noted when the first daemon is started.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/reinstalled-binary-keeps-nodes-away`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/steward/mod.rs:106 orders a plain drain. Its check of memory, in crates/launcher/src/epoch/rounds/take.rs:208, counts only the other members, which is right only for `tessellate drain`. Confirmed by the launcher's messages and the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** A drain of the steward's names all the nodes that leave, and how many spares step in. A spare is taken to be as large as the largest member.
+
+**Cost.** If a spare turns out too small, one epoch is wasted before the warned nodes are used again.
 
 **Test.** `tests/bugs/cases/spares-memory-does-not-count-at-a-warning`.

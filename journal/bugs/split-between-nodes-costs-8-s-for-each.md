@@ -6,6 +6,8 @@
 
 **Cause.** An attempt ends at its first complaint, which takes 8 s. So it teaches one quarrel and leaves out one node (crates/launcher/src/driver.rs:257, crates/launcher/src/pool/choice.rs:148). Read, and it agrees with the times.
 
-**Open.** No fix has been tried yet.
+**Fix.** See `split-between-nodes-halts-the-job`. Threads now run again after 10 s.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/split-between-nodes-costs-8-s-for-each`.

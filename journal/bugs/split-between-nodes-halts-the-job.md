@@ -6,6 +6,8 @@
 
 **Cause.** An attempt ends at its first complaint, so it teaches one quarrel and leaves out one node (crates/launcher/src/driver.rs:257, crates/launcher/src/pool/choice.rs:148). Each attempt is a false start, and the sixth halts the job (crates/launcher/src/driver.rs:24), though each got further. Read, and it agrees with the message and the time.
 
-**Open.** No fix has been tried yet.
+**Fix.** After a quarrel, both nodes try every other member at once (`steward::sides`). That shows both sides, and the smaller is left out.
+
+**Cost.** Up to 3 s more for a recovery from a quarrel. A split in three takes two attempts.
 
 **Test.** `tests/bugs/cases/split-between-nodes-halts-the-job`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/steward/mod.rs:92 releases the warned nodes whatever came of the checkpoint. Read, and confirmed by the launcher's messages.
 
-**Open.** No fix has been tried yet.
+**Fix.** A warned node is released only after its drain or a checkpoint has succeeded. A drain that the program put off is ordered again.
+
+**Cost.** A daemon may outlast its first SIGTERM until the job ends.
 
 **Test.** `tests/bugs/cases/warned-daemon-ends-though-nothing-was-saved`.

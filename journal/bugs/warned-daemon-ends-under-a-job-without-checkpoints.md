@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/pool/mod.rs:163 opens no lifeline for such a job, and crates/node/src/lifeline/far.rs:89 asks only the lifelines whether the daemon is needed. Read.
 
-**Open.** No fix has been tried yet.
+**Fix.** Every job on standing nodes has lifelines. One without checkpoints never releases them.
+
+**Cost.** Such a daemon ends with the job, or at a second SIGTERM.
 
 **Test.** `tests/bugs/cases/warned-daemon-ends-under-a-job-without-checkpoints`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/steward/mod.rs:105 drains only if the warned are at most half of the members. Spares are not counted. Line 92 then releases the daemons. Read, and confirmed by the launcher's messages.
 
-**Open.** No fix has been tried yet.
+**Fix.** The steward counts the spares that are up, and drains standing nodes whenever any node would be left (`steward/leavers.rs`). Under Slurm or ssh, SIGTERM stops the job only if most of all its daemons, spares included, have had it.
+
+**Cost.** A job may be drained down to one machine, which then has the only copy. If the heap fits nowhere else, the checkpoint is still taken on the warned nodes.
 
 **Test.** `tests/bugs/cases/warned-majority-leaves-spares-unused`.

@@ -4,23 +4,30 @@
 //! [`batch`](crate::batch), the daemon calls its launcher back. Anyone can call that port, so a
 //! caller hears nothing until it has proved its user.
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
-use std::thread;
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
-use rustix::net::{Shutdown, shutdown};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{RecvFlags, Shutdown, recv, shutdown};
 use rustix::stdio::{dup2_stdin, dup2_stdout};
+use tessellate_net::Gate;
 
 use crate::proof::{Proof, Vouched};
 use crate::{Host, Interface};
 
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
-const LONGEST_GREETING: u64 = 4096;
+const LONGEST_GREETING: usize = 4096;
+const SECOND: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 const AFTER_FAILURE: Duration = Duration::from_millis(10);
+
+/// Each caller has a clone, at whichever port.
+static SEATS: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
 
 /// A port for one daemon. It closes when that has called, or when this is dropped.
 pub struct Callback {
@@ -43,27 +50,15 @@ impl Callback {
 
     /// Gives `serve` the daemon's connection, on another thread.
     pub fn answer(&self, proof: Proof, serve: impl FnOnce(TcpStream) + Send + 'static) {
-        let call = Arc::new((self.listener.clone(), self.address.clone(), Mutex::new(Some(serve))));
+        let (listener, address) = (self.listener.clone(), self.address.clone());
         thread::spawn(move || {
-            loop {
-                let (stream, call, proof) = match call.0.accept() {
-                    Ok((stream, _)) => (stream, call.clone(), proof.clone()),
-                    Err(error) if error.raw_os_error() == Some(libc::EINVAL) => break,
-                    Err(_) => {
-                        thread::sleep(AFTER_FAILURE);
-                        continue;
-                    }
-                };
-                // A silent caller must not keep the daemon waiting.
-                let _ = thread::Builder::new().spawn(move || {
-                    let (listener, address, serve) = &*call;
-                    let serve =
-                        admit(&stream, address, &proof).ok().and_then(|()| serve.lock().take());
-                    if let Some(serve) = serve {
-                        let _ = shutdown(listener, Shutdown::Both);
-                        serve(stream);
-                    }
-                });
+            let is_proved = |line: &[u8]| {
+                let greeting = serde_json::from_slice::<Vouched>(line);
+                greeting.is_ok_and(|it| proof.check(&[address.as_bytes()], &it).is_ok())
+            };
+            if let Ok(stream) = admit(&listener, is_proved) {
+                let _ = shutdown(&listener, Shutdown::Both);
+                serve(stream);
             }
         });
     }
@@ -75,13 +70,64 @@ impl Drop for Callback {
     }
 }
 
-/// The daemon says no more until it has its orders, so the buffer swallows nothing.
-fn admit(stream: &TcpStream, address: &str, proof: &Proof) -> Result<()> {
-    let mut line = String::new();
-    stream.set_read_timeout(Some(GREETING_PATIENCE))?;
-    BufReader::new(stream.take(LONGEST_GREETING)).read_line(&mut line)?;
-    proof.check(&[address.as_bytes()], &serde_json::from_str::<Vouched>(&line)?)?;
-    Ok(stream.set_read_timeout(None)?)
+/// One that has yet to prove its user.
+struct Caller {
+    stream: TcpStream,
+    deadline: Instant,
+    said: Vec<u8>,
+    _seat: Arc<()>,
+}
+
+/// Waits for the first caller whose line `is_proved`, and hangs up on the others. Fails once the port is closed.
+fn admit(listener: &TcpListener, is_proved: impl Fn(&[u8]) -> bool) -> io::Result<TcpStream> {
+    listener.set_nonblocking(true)?;
+    let mut callers = VecDeque::<Caller>::new();
+    loop {
+        let mut watched =
+            Vec::from_iter(callers.iter().map(|it| PollFd::new(&it.stream, PollFlags::IN)));
+        watched.push(PollFd::new(listener, PollFlags::IN));
+        retry_on_intr(|| poll(&mut watched, Some(&SECOND)))?;
+        for mut caller in mem::take(&mut callers) {
+            match caller.has_said_its_line() {
+                Ok(true) if is_proved(&caller.said) => return Ok(caller.stream),
+                Ok(false) if Instant::now() < caller.deadline => callers.push_back(caller),
+                _ => {}
+            }
+        }
+        // One at a time, so that a flood cannot turn out a caller before it has been heard.
+        match listener.accept() {
+            Ok((stream, _)) => {
+                let deadline = Instant::now() + GREETING_PATIENCE;
+                callers.push_back(Caller {
+                    stream,
+                    deadline,
+                    said: Vec::new(),
+                    _seat: SEATS.clone(),
+                });
+            }
+            Err(error) if error.raw_os_error() == Some(libc::EINVAL) => return Err(error),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(_) => thread::sleep(AFTER_FAILURE),
+        }
+        // A flood at another port must leave this one some room.
+        if Arc::strong_count(&SEATS) > Gate::room() && callers.len() > 1 {
+            callers.pop_front();
+        }
+    }
+}
+
+impl Caller {
+    /// The daemon says no more until it has its orders, so this swallows nothing.
+    fn has_said_its_line(&mut self) -> io::Result<bool> {
+        let mut piece = [0; LONGEST_GREETING];
+        match recv(&self.stream, &mut piece[self.said.len()..], RecvFlags::DONTWAIT) {
+            Ok((0, _)) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok((count, _)) => self.said.extend(&piece[self.said.len()..][..count]),
+            Err(Errno::AGAIN) => {}
+            Err(errno) => return Err(errno.into()),
+        }
+        Ok(self.said.ends_with(b"\n") || self.said.len() == LONGEST_GREETING)
+    }
 }
 
 /// The daemon's side. From now on its standard input and output lead to the launcher.

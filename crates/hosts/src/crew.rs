@@ -1,12 +1,13 @@
 //! The daemons that one launcher has started on other machines.
 
-use std::env;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
+use std::{env, io};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tessellate_net::Credentials;
@@ -24,6 +25,9 @@ const START_PATIENCE: Duration = Duration::from_secs(90);
 const END_PATIENCE: Duration = Duration::from_secs(3);
 /// sshd turns callers away when more than ten have yet to log in, and all may pass one gateway.
 const SSH_AT_ONCE: usize = 8;
+
+/// As it was for the first daemon. Once the file has been installed again, the kernel calls it deleted.
+static EXECUTABLE: LazyLock<io::Result<PathBuf>> = LazyLock::new(env::current_exe);
 
 /// Dropping it ends them all. So does the end of the thread that hired them.
 pub struct Crew(Keeper);
@@ -133,17 +137,18 @@ impl Sessions {
         probe: Option<&Path>,
         proof: &Proof,
     ) -> Result<Greeting> {
-        let executable = env::current_exe()?;
+        let executable =
+            EXECUTABLE.as_ref().map_err(|it| anyhow!("cannot find Tessellate: {it}"))?;
         let mut callback = None;
         let command = match &self.terms.access {
-            Access::Srun => slurm::command("tessellate", host, &executable),
-            Access::Ssh(ssh) => ssh::command(ssh, host, &executable)?,
+            Access::Srun => slurm::command("tessellate", host, executable),
+            Access::Ssh(ssh) => ssh::command(ssh, host, executable)?,
             // On our own machine the script may have taken the only slot for a task.
             Access::Batch(scheduler) if !host.is_this_machine() => {
                 callback = Some(Callback::open(host)?);
-                scheduler.command(host, &executable)
+                scheduler.command(host, executable)
             }
-            Access::Batch(_) | Access::Here => Command::new(&executable),
+            Access::Batch(_) | Access::Here => Command::new(executable),
         };
         let orders = Orders {
             host: host.clone(),

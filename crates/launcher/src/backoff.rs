@@ -146,7 +146,8 @@ impl Patience for Backoff {
     }
 
     fn is_cut_short(&self) -> bool {
-        self.board.is_stopping()
+        // Whatever another attempt could mend has had its chance during the wait.
+        self.board.is_stopping() || self.has_been_long() && self.began.elapsed() >= self.limit
     }
 }
 

@@ -119,13 +119,7 @@ impl Board {
         answer
     }
 
-    pub fn order_unasked(&self, operation: Operation) -> Receiver<Answer> {
-        let (order, answer) = Order::new(operation, false);
-        self.queue(order);
-        answer
-    }
-
-    /// The same, for when the next checkpoint is due.
+    /// An order of the steward's, for when the next checkpoint is due.
     pub fn defer(&self, operation: Operation) -> Receiver<Answer> {
         let (order, answer) = Order::new(operation, false);
         *self.deferred.lock() = Some(order);
@@ -142,7 +136,7 @@ impl Board {
         self.deferred.lock().take().is_some()
     }
 
-    fn queue(&self, order: Arc<Order>) {
+    pub fn queue(&self, order: Arc<Order>) {
         self.orders.lock().push_back(order);
         self.job().inspect(|job| job.nudge());
     }

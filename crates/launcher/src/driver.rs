@@ -14,7 +14,7 @@ use crate::order::{Operation, Order};
 use crate::pool::{Joiner, Member};
 use crate::record::{Deposed, Standing};
 use crate::signals::{self, is_forced};
-use crate::steward::examination;
+use crate::steward::{examination, sides};
 use crate::stopped::Stopped;
 use crate::{tell_user, warn_user};
 
@@ -254,7 +254,12 @@ impl Driver {
             self.course.pool.note_failure(name);
         }
         match mishap.accuser {
-            Some(accuser) => self.course.pool.note_quarrel(&members[accuser.index()].name, name),
+            Some(accuser) => {
+                let Course { pool, board, .. } = &mut self.course;
+                let pair = [accuser, mishap.node].map(|it| &members[it.index()]);
+                let [own, other] = sides(pool, board, members, pair);
+                own.iter().for_each(|one| other.iter().for_each(|it| pool.note_quarrel(one, it)));
+            }
             None => self.course.pool.blame(name),
         }
         if has_run {
@@ -266,12 +271,17 @@ impl Driver {
 
     /// A spare or a joining node may have an unsuitable CPU or kernel, which must not halt the job.
     fn turn_newcomers_away(&mut self, error: Error, members: &[Member]) -> Result<()> {
-        let (proven, new): (Vec<_>, Vec<_>) = members
+        let (proven, mut new): (Vec<_>, Vec<_>) = members
             .iter()
             .map(|member| &member.name)
             .partition(|name| self.course.proven.contains(name));
         if proven.is_empty() || new.is_empty() || error.is::<Deposed>() {
             return Err(error);
+        }
+        let (text, pool) = (format!("{error:#}"), &self.course.pool);
+        let is_named = |name: &&String| text.contains(&format!("({})", pool.locate(name).address));
+        if new.iter().any(is_named) {
+            new.retain(is_named);
         }
         for name in new {
             tell_user(format_args!("warning: trying without {name}: {error:#}"));

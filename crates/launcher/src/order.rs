@@ -1,5 +1,6 @@
 //! What an operator or the steward asks of a running job.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 
@@ -13,7 +14,19 @@ pub struct Order {
     /// Set once the pool has lost or gained this node. Only the copies are then left to be made.
     pub carried_out_on: OnceLock<Name>,
     pub setback: OnceLock<String>,
+    pub exchange: Exchange,
+    /// Its last checkpoint failed only because of what the program was doing just then.
+    pub was_put_off: AtomicBool,
     pub reply: Sender<Answer>,
+}
+
+/// What else a drain of the steward's changes.
+#[derive(Default)]
+pub struct Exchange {
+    /// These leave too.
+    pub leaving: Vec<Name>,
+    /// So many take their places.
+    pub spares: usize,
 }
 
 #[derive(Clone)]
@@ -30,7 +43,18 @@ pub type Answer = Result<String, String>;
 
 impl Order {
     pub fn new(operation: Operation, is_asked: bool) -> (Arc<Order>, Receiver<Answer>) {
-        let ((reply, answer), (carried_out_on, setback)) = (mpsc::channel(), Default::default());
-        (Arc::new(Order { operation, is_asked, carried_out_on, setback, reply }), answer)
+        Order::with(operation, is_asked, Exchange::default())
+    }
+
+    pub fn with(
+        operation: Operation,
+        is_asked: bool,
+        exchange: Exchange,
+    ) -> (Arc<Order>, Receiver<Answer>) {
+        let (reply, answer) = mpsc::channel();
+        let (carried_out_on, setback, was_put_off) = Default::default();
+        let order =
+            Order { operation, is_asked, carried_out_on, setback, exchange, was_put_off, reply };
+        (Arc::new(order), answer)
     }
 }

@@ -16,7 +16,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-use libc::{S_ISVTX, S_IWGRP, S_IWOTH, S_IXOTH};
+use libc::{S_IROTH, S_ISVTX, S_IWGRP, S_IWOTH, S_IXOTH};
 use rustix::fs::{CWD, Mode, OFlags, getxattr, openat, readlinkat};
 use rustix::io::Errno;
 use rustix::process::geteuid;
@@ -135,6 +135,22 @@ pub fn check_above(path: &Path) -> io::Result<()> {
     let is_passable = |it: &&Path| it.metadata().is_ok_and(|it| it.mode() & S_IXOTH != 0);
     let above = Vec::from_iter(real.ancestors().skip(1));
     above.into_iter().rev().take_while(is_passable).try_for_each(check_place)
+}
+
+/// For a secret: refuses a file that other users can reach and read. One without a name, such as a
+/// pipe, passes.
+pub fn check_unreadable(path: &Path) -> io::Result<()> {
+    let Ok(real) = path.canonicalize() else { return Ok(()) };
+    for directory in real.ancestors().skip(1) {
+        if !Found::open(None, directory)?.lets_others(S_IXOTH) {
+            return Ok(());
+        }
+    }
+    if Found::open(None, &real)?.lets_others(S_IROTH) {
+        let why = format!("other users can read it: `chmod 600 {}`", real.display());
+        return Err(io::Error::new(ErrorKind::PermissionDenied, why));
+    }
+    Ok(())
 }
 
 /// Opens a file or directory of ours or root's to read it. Another user's FIFO does not hold it up.
@@ -284,10 +300,21 @@ impl Found {
     }
 
     fn has_other_writers(&self) -> bool {
-        // With a list, the group's bits stand for everyone who is on it.
-        let has_list = || getxattr(self.own_name(), "system.posix_acl_access", &mut [0; 0]).is_ok();
         self.is_open_to_all()
-            || self.facts.mode() & S_IWGRP != 0 && (has_list() || !is_only_us(self.facts.gid()))
+            || self.facts.mode() & S_IWGRP != 0
+                && (self.has_list() || !is_only_us(self.facts.gid()))
+    }
+
+    /// Then the group's bits stand for everyone who is on it.
+    fn has_list(&self) -> bool {
+        getxattr(self.own_name(), "system.posix_acl_access", &mut [0; 0]).is_ok()
+    }
+
+    /// `right` is one of the lowest three bits. A list on root's file is how systemd lends it to a service.
+    fn lets_others(&self, right: u32) -> bool {
+        let (owner, group, mode) = (self.facts.uid(), self.facts.gid(), self.facts.mode());
+        let is_shared = || group != 0 && !is_only_us(group) || owner != 0 && self.has_list();
+        mode & right != 0 || mode & right << 3 != 0 && is_shared()
     }
 
     fn foreign(&self) -> io::Error {

@@ -21,6 +21,8 @@ pub fn read(path: &Path) -> Result<Key> {
         secret.len() >= SHORTEST_SECRET,
         "the key {name} is too short: make one with `tessellate keygen FILE`"
     );
+    // Whoever has it can run anything on the nodes.
+    ours::check_unreadable(path).with_context(|| format!("cannot use the key {name}"))?;
     Ok(Key::from_secret(&secret))
 }
 

@@ -35,7 +35,8 @@ impl Pool {
         };
         tell(News::IsUp(daemon.is_some()));
         let terms = crate::deputy::terms(self.succession.as_ref(), self.posts.len());
-        let post = Post::open(daemon, starter, (self.credentials.clone(), terms), tell)?;
+        let host = self.hired.as_ref().and_then(|it| it.name_to_look_up(name));
+        let post = Post::open(daemon, (starter, host), (self.credentials.clone(), terms), tell)?;
         self.posts.insert(name.clone(), post.clone());
         Ok(post)
     }
@@ -52,7 +53,14 @@ impl Pool {
             (None, Nodes::Local { cores_each, .. }, _) => self.locals.add(members, *cores_each)?,
             (None, ..) => bail!("say which host is to join"),
             (Some(_), Nodes::Local { .. }, _) => bail!("the job's nodes are local: name no host"),
-            (Some(host), Nodes::Hired(venue), Some(hired)) => hired.enlist(venue, host)?,
+            (Some(host), Nodes::Hired(venue), Some(hired)) => {
+                let name = hired.enlist(venue, host)?;
+                // Its post would go on trying the settings that it had before.
+                if !hired.daemons.contains_key(&name) {
+                    self.posts.remove(&name).inspect(Post::close);
+                }
+                name
+            }
             (Some(host), ..) => standing_address(host)?,
         };
         Ok((name.clone(), self.post(&name)?))
@@ -88,6 +96,12 @@ impl Pool {
     pub fn outsiders(&self, members: &[Name]) -> BTreeSet<Name> {
         let others = self.candidates.iter().filter(|_| self.vacancies(members.len()) > 0);
         others.filter(|name| !members.contains(name)).cloned().collect()
+    }
+
+    /// How many are up, and would take the place of one of the `members` that left.
+    pub fn ready_spares(&self, members: &[Name]) -> usize {
+        let others = self.candidates.iter().filter(|name| !members.contains(name));
+        others.filter(|name| self.joiner(name).is_some() && !self.is_unwelcome(name)).count()
     }
 
     /// Whether it has rested, and has not been warned. A new daemon has had no warning.

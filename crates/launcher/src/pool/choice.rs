@@ -41,11 +41,11 @@ impl Pool {
         // A spare that has stepped in keeps its place when the lost node returns.
         self.candidates.sort_by_key(|name| !names.contains(name));
         self.veterans.extend(names.iter().cloned());
-        self.chorus.lock().members = names;
+        self.chorus.lock().seat(names, &self.candidates);
         chosen
     }
 
-    fn is_unwelcome(&self, name: &Name) -> bool {
+    pub(super) fn is_unwelcome(&self, name: &Name) -> bool {
         self.is_warned(name) || self.conduct.get(name).is_some_and(|it| it.is_barred())
     }
 

@@ -94,6 +94,9 @@ impl Hired {
                 Err(Failure::Absent(why)) if can_do_without => {
                     tell_user(format_args!("warning: going without {}: {why}", host.name));
                 }
+                Err(Failure::Unfit(why)) if can_do_without && site.may_lack_hosts => {
+                    tell_user(format_args!("warning: going without {}: {why}", host.name));
+                }
                 Err(Failure::Absent(why)) => {
                     bail!("cannot reach {}: bring it up, or leave it out ({why})", host.name)
                 }
@@ -123,10 +126,14 @@ impl Hired {
         name
     }
 
-    /// The node on this host. If there is none, it makes one that has no daemon yet.
+    /// The node on this host. If there is none, it makes one that has no daemon yet. One that has
+    /// failed to join is given the new settings.
     pub fn enlist(&mut self, venue: &Venue, host: &str) -> Result<Name> {
-        let is_named = |it: &&(Name, Host)| host.split_whitespace().next() == Some(&it.1.name);
-        if let Some((name, _)) = self.hosts.iter().find(is_named) {
+        let is_named = |it: &&mut (Name, Host)| host.split_whitespace().next() == Some(&it.1.name);
+        if let Some((name, known)) = self.hosts.iter_mut().find(is_named) {
+            if !self.daemons.contains_key(name) && !venue.hosts.contains(known) {
+                *known = venue.newcomer(host)?;
+            }
             return Ok(name.clone());
         }
         let taken = local::stores_in(self.job_dir.as_ref().expect("it takes checkpoints"))?;
@@ -145,6 +152,12 @@ impl Hired {
                 Err(Failure::Absent(why) | Failure::Unfit(why)) => bail!(why),
             }
         })
+    }
+
+    /// The host's name, if its daemon listens wherever that leads.
+    pub fn name_to_look_up(&self, name: &Name) -> Option<String> {
+        let host = self.host(name).filter(|it| it.address.is_none() && it.interface.is_none());
+        host.map(|it| it.name.clone())
     }
 
     /// From now on, this is the node's daemon.

@@ -66,7 +66,7 @@ pub struct Pool {
     pub left_out: LeftOut,
     /// Some epoch has had a member that the one before had not.
     pub has_tried_newcomers: bool,
-    /// Each candidate's, unless the job could neither hear of signals nor change its members.
+    /// Each candidate's, unless they are local and the job cannot change its members.
     posts: BTreeMap<Name, Post>,
     chorus: Arc<Mutex<Chorus>>,
     /// If the daemons agree on one of these, it is raised in this process too.
@@ -159,8 +159,8 @@ impl Pool {
             has_tried_newcomers: false,
             quarrels,
         };
-        pool.chorus.lock().members = pool.veterans.clone();
-        if needs_stores || pool.hired.is_some() {
+        pool.chorus.lock().seat(pool.veterans.clone(), &pool.candidates);
+        if needs_stores || !pool.is_local() {
             pool.candidates.clone().iter().try_for_each(|name| pool.post(name).map(drop))?;
         }
         Ok(pool)

@@ -1,5 +1,6 @@
 //! One node's lifeline, on a thread that keeps trying the node while it is away.
 
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -18,6 +19,8 @@ const FIRST_START_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_START_PAUSE: Duration = Duration::from_secs(60);
 /// A machine that is still there this long after its warning is not going after all.
 const FALSE_ALARM: Duration = Duration::from_secs(600);
+/// After this silence a host is tried by its name in any case, since only ssh may know where that leads.
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 const END_PATIENCE: Duration = Duration::from_secs(4);
 
 /// Starts a new daemon for the node, which lasts until this is dropped or called again. The kernel
@@ -60,13 +63,14 @@ struct State {
 impl Post {
     pub fn open(
         daemon: Option<Daemon>,
-        starter: Option<Starter>,
+        (starter, host): (Option<Starter>, Option<String>),
         (credentials, terms): (Credentials, Terms),
         tell: impl Fn(News) + Send + 'static,
     ) -> Result<Post> {
         let state = Mutex::new(State { daemon, ..State::default() });
         let post = Post(Arc::new(Shared { state, changed: Condvar::new(), bell: Bell::new()? }));
-        let lookout = Lookout { post: post.clone(), starter, credentials, terms, heard: (0, 0) };
+        let lookout =
+            Lookout { post: post.clone(), starter, host, credentials, terms, heard: (0, 0) };
         thread::Builder::new().name("lookout".into()).spawn(move || lookout.run(&tell))?;
         Ok(post)
     }
@@ -140,6 +144,8 @@ impl Post {
 struct Lookout {
     post: Post,
     starter: Option<Starter>,
+    /// The name that the starter goes by, which may come to lead elsewhere.
+    host: Option<String>,
     credentials: Credentials,
     terms: Terms,
     /// A daemon, and how many of its signals have been heard of.
@@ -162,7 +168,9 @@ impl Lookout {
                     Some(Error::Closed.to_string())
                 }
                 // A machine that is down does not even refuse, and a paused one has a daemon.
-                Err(error @ (Error::Silent | Error::Io(_))) => Some(error.to_string()),
+                Err(error @ (Error::Silent | Error::Io(_))) if !self.may_have_moved(last_line) => {
+                    Some(error.to_string())
+                }
                 Err(error) => match self.restart(error) {
                     Some(Ok(())) => continue,
                     outcome => outcome.and_then(Result::err).map(|why| format!("{why:#}")),
@@ -179,6 +187,21 @@ impl Lookout {
         }
         drop(self);
         post.change(|state| state.has_started = false);
+    }
+
+    /// For a host that is silent: whether it may be back under another address.
+    fn may_have_moved(&self, last_line: Instant) -> bool {
+        let old = self.post.daemon().and_then(|it| it.address.parse::<SocketAddr>().ok());
+        let Some((host, old)) = self.host.as_deref().zip(old) else { return false };
+        let state = self.post.0.state.lock();
+        let (is_summoned, is_wanted) = (state.is_summoned, state.restart.is_some());
+        drop(state);
+        // A machine may take its own name for loopback.
+        let is_other = |it: SocketAddr| it.ip() != old.ip() && !it.ip().is_loopback();
+        let leads_elsewhere = || (host, 0).to_socket_addrs().is_ok_and(|mut it| it.all(is_other));
+        !old.ip().is_loopback()
+            && (is_summoned
+                || is_wanted && (last_line.elapsed() > LONGEST_PAUSE || leads_elsewhere()))
     }
 
     fn dial(&self) -> Result<Lifeline, Error> {

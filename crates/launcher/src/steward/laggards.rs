@@ -9,7 +9,7 @@ use tessellate_policy::slowness::{Finding, Gauge, Reading};
 use crate::board::Board;
 use crate::live::LiveEpoch;
 use crate::options::Name;
-use crate::order::{Answer, Operation};
+use crate::order::Answer;
 use crate::pool::Pool;
 use crate::{tell_user, warn_user};
 
@@ -73,7 +73,7 @@ impl Laggards {
         }
         warn_user(&format!("{text}; trying without it"));
         pool.note_slowness(name);
-        let drain = Some(board.order_unasked(Operation::Drain(name.clone())));
+        let drain = Some(super::leavers::drain(pool, board, members, vec![name.clone()]).1);
         self.trial = Some(Trial {
             name: name.clone(),
             former_pace: pace,

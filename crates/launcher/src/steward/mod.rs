@@ -4,6 +4,7 @@
 //! the thread that watches the epoch, and so never waits.
 
 mod laggards;
+mod leavers;
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
@@ -12,31 +13,24 @@ use std::time::{Duration, Instant};
 
 use tessellate_store::{Client, at_each};
 
-use crate::board::{Applicant, Board, SIGNAL_SPREAD};
+use crate::board::{Applicant, Board};
 use crate::options::Name;
 use crate::order::{Answer, Operation};
-use crate::pool::{Joiner, Pool};
-use crate::{Nodes, commit, tell_user, warn_user};
+use crate::pool::{Joiner, Member, Pool};
+use crate::{commit, tell_user};
 
 /// The least that nodes which are back wait for a checkpoint that is due anyway.
 const LEAST_WAIT: Duration = Duration::from_secs(30);
 /// A change of members takes about this many times as long as a checkpoint.
 const CHANGE_PER_CHECKPOINT: u32 = 3;
+const SPLIT_PATIENCE: Duration = Duration::from_secs(1);
 const BETWEEN_EXAMINATIONS: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Steward {
-    /// Nodes that have been warned, and the order that is to make the job do without them.
-    leaving: Option<(Vec<Name>, Leave, Receiver<Answer>)>,
+    leavers: leavers::Leavers,
     returning: Return,
     laggards: laggards::Laggards,
-}
-
-#[derive(PartialEq)]
-enum Leave {
-    Drain,
-    /// The job cannot do without them, but can lose little when they go.
-    Checkpoint,
 }
 
 #[derive(Default)]
@@ -53,7 +47,7 @@ impl Steward {
     pub fn tend(&mut self, pool: &mut Pool, board: &Board, members: &[Name]) {
         enlist_applicants(pool, board, members.len());
         if !board.is_stopping() {
-            self.heed_warnings(pool, board, members);
+            self.leavers.tend(pool, board, members);
             self.take_back(pool, board, members);
             self.laggards.tend(pool, board, members);
         }
@@ -68,49 +62,6 @@ impl Steward {
         if board.withdraw_deferred() {
             self.returning = Return::Nobody;
         }
-    }
-
-    fn heed_warnings(&mut self, pool: &Pool, board: &Board, members: &[Name]) {
-        if let Some((names, leave, answer)) = &mut self.leaving {
-            let Ok(outcome) = answer.try_recv() else { return };
-            let has_left = names.iter().all(|name| !members.contains(name));
-            match outcome {
-                Err(why) if *leave == Leave::Drain && !has_left => {
-                    warn_user(&format!(
-                        "the job cannot do without {}: {why}",
-                        pool.list(names.iter())
-                    ));
-                    (*leave, *answer) =
-                        (Leave::Checkpoint, board.order_unasked(Operation::Checkpoint));
-                    return;
-                }
-                _ if has_left => {
-                    tell_user(format_args!("going on without {}", pool.list(names.iter())))
-                }
-                _ => {}
-            }
-            pool.posts().filter(|it| names.contains(it.0)).for_each(|(_, post)| post.release());
-            self.leaving = None;
-        }
-        let warned =
-            pool.posts().filter(|(_, post)| post.warned().is_some() && !post.is_released());
-        let (needed, others): (Vec<_>, Vec<_>) = warned.partition(|it| members.contains(it.0));
-        others.iter().for_each(|(_, post)| post.release());
-        // Until then it may be a signal to the whole job.
-        if needed.iter().all(|(_, post)| post.warned() < Some(SIGNAL_SPREAD)) {
-            return;
-        }
-        let names = Vec::from_iter(needed.iter().map(|it| it.0.clone()));
-        let (leave, operation) = match pool.nodes() {
-            _ if 2 * names.len() <= members.len() => {
-                (Leave::Drain, Operation::Drain(names[0].clone()))
-            }
-            Nodes::Hosts { .. } => (Leave::Checkpoint, Operation::Checkpoint),
-            // It was one, and the user has chosen to leave it to the program.
-            _ => return needed.iter().for_each(|(_, post)| post.disregard_warning()),
-        };
-        warn_user(&format!("{} got SIGTERM: taking a checkpoint", pool.list(names.iter())));
-        self.leaving = Some((names, leave, board.order_unasked(operation)));
     }
 
     fn take_back(&mut self, pool: &mut Pool, board: &Board, members: &[Name]) {
@@ -195,6 +146,30 @@ pub fn examination(
             at_each(&Vec::from_iter(nodes.iter().map(|it| &it.0.daemon.address)), is_fit);
         nodes.into_iter().zip(verdicts).filter(|it| it.1).map(|((node, _), _)| node).collect()
     }
+}
+
+/// For a `pair` that could not reach each other: the `members` on the side of each, if the network is
+/// split in two. Otherwise each has only itself on its side.
+pub fn sides(pool: &Pool, board: &Board, members: &[Member], pair: [&Member; 2]) -> [Vec<Name>; 2] {
+    let mut client = commit::client(pool, &board.keeper.record());
+    client.patience = client.limits.stretch(SPLIT_PATIENCE);
+    let others = Vec::from_iter(
+        members.iter().filter(|it| !pair.contains(it) && !pool.silent.contains(&it.name)),
+    );
+    let mut sides = pair.map(|it| vec![it.name.clone()]);
+    if pair.iter().any(|it| pool.silent.contains(&it.name)) {
+        return sides;
+    }
+    let addresses = Vec::from_iter(others.iter().map(|it| it.address.as_str()));
+    let views = at_each(&pair.map(|it| &it.address), |via| client.are_same_from(via, &addresses));
+    for (place, member) in others.iter().enumerate() {
+        match (views[0][place], views[1][place]) {
+            (Some(true), Some(false)) => sides[0].push(member.name.clone()),
+            (Some(false), Some(true)) => sides[1].push(member.name.clone()),
+            _ => {}
+        }
+    }
+    sides
 }
 
 fn is_within_reach(client: &Client, address: &str, others: &[&str]) -> bool {

@@ -112,6 +112,8 @@ struct Shared {
     /// From when it starts until it is closed.
     pollers: Mutex<Option<Pollers>>,
     closed: AtomicBool,
+    /// See [`Mesh::is_held_up`].
+    is_held_up: AtomicBool,
     /// Where a worker's daemon hands connections in.
     hatch: Option<Hatch>,
     /// `None` ends the dialling thread.
@@ -191,6 +193,11 @@ impl Mesh {
         let on_lost: OnLost = Arc::new(on_lost);
         let receiver = poller::start_interrupts(&self.0, &on_lost)?;
         self.start_upkeep(&on_lost).map(|()| receiver)
+    }
+
+    /// Whether one of the launcher's handlers is stuck, so that it may not hear the nodes.
+    pub fn is_held_up(&self) -> bool {
+        self.0.is_held_up.load(Ordering::Relaxed)
     }
 
     fn start_upkeep(&self, on_lost: &OnLost) -> io::Result<()> {

@@ -2,6 +2,7 @@
 //! connections that are idle.
 //!
 //! Silence is counted in ticks, not read from a clock, so a pause of this process is one tick.
+//! The launcher counts none while one of its handlers is stuck, since it may be the one that is deaf.
 //!
 //! A route is silent while we wait for an acknowledgement and nothing at all arrives. Anything
 //! new counts, since the acknowledgement may be queued behind it. If only one direction works, the end
@@ -50,6 +51,17 @@ struct Liveness {
     /// Ticks spent waiting, with no sign that the route works.
     silent: u32,
     unfinished: Unfinished,
+    /// The end of the frame that was with its handler at the last tick.
+    in_hand: Option<u64>,
+}
+
+impl Liveness {
+    /// Call it once in each tick.
+    fn is_handler_stuck(&mut self, tally: &Tally) -> bool {
+        let received = tally.received.load(Relaxed);
+        let in_hand = (tally.handled.load(Relaxed) < received).then_some(received);
+        std::mem::replace(&mut self.in_hand, in_hand) == in_hand && in_hand.is_some()
+    }
 }
 
 /// A frame's length is checked only when all of it has come. If that was damaged, the frames behind
@@ -92,6 +104,11 @@ pub fn start(shared: &Arc<Shared>, on_lost: &OnLost) -> io::Result<()> {
         while !shared.is_closed() {
             thread::sleep(TICK);
             watched.extend(shared.newly_used.lock().drain(..).map(|it| (it, Liveness::default())));
+            let mut is_stuck = false;
+            for (&index, liveness) in &mut watched {
+                is_stuck |= liveness.is_handler_stuck(&shared.channels[index].tally);
+            }
+            shared.is_held_up.store(is_stuck && shared.id == NodeId::LAUNCHER, Relaxed);
             watched.retain(|&index, liveness| {
                 let channel = &shared.channels[index];
                 if let Some(loss) = shared.tick(channel, liveness) {
@@ -139,6 +156,9 @@ impl Shared {
             if is_child && liveness.quiet >= PROBE_TICKS {
                 outbox.signal(tally, Kind::Ping);
             }
+            return None;
+        }
+        if self.is_held_up.load(Relaxed) {
             return None;
         }
         liveness.silent += 1;

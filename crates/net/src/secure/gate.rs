@@ -93,16 +93,16 @@ impl Gate {
             // It left while it was in the queue.
             Err(_) => {}
         }
-        if self.visitors.len() > room() {
+        if self.visitors.len() > Gate::room() {
             self.visitors.pop_front();
         }
     }
-}
 
-/// How many visitors may wait. Most of the process's descriptors are kept for its work.
-fn room() -> usize {
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (limit.saturating_sub(OWN_DESCRIPTORS) / 4).clamp(FEWEST_VISITORS, MOST_VISITORS) as usize
+    /// How many visitors may wait. Most of the process's descriptors are kept for its work.
+    pub fn room() -> usize {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        (limit.saturating_sub(OWN_DESCRIPTORS) / 4).clamp(FEWEST_VISITORS, MOST_VISITORS) as usize
+    }
 }
 
 impl Visitor {

@@ -53,7 +53,9 @@ use rustix::process::{Resource, getrlimit};
 pub(crate) use saved::SavedDescriptors;
 pub(crate) use sockets::KeptSockets;
 use tessellate_hostfs::{Inode, Kind, disk};
-use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Image, Prerequisite, Reply};
+use tessellate_linux::calls::{
+    Call, Caller, Fd, FileCall, FileReply, Image, Position, Prerequisite, Reply,
+};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_rollback::{Disks, SavedLibraries, Tracker};
 use tessellate_types::Tid;
@@ -150,21 +152,16 @@ impl Files {
         }
     }
 
-    /// Whether the call needs neither a disk nor another process, and so no thread of its own.
+    /// Whether the call needs neither a disk nor another process, and so no thread of its own. None
+    /// that uses an offset is, since the kernel keeps that locked throughout another call that is stuck.
     pub fn is_quick(&self, caller: Caller, call: &FileCall) -> bool {
         let file = |fd| self.table(caller.process).ok()?.lock().get(fd).ok();
         match *call {
-            FileCall::Seek { fd, .. } | FileCall::Read { fd, .. }
-                if file(fd).is_some_and(|file| self.unlogged_offset(&file).is_some()) =>
-            {
-                false
-            }
-            FileCall::Seek { whence: libc::SEEK_SET | libc::SEEK_CUR, .. }
-            | FileCall::Duplicate { .. }
+            FileCall::Duplicate { .. }
             | FileCall::Control {
                 command: libc::F_GETFD | libc::F_SETFD | libc::F_GETFL, ..
             } => true,
-            FileCall::Read { fd, at, len } => {
+            FileCall::Read { fd, at: Position::At(at), len } => {
                 file(fd).is_some_and(|file| read::is_quick(&file, at, len))
             }
             _ => false,

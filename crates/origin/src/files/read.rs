@@ -126,15 +126,12 @@ impl Request<'_> {
 }
 
 /// Whether the read is small, and its last byte is in the page cache.
-pub fn is_quick(file: &Description, at: Position, len: u64) -> bool {
+pub fn is_quick(file: &Description, at: u64, len: u64) -> bool {
     const SMALL: u64 = 64 << 10;
-    let is_cached = |bytes: Range<u64>| {
-        let last = bytes.end.saturating_sub(1).min(i64::MAX as u64);
-        preadv2(file, &mut [IoSliceMut::new(&mut [0])], last, ReadWriteFlags::NOWAIT).is_ok()
-    };
+    let last = at.saturating_add(len).saturating_sub(1).min(i64::MAX as u64);
     matches!(file.kind, Kind::Regular(_))
         && len <= SMALL
-        && span(file, at, len).is_ok_and(is_cached)
+        && preadv2(file, &mut [IoSliceMut::new(&mut [0])], last, ReadWriteFlags::NOWAIT).is_ok()
 }
 
 /// The bytes of a file that a transfer would cover.

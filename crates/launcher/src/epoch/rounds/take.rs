@@ -1,6 +1,7 @@
 //! One checkpoint: begin, stop, settle, cut, save and commit.
 
 use std::cell::Cell;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,7 +20,7 @@ use super::{Delayed, LetGo, Over, Rounds};
 use crate::commit::{Manifest, SavedNode, Stage};
 use crate::epoch::gather;
 use crate::live::Event;
-use crate::order::{Operation, Order};
+use crate::order::{Exchange, Operation, Order};
 
 /// The job at one moment, while its pages are being saved.
 struct Snapshot {
@@ -61,6 +62,8 @@ impl Rounds {
         let (job, board, patience) = (self.job.clone(), self.board.clone(), self.patience);
         let hold = Hold { job, board, change: change.cloned(), patience };
         let snapshot = self.stop(operation).and_then(|()| self.cut(hold.nodes_patience()));
+        let is_put_off = snapshot.as_ref().is_err_and(Error::is::<Delayed>);
+        order.inspect(|it| it.was_put_off.store(is_put_off, Relaxed));
         let room = snapshot.is_ok().then(|| self.job.origin().borrow_room());
         let is_held = snapshot.is_ok() && !matches!(operation, Operation::Checkpoint);
         if !is_held {
@@ -80,7 +83,7 @@ impl Rounds {
             self.board.experience.lock().last_checkpoint = timing;
             self.board.experience.lock().fullest_bytes = fullest_bytes;
             ensure!(!has_let_go, LetGo);
-            self.check_room(operation, &manifest)
+            order.map_or(Ok(()), |order| self.check_room(order, &manifest))
         });
         if is_held && !has_let_go && saved.is_err() {
             self.tell_all(Step::Resume);
@@ -199,10 +202,16 @@ impl Rounds {
         saved
     }
 
-    fn check_room(&self, operation: &Operation, manifest: &Manifest) -> Result<()> {
-        if let Operation::Drain(name) = operation {
-            let others = self.coordinator.members.iter().zip(&self.budgets);
-            let room: u64 = others.filter(|(it, _)| it.name != *name).map(|(_, bytes)| bytes).sum();
+    fn check_room(&self, order: &Order, manifest: &Manifest) -> Result<()> {
+        if let Operation::Drain(name) = &order.operation {
+            let Exchange { leaving, spares } = &order.exchange;
+            let all = self.coordinator.members.iter().zip(&self.budgets);
+            let others = all.filter(|(it, _)| it.name != *name && !leaving.contains(&it.name));
+            // A spare's is not known yet. If it is too small, the pool takes the leavers back.
+            let of_spare = self.budgets.iter().max().copied().unwrap_or(0);
+            let budgets =
+                others.map(|(_, &bytes)| bytes).chain(std::iter::repeat_n(of_spare, *spares));
+            let room = budgets.fold(0, u64::saturating_add);
             // A node keeps some room for the pages that are on their way.
             let room = room - room / 16;
             ensure!(manifest.resident_bytes() <= room, "the other nodes have too little memory");

@@ -108,8 +108,8 @@ impl<'a> Supervisor<'a> {
 
     fn tick(&mut self) -> Result<()> {
         self.next_tick = Instant::now() + HEARTBEAT;
-        // Without a lease of our own we do not listen, and the silence is ours.
-        if self.job.keeper.lease_left()?.is_zero() {
+        // Without a lease of our own, or behind a stuck handler, we do not listen, and the silence is ours.
+        if self.job.keeper.lease_left()?.is_zero() || self.job.mesh.is_held_up() {
             return Ok(());
         }
         let origin = self.job.origin.get();
