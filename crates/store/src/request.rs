@@ -55,7 +55,7 @@ pub enum Request {
         to: String,
     },
     Relay(Relay),
-    /// Answered with how many bytes the store has yet to write, and again once it has synced a sample.
+    /// Answered with how many bytes the store has yet to write, and then with how long it took to read a sample back.
     Trial(JobId),
 }
 

@@ -36,7 +36,8 @@ pub fn unless_stuck<T: Send + 'static>(
     outcome.ok_or_else(|| io::Error::new(io::ErrorKind::TimedOut, "the disk is stuck"))
 }
 
-pub fn write_sample(directory: &Directory) -> io::Result<()> {
+/// Returns how long it took to read it back.
+pub fn write_sample(directory: &Directory) -> io::Result<Duration> {
     let mut sample = directory.draft()?.into_file();
     let disk = fstatvfs(&sample)?;
     let is_roomy = disk.f_bavail * disk.f_frsize >= ROOMY_BYTES;
@@ -45,9 +46,9 @@ pub fn write_sample(directory: &Directory) -> io::Result<()> {
     blake3::Hasher::new().finalize_xof().fill(&mut bytes);
     sample.write_all(&bytes)?;
     sample.sync_data()?;
-    let mut found = Vec::new();
+    let (mut found, began) = (Vec::new(), Instant::now());
     Uncached::new(&sample).read_to_end(&mut found)?;
-    if found == bytes { Ok(()) } else { Err(spoiling()) }
+    if found == bytes { Ok(began.elapsed()) } else { Err(spoiling()) }
 }
 
 pub fn spoiling() -> io::Error {
@@ -63,6 +64,7 @@ enum State {
         backlog_bytes: u64,
         time: Duration,
     },
+    /// With the time that it took to write.
     Passed(Duration),
     Failed(Error),
 }
@@ -82,7 +84,7 @@ impl Client {
                         tell.send((index, State::Writing { backlog_bytes, time: Duration::ZERO }));
                 };
                 let state = match client.try_disk(&store, LONGEST_TRIAL, hear) {
-                    Ok(()) => State::Passed(began.elapsed()),
+                    Ok(reading) => State::Passed(began.elapsed().saturating_sub(reading)),
                     Err(error) if error.is_of_disk() => State::Failed(error),
                     Err(_) => State::Unheard,
                 };

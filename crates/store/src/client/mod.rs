@@ -77,13 +77,13 @@ impl Client {
     }
 
     /// Has it write and sync a sample. `hear` is told when it has begun, and of the bytes that it
-    /// has to write besides.
+    /// has to write besides. Returns how long it then took to read the sample back.
     pub fn try_disk(
         &self,
         store: &str,
         patience: Duration,
         hear: impl Fn(u64),
-    ) -> Result<(), Error> {
+    ) -> Result<Duration, Error> {
         let attempt = || {
             let mut session = self.dial(store)?;
             wait_up_to(&session, patience)?;
