@@ -6,6 +6,8 @@
 
 **Cause.** /proc/self is made to lead to the job's first pid (crates/origin/src/files/made_up/tree.rs:52), and these names under it are left to the kernel (:120). After a resume that pid is nobody's, or a stranger's, whose mounts and root the program would then get. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A path under any id of the job's, a thread's or a child's too, reaches the kernel only as one under the launcher's `/proc/self` (`for_kernel`). To save such a file while it is open is [another bug](open-mount-table-stops-all-checkpoints.md).
 
 **Test.** `tests/bugs/cases/proc-mounts-is-gone-after-a-resume`.
+
+**Cost.** None.

@@ -115,7 +115,7 @@ impl Request<'_> {
                 }
                 Some(Node::Text(_) | Node::Name(_) | Node::Memory | Node::Directory(_)) => {}
                 None => {
-                    if let Ok(target) = readlink(&walk.at, Vec::new()) {
+                    if let Ok(target) = readlink(self.for_kernel(walk.at.clone()), Vec::new()) {
                         walk.follow(target.as_bytes())?;
                     }
                 }
@@ -130,7 +130,7 @@ impl Request<'_> {
                 if walk.at.is_empty() || path.text.ends_with(b"/") {
                     walk.at.push(b'/');
                 }
-                Target::Real(Name::new(from, walk.at, follow))
+                Target::Real(Name::new(from, self.for_kernel(walk.at), follow))
             }
         })
     }

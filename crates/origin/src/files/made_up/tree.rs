@@ -72,6 +72,20 @@ impl Request<'_> {
         }))
     }
 
+    /// What to ask the kernel, for a path that is its to answer. To the kernel, an id of the job's may
+    /// be nobody's, or a stranger's.
+    pub fn for_kernel(&self, path: Vec<u8>) -> Vec<u8> {
+        let is_jobs = |id| str::from_utf8(id).ok()?.parse().ok().and_then(|id| self.owner(Tid(id)));
+        match Vec::from_iter(path.split(|&byte| byte == b'/'))[..] {
+            [b"", b"proc", id, b"task", _, ref rest @ ..] | [b"", b"proc", id, ref rest @ ..]
+                if is_jobs(id).is_some() =>
+            {
+                [&b"/proc/self/"[..], &rest.join(&b'/')].concat()
+            }
+            _ => path,
+        }
+    }
+
     fn is_orphans(&self) -> bool {
         self.caller.process != self.job.pid && self.job.has_program_gone()
     }
