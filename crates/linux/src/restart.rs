@@ -5,6 +5,8 @@
 //! wherever it is by then. Until it does, it counts as being inside the call: a signal handler
 //! that runs meanwhile ends the call just as if it had interrupted the wait itself.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, JobTime};
 
@@ -47,6 +49,14 @@ pub(crate) struct Unfinished {
 }
 
 impl Thread {
+    /// Leaves its call with the time that it had left before this `gap`, unless that ends at a reading
+    /// of a clock.
+    pub fn put_off_time_out(&mut self, gap: Duration) {
+        let call = self.unfinished.iter_mut().map(|it| &mut it.progress);
+        let ends = call.flat_map(|it| [&mut it.deadline, &mut it.socket_deadline]);
+        ends.chain([&mut self.signals.timer_due]).flatten().for_each(|it| *it = *it + gap);
+    }
+
     pub(crate) fn wind_back(&mut self, restart: Restart, progress: Progress) {
         self.registers.rip -= SYSCALL_INSTRUCTION_LEN;
         self.unfinished = Some(Unfinished { restart, progress });

@@ -1,6 +1,8 @@
 //! What a checkpoint holds of the origin.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::Location;
@@ -9,6 +11,7 @@ use tessellate_streams::{SavedFeed, SavedInput, SavedOutput};
 use tessellate_tasks::Table;
 use tessellate_types::{Block, Segment, Usage};
 
+use crate::Origin;
 use crate::files::SavedDescriptors;
 use crate::prospect::Prospect;
 
@@ -59,6 +62,11 @@ impl OriginImage {
         }
     }
 
+    /// An origin that is restored from it then runs no timer until [`Origin::release_timers`].
+    pub fn hold_timers(&mut self) {
+        self.process.table.are_timers_held = true;
+    }
+
     pub fn files(&self) -> &SavedFiles {
         &self.files
     }
@@ -70,6 +78,14 @@ impl OriginImage {
             .chain(self.libraries.blocks())
             .chain(outputs)
             .chain(self.feeds.values().flat_map(|feed| &feed.blocks))
+    }
+}
+
+impl Origin {
+    /// The `gap` since the cut went on a stop, or on work that has been undone, and no timer counts it.
+    pub fn release_timers(&self, gap: Duration) -> io::Result<()> {
+        self.0.update(|table| table.release_timers(gap));
+        self.0.files.put_off_timers(gap, self.0.events.now())
     }
 }
 

@@ -59,6 +59,9 @@ pub struct Table {
     #[serde(rename = "vigil")]
     pub grace: Option<GracePeriod>,
     pub is_finished: bool,
+    /// From a restore until the threads run.
+    #[serde(skip)]
+    pub are_timers_held: bool,
     pub outbox: Vec<Notice>,
     /// The thread that is working on shared mappings of files, once for each nested turn.
     turns: Vec<Tid>,
@@ -200,6 +203,7 @@ impl Table {
             left_locks: Vec::new(),
             grace: None,
             is_finished: false,
+            are_timers_held: false,
             outbox: Vec::new(),
             turns: Vec::new(),
             last_id: OWN_IDS.start - 1,

@@ -30,6 +30,8 @@ pub struct Timer {
     cpu_time: Duration,
     next_reading: Option<JobTime>,
     set_at: JobTime,
+    /// It was set to go off after so long, and not at a reading of its clock.
+    is_span: bool,
     interval: Duration,
     /// Expiries that the pending signal stands for, beyond its own.
     missed: u64,
@@ -48,6 +50,7 @@ impl Timer {
             cpu_time,
             next_reading,
             set_at,
+            is_span: false,
             interval,
             missed: 0,
             overrun: 0,
@@ -118,6 +121,7 @@ impl Timer {
     fn set(&mut self, setting: TimerSetting, now: JobTime, cluster: &Cluster) {
         self.expiry = setting.expiry(self.clock == TimerClock::Realtime, now, cluster);
         self.interval = if self.expiry.is_some() { setting.interval } else { Duration::ZERO };
+        self.is_span = !setting.is_absolute;
         (self.set_at, self.missed, self.overrun) = (now, 0, 0);
     }
 
@@ -143,6 +147,16 @@ impl Timer {
 }
 
 impl Table {
+    /// Lets the timers go on with the time that they had left, after a `gap` that is not the program's.
+    pub fn release_timers(&mut self, gap: Duration) {
+        self.are_timers_held = false;
+        let timers = self.processes.values_mut().flat_map(|it| it.timers.values_mut());
+        for timer in timers.filter(|it| (it.is_span || it.id == TimerId::Alarm) && !it.is_on_cpu())
+        {
+            (timer.expiry, timer.set_at) = (timer.expiry.map(|it| it + gap), timer.set_at + gap);
+        }
+    }
+
     pub fn new_timer(
         &mut self,
         owner: Tid,
@@ -232,6 +246,9 @@ impl Table {
 
     /// Signals for the timers that are due, and returns when the next one is.
     pub fn run_timers(&mut self, now: JobTime) -> Option<JobTime> {
+        if self.are_timers_held {
+            return None;
+        }
         let mut expired = Vec::new();
         for (&owner, process) in self.processes.iter_mut().filter(|(_, it)| !it.stops_job()) {
             for (&id, timer) in &mut process.timers {

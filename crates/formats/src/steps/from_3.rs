@@ -7,4 +7,7 @@ pub const STEPS: &[Step] = &[
     // The record and the stores.
     Edit("JobRecord", |it| *it.at("lacks_facts") = Bool(true)),
     Zeroes("JobRecord", &["stamped"]),
+    // Timers.
+    Zeroes("Timer", &["is_span"]),
+    Zeroes("Schedule", &["is_span"]),
 ];

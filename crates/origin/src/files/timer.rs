@@ -1,6 +1,7 @@
 //! `timerfd`. A real one makes it pollable. Beside that is kept its setting on the job clock, from
 //! which a recovery sets another, with the same expiries unread.
 
+use std::collections::HashSet;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
@@ -17,15 +18,17 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, TimerReading, TimerSetting};
 use tessellate_types::JobTime;
 
-use super::Description;
 use super::description::Made;
 use super::request::{Outcome, Request};
+use super::{Description, Files};
 
 const COUNT_BYTES: usize = size_of::<u64>();
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Schedule {
     is_realtime: bool,
+    /// It was set to go off after so long, and not at a reading of its clock.
+    is_span: bool,
     /// The first that has not been read. It may have passed.
     expiry: Option<JobTime>,
     interval: Duration,
@@ -67,10 +70,29 @@ fn timespec(time: Duration) -> Timespec {
     time.try_into().unwrap_or(Timespec { tv_sec: i64::MAX, tv_nsec: 0 })
 }
 
+impl Files {
+    /// Puts off each one that was set as a span.
+    pub fn put_off_timers(&self, gap: Duration, now: JobTime) -> io::Result<()> {
+        let mut seen = HashSet::new();
+        for table in self.tables.read().values() {
+            for (_, slot) in table.lock().iter() {
+                let Some(Made::Timer(schedule)) = &slot.file.made else { continue };
+                let (is_new, mut schedule) = (seen.insert(&raw const *schedule), schedule.lock());
+                if is_new && schedule.is_span {
+                    schedule.expiry = schedule.expiry.map(|it| it + gap);
+                    schedule.arm(&slot.file, now)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Request<'_> {
     pub fn timer(&self, is_realtime: bool, flags: u32) -> Outcome {
         let flags = TimerfdFlags::from_bits_retain(flags);
-        let schedule = Schedule { is_realtime, expiry: None, interval: Duration::ZERO };
+        let schedule =
+            Schedule { is_realtime, is_span: false, expiry: None, interval: Duration::ZERO };
         let (real, made) = schedule.make(flags, self.job.events.now())?;
         self.install(Description::made(real, made)?, flags.contains(TimerfdFlags::CLOEXEC))
     }
@@ -83,7 +105,7 @@ impl Request<'_> {
             None => timerfd_gettime(&file)?,
             Some(new) => {
                 schedule.expiry = new.expiry(schedule.is_realtime, now, &self.job.cluster);
-                schedule.interval = new.interval;
+                (schedule.interval, schedule.is_span) = (new.interval, !new.is_absolute);
                 schedule.arm(&file, now)?
             }
         };

@@ -62,7 +62,15 @@ pub fn start(
     course.begin_running(job)?;
     match hands {
         None => job.tell(NodeId(0), ToWorker::Launch(first_program(pid, &course.recipe))),
-        Some(hands) => job.tell_each(hands.into_iter().map(|hand| Step::Start(hand.threads))),
+        Some(mut hands) => {
+            if let Some(manifest) = &opened.manifest {
+                let gap = job.mesh.now().since(manifest.time);
+                job.origin().release_timers(gap)?;
+                let threads = hands.iter_mut().flat_map(|hand| &mut hand.threads);
+                threads.for_each(|it| it.thread.put_off_time_out(gap));
+            }
+            job.tell_each(hands.into_iter().map(|hand| Step::Start(hand.threads)))
+        }
     }
     if let Some(interval) = course.recipe.migrate_every {
         keep_migrating(job.clone(), interval)?;
@@ -102,6 +110,7 @@ fn restore(
     let saved = manifest.as_mut().map(|manifest| mem::take(&mut manifest.nodes));
     let hands = saved.map(|saved| begin_loading(job, saved, &coordinator.members, &plan, catalog));
     let mut source = Stored(Reader::new(coordinator.client.clone(), mem::take(catalog)));
+    manifest.iter_mut().for_each(|it| it.origin.hold_timers());
     let from = manifest.as_ref().map(|it| (&it.origin, &mut source as &mut dyn Source));
     make_origin(course, job, coordinator.client.epoch, from, &plan.cluster)?;
     damaged.extend(source.0.damaged());
