@@ -50,9 +50,11 @@ pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
     }
 }
 
-/// An orphan's zombie is not counted: reaping it is up to the machine's `init`.
+/// An orphan's zombie is not counted: reaping it is up to the machine's `init`. Nor is a thread that has
+/// since got the number.
 pub fn is_alive(pid: u32) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+    fs::read_to_string(format!("/proc/{pid}/status"))
+        .is_ok_and(|it| it.contains(&format!("\nTgid:\t{pid}\n")) && !it.contains("\nState:\tZ"))
 }
 
 /// Where a test's launchers complain. Dropping it fails the test if a worker of theirs panicked.
