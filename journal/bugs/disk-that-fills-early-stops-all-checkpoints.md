@@ -6,6 +6,6 @@
 
 **Cause.** A commit must mark every member (crates/protocol/src/commit/leader.rs:253), and a full store is never left out (crates/store/src/error.rs:59). The spare block for the ledger is made only by the first mark (crates/store/src/disk/job.rs:70), so this store can take none. Without inodes, the store still shows room (crates/store/src/server.rs:198), so it is given its usual share every time. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A disk that is too full to take a mark has failed, and is left out like any other. One with no free inode shows no room. Leaving out every store that answers `Full` was rejected: where all disks are small it would only take room away.
 
 **Test.** `tests/bugs/cases/disk-that-fills-early-stops-all-checkpoints`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/protocol/src/commit/leader.rs:246 keeps every attempt that got as far as its marks, until a commit succeeds. The guard at crates/launcher/src/epoch/rounds/take.rs:52 asks only whether the record can be written, and not whether the stores can be marked. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A store that cannot take a mark is left out. Where it cannot be spared, no new attempt is begun while one is in doubt, until every holder has shown that it can write its ledger.
 
 **Test.** `tests/bugs/cases/full-disk-makes-failed-commits-fill-the-others`.

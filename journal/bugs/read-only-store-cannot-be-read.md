@@ -6,6 +6,6 @@
 
 **Cause.** Even a listing takes the store's lock, whose file is opened to append (crates/store/src/disk/job.rs:161). So the store is left out for reading too. Read; the warning fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A store on a read-only file system is listed without its lock. It then gives its copies, and is left out when it is tried or marked.
 
 **Test.** `tests/bugs/cases/read-only-store-cannot-be-read`.

@@ -55,7 +55,7 @@ pub enum Request {
         to: String,
     },
     Relay(Relay),
-    /// Answered with how many bytes the store has yet to write, and then with how long it took to read a sample back.
+    /// Answered with its [`Backlog`], and then with how long it took to read a sample back.
     Trial(JobId),
 }
 
@@ -64,6 +64,14 @@ pub enum Progress {
     Sending,
     Done,
     FailedThere(Cause),
+}
+
+/// What a store has yet to write.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Backlog {
+    pub most_bytes: u64,
+    /// How long it has had all of that.
+    pub age: Duration,
 }
 
 /// What one store has of one job.
@@ -88,15 +96,15 @@ pub struct Inventory {
     pub segments: BTreeMap<Segment, u64>,
     /// Those of them that must not be counted on. Some of their blocks may still be sound.
     pub damaged: BTreeSet<Segment>,
-    /// A read of its disk has been waiting for seconds.
-    pub is_held_up: bool,
+    /// Its disk is read-only, or a read of it has been waiting for seconds.
+    pub is_ailing: bool,
     pub is_in_memory: bool,
 }
 
 impl Inventory {
     /// Whether its disk should be tried before it is counted on.
     pub fn is_suspect(&self) -> bool {
-        self.is_held_up || !self.damaged.is_empty()
+        self.is_ailing || !self.damaged.is_empty()
     }
 
     /// How many more bytes of large segments the store would take.

@@ -150,7 +150,7 @@ impl Store {
             Request::Forget(job, epoch) => session.send(&shelf(job).forget(epoch)),
             Request::Relay(relay) => session.send(&Answer::Ok(self.relay(&relay))),
             Request::Trial(job) => {
-                session.send(&Answer::Ok(self.directory.backlog_bytes()))?;
+                session.send(&Answer::Ok(self.directory.backlog()))?;
                 let sample = |_| match self.scrubber.has_relapsed() {
                     true => Err(spoiling().into()),
                     false => Ok(write_sample(&self.directory)?),
@@ -219,10 +219,12 @@ impl Store {
             is_copy: shelf.is_copy(),
             deserted_epoch: shelf.deserted_epoch(),
             disk: fs::File::open(self.path()).and_then(Disk::of).ok(),
-            free_bytes: writable.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
+            free_bytes: writable
+                .filter(|it| it.f_favail > 0 || it.f_files == 0)
+                .map_or(0, |disk| disk.f_bavail * disk.f_frsize),
             damaged: segments.keys().copied().filter(|&it| !self.scrubber.is_sound(it)).collect(),
             segments,
-            is_held_up: self.scrubber.is_held_up(),
+            is_ailing: self.scrubber.is_held_up() || writable.is_none(),
         })
     }
 

@@ -11,6 +11,7 @@ use std::{iter, thread};
 use rustix::fs::fstatvfs;
 
 use crate::disk::{Directory, Uncached};
+use crate::request::Backlog;
 use crate::{Cause, Client, Error};
 
 const SAMPLE_BYTES: u64 = 8 << 20;
@@ -61,7 +62,7 @@ enum State {
     /// Its daemon has yet to answer, which says nothing of its disk.
     Unheard,
     Writing {
-        backlog_bytes: u64,
+        backlog: Backlog,
         time: Duration,
     },
     /// With the time that it took to write.
@@ -79,9 +80,8 @@ impl Client {
             // A store that is not tried stays unheard.
             let _ = thread::Builder::new().name("trial".into()).spawn(move || {
                 let began = Instant::now();
-                let hear = |backlog_bytes| {
-                    let _ =
-                        tell.send((index, State::Writing { backlog_bytes, time: Duration::ZERO }));
+                let hear = |backlog| {
+                    let _ = tell.send((index, State::Writing { backlog, time: Duration::ZERO }));
                 };
                 let state = match client.try_disk(&store, LONGEST_TRIAL, hear) {
                     Ok(reading) => State::Passed(began.elapsed().saturating_sub(reading)),
@@ -121,12 +121,13 @@ impl Client {
     }
 }
 
-/// It is credited with its whole backlog, and the others with none of theirs.
+/// It is credited with the backlog that it has not had time for, and the others with none of theirs.
 fn is_slow(state: &State, patience: Duration, all: &[State]) -> bool {
-    let State::Writing { backlog_bytes, time } = *state else { return false };
+    let State::Writing { backlog, time } = *state else { return false };
     let Some(middle) = middle_time(all) else { return false };
     let least = (SAMPLE_BYTES as f64 / middle.as_secs_f64() / TOO_SLOW).min(FAST_ENOUGH);
-    time >= patience && ((SAMPLE_BYTES + backlog_bytes) as f64) < least * time.as_secs_f64()
+    let credit = (backlog.most_bytes as f64 - least * backlog.age.as_secs_f64()).max(0.0);
+    time >= patience && SAMPLE_BYTES as f64 + credit < least * time.as_secs_f64()
 }
 
 /// `None` until half of them have passed.
@@ -146,7 +147,10 @@ mod tests {
     /// Whether a store that is still writing after 10 s is too slow beside others of these times.
     fn is_condemned(backlog_mib: u64, others_ms: &[Option<u64>]) -> bool {
         let time = Duration::from_secs(10);
-        let writing = State::Writing { backlog_bytes: backlog_mib << 20, time };
+        let writing = State::Writing {
+            backlog: Backlog { most_bytes: backlog_mib << 20, age: Duration::ZERO },
+            time,
+        };
         let other = |ms: &Option<u64>| match ms {
             Some(ms) => State::Passed(Duration::from_millis(*ms)),
             None => writing.clone(),
@@ -161,6 +165,20 @@ mod tests {
         assert!(is_condemned(0, &[Some(40), Some(50), None]));
         assert!(!is_condemned(0, &[Some(40), None, None]));
         assert!(!is_condemned(0, &[Some(2000), Some(2000), Some(2000)]));
+    }
+
+    #[test]
+    fn the_same_backlog_is_no_excuse_for_ever() {
+        let is_condemned = |age_s| {
+            let backlog = Backlog { most_bytes: 128 << 20, age: Duration::from_secs(age_s) };
+            let slow = State::Writing { backlog, time: Duration::from_secs(10) };
+            is_slow(
+                &slow,
+                Duration::ZERO,
+                &[State::Passed(Duration::from_millis(200)), slow.clone()],
+            )
+        };
+        assert!(!is_condemned(5) && is_condemned(30));
     }
 
     #[test]

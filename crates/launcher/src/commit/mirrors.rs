@@ -13,6 +13,7 @@ const LEAST_FREE_BYTES: u64 = 4 << 20;
 /// The last checkpoint stays until the next is committed.
 pub const GENERATIONS: u64 = 2;
 
+#[derive(Clone)]
 pub struct Mirrors {
     /// Each after the place of the member that it is beside.
     offered: Vec<(usize, Member)>,

@@ -20,7 +20,7 @@ pub use reader::{Catalog, Reader};
 pub use relay::{Relay, Routine, Successes};
 pub use writer::{Home, Lag, Stripe, Writer, upload};
 
-use crate::request::{Answer, Request, TRANSFER_PATIENCE};
+use crate::request::{Answer, Backlog, Request, TRANSFER_PATIENCE};
 use crate::{Cause, Error, Inventory};
 
 /// A call whose connection drops is made this many times in all.
@@ -82,12 +82,12 @@ impl Client {
         &self,
         store: &str,
         patience: Duration,
-        hear: impl Fn(u64),
+        hear: impl Fn(Backlog),
     ) -> Result<Duration, Error> {
         let attempt = || {
             let mut session = self.dial(store)?;
             wait_up_to(&session, patience)?;
-            hear(0);
+            hear(Backlog::default());
             hear(ask(&mut session, &Request::Trial(self.job))?);
             answer(&mut session)
         };

@@ -43,7 +43,11 @@ impl JobShelf<'_> {
         if !self.path.try_exists()? {
             return Ok((Some(Ledger::default()), BTreeMap::new()));
         }
-        let _lock = self.lock()?;
+        let _lock = match self.lock() {
+            // Then nobody is renaming anything.
+            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => None,
+            lock => Some(lock?),
+        };
         Ok((self.load()?, self.segments()?))
     }
 
@@ -58,8 +62,16 @@ impl JobShelf<'_> {
         read_identity(&self.path).ok()
     }
 
-    /// The mark counts only under the store's `identity`, which a cleaner of /tmp may take.
+    /// The mark counts only under the store's `identity`, which a cleaner of /tmp may take. Every member
+    /// must take it, so a disk that is too full for that has failed.
     pub fn mark(&self, mark: Mark, identity: &str) -> Result<(), Cause> {
+        match self.write_mark(mark, identity) {
+            Err(Cause::Full) => Err(Cause::Disk(Cause::Full.to_string())),
+            marked => marked,
+        }
+    }
+
+    fn write_mark(&self, mark: Mark, identity: &str) -> Result<(), Cause> {
         let _lock = self.lock()?;
         let before = self.ledger()?;
         self.step(before, |ledger| ledger.record(mark))?;

@@ -29,6 +29,8 @@ use tempfile::NamedTempFile;
 use tessellate_sys::ours;
 use tessellate_types::{JobId, Segment};
 
+use crate::request::Backlog;
+
 pub use job::JobShelf;
 pub use spool::{Spool, margin_bytes};
 pub use uncached::{Fetched, Uncached};
@@ -66,11 +68,14 @@ impl Directory {
         Ok(())
     }
 
-    /// The most that the drafts can have yet to write.
-    pub fn backlog_bytes(&self) -> u64 {
+    pub fn backlog(&self) -> Backlog {
         let drafts = fs::read_dir(self.0.join(DRAFTS)).into_iter().flatten().flatten();
-        let sizes = drafts.filter_map(|draft| Some(draft.metadata().ok()?.len()));
-        sizes.map(|size| size.min(spool::SYNC_EVERY_BYTES)).sum()
+        let drafts = Vec::from_iter(drafts.filter_map(|draft| draft.metadata().ok()));
+        let ages = drafts.iter().map(|it| it.modified().ok()?.elapsed().ok());
+        Backlog {
+            most_bytes: drafts.iter().map(|it| it.len().min(spool::SYNC_EVERY_BYTES)).sum(),
+            age: ages.min().flatten().unwrap_or_default(),
+        }
     }
 
     /// All that it holds. It may just have been copied back from a backup, and we will vouch for it.

@@ -4,7 +4,7 @@
 //! One that is taken back is believed no more than any other. Only the copies that it lists count, and
 //! the next commit must mark it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
@@ -59,7 +59,7 @@ impl Coordinator {
         self.check_mirrors();
         // Before any copy is made again, or it could go to the disk that spoiled the last.
         let suspects = &mem::take(&mut self.suspects) - &self.out;
-        if suspects.into_iter().any(|name| self.can_spare(&[name].into())) {
+        if !suspects.is_empty() && self.can_spare(&suspects) {
             self.try_disks();
         }
         Ok(self.replica_for(0).is_some())
@@ -159,24 +159,30 @@ impl Coordinator {
         self.leave_out(&self.client.find_unfit(&self.stores_to_try()))
     }
 
-    /// Tries the disks now and then, until the other end of `over` is dropped. If one is unfit and
-    /// the others can do without it, it calls `give_up`, and [`heed_trials`](Self::heed_trials)
-    /// leaves that one out.
+    /// Tries the disks now and then, until the other end of `over` is dropped. If some are unfit and
+    /// the others can do without all of them, it calls `give_up`, and [`heed_trials`](Self::heed_trials)
+    /// leaves those out.
     pub fn watch_disks(&self, over: Receiver<()>, give_up: impl FnOnce() + Send + 'static) {
         let (client, stores, unfit) =
             (self.client.clone(), self.stores_to_try(), self.unfit.clone());
-        let spare = self.holders().filter(|it| self.can_spare(&[it.name.clone()].into()));
-        let spare = BTreeSet::from_iter(spare.map(|it| it.address.clone()));
-        let is_spare = move |error: &store::Error| matches!(error, store::Error::At { store, .. } if spare.contains(store));
+        let names =
+            BTreeMap::from_iter(self.holders().map(|it| (it.address.clone(), it.name.clone())));
+        let name = move |error: &store::Error| match error {
+            store::Error::At { store, .. } => names.get(store).cloned(),
+            store::Error::NoCopy { .. } => None,
+        };
+        let can_spare = self.sparing();
         let watch = move || {
             let mut pause = FIRST_TRIAL;
             while over.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
                 let found = client.find_unfit(&stores);
-                if !found.is_empty() && found.iter().all(&is_spare) {
+                if !found.is_empty() && can_spare(&found.iter().filter_map(&name).collect()) {
                     *unfit.lock() = found;
                     return give_up();
                 }
-                pause = RAREST_TRIAL.min(2 * pause);
+                // Samples would only add to the work of slow disks that must stay.
+                pause =
+                    if found.is_empty() { RAREST_TRIAL.min(2 * pause) } else { 5 * RAREST_TRIAL };
             }
         };
         // With no thread to spare, the disks go unwatched.
@@ -270,13 +276,24 @@ impl Coordinator {
 
     /// Whether a checkpoint could be committed without these stores too.
     pub fn can_spare(&self, names: &BTreeSet<Name>) -> bool {
-        let stays = |store: &&Member| !names.contains(&store.name);
-        let machines = self.in_use().filter(stays).filter_map(|it| self.machines.get(&it.store));
-        let marked = self.reachable().filter(stays).map(|it| it.store.clone()).collect();
-        let has_mirror = |mirrors: &Mirrors| mirrors.has_room_without(&(names | &self.out));
-        BTreeSet::from_iter(machines).len() > 1
-            && self.leader.record().has_half_in(&marked)
-            && (!names.iter().any(|it| is_mirror(it)) || self.mirrors.iter().any(has_mirror))
+        self.sparing()(names)
+    }
+
+    /// The same, as things are now, for another thread to ask.
+    fn sparing(&self) -> impl Fn(&BTreeSet<Name>) -> bool + use<> {
+        let machine = |it: &Member| Some((it.name.clone(), self.machines.get(&it.store)?.clone()));
+        let machines = Vec::from_iter(self.in_use().filter_map(machine));
+        let (reachable, record) =
+            (Vec::from_iter(self.reachable().cloned()), self.leader.record().clone());
+        let (mirrors, out) = (self.mirrors.clone(), self.out.clone());
+        move |names| {
+            let machines = machines.iter().filter(|it| !names.contains(&it.0)).map(|it| &it.1);
+            let marked = reachable.iter().filter(|it| !names.contains(&it.name));
+            let has_mirror = |mirrors: &Mirrors| mirrors.has_room_without(&(names | &out));
+            BTreeSet::from_iter(machines).len() > 1
+                && record.has_half_in(&marked.map(|it| it.store.clone()).collect())
+                && (!names.iter().any(|it| is_mirror(it)) || mirrors.iter().any(has_mirror))
+        }
     }
 
     pub fn each_left_out(&self) -> Vec<Member> {

@@ -212,9 +212,18 @@ impl Coordinator {
         self.leader.has_doubts()
     }
 
+    /// Fails if the record or a ledger cannot be written, so that an attempt would fail there too.
+    pub fn rehearse_commit(&self) -> Result<()> {
+        self.keeper.update(|_| ())?;
+        let Some(revision) = self.keeper.settled_revision() else { return Ok(()) };
+        let answers =
+            self.client.everywhere::<()>(&addresses(self.holders()), Routine::Witness(revision));
+        Ok(answers.into_iter().collect::<Result<(), _>>()?)
+    }
+
     /// Writes to two machines, or to one if that is all there is.
     pub fn writer(&self, checkpoint: Checkpoint, author: Author) -> Result<Writer> {
-        self.writer_at(self.turn % self.members.len(), checkpoint, author)
+        self.writer_at(self.roomy_place(), checkpoint, author)
     }
 
     /// The same, where one of them is this member.

@@ -144,7 +144,7 @@ impl Coordinator {
         };
         // One copy is enough to begin an epoch, and a commit makes the other or fails.
         let (mut block, mut full) = (None, None);
-        for written in self.pair(self.turn % self.members.len()).iter().map(write_at) {
+        for written in self.pair(self.roomy_place()).iter().map(write_at) {
             match written {
                 Err(error @ store::Error::At { cause: Cause::Full, .. }) => full = Some(error),
                 written => block = Some(written?),

@@ -14,6 +14,7 @@ const LEAST_LANE_BYTES: u64 = 128 << 20;
 /// So many lanes can pack as much as a fast link carries.
 const MOST_LANES: u64 = 8;
 const MOST_RELIEF_LANES: usize = 4;
+const AMPLE_BYTES: u64 = 2 << 30;
 
 /// What a store last said of its place and its disk.
 #[derive(Clone, Default)]
@@ -38,6 +39,20 @@ impl Coordinator {
         }
         let places = self.places_in_use();
         places[(places.partition_point(|&it| it < index) + self.turn) % places.len()]
+    }
+
+    /// The member whose pair takes what the launcher writes. It is the next in turn that has ample
+    /// room, or half as much as the best.
+    pub(super) fn roomy_place(&self) -> usize {
+        let (count, replica) = (self.members.len(), self.replicas());
+        let room_at = |it: &Member| self.berths.get(&it.store).map_or(0, |it| it.room_bytes);
+        let room = |place| {
+            let second = replica(place).map_or(u64::MAX, |it| room_at(it.1));
+            (place, room_at(&self.members[self.first_for(place)]).min(second))
+        };
+        let rooms = Vec::from_iter((0..count).map(|it| room((self.turn + it) % count)));
+        let best = rooms.iter().map(|it| it.1).max().expect("there is a member");
+        rooms.into_iter().find(|it| it.1 >= AMPLE_BYTES.min(best / 2)).expect("the best has").0
     }
 
     /// Of the members whose stores are in use, of which there is at least one.

@@ -49,9 +49,9 @@ impl Rounds {
             "sound disks"
         };
         ensure!(has_two_machines, "all of the job's {what} are on one machine");
-        // An attempt that fails at the record must be kept, so those would fill the stores.
+        // An attempt that fails at its marks or the record must be kept, so those would fill the stores.
         if self.coordinator.has_doubts() {
-            self.job.keeper.update(|_| ())?;
+            self.coordinator.rehearse_commit()?;
         }
         self.attempt.0 += 1;
         let (began, fullest_bytes) = (Instant::now(), self.fullest_bytes());
