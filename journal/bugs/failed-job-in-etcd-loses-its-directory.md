@@ -6,6 +6,6 @@
 
 **Cause.** `is_kept_for_retry` (crates/launcher/src/earlier.rs:243) reads only a record inside the directory, so `discard` (crates/tessellate/src/venue.rs:123) goes ahead. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** `is_kept_for_retry` reads the record wherever it is. If that cannot be read, and the program did not give 0, the directory stays.
 
 **Test.** `tests/bugs/cases/failed-job-in-etcd-loses-its-directory`.

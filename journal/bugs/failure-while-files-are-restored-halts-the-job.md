@@ -6,6 +6,6 @@
 
 **Cause.** crates/launcher/src/epoch/start/mod.rs:126 makes every error of `Origin::restore` an `Unrestorable`, also a store's silence or refusal. crates/launcher/src/driver.rs:242 tries again only after a `Mishap`. The same error from a worker is one (start/mod.rs:163). Confirmed by the message.
 
-**Open.** No fix has been tried yet.
+**Fix.** If the files cannot be read because a member's store did not answer, that is a mishap of its node, and the next opening decides whether to wait. Copies that are damaged or missing still halt the job.
 
 **Test.** `tests/bugs/cases/failure-while-files-are-restored-halts-the-job`.

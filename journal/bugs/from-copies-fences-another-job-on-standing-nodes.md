@@ -6,6 +6,6 @@
 
 **Cause.** crates/launcher/src/commit/salvage.rs:142 asks whether the only job still has its record, but not if that job is in a node's own store. The state directory did know of it. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** The only job in the stores is not taken without `--job` if the state directory leads to a record of it that is readable, no copy and not out of date. Asking whenever it has a directory would refuse the documented way out of an old one. A job that this user's state directory does not know is still taken.
 
 **Test.** `tests/bugs/cases/from-copies-fences-another-job-on-standing-nodes`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/client.rs:58 retires the entry of any job whose directory it cannot see. Only a launcher writes it again, and a stopped job has none. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** An entry is retired only if the directory above the job's is there and not empty, or 90 days after the job last ran.
 
 **Test.** `tests/bugs/cases/jobs-forgets-a-job-whose-disk-was-away`.
+
+**Cost.** The entry of a job whose whole project was deleted stays for that long, unlisted.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/record/keeper.rs:155 takes any record that names this launcher for its own late swap, even one of a lower version, and writes its present revision over it. crates/launcher/src/witness/mod.rs:134 renews the seal without looking whether it is broken. So within 2 s the old directory looks up to date. crates/launcher/src/commit/opening.rs:191 checks nothing in a live launcher's recovery. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A launcher gives the job up if its record's version has gone down, if the seal that it wrote is broken, or if the undo directory's stamp is lower than one that it wrote. It looks before it renews any of those, and before each restore, so the directory still looks old to whoever comes next.
 
 **Test.** `tests/bugs/cases/old-directory-under-a-live-launcher-repeats-lines`.
+
+**Cost.** The job halts, where a checkpoint at once could have saved it.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/launcher/src/remove.rs:41 takes a job whose note says "finished" to have nothing left. A failed one says so too. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A job counts as finished only if it gave 0, or has no undo log left.
 
 **Test.** `tests/bugs/cases/remove-clears-a-failed-job-while-etcd-is-away`.

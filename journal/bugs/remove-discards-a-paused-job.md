@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/remove.rs:37 takes a silent record for a vacant one. It does not look whether the holder's process is still there. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** `remove` is refused while anything listens on the job's control socket, as a paused or frozen launcher does. The holder's pid was rejected as a test, since another process may have it by then. A launcher that is paused on another machine still cannot be told from a dead one.
 
 **Test.** `tests/bugs/cases/remove-discards-a-paused-job`.
+
+**Cost.** A paused launcher must be killed before its job is removed.

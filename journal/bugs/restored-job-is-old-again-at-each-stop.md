@@ -6,6 +6,6 @@
 
 **Cause.** `revision` (crates/launcher/src/state_files.rs:75) takes the most of the job's file and its lines in `ended`, which --trust-copy never lowers. Read.
 
-**Open.** No fix has been tried yet.
+**Fix.** Under `--trust-copy` the record's revision is raised above all that the state files have.
 
 **Test.** `tests/bugs/cases/restored-job-is-old-again-at-each-stop`.

@@ -6,6 +6,8 @@
 
 **Cause.** Stores are taken to outlast the directory unless they are named node-N. For any others crates/launcher/src/witness/mod.rs:137 notes revision 0, and the check at :53 does not look at the checkpoint that is noted beside it. :80 turns the guard on appended files off too. Read, and the log shows the note.
 
-**Open.** No fix has been tried yet.
+**Fix.** The state directory is told the revision of every job that takes checkpoints, wherever its stores are.
 
 **Test.** `tests/bugs/cases/snapshot-with-own-stores-ignores-the-state-directory`.
+
+**Cost.** Its file is rewritten every 2 s for those jobs too.

@@ -13,18 +13,21 @@ use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessellate_report::{Live, Run};
+use tessellate_store::seal;
 use tessellate_sys::ours;
 use tessellate_types::{NodeId, Tid};
 
-use crate::job_dir::{LAST_LIVE, LAST_STATUS, SOCKET, is_job};
+use crate::job_dir::{DEFAULT_JOB_DIRS, LAST_LIVE, LAST_STATUS, SOCKET, is_job};
 use crate::record;
-use crate::state_files::StateFiles;
+use crate::state_files::{Entry, StateFiles};
 use crate::status::{State, Status};
 
 /// Longer than the launcher waits for a thread to move.
 const PATIENCE: Duration = Duration::from_secs(40);
 /// An NFS client may show a file as it was a minute ago.
 const FRESH_NOTE: Duration = Duration::from_secs(90);
+/// How long after it last ran a job is remembered, while its directory is out of sight.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(90 * 86_400);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -54,9 +57,21 @@ pub fn known_jobs() -> Vec<PathBuf> {
         is_own_job(&entry.job_dir)
             && last_status(&entry.job_dir).is_ok_and(|it| it.is_of(entry.job))
     });
-    // One that is only out of reach from here comes back when its launcher next writes.
-    gone.iter().for_each(|entry| _ = files.retire(entry.job, false));
+    let is_over = |it: &&Entry| is_in_sight(&it.job_dir) && !seal::is_broken(&it.job_dir);
+    let gone = gone.iter().filter(|it| is_over(it) || files.age(it.job) > LONGEST_ABSENCE);
+    gone.for_each(|entry| _ = files.retire(entry.job, false));
     known.into_iter().map(|entry| entry.job_dir).collect()
+}
+
+/// Whether it would be seen if it were there. A file system that is not mounted leaves an empty directory.
+fn is_in_sight(job_dir: &Path) -> bool {
+    let place = job_dir.ancestors().skip(1).find(|it| !it.ends_with(DEFAULT_JOB_DIRS));
+    place.is_some_and(|it| it.read_dir().is_ok_and(|mut it| it.next().is_some()))
+}
+
+/// Whether a launcher on this machine has the directory, even one that is paused.
+pub fn has_launcher_here(job_dir: &Path) -> bool {
+    ours::connect(&job_dir.join(SOCKET)).is_ok()
 }
 
 /// Asks the launcher; or, if it has gone or is on another machine, reads what it left.

@@ -8,6 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tessellate_record::Version;
+use tessellate_rollback::has_undo_log;
 use tessellate_store::{Store, seal};
 use tessellate_types::JobId;
 
@@ -15,7 +16,7 @@ use crate::client::last_status;
 use crate::discard::{Title, is_its_job, is_last_job};
 use crate::job_dir::{JobDir, is_local};
 use crate::record::{self, JobRecord, OtherFormat, Register};
-use crate::state_files::StateFiles;
+use crate::state_files::{Entry, StateFiles};
 use crate::status::State;
 use crate::{Recipe, Site, deputy, parameters, tell_user, warn_user};
 
@@ -183,6 +184,16 @@ fn refuse_other_parameters(earlier: &JobRecord, now: &Recipe, site: &Site) -> Re
 
 /// Another job would destroy the checkpoints of one whose record is lost, or elsewhere.
 fn refuse_other_job(job_dir: &Path, known: &[JobId]) -> Result<()> {
+    let entries = StateFiles::of_user().map(|files| files.unfinished()).unwrap_or_default();
+    let is_later =
+        |it: &Entry| it.job_dir == job_dir && it.revision > 0 && !known.contains(&it.job);
+    ensure!(
+        !(seal::is_broken(job_dir) && entries.iter().any(is_later)),
+        "{0} is a copy, and another job has been left unfinished there: put that one's directory \
+         back, or use `tessellate resume --from-copies` with a new one; or undo what it wrote, and \
+         run `tessellate remove {0}`",
+        job_dir.display()
+    );
     let Ok(last) = last_status(job_dir) else { return Ok(()) };
     ensure!(
         last.state == State::Finished
@@ -208,14 +219,20 @@ pub fn check_resumption(site: &Site, job: JobId) -> Result<()> {
     refuse_other_job(job_dir, &[job])
 }
 
-/// Whether its program has failed, and `resume` could try again.
+/// Whether its program has failed, and `resume` could try again, for all that is known.
 pub fn is_kept_for_retry(job_dir: &Path) -> bool {
-    let found = record::open(job_dir, None).and_then(|register| record::read(&register));
-    found.is_ok_and(|it| it.is_some_and(|(_, record)| record.failed_with.is_some()))
+    let found = || record::read(&record::open(job_dir, record::pointer(job_dir).as_deref())?);
+    !last_status(job_dir).is_ok_and(|it| it.exit_status == Some(0))
+        && found().map_or(true, |it| it.is_some_and(|(_, record)| record.failed_with.is_some()))
 }
 
+/// A program that has failed has not, if it can be tried again.
 pub fn has_finished(job_dir: &Path) -> bool {
-    last_status(job_dir).is_ok_and(|it| it.state == State::Finished)
+    let has_log = |job| has_undo_log(&JobDir::undo_directory(job_dir, JobId(job))).unwrap_or(true);
+    last_status(job_dir).is_ok_and(|it| {
+        it.state == State::Finished
+            && (it.exit_status == Some(0) || !u64::from_str_radix(&it.job, 16).is_ok_and(has_log))
+    })
 }
 
 /// Fails if the directory holds an unfinished job that only a later release can read.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tessellate_record::{Error, Version};
 use tessellate_store::Store;
 
-use crate::client::{last_status, status};
+use crate::client::{has_launcher_here, last_status, status};
 use crate::discard::{LEFT, Title, is_its_job};
 use crate::job_dir::{JobDir, POINTER};
 use crate::record::{self, JobRecord, OtherFormat, Register};
@@ -28,6 +28,7 @@ pub fn remove(site: &Site) -> Result<()> {
         }
         Ok(Some(found)) => match Title::of_directory(site, &found.1) {
             Some(title) => {
+                ensure!(found.1.is_abandoned() || !has_launcher_here(job_dir), RUNNING);
                 let vacant = record::await_vacancy(&register, found)?.context(RUNNING)?;
                 title.discard(&end(&register, vacant)?);
             }

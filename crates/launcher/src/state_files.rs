@@ -1,7 +1,7 @@
 //! What the user's state directory knows of their jobs.
 //!
 //! Each unfinished job has a file in `jobs`, with its record's revision, its last checkpoint and its
-//! directory. The first is a witness for a job whose stores are inside that directory, the second for
+//! directory. The first is a witness for a job whose directory comes back old, the second for
 //! one that has lost it, and the third lets other commands find it. A directory can come back after
 //! its job has ended, so the numbers then go on as one line of `ended`, which is kept to a bounded size.
 
@@ -11,6 +11,7 @@ use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{env, str};
 
 use tessellate_sys::ours;
@@ -69,6 +70,12 @@ impl StateFiles {
         let files = fs::read_dir(self.0.join("jobs")).into_iter().flatten().flatten();
         let job = |it: fs::DirEntry| u64::from_str_radix(it.file_name().to_str()?, 16).ok();
         files.filter_map(|file| self.read(JobId(job(file)?))).collect()
+    }
+
+    /// Since an unfinished job's file was last written.
+    pub fn age(&self, job: JobId) -> Duration {
+        let written = self.path(job).metadata().and_then(|it| it.modified());
+        written.ok().and_then(|it| it.elapsed().ok()).unwrap_or_default()
     }
 
     /// The highest that has been noted, or zero.

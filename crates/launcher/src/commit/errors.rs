@@ -19,6 +19,15 @@ pub fn of_store(error: &Error) -> Option<&store::Error> {
     })
 }
 
+/// Those that may have a copy of what could not be read, and did not answer.
+pub fn absent_stores(error: &Error) -> Vec<String> {
+    let Some(store::Error::NoCopy { attempts, .. }) = of_store(error) else { return Vec::new() };
+    let is_absent = |it: &Cause| {
+        matches!(it, Cause::Silent | Cause::Stuck | Cause::Dropped | Cause::Unreachable(_))
+    };
+    attempts.iter().filter(|it| is_absent(&it.1)).map(|it| it.0.clone()).collect()
+}
+
 pub fn is_dropped_connection(error: &Error) -> bool {
     matches!(
         of_store(error),

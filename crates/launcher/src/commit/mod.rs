@@ -18,7 +18,7 @@ pub use ending::{
     check_outputs, conclude, conclude_for_another, drop_copies, forget, give_up, is_closed,
     is_outdated, warn_of_leftovers,
 };
-pub use errors::{Lost, is_dropped_connection, is_refusal};
+pub use errors::{Lost, absent_stores, is_dropped_connection, is_refusal};
 pub use manifest::{Ending, Manifest, SavedNode, Stage};
 pub use mirrors::{GENERATIONS, room_in_mirrors, room_of};
 pub use opening::{

@@ -10,9 +10,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use tessellate_protocol::commit::{Salvage, SalvageStep, Unsalvageable};
-use tessellate_store::{Catalog, Client, Ledger, Reader, at_each};
+use tessellate_store::{Catalog, Client, Ledger, Reader, at_each, seal};
 use tessellate_types::{Epoch, JobId};
 
+use super::is_outdated;
 use crate::options::Name;
 use crate::pool::{self, Pool};
 use crate::record::{self, JobRecord};
@@ -132,6 +133,14 @@ fn only_job(pool: &Pool) -> Result<JobId> {
     // Mirrors hold all of the user's jobs. Of those, the ones that have lost their directory come first.
     let entries = StateFiles::of_user().map(|files| files.unfinished()).unwrap_or_default();
     let has_record = |job| entries.iter().any(|it| it.job == job && record::is_in(&it.job_dir));
+    // Otherwise its user has been told to go on from the copies.
+    let has_sound_record = |job| {
+        let places = entries.iter().filter(|it| it.job == job).map(|it| &it.job_dir);
+        let read =
+            |it| record::read(&record::open(it, record::pointer(it).as_deref()).ok()?).ok()?;
+        let mut records = places.filter(|it| !seal::is_broken(it)).filter_map(|it| read(it));
+        records.any(|(_, it)| it.job == job && !is_outdated(pool, &it))
+    };
     let lost = held(true).into_iter().filter(|&job| last_noted(job).is_some() && !has_record(job));
     let in_stores = held(false);
     let choices = [in_stores.clone(), lost.collect(), held(true)];
@@ -139,7 +148,7 @@ fn only_job(pool: &Pool) -> Result<JobId> {
     match (jobs.first(), answers.into_iter().find_map(Result::err)) {
         (Some(&job), _) if jobs.len() == 1 => {
             ensure!(
-                in_stores.contains(&job) || !has_record(job),
+                !has_record(job) || in_stores.contains(&job) && !has_sound_record(job),
                 "the only job on these nodes still has its directory: if you mean that one, add \
                  --job {:016x}",
                 job.0

@@ -5,13 +5,14 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fmt, thread};
 
 use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex};
 use tessellate_record::{Error, Version};
+use tessellate_store::seal;
 use tessellate_sys::uptime;
 use tessellate_wire::LEASE;
 
@@ -39,6 +40,9 @@ pub struct Keeper {
     lease: Mutex<Option<Duration>>,
     renewed: Condvar,
     is_trusted: AtomicBool,
+    has_sealed: AtomicBool,
+    /// Of the last swap that we saw succeed.
+    highest_version: AtomicU64,
     pub stamp: Option<Stamp>,
     pub job_dir: Option<PathBuf>,
     /// The user says that the directory is up to date, although it is a copy.
@@ -66,6 +70,8 @@ impl Keeper {
             lease: Mutex::new(Some(if is_contested { Duration::ZERO } else { Duration::MAX })),
             renewed: Condvar::new(),
             is_trusted: AtomicBool::new(false),
+            has_sealed: AtomicBool::new(false),
+            highest_version: AtomicU64::new(0),
         });
         keeper.update(|_| ())?;
         if is_contested {
@@ -92,9 +98,28 @@ impl Keeper {
     pub fn settled_revision(&self) -> Option<u64> {
         // Two threads must not note theirs in the wrong order.
         let _no_swap = self.version.lock();
+        self.check_directory().ok()?;
         let revision = self.record.lock().revision;
         let is_noted = self.stamp.iter().all(|stamp| stamp.write(revision).is_ok());
         (self.is_durable() && is_noted).then_some(revision)
+    }
+
+    /// If that fails, the last seal still tells a copy from the original.
+    pub fn renew_seal(&self) {
+        let job_dir = self.job_dir.as_deref().filter(|_| self.check_directory().is_ok());
+        self.has_sealed
+            .fetch_or(job_dir.is_some_and(|it| seal::renew(it).is_ok()), Ordering::Relaxed);
+    }
+
+    /// Gives the job up if its directory has gone back in time under us. That one's undo log lacks what
+    /// the job has done since, and we must not make it look up to date.
+    pub fn check_directory(&self) -> Result<(), Deposed> {
+        let sealed = self.job_dir.as_deref().filter(|_| self.has_sealed.load(Ordering::Relaxed));
+        if sealed.is_some_and(seal::is_broken) || self.stamp.iter().any(Stamp::has_gone_back) {
+            *self.lease.lock() = None;
+            return Err(Deposed);
+        }
+        Ok(())
     }
 
     pub fn record(&self) -> JobRecord {
@@ -149,6 +174,7 @@ impl Keeper {
             match register.swap_around(*version, &bytes, recipe_within(&bytes, &record.recipe)) {
                 Ok(next) => {
                     *version = next;
+                    self.highest_version.store(next.0, Ordering::Relaxed);
                     self.renew(asked_at);
                     break;
                 }
@@ -164,7 +190,10 @@ impl Keeper {
     /// Checks that the record is still ours, and returns its version.
     fn confirm(&self, register: &Register) -> Result<Version> {
         let asked_at = uptime();
-        let ours = register.read()?.filter(|entry| {
+        // An older one is as old as the undo log, unless it is kept elsewhere.
+        let least =
+            if self.stamp.is_none() { self.highest_version.load(Ordering::Relaxed) } else { 0 };
+        let ours = register.read()?.filter(|entry| entry.version.0 >= least).filter(|entry| {
             decode::<JobRecord>(&entry.bytes)
                 .is_ok_and(|it| it.holder.as_ref() == Some(&self.holder))
         });
@@ -195,7 +224,7 @@ impl Keeper {
 
 impl fmt::Display for Deposed {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("another launcher has taken the job over, or its record is gone")
+        f.write_str("another launcher has taken the job over, or its record is gone or out of date")
     }
 }
 

@@ -43,6 +43,11 @@ impl Stamp {
         self.written.load(Ordering::Relaxed)
     }
 
+    pub fn has_gone_back(&self) -> bool {
+        let written = self.written();
+        self.highest().is_some_and(|it| it < written)
+    }
+
     /// Whether the job has gone on without this directory.
     pub fn is_behind(&self, record: &JobRecord) -> bool {
         self.highest().unwrap_or(0) < record.stamped

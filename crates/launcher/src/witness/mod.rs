@@ -3,9 +3,9 @@
 //! Such a directory names an old checkpoint, or none. Even if it names the last, its undo log lacks
 //! the files that the job touched later. Nothing in it can show that, so there are three rules.
 //!
-//! 1. No *witness* may have heard of a later revision than the record's. The stores are told it. If they
-//!    are inside the directory, so are the user's [`StateFiles`]; and if one snapshot would take those
-//!    back too, the machine's and an [`Xattr`]. A record in etcd is never old, so there the undo log
+//! 1. No *witness* may have heard of a later revision than the record's. The stores are told it, and
+//!    the user's [`StateFiles`]. If the stores are inside the directory, and one snapshot would take all
+//!    those back, so are the machine's and an [`Xattr`]. A record in etcd is never old, so there the undo log
 //!    has a stamp of the revision, which is held to the same rule.
 //! 2. Every witness can lag or be lost. So a directory whose [`seal`] shows it to be a copy is used
 //!    only on the user's word.
@@ -64,6 +64,10 @@ pub fn check(keeper: &Keeper, witnessed: u64) -> Result<(), Outdated> {
             "the job's directory is a copy, and may be out of date: if it was made after the job \
              last ran, add --trust-copy to `tessellate resume`"
         )));
+    }
+    if record.revision < noted {
+        // The user has chosen this directory, so from now on it is the other one that is old.
+        keeper.update(|record| record.revision = noted + 1).map_err(Outdated)?;
     }
     Ok(())
 }
@@ -130,11 +134,11 @@ fn note_outside(keeper: &Keeper, settled: Option<u64>) {
     let written = match record.exit_status {
         Some(_) => StateFiles::of_user().and_then(|files| files.retire(record.job, true)),
         None => {
-            // If this fails, the last seal still tells a copy from the original.
-            let _ = seal::renew(&job_dir);
+            keeper.renew_seal();
             StateFiles::of_user().and_then(|files| {
                 let revision = || settled.unwrap_or_else(|| files.revision(record.job));
-                let revision = if holds_stores { revision() } else { 0 };
+                let revision =
+                    if record.recipe.checkpoint_every.is_some() { revision() } else { 0 };
                 let checkpoint = rank(&record);
                 files.write(&Entry { job: record.job, revision, checkpoint, job_dir })
             })

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{mem, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result, ensure};
 use tessellate_linux::calls::SigSet;
 use tessellate_linux::{Cluster, Program};
 use tessellate_origin::{Origin, OriginImage};
@@ -28,7 +28,7 @@ use super::rounds::Rounds;
 use super::supervisor::Supervisor;
 use super::{Mishap, TooLittleMemory};
 use crate::Recipe;
-use crate::commit::{Opened, SavedNode, Stored, Unrestorable};
+use crate::commit::{Opened, SavedNode, Stored, Unrestorable, absent_stores};
 use crate::course::Course;
 use crate::live::{Event, LiveEpoch};
 use crate::pool::Member;
@@ -92,6 +92,7 @@ fn restore(
     supervisor: &mut Supervisor,
     Opened { coordinator, catalog, manifest, damaged, .. }: &mut Opened,
 ) -> Result<(Plan, Option<Vec<Hand>>, Damaged)> {
+    course.board.keeper.check_directory()?;
     let former = manifest.as_ref().map(|manifest| &manifest.cluster);
     let (plan, _) = plan::gather(course, job, supervisor, coordinator, former)?;
     if let Some(manifest) = &manifest {
@@ -112,12 +113,24 @@ fn restore(
     let mut source = Stored(Reader::new(coordinator.client.clone(), mem::take(catalog)));
     manifest.iter_mut().for_each(|it| it.origin.hold_timers());
     let from = manifest.as_ref().map(|it| (&it.origin, &mut source as &mut dyn Source));
-    make_origin(course, job, coordinator.client.epoch, from, &plan.cluster)?;
+    make_origin(course, job, coordinator.client.epoch, from, &plan.cluster)
+        .map_err(|error| blame_store(error, &coordinator.members))?;
     damaged.extend(source.0.damaged());
     if hands.is_some() {
         damaged.extend(await_loaded(supervisor)?);
     }
     Ok((plan, hands, mem::take(damaged)))
+}
+
+/// A store may have failed since the roll call, and the next opening finds out whether it is needed.
+fn blame_store(error: Error, members: &[Member]) -> Error {
+    let absent = error.downcast_ref().map(|Unrestorable(it)| absent_stores(it)).unwrap_or_default();
+    match members.iter().position(|it| absent.contains(&it.address)) {
+        Some(node) => {
+            Mishap::of(NodeId(node as u16), format!("cannot restore the files: {error}")).into()
+        }
+        None => error,
+    }
 }
 
 fn make_origin<'a>(
