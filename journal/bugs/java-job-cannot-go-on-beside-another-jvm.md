@@ -4,8 +4,8 @@
 
 **Showed.** a Java job starts while the same user has any other JVM on that machine, such as Nextflow, or a second job. It is stopped with SIGTERM. The same command and `resume` both halt: "/tmp/hsperfdata_USER/PID has changed; put back what it had". Once the other JVM has ended, the file "is missing". Nobody can put it back, and no option overrides the check, so the checkpoint is useless for good. None of the job's real inputs has changed. BBMap and Trimmomatic from Debian were both lost so.
 
-**Cause.** as it starts, HotSpot opens each other JVM's file of counters, tries `flock` to see whether it is stale, and closes it. It reads no byte (seen with strace). crates/origin/src/files/inputs.rs:50 makes a file an input at its `open`, and crates/identity/src/check.rs then holds even `resume` to its bytes. Read; the control confirms it.
+**Cause.** A file became an input at its `open`, and even `resume` was then held to its bytes. HotSpot opens each other JVM's file of counters as it starts, and reads none.
 
-**Open.** No fix has been tried yet.
+**Fix.** A file that is only opened binds neither `resume` nor a requeue. It becomes an input at its first read, mapping or copy, when a child inherits it, or if it is open at a cut. `/tmp/hsperfdata_*` counts among the machine's own files.
 
 **Test.** `tests/bugs/cases/java-job-cannot-go-on-beside-another-jvm`.

@@ -4,8 +4,10 @@
 
 **Showed.** a script copies its sample to $TMPDIR/in, where the tool finds it by that variable. The submission for sample a is stopped, and its $TMPDIR is not wiped. The script is submitted for sample b, with another $TMPDIR and another `>` file. It goes on with a's job, and ends with status 0 and no warning. b.out has a's answer. The case sets PBS's variables by hand.
 
-**Cause.** TMPDIR never counts as a difference (crates/launcher/src/parameters/mod.rs:22), not even with another `>` file, as SCRATCH does (:69-71). The job moves only if the command names it or the old one is lost (crates/launcher/src/options.rs:120). So the old inputs are checked, and the new are never looked at. Read, and the control confirms it.
+**Cause.** The job moved to a new `$TMPDIR` only if its command named that. Otherwise the old inputs were checked, and the new were never looked at.
 
-**Open.** No fix has been tried yet.
+**Fix.** A repeated command always moves the job to the scheduler's new `$TMPDIR`, where its inputs are compared. Where a scratch directory differs and the job cannot move, as with `mktemp -d` or `$SCRATCH`, each input in the old one is compared with its namesake in the new.
+
+**Cost.** Inputs must be staged again even if the old directory is still there, and a child that uses the old name halts the job.
 
 **Test.** `tests/bugs/cases/next-sample-in-a-new-tmpdir-gets-the-old-answer`.

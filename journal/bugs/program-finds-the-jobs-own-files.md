@@ -6,6 +6,6 @@
 
 **Cause.** the default job directory is made below the working directory (crates/tessellate/src/venue.rs:109), but a listing leaves out only the undo directory and what a restore leaves (crates/origin/src/files/listing.rs:127). Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** The program's listings leave out `.tessellate` above the job's directory, our files in that directory, and the directory itself unless the user keeps other files there. Children and `--binary` scripts still see them.
 
 **Test.** `tests/bugs/cases/program-finds-the-jobs-own-files`.

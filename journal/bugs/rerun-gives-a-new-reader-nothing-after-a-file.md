@@ -6,6 +6,8 @@
 
 **Cause.** crates/rollback/src/restore/given.rs:45-55 sends the output on into the old file if the new descriptor is no file. That is documented for `resume` only. It does not ask `is_rerun`. Confirmed by the warning.
 
-**Open.** No fix has been tried yet.
+**Fix.** A repeated command's descriptors are compared with the first launcher's before anything is touched (`Originals::difference`). Only listed pairs go on, and a pipe in the place of a file is not one.
+
+**Cost.** That command is refused even if the job had not used the descriptor yet. `resume` goes on.
 
 **Test.** `tests/bugs/cases/rerun-gives-a-new-reader-nothing-after-a-file`.

@@ -6,6 +6,6 @@
 
 **Cause.** only `open` to read (crates/origin/src/files/open.rs:60) and the `stat` family (look.rs:26) count as looking for a name. Read, and it fits the run.
 
-**Open.** No fix has been tried yet.
+**Fix.** Every call that fails to make, open or change a name counts as a look for it. So does a child's attempt to make a name that is taken.
 
 **Test.** `tests/bugs/cases/rerun-ignores-a-name-that-it-failed-to-make`.

@@ -6,6 +6,8 @@
 
 **Cause.** a job's identity has only those inputs that are regular files (crates/tessellate/src/venue.rs:189). A descriptor that was a device is silently opened again by its name, whatever the new launcher has there (crates/rollback/src/given/originals.rs:221). Read, and it fits the run.
 
-**Open.** No fix has been tried yet.
+**Fix.** A repeated command's descriptors are compared with the first launcher's before anything is touched (`Originals::difference`). Only listed pairs go on, and a pipe in the place of `/dev/null` or a terminal is not one.
+
+**Cost.** That command is refused even if the job had not used the descriptor yet. `resume` goes on.
 
 **Test.** `tests/bugs/cases/rerun-ignores-a-pipe-where-it-had-no-input`.

@@ -6,6 +6,8 @@
 
 **Cause.** links are noted only on the way to a file that is opened to be read (crates/origin/src/files/open.rs:64). Outputs are known by their names without links. Read, and it fits the run.
 
-**Open.** No fix has been tried yet.
+**Fix.** Links are noted on the way to every name that the job or a child makes, writes or changes.
+
+**Cost.** `resume` too is refused until a link on the way to the job's own output is put back.
 
 **Test.** `tests/bugs/cases/rerun-ignores-a-retargeted-link-to-its-output`.

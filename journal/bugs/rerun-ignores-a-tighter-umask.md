@@ -6,6 +6,6 @@
 
 **Cause.** crates/origin/src/files/saved/rebuild.rs:127 restores the first launcher's umask, and nothing compares it with the new one's. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** The recipe has the first umask, and a repeated command with another is refused.
 
 **Test.** `tests/bugs/cases/rerun-ignores-a-tighter-umask`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/identity/src/file.rs:221-222 judges a file that was read by its bytes alone, whatever else the program asked about it. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A new time alone must be accepted, since inputs are staged again. So only the order of times is compared, among files of one stem in one directory whose status the job asked for by name or after it had begun to read. A program that prints a time, or compares those of unrelated inputs, still keeps what it first saw.
+
+**Cost.** `touch` of one such file has the same command refused.
 
 **Test.** `tests/bugs/cases/rerun-ignores-a-time-that-it-asked-for`.

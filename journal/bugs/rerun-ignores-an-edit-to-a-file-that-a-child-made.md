@@ -6,6 +6,6 @@
 
 **Cause.** `settle` (crates/identity/src/children.rs:67) forgets the child's failed look, since the child then made the file. Nothing notes how the child left it, so a later change is not seen. Read; a child that reads the file again after making it has the command refused.
 
-**Open.** No fix has been tried yet.
+**Fix.** Each file that a followed child has written is noted when the children end, and hashed for the next checkpoint. No new launcher goes on if one has gone or changed, unless `resume` is given `--keep-new-files`.
 
 **Test.** `tests/bugs/cases/rerun-ignores-an-edit-to-a-file-that-a-child-made`.

@@ -6,6 +6,8 @@
 
 **Cause.** a `<` file is known only by its name (crates/tessellate/src/venue.rs:184-194). The first offset is recorded (crates/rollback/src/given/originals.rs:71), but the same command is never compared with it. Read, and it fits the run.
 
-**Open.** No fix has been tried yet.
+**Fix.** A repeated command's descriptors are compared with the first launcher's before anything is touched (`Originals::difference`). Only listed pairs go on, and a `<` file must have the offset that it first had.
+
+**Cost.** A loop that retries the command must put the `<` on the command, and not on the loop.
 
 **Test.** `tests/bugs/cases/rerun-ignores-where-its-input-begins`.

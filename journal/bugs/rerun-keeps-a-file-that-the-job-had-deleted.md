@@ -6,6 +6,6 @@
 
 **Cause.** a checkpoint has only the touched names "that exist" (crates/rollback/src/saved.rs:93), so the name is not cleared. Nor is it noted as seen to be absent: `used_up` (crates/identity/src/lib.rs:194) has only files that the job had read. Read, and it fits the run.
 
-**Open.** No fix has been tried yet.
+**Fix.** A file or directory that the job has removed or moved away, and had not made, is noted as lacking. A repeated command is refused if the name is taken again, unless by the input that the job had read there.
 
 **Test.** `tests/bugs/cases/rerun-keeps-a-file-that-the-job-had-deleted`.

@@ -6,6 +6,6 @@
 
 **Cause.** `will_start_child` (crates/origin/src/files/guard.rs:130) counts every writable descriptor that a child inherits as written. The next cut then drops the file from the inputs (crates/identity/src/lib.rs:231), and saves it as an output. Read, and the control confirms that the child is needed.
 
-**Open.** No fix has been tried yet.
+**Fix.** An input is no longer forgotten when it counts as written: see [`rerun-destroys-new-input-that-it-rewrites`](rerun-destroys-new-input-that-it-rewrites.md).
 
 **Test.** `tests/bugs/cases/rerun-undoes-an-edit-to-an-input-it-never-wrote`.

@@ -4,19 +4,23 @@
 //! for the answer to things as they are, so it is also held to all else that the job saw.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::SystemTime;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use tessellate_hostfs::Location;
 
 use crate::children::is_within;
-use crate::file::{Comparer, Complaint};
+use crate::file::{Comparer, Complaint, Version};
 use crate::searches::Finding;
-use crate::{Inputs, Usage, describes_machine, is_name_cache};
+use crate::{Input, Inputs, Usage, describes_machine, is_name_cache, is_table_of_processes};
 
 const MOST_NAMED: usize = 8;
-const REMEDY: &str = "`tessellate resume` goes on with what it read";
+pub const REMEDY: &str = "`tessellate resume` goes on with what it read";
 pub const PUT_BACK: &str = "put back what it had, and `tessellate resume` goes on";
+const ONLY_COPY: &str = " since a child wrote it, and no checkpoint has a copy; put back what it had, \
+    or add --keep-new-files to `tessellate resume` if the job can do without";
 
 type Changes = BTreeMap<Location, Complaint>;
 
@@ -31,6 +35,7 @@ pub enum Occasion {
     Rerun,
 }
 
+#[derive(Clone, Copy)]
 pub struct Circumstances<'a> {
     pub occasion: Occasion,
     /// Whether one has run since the cut, and will again.
@@ -42,6 +47,12 @@ pub struct Circumstances<'a> {
     pub comparer: &'a Comparer<'a>,
     /// Those that the checkpoint has copies of.
     pub libraries: &'a BTreeSet<Location>,
+    /// Each scratch directory that the job knows, and the other that a new run would use.
+    pub other_scratch: &'a [(PathBuf, PathBuf)],
+    /// When the scheduler started the batch script.
+    pub script_began: Option<SystemTime>,
+    /// The user says that the files which no checkpoint holds will do as they are.
+    pub is_vouched_for: bool,
 }
 
 impl Circumstances<'_> {
@@ -54,22 +65,38 @@ impl Circumstances<'_> {
     fn is_own(&self, name: &Location) -> bool {
         (self.is_the_jobs)(name) || is_within(name, self.changed_by_children)
     }
+
+    /// Only what its script has done can make a requeue mean another turn of a loop.
+    fn may_be_scripts_doing(&self, name: &Location) -> bool {
+        let nearest = name.ancestors().find_map(|it| it.symlink_metadata().ok());
+        // Its clock may count whole seconds.
+        let changed = nearest.map(|it| Duration::from_secs(it.ctime() as u64 + 1));
+        changed.zip(self.script_began).is_some_and(|it| SystemTime::UNIX_EPOCH + it.0 >= it.1)
+    }
 }
 
 impl Inputs {
-    /// Returns the names that have appeared, and that the job may have been waiting for.
+    /// Returns the names that have appeared, and that the job is waiting for.
     pub fn check(&self, now: &Circumstances) -> Result<BTreeSet<Location>> {
         let binding = Circumstances { occasion: now.occasion.min(Occasion::Resumption), ..*now };
-        complain(self.changes_since_cut(&binding), &format!("; {PUT_BACK}"))?;
+        let is_left = |it: &Location| self.get(it).is_some_and(|it| it.is_only_left());
+        let (outputs, inputs) =
+            self.changes_since_cut(&binding).into_iter().partition(|it| is_left(&it.0));
+        complain(inputs, &format!("; {PUT_BACK}"))?;
+        complain(outputs, ONLY_COPY)?;
         if now.occasion < Occasion::Requeue {
             return Ok(BTreeSet::new());
         }
-        let (mut changes, mut awaited) = (self.changes_since_cut(now), BTreeSet::new());
+        let mut changes = self.changes_since_cut(now);
         changes.extend(self.changes_since_first_use(now));
+        changes.extend(self.changes_in_other_scratch(now));
         if now.occasion == Occasion::Rerun {
-            awaited = self.add_other_differences(&mut changes, now);
+            self.add_changes_to_listings(&mut changes, now);
+            let reordered = self.searches.changed_order().filter(|it| !now.is_own(it));
+            changes.extend(reordered.map(|it| (it.clone(), Complaint::Reordered)));
         }
-        changes.retain(|it, _| !(now.is_launchers)(it));
+        let awaited = self.add_changes_to_names(&mut changes, now);
+        changes.retain(|it, _| !(now.is_launchers)(it) && !is_table_of_processes(it));
         complain(changes, &format!(" since the job looked; {REMEDY}"))?;
         match self.doubt().filter(|_| now.occasion == Occasion::Rerun) {
             Some(doubt) => bail!("{doubt}; {REMEDY}"),
@@ -77,11 +104,24 @@ impl Inputs {
         }
     }
 
+    /// For a command that is given again, before any file goes back. Where the job has rewritten or
+    /// removed an input, there must be that input again, or what the job left, or nothing.
+    pub fn check_used_up(&self, is_as_left: impl Fn(&Location) -> Result<bool>) -> Result<()> {
+        let (comparer, mut changes) = (Comparer::new(false, &|_| false), Changes::new());
+        for (name, version) in self.used_up.iter().filter(|it| !self.was_used(it.0)) {
+            if name.is_file() && !describes_machine(name) && !is_as_left(name)? {
+                changes.extend(comparer.complaint(version, name).map(|it| (name.clone(), it)));
+            }
+        }
+        let rest = " since the job read it; move it away, and the job goes on with what it read";
+        complain(changes, rest)
+    }
+
     pub fn has_changed(&self, name: &Location, comparer: &Comparer) -> bool {
         self.files.get(name).is_some_and(|it| comparer.complaint(&it.version, name).is_some())
     }
 
-    /// One that the job has read, and that has been written with other bytes since that time.
+    /// An input that has been written with other bytes since that time.
     pub fn rewritten_since(
         &self,
         time: SystemTime,
@@ -90,86 +130,108 @@ impl Inputs {
         let comparer = Comparer::new(false, is_the_jobs);
         let is_recent =
             |it: &Location| it.metadata().and_then(|it| it.modified()).is_ok_and(|it| it >= time);
-        let mut read = self.files.iter().filter(|it| it.1.usage == Usage::Read).map(|it| it.0);
-        read.find(|it| {
-            !describes_machine(it)
-                && !is_the_jobs(it)
-                && is_recent(it)
-                && self.has_changed(it, &comparer)
-        })
-    }
-
-    /// For when the program has ended. If it was waiting for a name, it has looked again by now.
-    pub fn check_awaited(&self) -> Result<()> {
-        let is_overlooked = |it: &&Location| self.searches.finding(it) == Some(Finding::NotYet);
-        let overlooked = self.awaited.iter().filter(is_overlooked).filter(|it| it.exists());
-        let overlooked = overlooked.filter(|it| !self.children.may_be_changing(it));
-        let rest = format!(" since the job looked, so its answer is for the old ones; {REMEDY}");
-        complain(overlooked.map(|it| (it.clone(), Complaint::Added)).collect(), &rest)
+        let read = self.files.iter().filter(|it| it.1.usage.is_reading() && !is_the_jobs(it.0));
+        let mut all = read.map(|(name, it)| (name, &it.version)).chain(&self.used_up);
+        let found = all.find(|(name, version)| {
+            !describes_machine(name)
+                && is_recent(name)
+                && comparer.complaint(version, name).is_some()
+        });
+        found.map(|it| it.0)
     }
 
     fn changes_since_cut(&self, now: &Circumstances) -> Changes {
-        let Circumstances { occasion, child_ran, .. } = *now;
-        let is_recovery = occasion == Occasion::Recovery;
-        let is_childs = |it: &Location| is_within(it, now.changed_by_children);
-        let files = self.files.iter().filter_map(|(location, input)| {
-            let is_excused = match input.usage {
-                _ if now.keeps_own_copy(location) => true,
-                _ if input.is_open => is_name_cache(location),
-                _ if describes_machine(location) || is_childs(location) => true,
-                Usage::ByChild => occasion != Occasion::Rerun,
-                Usage::Named if occasion <= Occasion::Resumption => is_recovery || child_ran,
-                _ => child_ran && is_recovery,
-            };
-            let is_needed = match input.usage {
-                Usage::Read => !child_ran || occasion == Occasion::Rerun,
-                _ => occasion == Occasion::Rerun && !self.is_childs(location),
-            };
-            let look = || now.comparer.complaint(&input.version, location);
-            let complaint = (!is_excused).then(look)??;
-            let may_be_missing = !input.is_open && !is_needed;
-            (complaint != Complaint::Missing || !may_be_missing).then_some((location, complaint))
-        });
+        let files = self.files.iter().filter(|it| !(now.is_launchers)(it.0));
+        let files = files.filter_map(|(name, it)| Some((name, self.complaint(name, it, now)?)));
         let links = self.links.iter().filter_map(|(location, link)| {
-            let is_excused = is_recovery || describes_machine(location) || is_childs(location);
-            let is_excused =
-                is_excused || link.usage == Usage::ByChild && occasion < Occasion::Rerun;
-            let is_excused =
-                is_excused || link.end.as_ref().is_some_and(|it| now.keeps_own_copy(it));
+            let is_excused = now.occasion == Occasion::Recovery
+                || describes_machine(location)
+                || is_within(location, now.changed_by_children)
+                || link.usage == Usage::ByChild && now.occasion < Occasion::Requeue
+                || link.end.as_ref().is_some_and(|it| now.keeps_own_copy(it))
+                || (now.is_launchers)(location);
             Some((location, link.complaint(location).filter(|_| !is_excused)?))
         });
-        let changes = files.chain(links).filter(|it| !(now.is_launchers)(it.0));
-        changes.map(|(location, it)| (location.clone(), it)).collect()
+        files.chain(links).map(|(location, it)| (location.clone(), it)).collect()
+    }
+
+    fn complaint(&self, name: &Location, input: &Input, now: &Circumstances) -> Option<Complaint> {
+        let Circumstances { occasion, child_ran, .. } = *now;
+        let (is_recovery, is_command) =
+            (occasion == Occasion::Recovery, occasion >= Occasion::Requeue);
+        let is_excused = match input.usage {
+            _ if now.keeps_own_copy(name) => true,
+            _ if input.is_open => is_name_cache(name),
+            _ if describes_machine(name) || is_within(name, now.changed_by_children) => true,
+            Usage::Opened => occasion < Occasion::Rerun,
+            Usage::ByChild => !is_command,
+            Usage::Named => !is_command && (is_recovery || child_ran),
+            Usage::Left => is_recovery || now.is_vouched_for || (now.is_the_jobs)(name),
+            Usage::Held | Usage::Read => child_ran && is_recovery,
+        };
+        let is_needed = match input.usage {
+            Usage::Left => true,
+            Usage::Read => !child_ran || is_command,
+            Usage::Held | Usage::Opened | Usage::ByChild | Usage::Named => {
+                is_command && !self.is_childs(name)
+            }
+        };
+        match (!is_excused).then(|| now.comparer.complaint(&input.version, name))?? {
+            Complaint::Missing if !input.is_open && !is_needed => None,
+            _ if input.is_only_left() && self.may_be_shared_log(name, &input.version, now) => None,
+            complaint => Some(complaint),
+        }
+    }
+
+    /// Whether others have only added to what a child wrote. A new run would make its own file anew.
+    fn may_be_shared_log(&self, name: &Location, left: &Version, now: &Circumstances) -> bool {
+        (now.occasion < Occasion::Rerun || !self.is_childs(name)) && left.may_be_start_of(name)
     }
 
     fn changes_since_first_use(&self, now: &Circumstances) -> Changes {
         let is_rerun = now.occasion == Occasion::Rerun;
-        let counts = |usage| usage != Usage::ByChild || is_rerun;
-        let files = self.former_files.iter().filter(|(_, it)| counts(it.0));
-        let files = files.map(|(location, (_, version))| match version {
-            Some(it) => (location, now.comparer.complaint(it, location)),
-            None => (location, (is_rerun && location.exists()).then_some(Complaint::Unproven)),
+        let files = self.former_files.iter().filter_map(|(name, &(usage, version))| {
+            let is_output = usage == Usage::Left;
+            let complaint = match version {
+                _ if !usage.is_reading() && !is_rerun || is_output && now.is_own(name) => None,
+                Some(it) if is_output && self.may_be_shared_log(name, &it, now) => None,
+                Some(it) => now.comparer.complaint(&it, name),
+                None => (is_rerun && name.exists()).then_some(Complaint::Unproven),
+            };
+            // An input that was gone by the cut is not missed, since no other data can come by that name.
+            Some((name, complaint.filter(|it| *it != Complaint::Missing || is_output)?))
         });
-        let links = self.former_links.iter().filter(|(_, it)| counts(it.usage));
-        let links = links.map(|(location, it)| (location, it.complaint(location)));
-        // What was gone by the cut is not missed, since no other data can come by that name.
-        let changes = files.chain(links).filter_map(|(location, complaint)| {
-            let complaint = complaint.filter(|it| *it != Complaint::Missing)?;
-            (!describes_machine(location)).then(|| (location.clone(), complaint))
+        let links = self.former_links.iter().filter_map(|(name, link)| {
+            Some((name, link.complaint(name).filter(|it| *it != Complaint::Missing)?))
         });
-        changes.collect()
+        let changes = files.chain(links).filter(|it| !describes_machine(it.0));
+        changes.map(|(name, it)| (name.clone(), it)).collect()
     }
 
-    /// Those in what it listed, used up or looked for. Returns the names that it may be waiting for.
-    fn add_other_differences(
-        &self,
-        changes: &mut Changes,
-        now: &Circumstances,
-    ) -> BTreeSet<Location> {
-        let was_used = |it: &Location| self.has(it) || self.former_files.contains_key(it);
+    /// The job goes on in its old directory, and would never see what has been staged in the new.
+    fn changes_in_other_scratch(&self, now: &Circumstances) -> Changes {
+        let mut changes = Changes::new();
+        for (old, new) in now.other_scratch {
+            let (old, new) = (Location::from(old), Location::from(new));
+            let read = self.files.range(old.below()).filter(|it| !now.libraries.contains(it.0));
+            let read = read.map(|(name, it)| (name, &it.version));
+            for (name, version) in read.chain(self.used_up.range(old.below())) {
+                let other = name.moved(&old, &new);
+                let complaint = other.is_file().then(|| now.comparer.complaint(version, &other));
+                changes.extend(complaint.flatten().map(|it| (other, it)));
+            }
+        }
+        changes
+    }
+
+    fn was_used(&self, name: &Location) -> bool {
+        self.has(name) || self.former_files.contains_key(name)
+    }
+
+    fn add_changes_to_listings(&self, changes: &mut Changes, now: &Circumstances) {
         let is_awaited = |it: &Location| self.searches.finding(it) == Some(Finding::NotYet);
         let entries = self.searches.changed_entries().filter(|(it, complaint)| match complaint {
-            Complaint::Missing if was_used(it) => false,
+            Complaint::Missing if self.was_used(it) => false,
             Complaint::Added if is_awaited(it) => false,
             _ => !now.is_own(it),
         });
@@ -180,19 +242,32 @@ impl Inputs {
                 changes.insert(directory.clone(), Complaint::Missing);
             }
         }
-        for (name, version) in &self.used_up {
-            let counts = !now.is_own(name) && !is_awaited(name) && !was_used(name);
-            let complaint = counts.then(|| now.comparer.complaint(version, name)).flatten();
-            let complaint = complaint.filter(|it| *it != Complaint::Missing);
-            changes.extend(complaint.map(|it| (name.clone(), it)));
-        }
+    }
+
+    /// Returns the names that the job is waiting for.
+    fn add_changes_to_names(
+        &self,
+        changes: &mut Changes,
+        now: &Circumstances,
+    ) -> BTreeSet<Location> {
         let mut awaited = BTreeSet::new();
         for (name, finding, complaint) in self.searches.changed_names() {
-            match finding {
-                _ if now.is_own(name) || was_used(name) || changes.contains_key(name) => {}
-                Finding::NotYet if (now.is_launchers)(name) => {}
-                Finding::NotYet => drop(awaited.insert(name.clone())),
-                _ => drop(changes.insert(name.clone(), complaint)),
+            let is_judged_by_bytes = match finding {
+                Finding::There(..) => self.was_used(name),
+                Finding::Lacking | Finding::TriedOnce | Finding::NotYet => {
+                    self.used_up.contains_key(name) && name.is_file()
+                }
+            };
+            let counts = now.occasion == Occasion::Rerun
+                || matches!(complaint, Complaint::Added | Complaint::Missing)
+                    && now.may_be_scripts_doing(name)
+                    && self.unseen.is_none();
+            if is_judged_by_bytes || !counts || now.is_own(name) || (now.is_launchers)(name) {
+                continue;
+            } else if finding == Finding::NotYet {
+                awaited.insert(name.clone());
+            } else {
+                changes.entry(name.clone()).or_insert(complaint);
             }
         }
         awaited
@@ -208,7 +283,7 @@ impl Inputs {
     }
 }
 
-fn complain(changes: Changes, rest: &str) -> Result<()> {
+pub fn complain(changes: Changes, rest: &str) -> Result<()> {
     let all = changes.iter().map(|(name, what)| format!("{} {what}", name.display()));
     let mut list = Vec::from_iter(all);
     if list.len() > MOST_NAMED {

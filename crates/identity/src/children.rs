@@ -1,11 +1,13 @@
 //! What the job's children change, so that it is not taken for a change by others.
+//!
+//! No checkpoint has the files that they write. So those must stay as they were left, as inputs must.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tessellate_hostfs::Location;
+use tessellate_hostfs::{Kind, Location};
 
-use crate::{Doings, Inputs};
+use crate::{ANY_CHILD, Doings, Inputs, MOST_SEARCHES, Usage};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Children {
@@ -14,6 +16,9 @@ pub struct Children {
     /// What those that live may be changing, with all that is below.
     #[serde(skip)]
     changing: BTreeSet<Location>,
+    /// Those of them that were free, and to which a whole tree may be moved.
+    #[serde(skip)]
+    moved_to: BTreeSet<Location>,
     #[serde(skip)]
     living: usize,
 }
@@ -38,6 +43,9 @@ impl Inputs {
         self.children.living -= 1;
         if self.children.living == 0 {
             self.settle(doings);
+            self.follow_childs_last_look();
+            // What they have overlooked is found again when the program ends.
+            let _ = self.moves_on(ANY_CHILD, doings);
         }
     }
 
@@ -55,6 +63,10 @@ impl Inputs {
         }
         self.children.made.extend(is_new.then(|| location.clone()));
         is_news
+    }
+
+    pub fn child_will_move_to(&mut self, free_name: Location) {
+        self.children.moved_to.insert(free_name);
     }
 
     /// For what those of an earlier epoch did after the cut, which no restore undoes.
@@ -76,8 +88,22 @@ impl Inputs {
             {
                 made.remove(&gone);
             }
+            let is_tree = self.children.moved_to.remove(&top);
+            self.note_left(&top, is_tree, doings);
         }
         self.children.changing.clear();
+    }
+
+    fn note_left(&mut self, name: &Location, is_tree: bool, doings: Doings) {
+        let Ok(Some(status)) = name.status() else { return };
+        if self.files.len() >= MOST_SEARCHES {
+            self.lose_sight(format!("its children have written over {MOST_SEARCHES} files"));
+        } else if let Kind::Regular(_) = Kind::of(&status) {
+            self.add((name, &status), Usage::Left, doings);
+        } else if is_tree && Kind::of(&status) == Kind::Directory {
+            let entries = std::fs::read_dir(&**name).into_iter().flatten().flatten();
+            entries.for_each(|it| self.note_left(&it.path().into(), true, doings));
+        }
     }
 
     fn names_within(&self, top: &Location) -> Vec<Location> {

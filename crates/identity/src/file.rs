@@ -10,6 +10,7 @@ use std::os::fd::AsFd;
 use rustix::fs::{Stat, fstat, stat};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::{Inode, Location, Time, is_settled};
+use tessellate_sys::descriptor::with_own_table;
 
 use crate::hash::{Hash, PIECE, hash};
 
@@ -27,11 +28,21 @@ pub struct Input {
 pub enum Usage {
     /// It was found open, and may be for writing only.
     Held,
+    /// The job has opened it to read, and has taken no byte of it yet.
+    Opened,
     /// A child has read it. They read much that only the machine or the user's account is about.
     ByChild,
     /// A command names it, so it may have been read where we cannot see.
     Named,
+    /// A child has written it, and left it so.
+    Left,
     Read,
+}
+
+impl Usage {
+    pub fn is_reading(self) -> bool {
+        matches!(self, Usage::ByChild | Usage::Named | Usage::Read)
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -56,7 +67,7 @@ enum Digest {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Stamp {
     len: u64,
-    modified: (i64, u64),
+    pub modified: (i64, u64),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,6 +77,7 @@ pub enum Complaint {
     Changed,
     Unproven,
     Restamped,
+    Reordered,
     OtherMode,
     Retargeted,
     Added,
@@ -79,6 +91,7 @@ impl fmt::Display for Complaint {
             Complaint::Changed => "has changed",
             Complaint::Unproven => "may have changed",
             Complaint::Restamped => "has changed in length or time",
+            Complaint::Reordered => "has become newer than a file that it goes with",
             Complaint::OtherMode => "has changed in kind or permissions",
             Complaint::Retargeted => "has been pointed elsewhere",
             Complaint::Added => "has been added",
@@ -109,6 +122,18 @@ impl Input {
 
     pub fn is_like(&self, other: &Input) -> bool {
         (self.version.stamp, self.inode) == (other.version.stamp, other.inode)
+    }
+
+    /// Nothing would tell of its first read after a restore.
+    pub(crate) fn is_found_open(&mut self) {
+        self.is_open = true;
+        if self.usage == Usage::Opened {
+            self.usage = Usage::Read;
+        }
+    }
+
+    pub(crate) fn is_only_left(&self) -> bool {
+        self.usage == Usage::Left && !self.is_open
     }
 
     pub fn is_small(&self) -> bool {
@@ -185,6 +210,13 @@ impl Version {
         }
     }
 
+    /// Whether that file is longer, and no hash shows that it begins otherwise.
+    pub fn may_be_start_of(&self, name: &Location) -> bool {
+        let start = || with_own_table(|| hash(self.stamp.len, || File::open(&**name)));
+        name.metadata().is_ok_and(|it| it.is_file() && it.len() > self.stamp.len)
+            && self.hash().is_none_or(|known| start().is_ok_and(|it| it == known))
+    }
+
     fn is_untouched(&self, status: &Stat) -> bool {
         (self.stamp, self.changed) == (Stamp::of(status), ctime(status))
     }
@@ -231,8 +263,10 @@ impl<'a> Comparer<'a> {
 
     fn read(&self, location: &Location, status: &Stat) -> io::Result<Version> {
         let mut all = self.hashed.borrow_mut();
-        if !all.contains_key(location) {
-            all.insert(location.clone(), Input::hashed(status, || File::open(&**location))?);
+        if !all.get(location).is_some_and(|it| it.is(status) && it.version.is_untouched(status)) {
+            // To close a descriptor of our own table would release the guest's locks.
+            let hashed = with_own_table(|| Input::hashed(status, || File::open(&**location)))?;
+            all.insert(location.clone(), hashed);
         }
         Ok(all[location].version)
     }

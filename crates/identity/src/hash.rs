@@ -22,7 +22,7 @@ pub type Hash = [u8; 32];
 /// It calls `open` for each piece, and stops at the first error.
 pub fn hash<F: AsFd>(len: u64, open: impl Fn() -> io::Result<F> + Sync) -> io::Result<Hash> {
     if len <= PIECE {
-        return Ok(read(open()?, 0, u64::MAX)?.finalize().into());
+        return Ok(read(open()?, 0, len)?.finalize().into());
     }
     let (count, next) = (len.div_ceil(PIECE), AtomicU64::new(0));
     let piece = |index: u64| {

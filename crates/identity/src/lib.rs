@@ -1,4 +1,4 @@
-//! What makes a job the same job: the files that it read and did not write. A checkpoint holds only
+//! What makes a job the same job: the files that it read, and all else that it saw. A checkpoint holds only
 //! enough to recognise them.
 //!
 //! What others do to an input while the job runs is past by the next checkpoint, and stops no
@@ -7,6 +7,7 @@
 //!
 //! - A `file` is known by its `hash`, and may be reached through a `link`.
 //! - `searches` has the names that the job looked for, and `words` those that its command may hold.
+//! - A name that was not there may come late only if the job is `waiting` for it.
 //! - `check` compares all that with the present, and excuses what the job's `children` did.
 
 mod check;
@@ -15,6 +16,7 @@ mod file;
 mod hash;
 mod link;
 mod searches;
+mod waiting;
 mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +30,7 @@ use rustix::fs::{Stat, stat};
 pub use searches::{Finding, Look};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::{Inode, Kind, Location, Translation};
+pub use waiting::ANY_CHILD;
 pub use words::{possible_names, values_used};
 
 use crate::children::Children;
@@ -46,7 +49,7 @@ pub struct Inputs {
     /// As the job first used them, if others have changed them since.
     former_files: BTreeMap<Location, (Usage, Option<Version>)>,
     former_links: BTreeMap<Location, Link>,
-    /// Those that the job has itself removed or moved away. Another file there is other input.
+    /// As it first read those that it has itself rewritten, removed or moved away.
     used_up: BTreeMap<Location, Version>,
     searches: Searches,
     children: Children,
@@ -54,7 +57,9 @@ pub struct Inputs {
     unseen: Option<String>,
     /// The first that it has read and did not make. Nothing shows what that would carry now.
     pub named_pipe: Option<Location>,
-    /// Names that had appeared when its command was given again. It must look for them once more.
+    /// Each thread's latest looks in vain, in order, since it last moved on.
+    waits: BTreeMap<i32, Vec<Location>>,
+    /// Those of them that had appeared when its command was given again.
     pub awaited: BTreeSet<Location>,
     /// The scheduler's job that last ran it.
     pub submission: Option<OsString>,
@@ -96,6 +101,12 @@ impl Inputs {
         let input = self.files.entry(location.clone()).or_insert(Input::new(status, usage));
         input.usage = input.usage.max(usage);
         is_new.then_some(*input)
+    }
+
+    /// For one that had only been opened.
+    pub fn will_read(&mut self, location: &Location) {
+        self.files.entry(location.clone()).and_modify(|it| it.usage = Usage::Read);
+        self.former_files.entry(location.clone()).and_modify(|it| it.0 = Usage::Read);
     }
 
     pub fn get(&self, location: &Location) -> Option<Input> {
@@ -141,6 +152,12 @@ impl Inputs {
         if self.searches.finding(name).is_some() || self.has_room() {
             self.searches.note(name, finding);
         }
+    }
+
+    /// The job has taken away what it found there, and may count on the name's being free.
+    pub fn note_removal(&mut self, name: &Location) {
+        self.searches.was_changed_by_job(name);
+        self.note_search(name, Finding::Lacking);
     }
 
     pub fn note_listing(&mut self, directory: &Location) {
@@ -191,8 +208,8 @@ impl Inputs {
                 self.former_files.entry(location.clone()).or_insert(former);
             }
             let Some(status) = status else {
-                if is_own && usage != Usage::Held && !self.children.made.contains(location) {
-                    self.used_up.insert(location.clone(), input.version);
+                if is_own {
+                    self.use_up(location);
                 }
                 self.files.remove(location);
                 return;
@@ -200,6 +217,14 @@ impl Inputs {
             input.version = Version::of(status);
         }
         input.inode = status.map_or(input.inode, Inode::of);
+    }
+
+    fn use_up(&mut self, location: &Location) {
+        let Some(input) = self.files.remove(location) else { return };
+        let first = self.former_files.remove(location).and_then(|it| it.1);
+        if ![Usage::Held, Usage::Left].contains(&input.usage) && !self.is_childs(location) {
+            self.used_up.entry(location.clone()).or_insert(first.unwrap_or(input.version));
+        }
     }
 
     fn may_be_childs(&self, location: &Location, usage: Usage, doings: Doings) -> bool {
@@ -228,7 +253,12 @@ impl Inputs {
         is_the_jobs: impl Fn(&Location) -> bool,
         doings: Doings,
     ) {
-        self.files.retain(|location, _| !is_output(location));
+        for location in Vec::from_iter(self.files.keys().filter(|it| is_output(it)).cloned()) {
+            match self.files[&location].usage {
+                Usage::Opened => drop(self.files.remove(&location)),
+                _ => self.use_up(&location),
+            }
+        }
         self.former_files.retain(|location, _| !is_output(location));
         self.settle(doings);
         let is_blind = doings.child_ran && self.unseen.is_some();
@@ -236,7 +266,6 @@ impl Inputs {
         for location in Vec::from_iter(doubtful.cloned()) {
             self.look_again(&location, doings);
         }
-        doings.touched.iter().for_each(|it| self.may_have_filled(it));
         if is_blind {
             self.searches.list_again();
         }
@@ -244,17 +273,24 @@ impl Inputs {
         self.files.values_mut().for_each(|input| input.is_open = false);
         for (location, status) in open {
             self.add((&location, &status), Usage::Held, doings);
-            self.files.entry(location).and_modify(|input| input.is_open = true);
+            self.files.entry(location).and_modify(Input::is_found_open);
         }
         self.files.retain(|_, input| input.is_open || input.usage != Usage::Held);
     }
 
-    /// The job may have made that name, or some below it.
+    /// A child may have made that name, or some below it.
     fn may_have_filled(&mut self, top: &Location) {
         let within = self.used_up.range(top.below()).chain(self.used_up.get_key_value(top));
         for name in Vec::from_iter(within.map(|it| it.0).filter(|it| it.exists()).cloned()) {
             self.used_up.remove(&name);
         }
+    }
+
+    /// For a program that has ended, after a last [refresh](Inputs::refresh).
+    pub fn into_final(mut self, doings: Doings) -> anyhow::Result<Inputs> {
+        // Those are among its outputs, which are checked as such.
+        self.used_up.retain(|name, _| !name.exists());
+        self.all_move_on(doings).map(|()| self)
     }
 
     pub fn closed(&self) -> Vec<Location> {
@@ -289,6 +325,7 @@ pub fn regular_file_at(location: &Location) -> Option<Stat> {
 fn describes_machine(path: &Path) -> bool {
     ["/etc", "/run/systemd", "/run/utmp"].iter().any(|it| path.starts_with(it))
         || is_name_cache(path)
+        || is_table_of_processes(path)
         || is_data_of_libc(path)
         || is_under(path, "/lib /lib64 /usr/lib /usr/lib64") && has_name_of_library(path)
 }
@@ -313,6 +350,11 @@ fn is_data_of_libc(path: &Path) -> bool {
 
 fn is_under(path: &Path, directories: &str) -> bool {
     directories.split(' ').any(|it| path.starts_with(it))
+}
+
+/// Every Java machine of a user has a file there while it runs, as it has in `/proc`.
+fn is_table_of_processes(path: &Path) -> bool {
+    path.as_os_str().as_encoded_bytes().starts_with(b"/tmp/hsperfdata_")
 }
 
 /// sssd's library keeps these mapped. Each machine has its own, which changes with every look-up.

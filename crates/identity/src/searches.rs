@@ -13,7 +13,7 @@ use crate::file::{Complaint, Stamp};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Searches {
-    /// By the last look, but with the first mode, length and time.
+    /// By the first look, unless the job was waiting for the name to come or go.
     names: Arc<BTreeMap<Location, Finding>>,
     /// By the first.
     listings: BTreeMap<Location, Arc<BTreeSet<OsString>>>,
@@ -24,8 +24,10 @@ pub enum Finding {
     /// With its length and time, if it is a file and the job was told them; and with its kind and
     /// permissions, unless it is a log or an older release looked.
     There(Option<Stamp>, Option<u32>),
-    /// The job tried once to read it, and did without.
+    /// The job has done without it.
     Lacking,
+    /// The job has tried once to read it. If it tries again, it may be waiting.
+    TriedOnce,
     /// The job may be waiting for it.
     NotYet,
 }
@@ -80,14 +82,26 @@ impl Searches {
     pub fn note(&mut self, name: &Location, finding: Finding) {
         let known = self.finding(name);
         let finding = match (known, finding) {
-            (Some(_), Finding::Lacking) => Finding::NotYet,
+            (None, _) | (_, Finding::Lacking) => finding,
             (Some(Finding::There(stamp, mode)), Finding::There(new_stamp, new_mode)) => {
                 Finding::There(stamp.or(new_stamp), mode.or(new_mode))
             }
-            _ => finding,
+            (Some(Finding::There(..)), _) => finding,
+            (Some(known @ Finding::Lacking), _) | (Some(known), Finding::There(..)) => known,
+            (Some(_), Finding::TriedOnce | Finding::NotYet) => Finding::NotYet,
         };
         if known != Some(finding) {
             Arc::make_mut(&mut self.names).insert(name.clone(), finding);
+        }
+    }
+
+    pub fn may_be_awaited(&self, name: &Location) -> bool {
+        matches!(self.finding(name), Some(Finding::TriedOnce | Finding::NotYet))
+    }
+
+    pub fn has_come(&mut self, name: &Location) {
+        if self.may_be_awaited(name) {
+            Arc::make_mut(&mut self.names).remove(name);
         }
     }
 
@@ -131,6 +145,24 @@ impl Searches {
     /// Those that are no longer as they were found.
     pub fn changed_names(&self) -> impl Iterator<Item = (&Location, Finding, Complaint)> {
         self.names.iter().filter_map(|(name, &it)| Some((name, it, it.complaint(name)?)))
+    }
+
+    /// Among files of one stem whose times the job asked for, as of `a.bam` and its index `a.bai`: those
+    /// that were older than another, and now are newer.
+    pub fn changed_order(&self) -> impl Iterator<Item = &Location> {
+        let mut families = BTreeMap::<_, Vec<_>>::new();
+        for (name, finding) in &*self.names {
+            if let Finding::There(Some(stamp), _) = finding
+                && let Ok(status) = lstat(&**name)
+            {
+                let family = families.entry((name.parent(), name.file_prefix())).or_default();
+                family.push((stamp.modified, Stamp::of(&status).modified, name));
+            }
+        }
+        families.into_values().flat_map(|mut family| {
+            family.sort_unstable();
+            Vec::from_iter(family.windows(2).filter(|it| it[0].1 > it[1].1).map(|it| it[0].2))
+        })
     }
 
     pub fn lost_directories(&self) -> impl Iterator<Item = &Location> {

@@ -26,6 +26,8 @@ pub struct Recipe {
     pub args: Vec<OsString>,
     pub env: Vec<(OsString, OsString)>,
     pub working_directory: OsString,
+    /// `None` if an earlier release began the job.
+    pub umask: Option<u32>,
     /// The files that were given to it open, each after its descriptor's number.
     pub redirected_inputs: Vec<(OsString, OsString)>,
     /// What tells it from others with that command: its task in an array, or its place in a script.
@@ -76,14 +78,8 @@ impl Recipe {
     /// The same for two runs of one command. The environment is left out, since a scheduler's
     /// differs every time. Whether the files are still the same is checked when they are restored.
     pub fn identity(&self) -> Vec<u8> {
-        let scratch = self.own_scratch();
-        let general = |word: &OsString| {
-            OsString::from_vec(scratch::replace(
-                word.as_bytes(),
-                scratch.as_slice(),
-                "\0TMPDIR".as_ref(),
-            ))
-        };
+        let general =
+            |word: &OsString| OsString::from_vec(without_scratch(&self.env, word.as_bytes()));
         let inputs =
             Vec::from_iter(self.redirected_inputs.iter().map(|(number, it)| (number, general(it))));
         let args = Vec::from_iter(self.args.iter().map(general));
@@ -91,24 +87,11 @@ impl Recipe {
         [&postcard::to_stdvec(&command).expect("it is plain data")[..], &self.instance].concat()
     }
 
-    fn variable(&self, name: &str) -> Option<&OsString> {
-        self.env.iter().find(|it| it.0 == name).map(|it| &it.1)
-    }
-
-    /// `$TMPDIR`, if it is named after the scheduler's job.
-    fn own_scratch(&self) -> Option<PathBuf> {
-        let ids = ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"];
-        let (id, scratch) =
-            (ids.iter().find_map(|it| self.variable(it))?, self.variable("TMPDIR")?);
-        let is_other = |it: char| !it.is_ascii_digit();
-        let number = id.to_str()?.split(is_other).find(|it| !it.is_empty())?;
-        scratch.to_str()?.split(is_other).any(|it| it == number).then(|| scratch.into())
-    }
-
-    /// Whether our `$TMPDIR` is to take the place of the job's first. It does if the command names that,
-    /// since its script then looks there too, or if that has gone and cannot be made again.
-    pub(crate) fn move_of_scratch(&self) -> Option<Move> {
-        let (first, own) = (Path::new(self.variable("TMPDIR")?), self.own_scratch());
+    /// Whether our `$TMPDIR` is to take the place of the job's first. A scheduler's does if the command
+    /// is given again or names it, since its script then looks there too. So does any, if the first
+    /// has gone and cannot be made again.
+    pub(crate) fn move_of_scratch(&self, is_rerun: bool) -> Option<Move> {
+        let (first, own) = (Path::new(variable(&self.env, "TMPDIR")?), own_scratch(&self.env));
         let inputs = self.redirected_inputs.iter().map(|it| &it.1);
         let mut words =
             self.args.iter().chain(inputs).chain([&self.program, &self.working_directory]);
@@ -118,8 +101,27 @@ impl Recipe {
         let nearest = first.ancestors().find(|it| it.exists())?;
         let is_lost =
             nearest != first && rustix::fs::access(nearest, rustix::fs::Access::WRITE_OK).is_err();
-        (is_named || is_lost).then(|| Move::between(first, std::env::var_os("TMPDIR")?.as_ref()))?
+        (is_named || is_lost || is_rerun && own.is_some())
+            .then(|| Move::between(first, std::env::var_os("TMPDIR")?.as_ref()))?
     }
+}
+
+fn variable<'a>(env: &'a [(OsString, OsString)], name: &str) -> Option<&'a OsString> {
+    env.iter().find(|it| it.0 == name).map(|it| &it.1)
+}
+
+/// `$TMPDIR`, if it is named after the scheduler's job.
+fn own_scratch(env: &[(OsString, OsString)]) -> Option<PathBuf> {
+    let ids = ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"];
+    let (id, scratch) = (ids.iter().find_map(|it| variable(env, it))?, variable(env, "TMPDIR")?);
+    let is_other = |it: char| !it.is_ascii_digit();
+    let number = id.to_str()?.split(is_other).find(|it| !it.is_empty())?;
+    scratch.to_str()?.split(is_other).any(|it| it == number).then(|| scratch.into())
+}
+
+/// The text as it is in every submission, whatever `$TMPDIR` the scheduler gives that.
+pub fn without_scratch(env: &[(OsString, OsString)], text: &[u8]) -> Vec<u8> {
+    scratch::replace(text, own_scratch(env).as_slice(), "\0TMPDIR".as_ref())
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -188,6 +190,8 @@ pub struct Site {
     pub output_is_log: bool,
     /// The job is resumed because its command was run again.
     pub is_rerun: bool,
+    /// And with another `>` file, so even in a requeue it may be another turn of a loop.
+    pub has_other_output: bool,
     /// The files in which the scheduler keeps this submission's output.
     pub scheduler_logs: Vec<PathBuf>,
     /// When the script began of which this is one run, under `--binary`.
@@ -223,6 +227,7 @@ impl Site {
             stop_signals: Vec::new(),
             output_is_log: false,
             is_rerun: false,
+            has_other_output: false,
             scheduler_logs: Vec::new(),
             script_began: None,
             is_standby: false,

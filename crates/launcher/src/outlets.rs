@@ -24,7 +24,7 @@ use crate::state_files::StateFiles;
 use crate::stats::StatsFile;
 use crate::status::State;
 use crate::stopped::Stopped;
-use crate::{Site, tell_user, warn_user, witness};
+use crate::{Site, parameters, tell_user, warn_user, witness};
 
 /// Where a launcher reports. They are opened first, so that a bad path does not come to light late.
 pub struct Outlets {
@@ -159,7 +159,9 @@ fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {
         scheduler_logs: site.scheduler_logs.clone(),
         may_replace_log: Scheduler::current().is_some_and(Scheduler::may_replace_log),
         submission: tessellate_hosts::job_id().map(Into::into),
-        is_requeued: std::env::var_os("SLURM_RESTART_COUNT").is_some_and(|it| it != "0"),
+        is_requeued: std::env::var_os("SLURM_RESTART_COUNT").is_some_and(|it| it != "0")
+            && !site.has_other_output,
+        other_scratch: parameters::other_scratch(&recipe),
         trust: if site.keep_new_files { Trust::Vouched } else { trust },
         is_standby: site.is_standby,
         originals: site.is_successor.then_some(originals),

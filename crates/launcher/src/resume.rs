@@ -7,20 +7,21 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Error, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use tessellate_hostfs::scratch;
 use tessellate_record::Version;
+use tessellate_rollback::Originals;
 use tessellate_types::JobId;
 
 use crate::backoff::Backoff;
-use crate::commit::{self, Unrestorable};
+use crate::commit::{self, Stage, Unrestorable};
 use crate::job_dir::JobDir;
 use crate::outlets::Outlets;
 use crate::pool::Pool;
 use crate::record::{self, Deposed, JobRecord, Keeper, Predecessor, Register};
 use crate::signals::STOPPED;
 use crate::witness;
-use crate::{Nodes, Recipe, Site, deputy, earlier, tell_user};
+use crate::{Nodes, Recipe, Site, deputy, earlier, parameters, tell_user};
 
 const STANDBY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a standby that finds a finished job waits for the next.
@@ -169,9 +170,16 @@ pub(crate) fn rerun(
 ) -> Result<Rerun> {
     let job_dir = site.job_dir.as_ref().expect("a record needs one").display();
     let former = record.clone();
+    let has_other_output = parameters::has_other_output(&former.recipe, &now);
     let recipe = &mut record.recipe;
     let checkpoint_every = now.checkpoint_every.or(recipe.checkpoint_every);
     if let Some(saved) = record.standing.saved {
+        if let Some(difference) = other_start(&former, &now, site)? {
+            bail!(
+                "the unfinished job in {job_dir} {difference}: give the command as it was, finish \
+                 that job with `tessellate resume`, or discard it with `tessellate remove`"
+            );
+        }
         (recipe.key, recipe.memory_per_node) = (now.key, now.memory_per_node);
         (recipe.checkpoint_every, recipe.rerun_children) = (checkpoint_every, now.rerun_children);
         (recipe.reset_connections, recipe.script) = (now.reset_connections, now.script);
@@ -184,7 +192,7 @@ pub(crate) fn rerun(
         record.lacks_facts = false;
         tell_user(format_args!("starting afresh, since the job in {job_dir} has no checkpoint"));
     }
-    let site = &Site { is_rerun: true, ..site.clone() };
+    let site = &Site { is_rerun: true, has_other_output, ..site.clone() };
     let mut claim = Claim::make(register, (version, former), record, now.nodes, site)?;
     if claim.give_up_if_superseded(site)? {
         return Ok(Rerun::Superseded(outlets.into()));
@@ -193,6 +201,14 @@ pub(crate) fn rerun(
         true => anyhow!("{error:#}; to start afresh, run `tessellate remove {job_dir}`"),
         false => error,
     })
+}
+
+/// What the program would now be started with, and the job would not take up.
+fn other_start(former: &JobRecord, now: &Recipe, site: &Site) -> Result<Option<String>> {
+    let umasks = former.recipe.umask.zip(now.umask).filter(|(old, new)| old != new);
+    let umasks = umasks.map(|(old, new)| format!("had umask {old:03o}, and this has {new:03o}"));
+    let descriptors = Originals::of_launcher(site.output_is_log)?;
+    Ok(umasks.or(former.originals.difference(&descriptors, site.output_is_log)))
 }
 
 impl Claim {
@@ -208,7 +224,7 @@ impl Claim {
         let recipe = std::mem::replace(&mut record.recipe, former.recipe.clone());
         let nodes = nodes.with_store_of(&recipe.nodes);
         // A job that starts afresh has the present name, and its old files went with the old one.
-        scratch::set(recipe.move_of_scratch());
+        scratch::set(recipe.move_of_scratch(site.is_rerun));
         let directory = Path::new(&recipe.working_directory);
         let directory = &scratch::to_present(directory).unwrap_or(directory.into());
         env::set_current_dir(directory)
@@ -224,19 +240,21 @@ impl Claim {
     }
 
     /// A script that has itself rewritten an input of this run has no more use for its checkpoint.
+    /// The run's files stay, as those of a native one that was killed.
     fn give_up_if_superseded(&mut self, site: &Site) -> Result<bool> {
         let Claim { keeper, pool, predecessor, made_at, .. } = self;
         let Some(began) = site.script_began else { return Ok(false) };
-        let Some(manifest) = commit::peek(keeper, pool) else { return Ok(false) };
-        let Some(input) = manifest.origin.files().input_rewritten_since(began) else {
-            return Ok(false);
+        let Some(stage) = commit::peek(keeper, pool) else { return Ok(false) };
+        let input = match &stage {
+            Stage::Running(manifest) => manifest.origin.files().input_rewritten_since(began),
+            Stage::Ended(ending) => ending.sources.files().rewritten_since(began, &|_| false),
         };
+        let Some(input) = input else { return Ok(false) };
         let opened = commit::try_reopen(keeper, pool)?;
         sleep(predecessor.time_left(*made_at, opened.are_all_within_reach, opened.deserted_epoch));
         commit::give_up(keeper, pool, STOPPED)?;
         keeper.resign();
         witness::report_outside(keeper);
-        manifest.origin.files().remove_own_files(began);
         tell_user(format_args!(
             "warning: the script has written {} anew, so that checkpoint no longer fits: this step \
              starts afresh",

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::disk;
+use tessellate_identity::Inputs;
 use tessellate_rollback::{Outputs, Sink, Source};
-use tessellate_streams::{HeldOutput, SavedOutput, take_output_over};
+use tessellate_streams::{HeldOutput, SavedInput, SavedOutput, take_output_over};
 use tessellate_types::{Epoch, Segment};
 
 use crate::files::Rollback;
@@ -25,7 +26,37 @@ pub struct Tail {
 #[derive(Serialize, Deserialize)]
 pub struct SavedTail(BTreeMap<i32, SavedOutput>);
 
+/// What the output of a program that has ended was made from.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Sources {
+    files: Inputs,
+    streams: BTreeMap<i32, SavedInput>,
+}
+
+impl Sources {
+    pub fn files(&self) -> &Inputs {
+        &self.files
+    }
+
+    /// A command that is given again gets that output only if it has the same. `resume` needs none.
+    pub fn check(&self, host: &Host, epoch: Epoch) -> Result<()> {
+        if host.settings.is_rerun {
+            host.check_final_inputs(&self.files)?;
+            host.streams.take_up(host, &host.raise_fence(epoch)?, &self.streams, &|_| false)?;
+        }
+        Ok(())
+    }
+}
+
 impl Origin {
+    /// For when the program has ended, and its [tail](Origin::tail) has been taken.
+    pub fn sources(&self) -> Result<Sources> {
+        let Some(Rollback { host, tracker }) = &self.0.files.rollback else {
+            return Ok(Sources::default());
+        };
+        Ok(Sources { files: tracker.final_inputs()?, streams: host.streams.cut()?.1 })
+    }
+
     /// For when the program has ended. Its files are closed, and then its children have time to end.
     /// Returns the job's status, or `None` if `is_to_stop` has cut that short.
     pub fn await_children(

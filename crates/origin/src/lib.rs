@@ -33,7 +33,7 @@ use std::sync::atomic::AtomicBool;
 
 pub use adopted::{AdoptedFiles, AdoptedMapping};
 pub use epoch::{Cut, NotNow};
-pub use exit::{SavedTail, Tail};
+pub use exit::{SavedTail, Sources, Tail};
 pub use files::BorrowedRoom;
 pub use host::Host;
 pub use image::OriginImage;

@@ -1,6 +1,6 @@
 //! One launcher's time with a job: what it was given, and its place in the undo directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tessellate_hostfs::boot_id;
+use tessellate_hostfs::{boot_id, is_set_aside};
 use tessellate_sys::child::Mark;
 use tessellate_sys::ours;
 use tessellate_types::Epoch;
@@ -23,6 +23,8 @@ use crate::tracker::Tracker;
 pub struct Launch {
     pub settings: Settings,
     pub given: Given,
+    /// The job's threads that may be waiting for a name, so that no other need ask the ledger.
+    pub pollers: Mutex<BTreeSet<i32>>,
     directory: PathBuf,
     /// Its name, and a lock that lasts as long as this launcher does.
     sign_of_life: (PathBuf, File),
@@ -67,6 +69,7 @@ impl Launch {
         Ok(Launch {
             given: Given::new(descriptors, &settings)?,
             settings,
+            pollers: Mutex::default(),
             directory,
             sign_of_life: (name, lock),
             earlier_signs,
@@ -101,6 +104,20 @@ impl Launch {
         let both = self.settings.is_launchers.zip(self.directory.parent());
         both.is_some_and(|(is_launchers, job_dir)| is_launchers(job_dir, path))
             || self.is_schedulers_log(path)
+    }
+
+    /// Whether the program's listings leave it out: our own files in the job's directory, and that
+    /// directory itself unless the user keeps others there.
+    pub fn is_hidden(&self, path: &Path) -> bool {
+        let Some(job_dir) = self.directory.parent() else { return false };
+        let has_only_ours = || {
+            let mut entries = fs::read_dir(job_dir).into_iter().flatten().flatten();
+            entries.all(|it| self.is_launchers(&it.path()) || is_set_aside(&it.file_name()))
+        };
+        let is_near = job_dir.starts_with(path) || path.parent() == Some(job_dir);
+        path == self.directory
+            || is_near && self.is_launchers(path) && !self.is_schedulers_log(path)
+            || path == job_dir && has_only_ours()
     }
 
     pub fn is_schedulers_log(&self, path: &Path) -> bool {

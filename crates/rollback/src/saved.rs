@@ -110,24 +110,6 @@ impl SavedFiles {
         self.inputs.rewritten_since(time, &|it| self.names.contains_key(it))
     }
 
-    /// For a job that is given up. Removes the files that it had made or emptied, unless they have been
-    /// written since that time, or were given to it open.
-    pub fn remove_own_files(&self, time: SystemTime) {
-        for (name, entry) in &self.names {
-            let Entry::File(key) = entry else { continue };
-            let file = &self.files[key];
-            let is_same = || {
-                name.examine()
-                    .is_ok_and(|it| it.is_some_and(|it| file.attributes.are_of(&it, true)))
-            };
-            let is_old = || name.metadata().and_then(|it| it.modified()).is_ok_and(|it| it < time);
-            if file.is_own && file.given.is_none() && is_same() && is_old() {
-                // One that stays is what a native run leaves when it is killed.
-                let _ = std::fs::remove_file(&**name);
-            }
-        }
-    }
-
     pub fn blocks(&self) -> impl Iterator<Item = &Block> {
         self.files.values().flat_map(|file| &file.content).flat_map(|blocks| blocks.values())
     }

@@ -194,8 +194,38 @@ impl Streams {
         };
         let (mut pipes, alarm) = (Pipes::new(), Alarm(Some(Arc::downgrade(observer))));
         *self.alarm.lock() = alarm.clone();
+        self.take_up(launch, fence, &inputs, image.map_or(&|_| true, |it| it.is_open))?;
+        self.check_lost_openings(fence, launch.settings.is_rerun)?;
+        for (number, saved) in &inputs {
+            pipes.insert(*number, self.inputs.lock()[number].attach(alarm.clone(), saved)?);
+        }
+        for (number, saved) in outputs {
+            let mut known = self.outputs.lock();
+            let output = match known.entry(number) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let output =
+                        take_output_over(launch, number, fence, &saved, source.as_deref_mut())?;
+                    entry.insert(output)
+                }
+            };
+            pipes.insert(number, output.attach(fence, alarm.clone(), saved.end)?);
+        }
+        let inodes = pipes.iter().map(|(&number, pipe)| Ok((Inode::of(&fstat(pipe)?), number)));
+        *self.numbers.lock() = inodes.collect::<Result<_>>()?;
+        Ok(pipes)
+    }
+
+    /// Reads each input that is new to this launcher up to where it was saved, and compares that.
+    pub fn take_up(
+        &self,
+        launch: &Launch,
+        fence: &Fence,
+        inputs: &BTreeMap<i32, SavedInput>,
+        is_open: &(dyn Fn(i32) -> bool + Sync),
+    ) -> Result<()> {
         let take_up = |(&number, saved): (&i32, &SavedInput)| {
-            let is_open = image.is_none_or(|it| (it.is_open)(number));
+            let is_open = is_open(number);
             let is_rerun = launch.settings.is_rerun;
             let real = match &saved.name {
                 // It has not started again whatever wrote to the pipe.
@@ -220,25 +250,7 @@ impl Streams {
                 .collect::<Result<Vec<_>>>()
         })?;
         self.inputs.lock().extend(new);
-        self.check_lost_openings(fence, launch.settings.is_rerun)?;
-        for (number, saved) in &inputs {
-            pipes.insert(*number, self.inputs.lock()[number].attach(alarm.clone(), saved)?);
-        }
-        for (number, saved) in outputs {
-            let mut known = self.outputs.lock();
-            let output = match known.entry(number) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => {
-                    let output =
-                        take_output_over(launch, number, fence, &saved, source.as_deref_mut())?;
-                    entry.insert(output)
-                }
-            };
-            pipes.insert(number, output.attach(fence, alarm.clone(), saved.end)?);
-        }
-        let inodes = pipes.iter().map(|(&number, pipe)| Ok((Inode::of(&fstat(pipe)?), number)));
-        *self.numbers.lock() = inodes.collect::<Result<_>>()?;
-        Ok(pipes)
+        Ok(())
     }
 
     pub fn cut(&self) -> Result<Cuts> {

@@ -243,6 +243,7 @@ fn recipe(arguments: RunArguments, program: OsString) -> Result<Recipe> {
         args: arguments.command,
         env: env::vars_os().collect(),
         working_directory: env::current_dir().context("the working directory is gone")?.into(),
+        umask: tessellate_sys::process::status("self")?.umask,
         redirected_inputs: venue::redirected_inputs(),
         instance: Vec::new(),
         script: None,

@@ -7,6 +7,10 @@ pub const STEPS: &[Step] = &[
     // The record and the stores.
     Edit("JobRecord", |it| *it.at("lacks_facts") = Bool(true)),
     Zeroes("JobRecord", &["stamped"]),
+    // What a repeated command is held to.
+    Zeroes("Recipe", &["umask"]),
+    Zeroes("Ending'", &["sources"]),
+    Zeroes("Inputs", &["waits"]),
     // Timers.
     Zeroes("Timer", &["is_span"]),
     Zeroes("Schedule", &["is_span"]),

@@ -35,7 +35,9 @@ pub fn conclude(
 ) -> Result<u8> {
     let is_kept = match tail.is_empty() || !keeper.is_durable() {
         true => tail.is_empty(),
-        false => unless_deposed(commit_tail(keeper, pool, status, &tail, &outputs))?.is_ok(),
+        false => {
+            unless_deposed(commit_tail(keeper, pool, status, origin, &tail, &outputs))?.is_ok()
+        }
     };
     // If no successor could finish the release, the origin makes sure that none runs the program.
     let released = if is_kept { tail.release() } else { origin.commit_exit() };
@@ -56,11 +58,12 @@ pub fn conclude_for_another(
     keeper: &Keeper,
     pool: &mut Pool,
     host: &Host,
-    Ending { status, tail, outputs }: Ending,
+    Ending { status, tail, outputs, sources }: Ending,
     Opened { coordinator, catalog, .. }: Opened,
 ) -> Result<u8> {
     let undo_directory = undo_directory(keeper.job_dir.as_deref(), keeper.record().job);
     outputs.check(undo_directory.as_deref()).context(finished(status)).map_err(Unrestorable)?;
+    sources.check(host, coordinator.client.epoch).map_err(Unrestorable)?;
     let mut source = Stored(Reader::new(coordinator.client.clone(), catalog));
     tail.release(host, coordinator.client.epoch, &mut source).context(UNRELEASED)?;
     let is_recorded = record_exit(keeper, status, &outputs)?;
@@ -115,13 +118,15 @@ fn commit_tail(
     keeper: &Arc<Keeper>,
     pool: &mut Pool,
     status: u8,
+    origin: &Origin,
     tail: &Tail,
     outputs: &Outputs,
 ) -> Result<()> {
     let mut coordinator = try_reopen(keeper, pool)?.coordinator;
     let checkpoint = Checkpoint(coordinator.committed().0 + 1);
     let tail = coordinator.store_bulk(checkpoint, |sink| tail.save(sink))?;
-    coordinator.commit(checkpoint, &Stage::Ended(Ending { status, tail, outputs: outputs.clone() }))
+    let (outputs, sources) = (outputs.clone(), origin.sources()?.into());
+    coordinator.commit(checkpoint, &Stage::Ended(Ending { status, tail, outputs, sources }))
 }
 
 /// Says whether it could.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_formats::Kind;
 use tessellate_linux::Cluster;
-use tessellate_origin::{OriginImage, SavedTail};
+use tessellate_origin::{OriginImage, SavedTail, Sources};
 use tessellate_rollback::Outputs;
 use tessellate_store::Reader;
 use tessellate_types::{Block, JobTime, Segment};
@@ -43,6 +43,7 @@ pub struct Ending {
     pub status: u8,
     pub tail: SavedTail,
     pub outputs: Outputs,
+    pub sources: Box<Sources>,
 }
 
 impl record::Stored for Stage {

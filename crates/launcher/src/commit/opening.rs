@@ -158,15 +158,12 @@ pub fn give_back(keeper: &Arc<Keeper>, pool: &mut Pool, former: &JobRecord) -> R
 }
 
 /// The last checkpoint's, if it can be read as things are. It opens no epoch.
-pub fn peek(keeper: &Keeper, pool: &mut Pool) -> Option<Manifest> {
+pub fn peek(keeper: &Keeper, pool: &mut Pool) -> Option<Stage> {
     let (record, mut catalog) = (keeper.record(), Catalog::default());
     let (saved, client) = (record.standing.saved?, client(pool, &record));
     let answers = roll_call(&client, pool, &(&record.stores | &pool.names()));
     answers.present.values().for_each(|(store, inventory)| catalog.add(&store.address, inventory));
-    match Stage::read(&Reader::new(client, catalog), &saved.manifest).ok()? {
-        Stage::Running(manifest) => Some(*manifest),
-        Stage::Ended(_) => None,
-    }
+    Stage::read(&Reader::new(client, catalog), &saved.manifest).ok()
 }
 
 pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {

@@ -3,6 +3,7 @@
 //! A job keeps its first environment, and nothing shows which variables it has read. So its command
 //! goes on only with the same ones, but for those that differ between any two submissions.
 
+mod exceptions;
 mod search_path;
 
 use std::collections::BTreeSet;
@@ -10,70 +11,44 @@ use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
 
+pub use exceptions::may_be_parameter;
+
+use crate::options::without_scratch;
 use crate::{Recipe, Site};
-
-/// These only say where and when a command was given. `*` stands for the rest of a name.
-const OF_THE_OCCASION: &str = "_ BROWSER COLORTERM COLUMNS DBUS_* DISPLAY EDITOR GIT_ASKPASS \
-    GNOME_TERMINAL_* GPG_TTY HISTCONTROL HISTFILE HISTFILESIZE HISTIGNORE HISTSIZE HISTTIMEFORMAT \
-    HOSTNAME HYDRA_* INVOCATION_ID I_MPI_* JOB_ID JOURNAL_STREAM KONSOLE_* KRB5CCNAME LC_TERMINAL* \
-    LINES LSB_* LS_COLORS MAIL MOTD_SHOWN NXF_* OLDPWD OMPI_* PAGER PBS_* PMI* PROMPT_COMMAND \
-    PRTE_* PS1 PS2 PWD REMOTEHOST SBATCH_* SESSION_MANAGER SGE_* SHLVL SLURM* SRUN_* SSH_* STY \
-    SYSTEMD_EXEC_PID TERM TERMCAP TERM_PROGRAM* TERM_SESSION_ID TESSELLATE_* TMOUT TMP TMPDIR \
-    TMUX* VISUAL VSCODE_* WAYLAND_DISPLAY WINDOWID XAUTHORITY XDG_*";
-/// The same, in a job that has the first of each pair.
-const OF_A_SCHEDULER: [(&str, &str); 2] = [
-    (
-        "SGE_JOB_SPOOL_DIR",
-        "ARC JOB_NAME JOB_SCRIPT NHOSTS NQUEUES NSLOTS PE PE_HOSTFILE QUEUE REQNAME REQUEST RESTARTED",
-    ),
-    ("LSB_JOBID", "BSUB_* EGO_* HOSTTYPE LSF* LS_* SBD_* __LSF_*"),
-];
-/// These follow the allocation, unless a loop sets them.
-const OF_THE_ALLOCATION: &str = "*_CORES *CPUS *THREADS CORES NCORES NUMCORES *_VISIBLE_DEVICES \
-    GPU_DEVICE_ORDINAL ZE_AFFINITY_MASK JOBID *_TMPDIR LOCAL_SCRATCH SCRATCH SCRATCHDIR SCRATCH_DIR \
-    TEMPDIR TEMP_DIR TMP_DIR";
-
-/// Some names are also plain words, as for a temperature or a host's genome. Then the value decides.
-pub fn may_be_parameter(env: &[(OsString, OsString)], name: &OsStr) -> bool {
-    let text = |name: &OsStr| value(env, name).map(OsStr::as_bytes);
-    let machine = |name: &str| text(name.as_ref())?.split(|&byte| byte == b'.').next();
-    let Some(own) = text(name) else { return false };
-    let is_of_the_occasion = match name.as_bytes() {
-        b"ENVIRONMENT" => own == b"BATCH",
-        b"HOST" => ["HOSTNAME", "SLURM_SUBMIT_HOST", "SLURMD_NODENAME"]
-            .iter()
-            .any(|it| machine(it) == machine("HOST")),
-        b"TEMP" => own.contains(&b'/'),
-        b"WINDOW" => text("STY".as_ref()).is_some(),
-        _ => is_among(name, OF_THE_OCCASION),
-    };
-    let is_its =
-        |&(sign, names): &(&str, &str)| text(sign.as_ref()).is_some() && is_among(name, names);
-    !is_of_the_occasion && !OF_A_SCHEDULER.iter().any(is_its)
-}
-
-fn is_among(name: &OsStr, patterns: &str) -> bool {
-    let name = name.to_string_lossy();
-    patterns.split(' ').any(|pattern| match pattern.split_once('*') {
-        Some((start, end)) => name.starts_with(start) && name.ends_with(end),
-        None => name == pattern,
-    })
-}
 
 /// Those by which the command may mean another computation than the stopped one.
 pub(crate) fn that_differ(earlier: &Recipe, now: &Recipe, site: &Site) -> Vec<OsString> {
     let is_pipe = fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.file_type().is_fifo());
-    let is_other_file =
-        earlier.output.as_ref().zip(now.output.as_ref()).is_some_and(|(a, b)| a != b);
+    let is_other_file = has_other_output(earlier, now);
     let may_be_loop = is_other_file || is_pipe && !site.output_is_log;
     let mut names = differences(&earlier.env, &now.env);
-    names.retain(|it| may_be_loop || !is_among(it, OF_THE_ALLOCATION));
+    names.retain(|it| may_be_loop || !exceptions::follows_allocation(it));
+    if is_requeue(earlier, now) {
+        // It is one submission, so Slurm has the same to say of its work, by whatever names.
+        names.retain(|it| !it.as_bytes().starts_with(b"SLURM_"));
+    }
     if is_requeue(earlier, now) && !is_other_file {
         let values = |name: &OsStr| [earlier, now].map(|it| value(&it.env, name));
         names.retain(|it| !search_path::finds_the_same(it, values(it)));
     }
     names
+}
+
+pub(crate) fn has_other_output(earlier: &Recipe, now: &Recipe) -> bool {
+    let name = |it: &Recipe| Some(without_scratch(&it.env, it.output.as_ref()?.as_bytes()));
+    name(earlier).zip(name(now)).is_some_and(|(old, new)| old != new)
+}
+
+/// Each scratch directory that the job was told of, and the other that a new run would be told of.
+pub(crate) fn other_scratch(first: &Recipe) -> Vec<(PathBuf, PathBuf)> {
+    let both = |name: &str| {
+        let old = Path::new(value(&first.env, name.as_ref())?);
+        let new = Path::new(&std::env::var_os(name)?).canonicalize().ok()?;
+        Some((old.canonicalize().unwrap_or(old.into()), new)).filter(|(old, new)| old != new)
+    };
+    exceptions::SCRATCH_DIRECTORIES.split(' ').chain(["TEMP", "TMP"]).filter_map(both).collect()
 }
 
 /// Whether Slurm has started the very submission again that began the job.
@@ -91,7 +66,7 @@ fn differences(before: &[(OsString, OsString)], after: &[(OsString, OsString)]) 
         // A requeue's shell has named another machine, which Slurm may know by an alias.
         (Some(_), Some(new)) if name == "HOST" && is_requeue && *new == *crate::host_name() => true,
         // A script that submits itself again adds the same directories once more.
-        (Some(old), Some(new)) if name.as_bytes().ends_with(b"PATH") => places(old) == places(new),
+        (Some(old), Some(new)) if is_list_of_places(name) => places(old) == places(new),
         _ => false,
     };
     let names = BTreeSet::from_iter(before.iter().chain(after).map(|(name, _)| name));
@@ -101,6 +76,10 @@ fn differences(before: &[(OsString, OsString)], after: &[(OsString, OsString)]) 
 
 fn value<'a>(env: &'a [(OsString, OsString)], name: &OsStr) -> Option<&'a OsStr> {
     env.iter().find(|it| it.0 == name).map(|it| &*it.1)
+}
+
+fn is_list_of_places(name: &OsStr) -> bool {
+    name.as_bytes().ends_with(b"PATH") || name == "XDG_DATA_DIRS" || name == "XDG_CONFIG_DIRS"
 }
 
 /// In the order in which they are searched.
@@ -125,6 +104,9 @@ fn what_follows_from_another_submission_is_no_difference() {
     assert!(differences(&login, &batch).is_empty());
     let sweep = env("HOST=mouse HOSTNAME=a.org TEMP=310 WINDOW=50 ENVIRONMENT=soil");
     assert_eq!(differences(&batch, &sweep), ["ENVIRONMENT", "HOST", "TEMP", "WINDOW"]);
+    let alike = env("PMIN=1 LINES=9 JOB_ID=a SLURM_ARRAY_TASK_COUNT=2 SLURM_PROCID=1 SSH_KEYS=a");
+    assert_eq!(differences(&alike, &[]).len(), alike.len());
+    assert!(differences(&env("SLURM_PROCID=0 SLURM_JOB_ID_HET_GROUP_1=8"), &[]).is_empty());
 }
 
 #[test]

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustix::fs::{FileType, makedev};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessellate_hostfs::{Inode, Kind, MEMORY_DEVICES, magic_link};
+use tessellate_hostfs::{Inode, Kind, Location, MEMORY_DEVICES, magic_link};
 use tessellate_rollback::{Held, OpenFile};
 use tessellate_types::NodeId;
 
@@ -40,6 +40,8 @@ pub struct Description {
     pub tracked: OnceLock<Option<Held>>,
     /// Keeps the file known to the tracker, if it is locked or may have no name.
     pub held: OnceLock<Held>,
+    /// Its name among the job's inputs, until the first use of its content.
+    pub unused_input: Mutex<Option<Location>>,
     pub habit: Mutex<Habit>,
     /// The nodes that have failed to read it for themselves.
     pub hidden_from: Mutex<BTreeSet<NodeId>>,
@@ -111,6 +113,7 @@ impl Description {
             former: OnceLock::new(),
             habit: Mutex::default(),
             hidden_from: Mutex::default(),
+            unused_input: Mutex::default(),
             is_ordinary: OnceLock::new(),
             named_pipe: OnceLock::new(),
         })

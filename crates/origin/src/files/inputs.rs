@@ -8,12 +8,17 @@ use std::sync::Arc;
 
 use rustix::fs::{self, Mode, OFlags};
 use tessellate_hostfs::Location;
-use tessellate_identity::{Look, Usage, is_name_cache, links_along, possible_names, values_used};
+use tessellate_identity::{
+    Finding, Look, Usage, is_name_cache, links_along, possible_names, values_used,
+};
 use tessellate_linux::Errno;
+use tessellate_linux::calls::Change;
 use tessellate_rollback::Role;
 use tessellate_sys::child::Settings;
 
-use super::resolve::Name;
+use super::observed::may_matter;
+use super::request::{Outcome, Request, Stop};
+use super::resolve::{Name, Target};
 use super::{Description, Files, Rollback};
 use crate::Host;
 
@@ -47,23 +52,60 @@ impl Files {
             tracker.add_links(links_along(&path), Usage::Read);
         }
         if is_file {
-            tracker.add_input(file, location, Usage::Read);
+            file.unused_input.lock().clone_from(&location);
+            tracker.add_input(file, location, Usage::Opened);
         }
     }
 
-    pub fn will_look_for(&self, name: &Name, look: Look) {
-        let is_wanted = |it: &&Rollback| it.tracker.fence.is_durable && !name.path.is_empty();
-        if let Some(rollback) = self.rollback.as_ref().filter(is_wanted)
-            && let Some(path) = name.whole()
-        {
-            rollback.will_look_for(&path, look);
+    pub fn will_use_input(&self, file: &Description) {
+        let name = file.unused_input.lock().take();
+        if let Some((name, tracker)) = name.zip(self.tracker()) {
+            tracker.with_inputs(|inputs, _| inputs.will_read(&name));
         }
+    }
+
+    /// Every library asks for a file's status before it reads. Whoever asks later may want its time.
+    pub fn will_measure(&self, file: &Description) {
+        let is_read = file.file_type.is_file() && file.unused_input.lock().is_none();
+        let Some(Rollback { tracker, .. }) = self.rollback.as_ref().filter(|_| is_read) else {
+            return;
+        };
+        if let Some(name) = tracker.fence.is_durable.then(|| Location::of(file)).flatten()
+            && may_matter(&name)
+            && tracker.with_inputs(|inputs, _| inputs.has(&name))
+        {
+            let finding = Finding::there(&name, Look::Measure);
+            tracker.with_inputs(|inputs, _| inputs.note_search(&name, finding));
+        }
+    }
+
+    /// `None` if the job's command cannot be given again.
+    pub(super) fn to_be_noted(&self, name: &Name) -> Option<(&Rollback, PathBuf)> {
+        let is_wanted = |it: &&Rollback| it.tracker.fence.is_durable && !name.path.is_empty();
+        Some((self.rollback.as_ref().filter(is_wanted)?, name.whole()?))
+    }
+
+    /// For a call that is to change what has these names. Links decide where that is, and a failure
+    /// tells the job what is there.
+    pub fn noting<T>(&self, names: &[Name], call: impl FnOnce() -> Outcome<T>) -> Outcome<T> {
+        let noted = Vec::from_iter(names.iter().flat_map(|it| Some((it, self.to_be_noted(it)?))));
+        for (name, (rollback, path)) in &noted {
+            let followed = path.parent().filter(|_| !name.follows()).unwrap_or(path);
+            rollback.note_links(followed, Usage::Named);
+        }
+        let outcome = call();
+        if let Err(Stop::Failed(errno)) = outcome {
+            noted.iter().for_each(|(_, (rollback, path))| rollback.has_failed_at(path, errno));
+        }
+        outcome
     }
 
     /// So `realpath` does, after which the file is opened by a name that has no link in it.
     pub fn will_read_link(&self, name: &Name) {
         let rollback = self.rollback.as_ref().filter(|it| it.tracker.fence.is_durable);
-        rollback.inspect(|rollback| name.whole().iter().for_each(|it| rollback.note_links(it)));
+        rollback.inspect(|rollback| {
+            name.whole().iter().for_each(|it| rollback.note_links(it, Usage::ByChild))
+        });
     }
 
     /// The job may go on to read it by its new name.
@@ -116,6 +158,37 @@ impl Files {
             let command = words.flat_map(|it| [values_used(it, &variables), vec![it]].concat());
             command.flat_map(possible_names).for_each(|name| note_named(rollback, &cwd.join(name)));
         }
+    }
+}
+
+impl Request<'_> {
+    pub fn change_and_note(&self, change: &Change) -> Outcome {
+        use Change::*;
+        let Some(rollback) = self.files.rollback.as_ref().filter(|it| it.tracker.fence.is_durable)
+        else {
+            return self.change(change);
+        };
+        let entry = |path| self.resolve(path, false);
+        let targets = match change {
+            MakeDirectory { path, .. } | MakeNode { path, .. } | Symlink { path, .. } => {
+                vec![entry(path)]
+            }
+            Remove { path, .. } => vec![entry(path)],
+            Link { existing, path } => vec![self.target(existing), entry(path)],
+            Rename { from, to, .. } => vec![entry(from), entry(to)],
+            Mode { subject, .. } | Owner { subject, .. } => vec![self.target(subject)],
+            Times { subject, .. } | Truncate { subject, .. } => vec![self.target(subject)],
+            Allocate { .. } => Vec::new(),
+        };
+        let real = |target| if let Ok(Target::Real(name)) = target { Some(name) } else { None };
+        let names = Vec::from_iter(targets.into_iter().map_while(real));
+        let freed = names.first().filter(|_| matches!(change, Remove { .. } | Rename { .. }));
+        let freed = freed.and_then(Name::whole).and_then(|it| rollback.anothers_name(&it));
+        let reply = self.files.noting(&names, || self.change(change))?;
+        if let Some(name) = freed.filter(|it| it.symlink_metadata().is_err()) {
+            rollback.tracker.with_inputs(|inputs, _| inputs.note_removal(&name));
+        }
+        Ok(reply)
     }
 }
 

@@ -5,18 +5,19 @@
 //! its place in that.
 
 use std::collections::{HashSet, VecDeque};
+use std::ffi::OsStr;
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
 
 use rustix::fs::{FileType, OFlags, RawDir, SeekFrom, seek, tell};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::{Inode, Kind, Location, SHORTCUT, is_left_by_restore, reopen_as_owner};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Entry, Fd, FileReply};
-use tessellate_rollback::Tracker;
 
-use super::Description;
 use super::request::{Outcome, Request};
+use super::{Description, Rollback};
 
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -63,7 +64,7 @@ impl Request<'_> {
             Some(rest) => {
                 take(&directory, rest, room).inspect(|it| passed.extend_from_slice(it))?
             }
-            None => directory.list_shown(&directory, room, self.files.tracker())?,
+            None => directory.list_shown(&directory, room, self.files.rollback.as_ref())?,
         }))
     }
 
@@ -82,7 +83,7 @@ impl Request<'_> {
 
 impl Description {
     /// As it is to be after a restore.
-    pub fn copy_listing(&self, tracker: &Tracker) -> anyhow::Result<RestoredListing> {
+    pub(super) fn copy_listing(&self, rollback: &Rollback) -> anyhow::Result<RestoredListing> {
         let is_listable = self.kind == Kind::Directory && self.made_up.is_none();
         let offset = is_listable.then(|| tell(self).ok()).flatten().filter(|&it| it != 0);
         let listing = self.restored_listing.lock();
@@ -94,7 +95,7 @@ impl Description {
             seek(&own, SeekFrom::Start(offset))?;
             let mut all = Vec::new();
             loop {
-                match self.list_shown(&own, BUFFER_BYTES, Some(tracker))? {
+                match self.list_shown(&own, BUFFER_BYTES, Some(rollback))? {
                     entries if entries.is_empty() => return Ok(all),
                     entries => all.extend(entries),
                 }
@@ -113,18 +114,15 @@ impl Description {
         &self,
         real: impl AsFd,
         room: usize,
-        tracker: Option<&Tracker>,
+        rollback: Option<&Rollback>,
     ) -> rustix::io::Result<Vec<Entry>> {
-        let Some(tracker) = tracker else { return list_once(real, room) };
-        let (undo, translation) = (tracker.fence.directory(), tracker.translation());
-        let is_undo = |name: &[u8]| {
-            undo.file_name().is_some_and(|it| it.as_encoded_bytes() == name)
-                && undo.parent().is_some_and(|it| Location::from(it).leads_to(self.inode))
-        };
+        let Some(Rollback { host, tracker }) = rollback else { return list_once(real, room) };
+        let (translation, place) = (tracker.translation(), Location::shown(self));
+        let is_ours = |name: &[u8]| host.is_hidden(&place.join(OsStr::from_bytes(name)));
         loop {
             let mut entries = list_once(&real, room)?;
             let is_at_end = entries.is_empty();
-            entries.retain(|it| !is_left_by_restore(&it.name) && !is_undo(&it.name));
+            entries.retain(|it| !is_left_by_restore(&it.name) && !is_ours(&it.name));
             for entry in &mut entries {
                 entry.inode = translation.inode(Inode { number: entry.inode, ..self.inode }).number;
             }

@@ -20,16 +20,26 @@ use super::resolve::{Name, Target};
 
 impl Request<'_> {
     /// Whether it is there may decide the job's answer.
-    fn sought(&self, subject: &Subject, look: Look) -> Outcome<Target> {
-        let target = self.target(subject)?;
-        if let Target::Real(name) = &target {
-            self.files.will_look_for(name, look);
+    pub fn seeking(
+        &self,
+        subject: &Subject,
+        look: Look,
+        call: impl FnOnce(Target) -> Outcome,
+    ) -> Outcome {
+        match self.target(subject)? {
+            Target::Real(name) => {
+                self.looking_for(&name.clone(), look, || call(Target::Real(name)))
+            }
+            made_up => call(made_up),
         }
-        Ok(target)
     }
 
-    pub fn status(&self, subject: &Subject) -> Outcome {
-        let target = self.sought(subject, Look::Measure)?;
+    pub fn status(&self, target: Target) -> Outcome {
+        if let Target::Real(name) = &target
+            && name.path.is_empty()
+        {
+            self.files.will_measure(&name.from);
+        }
         let made_up =
             if let Target::MadeUp(path, _) = &target { Some(inode_of(path)) } else { None };
         let Name { from, path, flags } = self.lookalike(target)?;
@@ -60,8 +70,8 @@ impl Request<'_> {
         })))
     }
 
-    pub fn file_system(&self, subject: &Subject) -> Outcome {
-        let place = locate(&self.lookalike(self.target(subject)?)?, OFlags::empty())?;
+    pub fn file_system(&self, target: Target) -> Outcome {
+        let place = locate(&self.lookalike(target)?, OFlags::empty())?;
         // `rustix` shows the id only through `statvfs`, and the type only through `statfs`.
         let (real, id) = (fs::fstatfs(&place)?, fs::fstatvfs(&place)?.f_fsid);
         Ok(FileReply::FileSystem([
@@ -79,8 +89,8 @@ impl Request<'_> {
         ]))
     }
 
-    pub fn access(&self, subject: &Subject, mode: u32, effective: bool) -> Outcome {
-        let name = self.lookalike(self.sought(subject, Look::Test)?)?;
+    pub fn access(&self, target: Target, mode: u32, effective: bool) -> Outcome {
+        let name = self.lookalike(target)?;
         let mode = Access::from_bits(mode).filter(|_| mode < 8).ok_or(Errno::EINVAL)?;
         let mut flags = name.flags - AtFlags::EMPTY_PATH;
         flags.set(AtFlags::EACCESS, effective);
@@ -88,8 +98,8 @@ impl Request<'_> {
         done(fs::accessat(name.from, path, mode, flags))
     }
 
-    pub fn read_link(&self, subject: &Subject) -> Outcome {
-        let target = match self.sought(subject, Look::Test)? {
+    pub fn read_link(&self, target: Target) -> Outcome {
+        let target = match target {
             Target::Real(name) => {
                 self.files.will_read_link(&name);
                 fs::readlinkat(name.from, name.path, Vec::new())?.into_bytes()
@@ -101,10 +111,10 @@ impl Request<'_> {
         Ok(FileReply::Bytes(target.into()))
     }
 
-    pub fn attribute(&self, subject: &Subject, key: Option<&ByteBuf>) -> Outcome {
+    pub fn attribute(&self, target: Target, key: Option<&ByteBuf>) -> Outcome {
         /// Linux's limit on a value, and on the list of names.
         const MOST_BYTES: usize = 1 << 16;
-        let name = self.lookalike(self.target(subject)?)?;
+        let name = self.lookalike(target)?;
         let mut value = vec![0; MOST_BYTES];
         let len = match (key, name.follows()) {
             (Some(key), true) => fs::getxattr(name.absolute(), &key[..], &mut value),
@@ -116,8 +126,8 @@ impl Request<'_> {
         Ok(FileReply::Bytes(value.into()))
     }
 
-    pub fn change_directory(&self, subject: &Subject) -> Outcome {
-        let name = match self.sought(subject, Look::Test)? {
+    pub fn change_directory(&self, target: Target) -> Outcome {
+        let name = match target {
             Target::Real(name) => name,
             Target::MadeUp(path, _) => {
                 let what = format!("working in {}", String::from_utf8_lossy(&path));

@@ -1,12 +1,15 @@
 //! Tells the undo tracker what the job's children do to files, and what the job looks for.
 
+mod polling;
+
 use std::fs;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Component, Path};
 use std::sync::{Arc, mpsc};
 
 use tessellate_hostfs::{Inode, Location, start_thread};
-use tessellate_identity::{Finding, Look, Usage, links_along};
+use tessellate_identity::{ANY_CHILD, Finding, Look, Usage, links_along};
+use tessellate_linux::Errno;
 use tessellate_rollback::Disks;
 use tessellate_sys::child::{Observer, Sighting, Use};
 
@@ -106,33 +109,66 @@ impl Rollback {
         };
         let Some(place) = place else { return };
         let found = place.symlink_metadata().ok();
+        tracker.with_inputs(|inputs, _| inputs.follow_childs_last_look());
+        // Of those that a job runs only to wait, such as `sleep`, none comes this far.
+        if usage != Use::Signal && (found.is_some() || usage != Use::Read) && usage != Use::Seek {
+            let moved_on = tracker.with_inputs(|inputs, doings| inputs.all_move_on(doings));
+            let _ = moved_on.map_err(|why| tracker.halt(why.to_string()));
+        }
+        if *place != *path {
+            let is_entry = matches!(usage, Use::Make | Use::Replace);
+            self.note_links(path.parent().filter(|_| is_entry).unwrap_or(path), Usage::ByChild);
+        }
         match usage {
-            Use::Seek | Use::Read => {
-                self.will_look_for(
-                    path,
-                    if usage == Use::Read { Look::Read } else { Look::Measure },
-                );
-                if found.is_some() && *place != *path {
-                    self.note_links(path);
-                }
-                if usage == Use::Read {
-                    self.note_for_rerun(&place);
-                }
+            Use::Seek => self.child_will_look_for(path, Look::Measure),
+            Use::Read => {
+                self.child_will_look_for(path, Look::Read);
+                self.note_for_rerun(&place);
             }
             Use::List => self.will_list(&place),
             Use::Signal => {}
-            Use::Make if found.is_some() => {}
+            Use::Make if found.is_some() => self.has_failed_at(path, Errno(libc::EEXIST)),
             Use::Write if found.as_ref().is_some_and(|it| !it.is_file()) => {}
             Use::Make | Use::Write | Use::Replace => {
+                if usage == Use::Replace && found.is_none() {
+                    tracker.with_inputs(|inputs, _| inputs.child_will_move_to(place.clone()));
+                }
                 tracker.child_will_change(place, found.is_none())
             }
         }
     }
 
-    pub(super) fn will_look_for(&self, path: &Path, look: Look) {
+    fn child_will_look_for(&self, path: &Path, look: Look) {
+        for (name, finding) in self.findings(path, look) {
+            let noted = self.tracker.with_inputs(|inputs, doings| {
+                inputs.note_poll(ANY_CHILD, (&name, finding), doings)
+            });
+            let _ = noted.map_err(|why| self.tracker.halt(why.to_string()));
+        }
+    }
+
+    pub(super) fn has_failed_at(&self, path: &Path, errno: Errno) {
+        for (name, finding) in self.findings(path, Look::Test) {
+            let finding = match finding {
+                Finding::There(..) if errno.0 == libc::EEXIST => Finding::There(None, None),
+                Finding::There(..) => finding,
+                Finding::Lacking | Finding::TriedOnce | Finding::NotYet => Finding::Lacking,
+            };
+            self.tracker.with_inputs(|inputs, _| inputs.note_search(&name, finding));
+        }
+    }
+
+    /// Its name without links, if it is a file or directory that the job has not made.
+    pub(super) fn anothers_name(&self, path: &Path) -> Option<Location> {
+        let name = name_of(path).filter(|it| may_matter(it) && !self.tracker.has_made(it))?;
+        name.symlink_metadata().is_ok_and(|it| it.is_file() || it.is_dir()).then_some(name)
+    }
+
+    /// What a look for that path will find. It notes the links on the way, and a named pipe.
+    pub(super) fn findings(&self, path: &Path, look: Look) -> Vec<(Location, Finding)> {
         let to_read = look == Look::Read;
         let is_wanted = self.tracker.fence.is_durable && may_matter(path);
-        let Some(name) = is_wanted.then(|| name_of(path)).flatten() else { return };
+        let Some(name) = is_wanted.then(|| name_of(path)).flatten() else { return Vec::new() };
         if to_read && name.metadata().is_ok_and(|it| it.file_type().is_fifo()) {
             end_of(&name).inspect(|pipe| self.tracker.will_read_named_pipe(pipe));
         }
@@ -144,26 +180,24 @@ impl Rollback {
         };
         let finding = match name.symlink_metadata() {
             Ok(_) => there(&name),
-            Err(_) if to_read => Finding::Lacking,
+            Err(_) if to_read => Finding::TriedOnce,
             Err(_) => Finding::NotYet,
         };
         // What it finds, or does not, depends on where these lead.
         if *name != *path {
-            self.note_links(path);
+            self.note_links(path, Usage::ByChild);
         }
         // The job may write the file behind a link, and that is known by the file's own name.
         let target = name.is_symlink().then(|| end_of(&name)).flatten();
-        let target = target.map(|it| (there(&it), it));
-        for (finding, name) in target.into_iter().chain([(finding, name)]) {
-            if may_matter(&name) {
-                self.tracker.ledger.lock().inputs.note_search(&name, finding);
-            }
-        }
+        let target = target.map(|it| (it.clone(), there(&it)));
+        target.into_iter().chain([(name, finding)]).filter(|it| may_matter(&it.0)).collect()
     }
 
-    pub(super) fn note_links(&self, path: &Path) {
-        let links = links_along(path).into_iter().filter(|it| may_matter(it));
-        self.tracker.add_links(links.collect(), Usage::ByChild);
+    pub(super) fn note_links(&self, path: &Path, usage: Usage) {
+        let links = Vec::from_iter(links_along(path).into_iter().filter(|it| may_matter(it)));
+        if !links.is_empty() {
+            self.tracker.add_links(links, usage);
+        }
     }
 
     /// Only a command that is given again is held to it.

@@ -57,10 +57,11 @@ impl Request<'_> {
                 if let Some(pipe) = self.open_piped_input(&name, how)? {
                     return self.install(pipe, flags & CLOSE_ON_EXEC != 0);
                 }
-                if !how.intersects(OFlags::WRONLY | OFlags::CREATE) {
-                    self.files.will_look_for(&name, Look::Read);
-                }
-                let file = self.open_real(name.clone(), how, mode)?;
+                let open = || self.open_real(name.clone(), how, mode);
+                let file = match how.intersects(OFlags::WRONLY | OFlags::CREATE) {
+                    true => self.files.noting(std::slice::from_ref(&name), open)?,
+                    false => self.looking_for(&name, Look::Read, open)?,
+                };
                 if !how.contains(OFlags::WRONLY) {
                     self.files.has_reached(&name, &file);
                 }

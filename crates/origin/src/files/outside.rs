@@ -59,6 +59,7 @@ impl Files {
         self.check_is_real(file)?;
         self.will_move_offset(file)?;
         self.will_use_content(file)?;
+        self.will_use_input(file);
         self.feeds.top_up(file);
         if self.piped_input(file).map_or(Ok(false), |it| it.follow_writers()).or(Err(Errno::EIO))? {
             tracker

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessellate_hostfs::Kind;
+use tessellate_identity::Look;
 use tessellate_linux::calls::{Caller, Fd, FileCall, FileReply, Overlap, Survey};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::{JobTime, NodeId};
@@ -87,6 +88,7 @@ impl Request<'_> {
         }
         let mapped = &self.files.mapped;
         self.will_serve(call)?;
+        self.note_progress(call)?;
         if let Open { .. }
         | Pipe { .. }
         | NewSocket { .. }
@@ -144,16 +146,22 @@ impl Request<'_> {
             }
             EpollWait { epoll, most, timeout } => self.epoll_wait(epoll, most, timeout),
 
-            Status(ref subject) => self.status(subject),
-            FileSystem(ref subject) => self.file_system(subject),
-            Access { ref subject, mode, effective } => self.access(subject, mode, effective),
-            ReadLink(ref subject) => self.read_link(subject),
+            Status(ref subject) => self.seeking(subject, Look::Measure, |it| self.status(it)),
+            FileSystem(ref subject) => self.seeking(subject, Look::Test, |it| self.file_system(it)),
+            Access { ref subject, mode, effective } => {
+                self.seeking(subject, Look::Test, |it| self.access(it, mode, effective))
+            }
+            ReadLink(ref subject) => self.seeking(subject, Look::Test, |it| self.read_link(it)),
             List { fd, room } => self.list(fd, room),
-            Attribute { ref subject, ref name } => self.attribute(subject, name.as_ref()),
+            Attribute { ref subject, ref name } => {
+                self.seeking(subject, Look::Test, |it| self.attribute(it, name.as_ref()))
+            }
 
-            Change(ref change) => self.change(change),
+            Change(ref change) => self.change_and_note(change),
 
-            ChangeDirectory(ref subject) => self.change_directory(subject),
+            ChangeDirectory(ref subject) => {
+                self.seeking(subject, Look::Test, |it| self.change_directory(it))
+            }
             WorkingDirectory => self.working_directory(),
             SetUmask(mask) => self.with_table(|table| {
                 Ok(FileReply::Number(std::mem::replace(&mut table.umask, mask).into()))

@@ -1,5 +1,7 @@
 //! What each descriptor was when the job began. Every later launcher is held to that.
 
+mod sameness;
+
 use std::collections::BTreeMap;
 use std::io::IsTerminal;
 use std::os::fd::OwnedFd;

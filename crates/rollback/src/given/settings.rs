@@ -29,9 +29,12 @@ pub struct Settings {
     /// The job is resumed because its command was run again. So whatever is at the far end of its
     /// pipes has started again too, and knows nothing of what passed through them.
     pub is_rerun: bool,
-    /// The scheduler's job that this launcher is part of, and whether it has been started before.
+    /// The scheduler's job that this launcher is part of, and whether it has been started before
+    /// and come to this run again.
     pub submission: Option<OsString>,
     pub is_requeued: bool,
+    /// Each scratch directory that the job was told of, and the other that this launcher is told of.
+    pub other_scratch: Vec<(PathBuf, PathBuf)>,
     /// The files in which the scheduler keeps that job's output.
     pub scheduler_logs: Vec<PathBuf>,
     /// They may take the place of the last submission's, so they need its output too.

@@ -3,15 +3,55 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
+use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use tessellate_hostfs::Location;
-use tessellate_identity::{Circumstances, Comparer, Occasion, PUT_BACK};
+use tessellate_identity::{Circumstances, Comparer, Inputs, Occasion, PUT_BACK};
 
-use super::Plan;
 use super::survey::regular;
-use crate::saved::SavedFiles;
+use super::{Plan, Wanted};
+use crate::launch::Launch;
+use crate::saved::{Entry, SavedFiles};
 use crate::tracker::Tracker;
+
+impl Launch {
+    /// For a job whose program has ended, so that no file goes back.
+    pub fn check_final_inputs(&self, inputs: &Inputs) -> Result<()> {
+        tessellate_sys::revalidate_paths(inputs.names().map(|it| &**it));
+        let given = self.given.slots();
+        let is_the_jobs = &|it: &Location| given.values().any(|slot| it.leads_to(slot.inode));
+        let (comparer, is_launchers) =
+            (Comparer::new(false, is_the_jobs), &|it: &Location| self.is_launchers(it));
+        let usual = self.circumstances(inputs, &comparer);
+        inputs.check(&Circumstances { is_the_jobs, is_launchers, ..usual }).map(drop)
+    }
+
+    /// Those of a new launcher, with nothing excused.
+    fn circumstances<'a>(&'a self, inputs: &Inputs, comparer: &'a Comparer) -> Circumstances<'a> {
+        static NONE: BTreeSet<Location> = BTreeSet::new();
+        let settings = &self.settings;
+        // The launcher has held a job that noted none to the submission in its first environment.
+        let is_same_submission = settings.submission == inputs.submission
+            || inputs.submission == Some(tessellate_formats::UNKNOWN.into());
+        Circumstances {
+            occasion: match settings.is_rerun {
+                true if settings.is_requeued && is_same_submission => Occasion::Requeue,
+                true => Occasion::Rerun,
+                false => Occasion::Resumption,
+            },
+            child_ran: false,
+            changed_by_children: &NONE,
+            is_the_jobs: &|_| false,
+            is_launchers: &|_| false,
+            comparer,
+            libraries: &NONE,
+            other_scratch: &settings.other_scratch,
+            script_began: settings.script_began.map(|it| SystemTime::now() - it.elapsed()),
+            is_vouched_for: settings.keep_new_files,
+        }
+    }
+}
 
 impl Plan<'_> {
     /// `awaited` is the last epoch's, if that was this launcher's. Returns the saved libraries that
@@ -22,44 +62,63 @@ impl Plan<'_> {
         tracker: &Tracker,
         awaited: Option<BTreeSet<Location>>,
     ) -> Result<Vec<Location>> {
-        let (settings, given) = (&self.launch.settings, self.launch.given.slots());
-        // The launcher has held a job that noted none to the submission in its first environment.
-        let is_same_submission = settings.submission == image.inputs.submission
-            || image.inputs.submission == Some(tessellate_formats::UNKNOWN.into());
-        let occasion = match settings.is_rerun {
-            _ if self.is_recovery => Occasion::Recovery,
-            true if settings.is_requeued && is_same_submission => Occasion::Requeue,
-            true => Occasion::Rerun,
-            false => Occasion::Resumption,
-        };
+        let given = self.launch.given.slots();
         let is_the_jobs = |it: &Location| {
             self.names.contains_key(it) || given.values().any(|slot| it.leads_to(slot.inode))
         };
         let comparer = Comparer::new(self.is_recovery, &is_the_jobs);
+        let usual = self.launch.circumstances(&image.inputs, &comparer);
         let appeared = image.inputs.check(&Circumstances {
-            occasion,
+            occasion: if self.is_recovery { Occasion::Recovery } else { usual.occasion },
             child_ran: self.child_ran,
             changed_by_children: &self.changed_by_children,
             is_the_jobs: &is_the_jobs,
             is_launchers: &|it| self.launch.is_launchers(it),
-            comparer: &comparer,
             libraries: &self.libraries,
+            ..usual
         })?;
         let is_replaced = |it: &&Location| image.inputs.has_changed(it, &comparer);
         let replaced = self.libraries.iter().filter(is_replaced).cloned().collect();
         tracker.with_inputs(|inputs, doings| {
             inputs.update(&comparer);
             inputs.accept_childrens(&self.changed_by_children, doings);
-            if occasion != Occasion::Requeue {
-                inputs.awaited = awaited.unwrap_or(appeared);
-            }
+            inputs.awaited = awaited.unwrap_or(appeared);
         });
+        *self.launch.pollers.lock() = image.inputs.waiting_threads();
         Ok(replaced)
+    }
+
+    /// The job has rewritten or removed an input, and the command now has another there.
+    fn refuse_new_input(&self) -> Result<()> {
+        let is_command = self.launch.settings.is_rerun && !self.is_recovery;
+        let Some(image) = self.image.filter(|_| is_command) else { return Ok(()) };
+        image.inputs.check_used_up(|name| {
+            let Some(entry) = self.names.get(name) else {
+                return Ok(name
+                    .ancestors()
+                    .any(|it| self.changed_by_children.contains(&it.into())));
+            };
+            let Entry::File(key) = entry else { return Ok(true) };
+            let (wanted, Some(status)) = (&self.files[key], name.examine()?) else {
+                return Ok(false);
+            };
+            let is_among = |it: &Wanted| it.sightings().any(|it| it.are_of(&status, false));
+            let is_as_at_cut = || -> Result<bool> {
+                Ok(status.stx_size == wanted.saved.len
+                    && wanted.saved.content.is_some()
+                    && self.compare(&File::open(&**name)?, *key, wanted)?.is_empty())
+            };
+            let may_have_changed = wanted.is_logged || self.child_ran || wanted.is_only_copy();
+            // If it has moved the file since the cut, what it has put in its place may be new.
+            let may_have_replaced = self.kept_link(*key)?.is_some() || self.child_ran;
+            Ok(may_have_changed && (is_among(wanted) || may_have_replaced) || is_as_at_cut()?)
+        })
     }
 
     /// The job has linked an input to a name of its own, and the user has since put another file at
     /// one of the two. To join them again would delete that.
     pub(super) fn refuse_replaced_links(&self) -> Result<()> {
+        self.refuse_new_input()?;
         for (key, wanted) in self.files.iter().filter(|_| self.has_log && !self.child_ran) {
             let is_untouched = wanted.is_only_copy() && !wanted.is_logged;
             let kept = self.survivors.get(key).filter(|_| is_untouched && wanted.names.len() > 1);

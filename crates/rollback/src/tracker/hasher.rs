@@ -71,6 +71,22 @@ impl Tracker {
         }
     }
 
+    /// For a program that has ended. It waits for no hash, so a large input may be known only by its times.
+    pub fn final_inputs(&self) -> anyhow::Result<Inputs> {
+        let ledger = self.ledger.lock();
+        let Ledger { names, touched, child_ran, .. } = &*ledger;
+        let is_output = |name: &Location| {
+            let file =
+                regular_file_at(name).and_then(|it| ledger.known(Inode::of(&it), Some(name)));
+            file.is_some_and(|it| it.state.lock().is_written)
+        };
+        let (mut inputs, doings) =
+            (ledger.inputs.clone(), Doings { touched, child_ran: *child_ran });
+        let is_the_jobs = |it: &Location| touched.contains(it) || names.contains_key(it);
+        inputs.refresh(Vec::new(), |it| is_the_jobs(it) && is_output(it), is_the_jobs, doings);
+        inputs.into_final(doings)
+    }
+
     /// Gives a checkpoint's inputs their hashes. It returns early if the epoch ends.
     pub(super) fn await_hashes(self: &Arc<Self>, saved: &mut Inputs, all: Vec<Location>) {
         let end = self.hash_later(all);

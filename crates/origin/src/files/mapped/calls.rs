@@ -28,6 +28,7 @@ impl Request<'_> {
         }
         self.will_change(file.kind)?;
         self.files.will_use_content(&file)?;
+        self.files.will_use_input(&file);
         // A private mapping starts as a copy of the file, stores so far included.
         if !shared {
             self.settle(file.kind, false, || Ok(0..u64::MAX))?;

@@ -140,7 +140,7 @@ impl Capture<'_> {
             attributes: Attributes::of(&examine(file)?, &self.translation),
             offset: tell(file).ok(),
             unread: file.unread.lock().clone().into(),
-            listing: file.copy_listing(&self.rollback.tracker)?,
+            listing: file.copy_listing(self.rollback)?,
             locks: if may_have_locks { Info::of(file)?.locks()? } else { Vec::new() },
         })
     }
