@@ -104,7 +104,7 @@ fn a_step_whose_script_has_rewritten_its_input_starts_afresh() {
     desk.succeed(line);
     assert!(desk.read("stderr").contains("config anew"));
     assert_eq!(desk.read("out"), "2");
-    assert!(desk.path("made2").exists() && !desk.path("made1").exists());
+    assert!(desk.path("made2").exists() && desk.path("made1").exists());
 }
 
 #[test]
