@@ -24,9 +24,12 @@ await_end() {
 must_fail() { await_end; [[ $ending != *COMPLETED* && ! -e finished ]] || bug "$1: $ending, with $(zcat out.gz | wc -l) of 60 lines"; }
 run="$ts run --job-dir $dir/job"
 
-submit "$run -- perl tool | gzip >out.gz; touch finished"
+submit "$run -- perl tool | { sleep 5; cat >passed; touch saw-the-end; } | gzip >out.gz; touch finished"
 runs; scancel --signal=USR1 $id; must_fail "stopped"
-zcat out.gz | cmp - <(seq 30) || bug "the reader was not given time to pass on what it had"
+cmp passed <(seq 30) || bug "the reader was not given time to pass on what it had"
+[ ! -e saw-the-end ] || bug "the reader took the stop for the end of the output"
+submit "$run -- perl tool | gzip >out.gz; touch finished"
+runs; scancel --signal=USR1 $id; must_fail "stopped again"
 submit "trap : TERM; $run -- perl tool | cat | gzip >out.gz"
 runs; scancel --signal=USR1 $id; must_fail "stopped, with a trap"
 submit "$run -- perl tool | gzip >out.gz; touch finished"
