@@ -146,6 +146,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [adopting-a-process](operating/adopting-a-process.md): a first checkpoint from a native process, at addresses that we did not choose
 - [checkpoint-format](operating/checkpoint-format.md): which releases may share a checkpoint, the test that guards that, and the packages
 - [stops-in-scripts-and-pipelines](operating/stops-in-scripts-and-pipelines.md): keeping a stop from passing for success
+- [overseeing-a-script](operating/overseeing-a-script.md): a run is unfinished unless it says otherwise
 
 ## Proof
 

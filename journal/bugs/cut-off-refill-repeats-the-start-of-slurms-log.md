@@ -4,8 +4,10 @@
 
 **Showed.** A job's log is emptied, and the disk is full when the next run refills it, after 96 bytes. That run halts. With room again, the same command gives 0, and the log has the first 12 lines twice. After 256 bytes it would have been refused. Slurm is imitated.
 
-**Cause.** `refill` (crates/streams/src/transcript.rs:85) knows a refill that was cut off only by its whole mark. With a part of it, it takes the log for empty. Read, and the control confirms it.
+**Cause.** A refill that was cut off was known only by its whole mark of 256 bytes.
 
-**Open.** No fix has been tried yet.
+**Fix.** If the log ends in a beginning of the refill, that goes on from the very byte. If others have written after such a beginning, the command is refused.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/cut-off-refill-repeats-the-start-of-slurms-log`.

@@ -4,8 +4,10 @@
 
 **Showed.** In a real Slurm, a script with `set -e` and `shopt -s lastpipe` has `tessellate run -- tool | while read ...; done >out`. The time limit's warning stops the run. The script takes its later steps, and Slurm says COMPLETED with 30 of 60 lines. zsh runs every pipeline so; that was not tried.
 
-**Cause.** The script itself is the pipe's reader, and crates/hosts/src/slurm/pipeline.rs:102 takes it to get the status. It is the cause of loop-over-a-stopped-runs-output-completes, for a plain `|`. Read, and the control confirms it.
+**Cause.** The script itself is the pipe's reader, and the guard took it to get the status.
 
-**Open.** No fix has been tried yet.
+**Fix.** Every run in a batch script has a guard (`crates/hosts/src/guard`). An ancestor that has the run's pipe as its input counts as a pipeline, and the script is ended. See [the design](../operating/overseeing-a-script.md).
+
+**Cost.** A batch script that takes no heed of a status is ended after a halt or a refusal too.
 
 **Test.** `tests/bugs/cases/lastpipe-hides-a-stop`.

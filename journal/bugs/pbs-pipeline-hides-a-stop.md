@@ -4,8 +4,10 @@
 
 **Showed.** A PBS script has `set -e` and `tessellate run -- tool | gzip >out.gz`. Two of its three machines are shut down, so their daemons get SIGTERM and the run stops. The script gives 0, and out.gz is a valid file with 30 of 60 lines. PBS is the project's own mock.
 
-**Cause.** crates/tessellate/src/pipeline.rs:20 starts only Slurm's guard, and crates/hosts/src/slurm/pipeline.rs:39 finds no script elsewhere. Read, and the outcome fits.
+**Cause.** Only a script of Slurm's got a guard.
 
-**Open.** No fix has been tried yet.
+**Fix.** Every run in a batch script has a guard (`crates/hosts/src/guard`). The guard finds the script of PBS, LSF and Grid Engine as the topmost ancestor that was started with the job's id, and ends it by signals. See [the design](../operating/overseeing-a-script.md).
+
+**Cost.** A batch script that takes no heed of a status is ended after a halt or a refusal too.
 
 **Test.** `tests/bugs/cases/pbs-pipeline-hides-a-stop`.

@@ -4,8 +4,10 @@
 
 **Showed.** under `--binary`, a script with `set -e` has `tool | gzip >out.gz`, on two standing nodes. In the first part the job has no directory and no checkpoints, and a node is killed, so the run halts. In the second it has a directory, and the nodes are dead when the run begins. Both times the script goes on, and the whole command ends with status 0. out.gz has half of the output, or none.
 
-**Cause.** `is_unfinished` (crates/tessellate/src/wrapper.rs:86) looks for the run's pid in a job directory's status. These runs have none, so crates/wrap/src/lib.rs:89 takes their 125 for the program's own. Read, and it fits the run. script-goes-on-past-a-refused-run has the same cause.
+**Cause.** The wrapper looked for the run's pid in a job directory's status. These runs have none, so their 125 passed for the program's own.
 
-**Open.** No fix has been tried yet.
+**Fix.** A run now tells the wrapper when it has the program's own status (`crates/overseer`). Any other end stops the script. See [the design](../operating/overseeing-a-script.md).
+
+**Cost.** A script under `--binary` cannot go on past a run that was refused, has halted or was killed.
 
 **Test.** `tests/bugs/cases/script-gives-0-though-its-run-has-halted`.

@@ -4,8 +4,10 @@
 
 **Showed.** `tessellate run --binary ...` leads its terminal's session, as under `ssh -t HOST COMMAND`, `tmux new COMMAND` or after `exec`. The terminal hangs up. The job should stop. It runs to its end, discards all of its output, removes its checkpoint, and gives 0.
 
-**Cause.** crates/wrap/src/signals.rs:113 drops every signal from the kernel, since a terminal's "reaches all of them". A hang-up reaches only the session's leader. Read, and the control confirms it.
+**Cause.** The wrapper dropped every signal from the kernel, but a hang-up reaches only the session's leader.
 
-**Open.** No fix has been tried yet.
+**Fix.** The wrapper heeds a hang-up whoever has sent it, and gives 129 for it.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/script-ignores-a-hang-up`.

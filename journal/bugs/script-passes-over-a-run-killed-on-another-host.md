@@ -4,8 +4,10 @@
 
 **Showed.** in a real Slurm, a `--binary` script skips a step whose output is there. Its run has a checkpoint, and is killed, as at the end of KillWait. The next submission begins at once on another node, as in a chain by `--dependency`. It should give 125 and name the run, as it does on the same node. It is COMPLETED, and its next step has taken 30 of 60 lines.
 
-**Cause.** crates/tessellate/src/wrapper.rs:59 counts only runs that are Stopped or Halted. For 90 s, crates/launcher/src/client.rs:95 says that a dead launcher of another host is running. Read, and the control confirms it.
+**Cause.** Only runs that were stopped or halted counted, and a dead launcher of another host seems to be running for 90 s.
 
-**Open.** No fix has been tried yet.
+**Fix.** Once the script has ended, every run of it that has a checkpoint and has not finished counts.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/script-passes-over-a-run-killed-on-another-host`.

@@ -4,8 +4,10 @@
 
 **Showed.** under `--binary`, a script has `tool | wc -l >count`. The run is stopped half way. `wc` should be ended with no result. It reads the end of its pipe first, and writes the count of half the output. A reader that blocked SIGTERM saw the end first in 22 of 24 stops, by 0.1 to 60 ms. A script that skips a step whose result is there keeps that count.
 
-**Cause.** the wrapper holds only the launcher's first thread at its exit, since `divert` stops following new threads (crates/sys/src/trace.rs:249). That thread has a table of its own, with only O_PATH marks for the standard three (crates/sys/src/process/first_thread.rs:64). So the pipe closes when the other threads exit, before crates/wrap/src/lib.rs:90 has signalled anybody. The order was measured; the reason was read. If other runs are still stopping, the signal waits for them, and so comes much later.
+**Cause.** The wrapper held only the launcher's first thread at its exit, and that has none of its pipes. They closed with the other threads, before anybody was signalled.
 
-**Open.** No fix has been tried yet.
+**Fix.** Each run hands the wrapper every pipe and socket that it may write to. The wrapper keeps them until the run has finished, or for 2 s after it has signalled the script. See [the design](../operating/overseeing-a-script.md).
+
+**Cost.** A reader that ignores SIGTERM sees the end 2 s later.
 
 **Test.** `tests/bugs/cases/script-reads-a-stopped-runs-pipe-to-its-end`.

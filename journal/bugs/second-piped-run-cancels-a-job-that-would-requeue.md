@@ -4,8 +4,10 @@
 
 **Showed.** in a real Slurm, a script with `pipefail` runs `tessellate run -- tool | gzip` for two samples at once, and requeues itself on 143. The time limit's warning stops both. The job should be requeued. It is cancelled at once, and nothing goes on until somebody submits it again.
 
-**Cause.** crates/hosts/src/slurm/pipeline.rs:113. The first guard traces the script. The second is for another command, so it tries too, and takes the failure for a ban on ptrace. Read, and the log has both guards' lines.
+**Cause.** The second guard could not trace a script that the first was tracing, and took that for a ban on `ptrace`.
 
-**Open.** No fix has been tried yet.
+**Fix.** Every run in a batch script has a guard (`crates/hosts/src/guard`). The first guard watches the script for all unfinished runs, and later ones tell it of theirs. See [the design](../operating/overseeing-a-script.md).
+
+**Cost.** A batch script that takes no heed of a status is ended after a halt or a refusal too.
 
 **Test.** `tests/bugs/cases/second-piped-run-cancels-a-job-that-would-requeue`.

@@ -4,8 +4,10 @@
 
 **Showed.** The launcher is killed just before it writes to a log. Another run of the same program appends the same lines to that log. The same command takes 4 KiB of those for its own, never writes them, and gives 0 with no warning.
 
-**Cause.** `reached` (crates/streams/src/log.rs:49) believes a whole piece wherever it finds one. Read, and the control confirms it.
+**Cause.** A whole piece was believed wherever it was found.
 
-**Open.** No fix has been tried yet.
+**Fix.** A piece that is found in the log is not believed if the log also has the bytes that follow it, which the dead launcher cannot have written. The job then halts and asks for `--output-received`. A twin that has written exactly that one piece so far still cannot be told from the launcher.
+
+**Cost.** A new halt, in that case only.
 
 **Test.** `tests/bugs/cases/twins-output-passes-for-a-release`.

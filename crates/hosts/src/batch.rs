@@ -26,11 +26,16 @@ impl Scheduler {
     }
 
     pub fn job_id(self) -> Option<String> {
+        // Other software sets `JOB_ID` too.
+        let may_be = self != Scheduler::GridEngine || env::var_os("SGE_JOB_SPOOL_DIR").is_some();
+        env::var(self.variable_for_job()).ok().filter(|_| may_be)
+    }
+
+    pub(crate) fn variable_for_job(self) -> &'static str {
         match self {
-            Scheduler::Pbs => env::var("PBS_JOBID").ok(),
-            Scheduler::Lsf => env::var("LSB_JOBID").ok(),
-            // Other software sets `JOB_ID` too.
-            Scheduler::GridEngine => env::var("SGE_JOB_SPOOL_DIR").and(env::var("JOB_ID")).ok(),
+            Scheduler::Pbs => "PBS_JOBID",
+            Scheduler::Lsf => "LSB_JOBID",
+            Scheduler::GridEngine => "JOB_ID",
         }
     }
 

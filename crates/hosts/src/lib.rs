@@ -8,6 +8,7 @@
 //! - [`slurm`] and `batch` read an allocation, and `hostfile` a list. A [`Search`] of any gives a [`Venue`].
 //! - A [`Crew`] is the daemons that a launcher has started there, and [`serve_hired`] is each of them.
 //! - A launcher inside a container has both done by an agent outside.
+//! - A [`guard`] keeps the batch script from succeeding past a run that has not finished.
 //!
 //! Once a daemon has told its address, it is like any other. This crate knows nothing of epochs.
 
@@ -15,6 +16,7 @@ mod agent;
 mod batch;
 mod callback;
 mod crew;
+pub mod guard;
 mod hired;
 mod hostfile;
 mod hostlist;

@@ -8,6 +8,7 @@ use std::{process, thread};
 use anyhow::Result;
 use libc::{SIGCHLD, SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM, SIGXFSZ};
 use parking_lot::Mutex;
+use tessellate_overseer::exit_unfinished;
 use tessellate_sys::child::Sent;
 use tessellate_sys::inbox::{Inbox, act_by_default};
 use tessellate_tasks::ignored_signals;
@@ -144,7 +145,7 @@ fn empty(inbox: &Inbox) {
             Stage::Running(board, rule) => hear(board, rule.as_ref(), sent),
             Stage::Starting(stop_signals) if stop_signals.contains(&signal) => {
                 tell_user("stopped before the job was running");
-                process::exit(status_after(signal).into());
+                exit_unfinished(status_after(signal));
             }
             Stage::Deaf => act_by_default(signal),
             Stage::Starting(_) if ENDING.contains(&signal) => act_by_default(signal),
@@ -210,14 +211,14 @@ fn cut_short(board: &Board, rule: &StopRule, signal: i32) {
     let Some(job) = board.job() else {
         if is_deposed(board) {
             tell_user(Deposed);
-            process::exit(OWN_FAILURE.into())
+            exit_unfinished(OWN_FAILURE)
         }
         // Between epochs there is nothing new to save, and a recovery may take too long.
         if stopped.at.is_none() {
             tell_user("warning: the job's files are not undone until the same command is given");
         }
         tell_user(&stopped);
-        process::exit(stopped.status.into())
+        exit_unfinished(stopped.status)
     };
     job.halt(stopped.into());
 }

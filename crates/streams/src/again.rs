@@ -164,8 +164,15 @@ impl SavedInput {
                 && is_ready_within(WAITS_FOR_END)
                 && ioctl_fionread(&tap.real) == Ok(0)
         };
-        let is_same = self.hash.is_none_or(|it| hasher.finalize() == it)
-            && (!self.is_exhausted || has_ended());
+        let begins_alike = self.hash.is_none_or(|it| hasher.finalize() == it);
+        let is_same = begins_alike && (!self.is_exhausted || has_ended());
+        let has_more = || !surplus.is_empty() || ioctl_fionread(&tap.real).is_ok_and(|it| it > 0);
+        ensure!(
+            is_same || !begins_alike || !has_more(),
+            "{label} was a pipe that ended after {} bytes, and is longer now: if its writer had \
+             been killed, discard the job with `tessellate remove`",
+            self.position
+        );
         Ok(is_same.then_some(Skipped { hasher: Some(hasher), surplus }))
     }
 }

@@ -15,6 +15,7 @@ use crate::spool::Spool;
 
 /// A file is given so much in each write.
 const PIECE: u64 = PIPE_BUF as u64;
+const LOOK_AHEAD: u64 = 64;
 const WINDOW: u64 = 1 << 20;
 
 /// Where a byte of the stream is to land, unless others get there first.
@@ -51,6 +52,11 @@ impl LogPlace {
                 // Fewer bytes than a whole piece may as well be somebody else's.
                 _ => return Err(io::Error::other("it is not clear who wrote that")),
             }
+        }
+        // Another run of the program may have written those. It would have gone on as we never did.
+        let next = spool.read(end, LOOK_AHEAD.min(spool.end() - end))?;
+        if first < end && log.metadata()?.len() > offset && find(&log, offset, &next)?.is_some() {
+            return Err(io::Error::other("another may have written the same"));
         }
         Ok(end)
     }

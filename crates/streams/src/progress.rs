@@ -32,6 +32,8 @@ struct Note {
     limit: u64,
     /// Of the first byte that the log has not synced.
     log: Option<LogPlace>,
+    /// The reader is ended if its launcher does not finish, and loses what it has not passed on.
+    may_end_reader: bool,
 }
 
 impl Note {
@@ -63,7 +65,9 @@ impl Progress {
         let file =
             File::options().create(true).write(true).truncate(false).open(fence.own(name))?;
         fence.sync_directory()?;
-        let note = Note { boot_id: boot_id(), done: 0, attempt: 0, limit: 0, log: None };
+        let may_end_reader = tessellate_overseer::may_end_reader(number);
+        let note =
+            Note { boot_id: boot_id(), done: 0, attempt: 0, limit: 0, log: None, may_end_reader };
         Ok(Progress { file, note, is_durable: fence.is_durable, transcript: None })
     }
 
@@ -74,12 +78,16 @@ impl Progress {
         saved: &SavedOutput,
         spool: &Spool,
         settings: &Settings,
+        is_log: bool,
     ) -> Result<u64> {
         let name = stream_name(number);
         let released = match settings.output_received.filter(|_| number == libc::STDOUT_FILENO) {
             Some(received) => received.saturating_sub(bytes_before_job(saved, settings)?),
             None => {
                 let noted = match Progress::read_last(fence, number)? {
+                    Some(note) if note.may_end_reader && !is_log && !settings.is_rerun => {
+                        0..note.released(spool).end
+                    }
                     Some(note) => note.released(spool),
                     None => saved.start..saved.end,
                 };
@@ -124,7 +132,8 @@ impl Progress {
     pub fn note(&mut self, done: u64, attempt: u64, limit: u64) -> Result<()> {
         let needs_sync = self.is_durable && (limit != self.note.limit || done == limit);
         let log = self.note.log.clone().filter(|_| done < limit);
-        let note = Note { boot_id: self.note.boot_id.clone(), done, attempt, limit, log };
+        let note =
+            Note { boot_id: self.note.boot_id.clone(), done, attempt, limit, log, ..self.note };
         self.file.write_all_at(&frame(&note), 0)?;
         if needs_sync {
             self.file.sync_data()?;

@@ -14,13 +14,13 @@ use rustix::event::PollFlags;
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::pipe::{PipeFlags, pipe_with};
-use tessellate_hostfs::{Location, reopen, start_thread};
+use tessellate_hostfs::{Inode, Location, reopen, start_thread};
 use tessellate_rollback::Fence;
 
 use crate::again::{SavedInput, Skipped, Takings};
 use crate::spool::Spool;
 use crate::tap::{PIECE, SHORTEST_PAUSE, Tap};
-use crate::{Alarm, PAUSE, becomes_ready, events_now};
+use crate::{Alarm, PAUSE, Streams, becomes_ready, events_now};
 
 /// A signal that stops the job may kill the writer a moment sooner. So the guest learns this late of the end
 /// of a long stream, and the stop can still take a checkpoint.
@@ -264,6 +264,11 @@ impl ReplayedInput {
         })
     }
 
+    fn is_ahead(&self) -> bool {
+        let mut state = self.state.lock();
+        self.name.is_some() || !self.take_read(&mut state).is_ok_and(|read| read == state.taken)
+    }
+
     pub fn takes_room(&self) -> bool {
         self.state.lock().spool.takes_room()
     }
@@ -321,6 +326,13 @@ impl ReplayedInput {
             }
             Ok(goes_on)
         })
+    }
+}
+
+impl Streams {
+    /// Whether the real pipe has lost bytes that the guest has yet to read from this one.
+    pub fn is_ahead(&self, pipe: Inode) -> bool {
+        self.input(pipe).is_some_and(|input| input.is_ahead())
     }
 }
 

@@ -56,7 +56,7 @@ pub fn take_output_over(
         return Ok(output);
     }
 
-    let released = Progress::find_released(fence, number, saved, &spool, &launch.settings)?;
+    let released = Progress::find_released(fence, number, saved, &spool, &launch.settings, is_log)?;
     let is_schedulers = is_log && launch.settings.submission.is_some();
     let transcript = match real.as_ref().filter(|_| is_schedulers || is_whole) {
         Some(log) => refill_log(launch, fence, number, log, released, is_whole)?,

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use tessellate_formats::Kind;
-use tessellate_hostfs::{disk, reopen};
+use tessellate_hostfs::{Location, disk, reopen};
 use tessellate_rollback::{Fence, frame, unframe};
 
 use crate::log::read;
@@ -25,6 +25,7 @@ pub struct Transcript {
     file: File,
     /// The log, for reading.
     log: File,
+    name: Option<[u8; 32]>,
     /// `None` until this log has been given something.
     mark: Option<Mark>,
 }
@@ -33,6 +34,8 @@ pub struct Transcript {
 #[derive(Serialize, Deserialize)]
 struct Mark {
     inode: u64,
+    /// A hash, since the mark has little room. A new file of that name has taken the log's place.
+    name: Option<[u8; 32]>,
     offset: u64,
     bytes: Vec<u8>,
     /// The position of the first byte that this log was given.
@@ -58,8 +61,9 @@ impl Transcript {
         let file =
             File::options().create(true).read(true).write(true).truncate(false).open(name)?;
         let mark = unframe::<Mark>(Kind::TRANSCRIPT, &read(&file, 0, HEAD)?).map(|(mark, _)| mark);
-        let inode = log.metadata()?.ino();
-        Ok(Some(Transcript { file, log, mark: mark.filter(|it| is_whole || it.inode == inode) }))
+        let (inode, name) = (log.metadata()?.ino(), name_of(&log));
+        let is_for_log = |it: &Mark| it.inode == inode || it.name.is_some() && it.name == name;
+        Ok(Some(Transcript { file, log, name, mark: mark.filter(|it| is_whole || is_for_log(it)) }))
     }
 
     /// If the log has been emptied, gives it again what it had before `end`. Returns how many bytes
@@ -81,16 +85,20 @@ impl Transcript {
             let has_last = read(&self.log, offset + at, last.len() as u64)? == last;
             return Ok(if has_mark && has_last { 0 } else { given });
         }
-        // The loop below was cut off, and nothing shows at which byte.
-        if has_mark {
-            return Ok(shortfall);
+        // The loop below was cut off. If others have written since, nothing shows at which byte.
+        let begun = read(&self.log, offset, 1)?;
+        let was_cut_off = has_mark || !is_settled && !begun.is_empty() && bytes.starts_with(&begun);
+        let had = if was_cut_off { given - shortfall } else { 0 };
+        if self.file.metadata()?.len() < HEAD + end
+            || read(&self.log, offset, had)? != read(&self.file, HEAD + first, had)?
+        {
+            return Ok(given - had);
         }
-        if self.file.metadata()?.len() < HEAD + end {
-            return Ok(given);
+        if !was_cut_off {
+            self.announce(&read(&self.file, HEAD + first, given.min(MARK_LEN))?, first)?;
         }
-        self.announce(&read(&self.file, HEAD + first, given.min(MARK_LEN))?, first)?;
         let mut log = File::from(real.try_clone()?);
-        for at in (first..end).step_by(HEAD as usize) {
+        for at in (first + had..end).step_by(HEAD as usize) {
             let bytes = read(&self.file, HEAD + at, HEAD.min(end - at))?;
             std::io::Write::write_all(&mut log, &bytes).context("cannot write the log")?;
         }
@@ -121,7 +129,7 @@ impl Transcript {
         let status = self.log.metadata()?;
         let bytes = bytes[..bytes.len().min(MARK_LEN as usize)].to_vec();
         let (inode, offset) = (status.ino(), status.len());
-        self.save(Mark { inode, offset, bytes, first, is_settled: false })
+        self.save(Mark { inode, name: self.name, offset, bytes, first, is_settled: false })
     }
 
     fn settle(&mut self, first: u64) -> Result<()> {
@@ -130,7 +138,14 @@ impl Transcript {
         let status = self.log.metadata()?;
         let offset = status.len().saturating_sub(MARK_LEN);
         let bytes = read(&self.log, offset, MARK_LEN)?;
-        self.save(Mark { inode: status.ino(), offset, bytes, first, is_settled: true })
+        self.save(Mark {
+            inode: status.ino(),
+            name: self.name,
+            offset,
+            bytes,
+            first,
+            is_settled: true,
+        })
     }
 
     fn save(&mut self, mark: Mark) -> Result<()> {
@@ -139,6 +154,10 @@ impl Transcript {
         self.mark = Some(mark);
         Ok(())
     }
+}
+
+fn name_of(log: &File) -> Option<[u8; 32]> {
+    Some(blake3::hash(Location::of(log)?.as_os_str().as_encoded_bytes()).into())
 }
 
 #[test]

@@ -36,8 +36,16 @@ pub fn is_peer(socket: impl AsFd) -> bool {
     peer_user(socket).is_some_and(|it| it == geteuid().as_raw() && Some(it) != *ANYONE)
 }
 
-/// Not by `rustix`, which has no room for the pid 0 of a peer outside our namespace.
 pub fn peer_user(socket: impl AsFd) -> Option<u32> {
+    Some(peer(socket)?.uid)
+}
+
+pub fn peer_process(socket: impl AsFd) -> Option<i32> {
+    Some(peer(socket)?.pid)
+}
+
+/// Not by `rustix`, which has no room for the pid 0 of a peer outside our namespace.
+fn peer(socket: impl AsFd) -> Option<libc::ucred> {
     let (mut peer, mut len) =
         (libc::ucred { pid: 0, uid: 0, gid: 0 }, size_of::<libc::ucred>() as u32);
     let (socket, place) =
@@ -45,7 +53,7 @@ pub fn peer_user(socket: impl AsFd) -> Option<u32> {
     // SAFETY: the structure is as long as we say.
     let failed =
         unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERCRED, place, &mut len) };
-    (failed == 0).then_some(peer.uid)
+    (failed == 0).then_some(peer)
 }
 
 /// Makes a private directory, with any that are missing above it, or accepts one that passes

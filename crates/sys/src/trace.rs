@@ -31,7 +31,7 @@ pub struct Tracee(pub i32);
 
 pub enum Stop {
     Ended(ExitStatus),
-    /// After [`Tracee::divert`] or [`Tracee::seize_ending`]: it is about to end, and nobody can tell until it is resumed.
+    /// After [`Tracee::divert`] or [`Tracee::seize_alone`]: it is about to end, and nobody can tell until it is resumed.
     Ending(ExitStatus),
     /// It has loaded a new program, and run none of it.
     Executed,
@@ -117,11 +117,12 @@ impl Tracee {
         tracee.request(libc::PTRACE_SEIZE, DIE_WITH_US | FOLLOW).map(|()| tracee)
     }
 
-    /// Traces one thread, for [`Stop::Ending`]. It outlives us.
-    pub fn seize_ending(thread: i32) -> io::Result<Tracee> {
-        Tracee(thread)
-            .request(libc::PTRACE_SEIZE, libc::PTRACE_O_TRACEEXIT)
-            .map(|()| Tracee(thread))
+    /// Traces one thread, for [`Tracee::resume_until_call`] and [`Stop::Ending`]. It stops first, and
+    /// it outlives us.
+    pub fn seize_alone(thread: i32) -> io::Result<()> {
+        let options = libc::PTRACE_O_TRACEEXIT | libc::PTRACE_O_TRACESYSGOOD;
+        Tracee(thread).request(libc::PTRACE_SEIZE, options)?;
+        Tracee(thread).interrupt()
     }
 
     /// As [`Tracee::seize`], for [`Tracee::resume_until_call`]. It stops first, and it outlives us.
@@ -180,13 +181,19 @@ impl Tracee {
 
     /// For one that is about to make a call, which then does nothing but return this.
     pub fn skip_call(self, result: i32) -> io::Result<()> {
-        for (register, value) in [(libc::ORIG_RAX, -1), (libc::RAX, i64::from(result))] {
-            // SAFETY: it takes only numbers.
-            checked(unsafe {
-                libc::ptrace(libc::PTRACE_POKEUSER, self.0, 8 * register as usize, value)
-            })?;
-        }
-        Ok(())
+        self.set_register(libc::ORIG_RAX, -1)?;
+        self.set_register(libc::RAX, result.into())
+    }
+
+    /// For one that is about to make a call.
+    pub fn set_first_argument(self, value: i64) -> io::Result<()> {
+        self.set_register(libc::RDI, value)
+    }
+
+    fn set_register(self, register: c_int, value: i64) -> io::Result<()> {
+        let place = 8 * register as usize;
+        // SAFETY: it takes only numbers.
+        checked(unsafe { libc::ptrace(libc::PTRACE_POKEUSER, self.0, place, value) }).map(drop)
     }
 
     pub fn signal_mask(self) -> io::Result<u64> {
@@ -246,7 +253,15 @@ impl Tracee {
         let (entry, code) = (registers.rip as usize, u64::from_ne_bytes(EXECVE));
         // SAFETY: the address is the tracee's, and the word is passed by value.
         checked(unsafe { libc::ptrace(libc::PTRACE_POKETEXT, self.0, entry, code) })?;
-        self.request(libc::PTRACE_SETOPTIONS, DIE_WITH_US | libc::PTRACE_O_TRACEEXIT)
+        self.request(
+            libc::PTRACE_SETOPTIONS,
+            DIE_WITH_US | libc::PTRACE_O_TRACEEXIT | libc::PTRACE_O_TRACEEXEC,
+        )
+    }
+
+    /// Undoes the last effect of [`Tracee::divert`].
+    pub fn follow_again(self) -> io::Result<()> {
+        self.request(libc::PTRACE_SETOPTIONS, DIE_WITH_US | FOLLOW)
     }
 
     fn status_to_come(self) -> io::Result<ExitStatus> {

@@ -6,9 +6,9 @@ mod doctor;
 mod jobs;
 mod key_file;
 mod manual;
-mod pipeline;
 mod places;
 mod run;
+mod script;
 mod top;
 mod trace;
 mod venue;
@@ -23,7 +23,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tessellate_hosts::slurm;
+use tessellate_hosts::{guard, slurm};
 use tessellate_launcher::{Stopped, tell_user};
 use tessellate_net::{Credentials, Key};
 use tessellate_node::lifeline;
@@ -59,14 +59,16 @@ fn main() -> ExitCode {
 }
 
 fn status_of(command: Command) -> u8 {
-    execute(command).unwrap_or_else(|error| {
+    let outcome = execute(command).inspect_err(|error| {
         tell_user(format_args!("{error:#}"));
         if error.is::<Stopped>() && slurm::is_in_grace_time() {
             tell_user("waiting for Slurm to end the job, so that it is requeued");
             slurm::await_end_of_grace_time();
         }
-        status_after(&error)
-    })
+    });
+    let status = outcome.as_ref().map_or_else(status_after, |&status| status);
+    script::report(status, outcome.as_ref().err());
+    status
 }
 
 fn status_after(error: &anyhow::Error) -> u8 {
@@ -126,7 +128,9 @@ fn execute(command: Command) -> Result<u8> {
         Command::Agent { launcher, detach } => {
             match tessellate_hosts::serve_agent(launcher, detach)? {}
         }
-        Command::GuardPipeline { line, detach } => slurm::serve_guard(&line, detach)?,
+        Command::GuardScript { line, standby, detach } => {
+            guard::serve_guard(&line, standby, detach)?
+        }
         Command::Sentry { wrapper } => slurm::serve_sentry(wrapper)?,
         Command::Deputy { succession, key } => {
             tessellate_launcher::serve_deputy(&succession, key.as_deref())?

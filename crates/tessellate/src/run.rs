@@ -15,15 +15,17 @@ use tessellate_types::{FanOut, OWN_FAILURE};
 
 use crate::cli::values::Schedule;
 use crate::cli::{ResumeArguments, RunArguments, usage};
-use crate::{credentials, jobs, key_file, pipeline, venue, wrapper};
+use crate::{credentials, jobs, key_file, script, venue, wrapper};
 
 pub fn run(mut arguments: RunArguments) -> Result<u8> {
     report_panics();
     if let Some(run) = wrapper::enter(&mut arguments) {
+        script::submit_to(&run.inbox)?;
+        wrapper::hand_scripts_back(&arguments.binary)?;
         arguments.launching.enter_container()?;
         return launch(arguments, Some(run));
     }
-    pipeline::guard(&arguments.stopping, &mut arguments.launching)?;
+    script::guard(&arguments.stopping, &mut arguments.launching, false)?;
     if !arguments.binary.is_empty() && arguments.launching.agent.is_none() {
         tessellate_hosts::slurm::post_sentries()?;
     }
@@ -31,7 +33,7 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
     usage::warn_of_late_options(&arguments.command);
     arguments.key.as_deref().inspect(|key| key_file::warn_if_exposed(key));
     match arguments.binary.is_empty() {
-        true => pipeline::settle(launch(arguments, None)),
+        true => launch(arguments, None),
         false => wrapper::run(&arguments),
     }
 }
@@ -58,6 +60,10 @@ fn launch(arguments: RunArguments, run: Option<wrapper::Run>) -> Result<u8> {
         venue::warn_if_output_is_foreign();
     }
     let job_dir = venue::job_dir_for(&recipe, site.job_dir.as_deref());
+    tessellate_overseer::describe(|attempt| {
+        attempt.set_job(&recipe.identity());
+        attempt.set_directory(site.job_dir.as_ref().unwrap_or(&job_dir));
+    });
     if site.job_dir.is_some() && !is_one_of_many {
         return tessellate_launcher::run(recipe, &site);
     }
@@ -66,7 +72,7 @@ fn launch(arguments: RunArguments, run: Option<wrapper::Run>) -> Result<u8> {
     // A job that this command has left goes on, even if it could not be left again.
     let can_be_left = site.job_dir.is_some() || is_hired && recipe.checkpoint_every.is_some();
     if !can_be_left && !job_dir.exists() {
-        return tessellate_launcher::run(recipe, &site);
+        return wrapper::run_successor(None, tessellate_launcher::run(recipe, &site)?);
     }
     if !job_dir.exists() {
         jobs::warn_of_stopped_siblings(&job_dir, &recipe.args, is_one_of_many);
@@ -74,7 +80,8 @@ fn launch(arguments: RunArguments, run: Option<wrapper::Run>) -> Result<u8> {
     site.job_dir = Some(job_dir.clone());
     let status = tessellate_launcher::run(recipe, &site)?;
     // What follows may not return.
-    pipeline::dismiss_guard();
+    wrapper::run_successor(Some(&job_dir), status)?;
+    tessellate_overseer::has_finished();
     venue::discard(&job_dir, Some(&status));
     Ok(status)
 }
@@ -135,7 +142,9 @@ fn site(arguments: &RunArguments) -> Result<Site> {
 
 pub fn resume(mut arguments: ResumeArguments) -> Result<u8> {
     report_panics();
-    pipeline::guard(&arguments.stopping, &mut arguments.launching)?;
+    if arguments.deputy_of.is_none() {
+        script::guard(&arguments.stopping, &mut arguments.launching, arguments.standby)?;
+    }
     arguments.launching.enter_container()?;
     let may_be_new = arguments.from_copies || arguments.standby || arguments.record.is_some();
     let job_dir = match arguments.job_dir {
@@ -147,6 +156,7 @@ pub fn resume(mut arguments: ResumeArguments) -> Result<u8> {
         "there is no {}: name the job's --job-dir. If that is lost, try --from-copies with --hosts",
         job_dir.display()
     );
+    tessellate_overseer::describe(|attempt| attempt.set_directory(&job_dir));
     let logs = arguments.launching.slurm_logs();
     let site = Site {
         job_dir: absolute(&Some(job_dir))?,
@@ -184,7 +194,7 @@ pub fn resume(mut arguments: ResumeArguments) -> Result<u8> {
             _ => Source::Record,
         },
     };
-    pipeline::settle(tessellate_launcher::resume(&resumption, &site))
+    tessellate_launcher::resume(&resumption, &site)
 }
 
 pub fn remove(job_dir: &Path) -> Result<()> {

@@ -8,16 +8,17 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use rustix::time::{ClockId, clock_gettime};
 use tessellate_launcher::{State, Status, status, tell_user};
-use tessellate_origin::resolve_program;
+use tessellate_origin::{Origin, resolve_program};
 use tessellate_report::fit;
+use tessellate_sys::process::is_shell;
 use tessellate_wrap::{Choice, StandIn};
 
 use crate::cli::RunArguments;
-use crate::pipeline::{self, NO_READER};
 use crate::places::Places;
+use crate::script::NO_READER;
 use crate::{jobs, venue};
 
 /// The runs of one script.
@@ -56,7 +57,8 @@ impl Runs {
     /// The script may have taken what such a job has written so far for its result.
     fn ensure_none_lies_stopped(&self) -> Result<()> {
         let lies_stopped = |it: Status| {
-            matches!(it.state, State::Stopped | State::Halted) && it.checkpoints_committed > 0
+            // One that was killed on another machine seems for a while to be running.
+            it.state != State::Finished && it.checkpoints_committed > 0
         };
         let found = self.unfinished().find(|(job_dir, _)| status(job_dir).is_ok_and(lies_stopped));
         let Some((job_dir, job)) = found else {
@@ -73,18 +75,23 @@ impl Runs {
 }
 
 impl StandIn for Runs {
-    fn arguments(&mut self, binary: &Path, number: u32, pid: i32) -> Vec<OsString> {
+    fn arguments(&mut self, binary: &Path, number: u32, pid: i32, inbox: &str) -> Vec<OsString> {
         let (place, number) = (self.places.next(pid).into(), number.to_string().into());
         let (binary, directory) = (binary.into(), self.directory.clone().into());
         let script = self.script.clone().into();
         let began = self.began.as_nanos().to_string().into();
-        let inner =
-            ["--inside".into(), binary, directory, number, script, place, began, "--".into()];
+        let inner = [
+            "--inside".into(),
+            binary,
+            directory,
+            number,
+            script,
+            place,
+            began,
+            inbox.into(),
+            "--".into(),
+        ];
         [&self.options[..], &inner].concat()
-    }
-
-    fn is_unfinished(&self, pid: i32) -> bool {
-        self.unfinished().any(|(_, it)| it.launcher_pid == pid as u32)
     }
 }
 
@@ -94,6 +101,8 @@ pub struct Run {
     pub script: String,
     pub place: Vec<u8>,
     pub script_began: SystemTime,
+    /// The wrapper's.
+    pub inbox: String,
 }
 
 pub fn run(arguments: &RunArguments) -> Result<u8> {
@@ -109,17 +118,16 @@ pub fn run(arguments: &RunArguments) -> Result<u8> {
         ));
     }
     if let Some(status) = outcome.status_after_stop {
-        return Ok(status);
+        tessellate_overseer::exit_unfinished(status);
     } else if outcome.status == 0 {
         runs.ensure_none_lies_stopped()?;
     }
-    pipeline::dismiss_guard();
     Ok(outcome.status)
 }
 
 /// For one run. Its script may have left the directory where paths were given.
 pub fn enter(arguments: &mut RunArguments) -> Option<Run> {
-    let [binary, directory, number, script, place, began] =
+    let [binary, directory, number, script, place, began, inbox] =
         std::mem::take(&mut arguments.inside).try_into().ok()?;
     let RunArguments { key, job_dir, stats, launching, watching, .. } = arguments;
     stats.iter_mut().for_each(|stats| _ = stats.add_extension(&number));
@@ -135,15 +143,41 @@ pub fn enter(arguments: &mut RunArguments) -> Option<Run> {
     Some(Run {
         binary,
         script_began,
+        inbox: inbox.to_string_lossy().into(),
         script: script.to_string_lossy().into(),
         place: place.into_encoded_bytes(),
     })
 }
 
+/// If the binary turns itself into a script, that is to be left to the wrapper.
+pub fn hand_scripts_back(binaries: &[String]) -> Result<()> {
+    let choice = Choice::new(binaries)?;
+    Origin::hand_back_if(move |program| {
+        is_script(program) || is_shell(program) && !choice.matches(program)
+    });
+    Ok(())
+}
+
+/// For a run whose job has ended with `status`. It does not return if the binary has left a script to run.
+pub fn run_successor(job_dir: Option<&Path>, status: u8) -> Result<u8> {
+    let Some(successor) = Origin::take_successor(status) else { return Ok(status) };
+    if let Some(job_dir) = job_dir {
+        // It has not failed, so there is nothing to try again.
+        tessellate_launcher::is_kept_for_retry(job_dir).then(|| crate::run::remove(job_dir));
+        venue::discard(job_dir, None);
+    }
+    let Err(error) = successor.run_in_own_place();
+    Err(error).context("cannot run the script that the program has turned into")
+}
+
+fn is_script(program: &Path) -> bool {
+    let mut head = [0; 2];
+    File::open(program).and_then(|mut it| it.read_exact(&mut head)).is_ok() && head == *b"#!"
+}
+
 /// Otherwise only the interpreter is spread, and what it starts runs on this machine.
 pub fn warn_if_script(program: &Path) {
-    let mut head = [0; 2];
-    if File::open(program).and_then(|mut it| it.read_exact(&mut head)).is_ok() && head == *b"#!" {
+    if is_script(program) {
         tell_user(format_args!(
             "warning: {} is a script: to spread a program that it starts, add --binary NAME",
             program.display()

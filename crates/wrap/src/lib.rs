@@ -4,10 +4,11 @@
 //! that made it becomes the launcher. It keeps its id, descriptors, directory and environment, so the
 //! script waits for it, pipes to it and signals it as it would the binary.
 //!
-//! A run that stops has not failed: natively, the script would have been ended with it. So the script
+//! A run that stops, halts or is refused has not failed: natively, the script would have been ended with it. So the script
 //! gets `SIGTERM` before it can see that run's end, and `make` deletes the target that is half made.
 
 mod choice;
+mod runs;
 mod signals;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,7 @@ use rustix::process::{self, Pid, Signal, WaitOptions};
 use tessellate_sys::process::Stat;
 use tessellate_sys::trace::{self, Stop, Tracee};
 
+use crate::runs::{Run, Runs};
 use crate::signals::Audience;
 
 const STOPPED: u8 = 128 + libc::SIGTERM as u8;
@@ -34,7 +36,7 @@ const STOPPED: u8 = 128 + libc::SIGTERM as u8;
 pub struct Outcome {
     /// The script's, as a shell would give it.
     pub status: u8,
-    /// 143 if it was told to stop, or else the status of the first run that was left unfinished.
+    /// That of a stop if it was told to stop, or else that of the first run that was left unfinished.
     pub status_after_stop: Option<u8>,
     pub runs: u32,
     /// The names of the other binaries that it ran.
@@ -44,10 +46,8 @@ pub struct Outcome {
 /// What a run of the binary becomes.
 pub trait StandIn {
     /// Tessellate's arguments for this run. The binary's own, with its name first, will follow them.
-    fn arguments(&mut self, binary: &Path, number: u32, pid: i32) -> Vec<OsString>;
-
-    /// Whether the run that is ending in this process has left its job unfinished.
-    fn is_unfinished(&self, pid: i32) -> bool;
+    /// It must report to `inbox`, or it counts as unfinished.
+    fn arguments(&mut self, binary: &Path, number: u32, pid: i32, inbox: &str) -> Vec<OsString>;
 }
 
 /// Returns when all that the script started has ended.
@@ -62,7 +62,7 @@ pub fn run(
     signals::pass_on(audience.clone(), stop_signals)?;
     let mut outcome =
         Outcome { status: 0, status_after_stop: None, runs: 0, others: BTreeSet::new() };
-    let mut held = Vec::new();
+    let (runs, mut held) = (Runs::listen()?, Vec::new());
     while let Some((tracee, stop)) = trace::next_stop()? {
         let stop = match stop {
             Stop::Signalled(signal)
@@ -77,6 +77,10 @@ pub fn run(
         // These fail only if it has just been killed, which we will hear of.
         let _ = match stop {
             Stop::Ended(status) => {
+                // A kill may pass over `Ending`.
+                if let Some(run) = runs.remove(tracee).filter(|it| is_unfinished(it, status)) {
+                    audience.note_stop(tracee, as_a_shell_gives_it(status), run);
+                }
                 audience.forget(tracee);
                 if tracee == script {
                     outcome.status = as_a_shell_gives_it(status);
@@ -84,10 +88,8 @@ pub fn run(
                 Ok(())
             }
             Stop::Ending(status) => {
-                // One that was stopped as it began has no job yet.
-                let is_stopped = status.code() == Some(STOPPED.into());
-                if is_stopped || !status.success() && stand_in.is_unfinished(tracee.0) {
-                    audience.note_stop(tracee, as_a_shell_gives_it(status));
+                if let Some(run) = runs.remove(tracee).filter(|it| is_unfinished(it, status)) {
+                    audience.note_stop(tracee, as_a_shell_gives_it(status), run);
                     held.push(tracee);
                     Ok(())
                 } else {
@@ -96,13 +98,19 @@ pub fn run(
             }
             Stop::Executed => {
                 let binary = fs::read_link(format!("/proc/{}/exe", tracee.0)).unwrap_or_default();
+                // A run has turned itself into a script.
+                if binary != tessellate && runs.remove(tracee).is_some() {
+                    let _ = tracee.follow_again();
+                    audience.remove_launcher(tracee);
+                }
                 if binary != tessellate && choice.matches(&binary) {
                     outcome.runs += 1;
                     divert(
                         tracee,
                         &tessellate,
-                        &stand_in.arguments(&binary, outcome.runs, tracee.0),
+                        &stand_in.arguments(&binary, outcome.runs, tracee.0, &runs.inbox_name),
                     )?;
+                    runs.add(tracee);
                     audience.add_launcher(tracee);
                 } else {
                     outcome.others.extend(binary.file_name().map(|it| it.display().to_string()));
@@ -119,6 +127,11 @@ pub fn run(
     }
     outcome.status_after_stop = audience.lock().status_after_stop;
     Ok(outcome)
+}
+
+/// A job that cannot be stopped passes `SIGTERM` on to its program.
+fn is_unfinished(run: &Run, status: ExitStatus) -> bool {
+    !run.has_finished && !status.success() || as_a_shell_gives_it(status) == STOPPED
 }
 
 fn as_a_shell_gives_it(status: ExitStatus) -> u8 {

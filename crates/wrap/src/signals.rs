@@ -14,9 +14,12 @@ use tessellate_sys::child::kill;
 use tessellate_sys::trace::Tracee;
 
 use crate::STOPPED;
+use crate::runs::Run;
 
 /// A signal that was sent to the whole job reaches us too within this time.
 const OWN_COPY_PATIENCE: Duration = Duration::from_millis(200);
+/// For a reader to act on `SIGTERM`. One that ignores it then sees the end, as it would natively.
+const READERS_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Audience {
     script: Option<Tracee>,
@@ -26,13 +29,22 @@ pub struct Audience {
     pub status_after_stop: Option<u8>,
     /// What stops a run.
     stop_signal: i32,
+    /// They keep their pipes open until the script has been signalled.
+    unfinished: Vec<Run>,
 }
 
 impl Audience {
     pub fn new(script: Tracee, stop_signals: &[i32]) -> Audience {
         let (everyone, launchers) = ([script].into(), BTreeSet::new());
         let stop_signal = stop_signals.iter().copied().max().unwrap_or(SIGTERM);
-        Audience { script: Some(script), everyone, launchers, status_after_stop: None, stop_signal }
+        Audience {
+            script: Some(script),
+            everyone,
+            launchers,
+            status_after_stop: None,
+            stop_signal,
+            unfinished: Vec::new(),
+        }
     }
 
     fn was_stopped(&self) -> bool {
@@ -48,7 +60,8 @@ impl Audience {
     }
 
     /// One run has stopped, so the others must, and then the script.
-    pub fn note_stop(&mut self, launcher: Tracee, status: u8) {
+    pub fn note_stop(&mut self, launcher: Tracee, status: u8, run: Run) {
+        self.unfinished.push(run);
         self.launchers.remove(&launcher);
         if !self.was_stopped() {
             self.status_after_stop = Some(status);
@@ -60,6 +73,10 @@ impl Audience {
     pub fn forget(&mut self, tracee: Tracee) {
         self.script.take_if(|script| *script == tracee);
         self.everyone.remove(&tracee);
+        self.remove_launcher(tracee);
+    }
+
+    pub fn remove_launcher(&mut self, tracee: Tracee) {
         if self.launchers.remove(&tracee) {
             self.end_script_if_due();
         }
@@ -67,7 +84,13 @@ impl Audience {
 
     fn hear(&mut self, signal: i32, is_stop: bool) {
         if is_stop {
-            self.status_after_stop = Some(STOPPED);
+            // What a person has interrupted is not to be tried again by a machine.
+            let is_persons = [SIGHUP, SIGINT].contains(&signal);
+            self.status_after_stop.get_or_insert(if is_persons {
+                128 + signal as u8
+            } else {
+                STOPPED
+            });
             send(&self.launchers, signal);
             self.end_script_if_due();
         } else if [SIGUSR1, SIGUSR2].contains(&signal) {
@@ -79,9 +102,14 @@ impl Audience {
     }
 
     /// Not before the runs have stopped: they may be writing to it, and would die of `SIGPIPE`.
-    fn end_script_if_due(&self) {
+    fn end_script_if_due(&mut self) {
         if self.was_stopped() && self.launchers.is_empty() {
             send(&self.everyone, SIGTERM);
+            let unfinished = std::mem::take(&mut self.unfinished);
+            thread::spawn(move || {
+                thread::sleep(READERS_PATIENCE);
+                drop(unfinished);
+            });
         }
     }
 }
@@ -109,8 +137,10 @@ pub fn pass_on(audience: Arc<Mutex<Audience>>, stop_signals: &[i32]) -> Result<(
     let heard = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
     let (mut signals, stops) = (SignalsInfo::<WithRawSiginfo>::new(heard)?, stop_signals.to_vec());
     thread::spawn(move || {
-        // What a terminal sends reaches all of them by itself.
-        for info in signals.forever().filter(|info| info.si_code != libc::SI_KERNEL) {
+        // What a terminal sends reaches all of them by itself, but for its hang-up.
+        for info in
+            signals.forever().filter(|it| it.si_code != libc::SI_KERNEL || it.si_signo == SIGHUP)
+        {
             audience.lock().hear(info.si_signo, stops.contains(&info.si_signo));
         }
     });

@@ -14,4 +14,7 @@ pub const STEPS: &[Step] = &[
     // Timers.
     Zeroes("Timer", &["is_span"]),
     Zeroes("Schedule", &["is_span"]),
+    // Held output.
+    Step::Add("Note", "may_end_reader", || Bool(false)),
+    Step::In("transcript", &Zeroes("Mark", &["name"])),
 ];

@@ -1,8 +1,6 @@
 //! The Slurm allocation that this process is in.
 
 mod components;
-mod pipeline;
-mod script;
 mod sentry;
 mod srun;
 
@@ -16,8 +14,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
-pub use pipeline::{dismiss_guard, serve_guard, start_guard};
-use procfs::process::{Process, Stat};
+use procfs::process::Stat;
 pub(crate) use sentry::ScriptWatch;
 pub use sentry::{post_sentries, serve_sentry};
 pub(crate) use srun::{command, deafen};
@@ -36,15 +33,7 @@ pub fn has_several_nodes() -> bool {
 
 /// This process and its ancestors, up to the batch script. `None` if that is not among them.
 fn line_to_script() -> Option<Vec<Stat>> {
-    env::var_os("ENVIRONMENT").filter(|it| it == "BATCH" && is_in_allocation())?;
-    let mut line = vec![Process::myself().ok()?.stat().ok()?];
-    loop {
-        let parent = Process::new(line.last()?.ppid).ok()?.stat().ok()?;
-        if parent.comm == "slurmstepd" {
-            return Some(line);
-        }
-        line.push(parent);
-    }
+    is_in_allocation().then(crate::guard::line_to_script)?
 }
 
 /// `None` unless this process is a batch script, or has one among its ancestors.
@@ -137,6 +126,16 @@ pub fn is_in_grace_time() -> bool {
         let has_been_chosen = time("PreemptTime").is_some_and(|it| Some(it) >= time("StartTime"));
         has_been_chosen && field(&job, "JobState") == Some("RUNNING")
     })
+}
+
+/// Says whether Slurm is now ending this job, or has started it again elsewhere.
+pub(crate) fn cancel_job() -> bool {
+    let Some(job) = own_job() else { return false };
+    let restarts = env::var("SLURM_RESTART_COUNT").unwrap_or("0".into());
+    let runs =
+        field(&job, "Restarts") == Some(&restarts) && field(&job, "JobState") == Some("RUNNING");
+    let cancel = |id| Ending(vec!["scancel".into(), "--state=RUNNING".into(), id]).carry_out();
+    !runs || !is_in_grace_time() && sole_id(&job).is_some_and(cancel)
 }
 
 /// A command that ends or requeues this job.

@@ -121,6 +121,12 @@ pub enum ProcessCall {
         command: Command,
         blocked: SigSet,
     },
+    /// Answers whether the launcher will run this natively. If so the job's process must exit, with
+    /// [`HANDED_BACK`].
+    HandBack {
+        command: Command,
+        blocked: SigSet,
+    },
     /// Readies the job's process for this program. Blocks until its other threads are gone.
     Exec(Vec<u8>),
     /// Answers an optional [`Reaped`].
@@ -379,3 +385,6 @@ pub struct Reaped {
     pub event: ChildEvent,
     pub cpu: CpuTimes,
 }
+
+/// That of a stop, since the work is not done unless this very launcher goes on to run the command.
+pub const HANDED_BACK: u8 = 128 + libc::SIGTERM as u8;

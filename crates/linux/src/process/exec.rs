@@ -3,7 +3,7 @@
 use tessellate_types::{Addr, VectorState};
 
 use super::exit;
-use crate::calls::{Command, ProcessCall};
+use crate::calls::{Command, HANDED_BACK, ProcessCall};
 use crate::context::{Context, Stop, SysResult};
 use crate::loader::Executable;
 use crate::{Errno, Machine, Thread, files, memory};
@@ -31,6 +31,13 @@ pub fn execve(cx: &mut Context, path: Addr, args: Addr, env: Addr) -> SysResult 
 fn replace_program(cx: &mut Context, Command { path, args, env }: Command) -> SysResult {
     let caller = cx.caller();
     let executable = Executable::prepare(cx.machine, caller, &path, &args, &env)?;
+    let (command, blocked) = (
+        Command { path: path.clone(), args: args.clone(), env: env.clone() },
+        cx.thread.signals.mask,
+    );
+    if cx.query(ProcessCall::HandBack { command, blocked })? {
+        return exit::exit_group(cx, HANDED_BACK.into());
+    }
     cx.hold_signals();
     cx.query_blocking::<()>(ProcessCall::Exec(path.clone()))?;
     cx.thread.signals.mask = cx.thread.signals.take_lasting_mask();

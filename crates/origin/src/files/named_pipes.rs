@@ -96,5 +96,13 @@ impl Files {
             // A failure has halted the job.
             let _ = input.was_closed();
         }
+        // Without checkpoints, nothing takes a close back.
+        let leads_there =
+            |table: &Arc<Mutex<Table>>| table.lock().iter().any(|it| it.1.file.given == file.given);
+        if let Some(number) = file.given.filter(|_| self.rollback.is_none())
+            && !self.tables.read().values().any(leads_there)
+        {
+            tessellate_overseer::has_closed(number);
+        }
     }
 }

@@ -113,7 +113,7 @@ fn start(
     Placeholder::of(job, caller.process).map_err(unfit)?.start(caller, recipe, exclusion)
 }
 
-fn recipe(
+pub(super) fn recipe(
     job: &OriginState,
     played: Tid,
     command: Command,
@@ -172,7 +172,7 @@ pub fn replace(
     Ok(Ok(()))
 }
 
-fn locate(job: &OriginState, path: &[u8]) -> Result<PathBuf, Errno> {
+pub(super) fn locate(job: &OriginState, path: &[u8]) -> Result<PathBuf, Errno> {
     let cwd = job.files.inheritance(job.pid)?.cwd;
     let cwd_link = Path::new("/proc/thread-self/fd").join(cwd.as_raw_fd().to_string());
     Ok(cwd_link.join(real_path(job, path)).canonicalize()?)

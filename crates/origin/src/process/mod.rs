@@ -6,6 +6,7 @@
 
 mod exec;
 mod family;
+mod hand_back;
 mod orphans;
 mod outside;
 mod placeholder;
@@ -42,6 +43,7 @@ pub(crate) fn may_block(call: &ProcessCall) -> bool {
             | BeginTurn
             | Fork { .. }
             | Spawn { .. }
+            | HandBack { .. }
             | Exec(_)
             | ProcessGone(_)
             | Semaphores(SemaphoreCall::Operate { .. })
@@ -83,6 +85,9 @@ pub(crate) fn serve(
             }
             let exclusion = job.files.loans.exclude(Scope::Everything)?;
             reply(exec::spawn(job, caller, command, blocked, exclusion))
+        }
+        ProcessCall::HandBack { command, blocked } => {
+            hand_back::offer(job, command, blocked)?.into()
         }
         ProcessCall::Exec(path) => reply(exec::replace(job, caller, &path, cancel)?),
         ProcessCall::ExitProcess(ending) => {

@@ -7,6 +7,7 @@ mod family;
 mod helper;
 mod line;
 mod observer;
+mod own_place;
 mod path_calls;
 mod placeholder;
 mod reserved;

@@ -131,7 +131,7 @@ fn pass_news_on(socket: &UnixStream) -> io::Result<()> {
 }
 
 /// Each goes straight to its place, so there need be no room for a second set.
-fn take_files(socket: &mut UnixStream, numbers: &[i32]) -> io::Result<()> {
+pub(super) fn take_files(socket: &mut UnixStream, numbers: &[i32]) -> io::Result<()> {
     let cwd = receive_file(socket)?;
     // SAFETY: it takes only a number.
     checked(unsafe { libc::fchdir(cwd.as_raw_fd()) })?;
@@ -163,7 +163,7 @@ fn receive_file(socket: &UnixStream) -> io::Result<OwnedFd> {
     file.ok_or(io::Error::from_raw_os_error(libc::EMFILE))
 }
 
-fn prepare(settings: &Settings, launcher: i32) -> io::Result<()> {
+pub(super) fn prepare(settings: &Settings, launcher: i32) -> io::Result<()> {
     // SAFETY: every pointer is to a live value of the layout that its call expects.
     unsafe {
         // An earlier attempt may have done this.
@@ -192,7 +192,7 @@ fn prepare(settings: &Settings, launcher: i32) -> io::Result<()> {
 }
 
 /// Returns the errno, if it returns.
-fn become_program(settings: &Settings) -> i32 {
+pub(super) fn become_program(settings: &Settings) -> i32 {
     let (args, env) = (pointers(&settings.args), pointers(&settings.env));
     replace_mask(settings.blocked_signals);
     // SAFETY: all are live C strings, and `args` and `env` end in null.

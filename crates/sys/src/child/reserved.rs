@@ -159,7 +159,7 @@ pub(super) fn receive<T: DeserializeOwned>(mut socket: &UnixStream) -> io::Resul
     postcard::from_bytes(&bytes).map_err(io::Error::other)
 }
 
-fn send_recipe(socket: &UnixStream, recipe: &Recipe<impl AsFd>) -> io::Result<()> {
+pub(super) fn send_recipe(socket: &UnixStream, recipe: &Recipe<impl AsFd>) -> io::Result<()> {
     let (numbers, files): (Vec<i32>, Vec<_>) =
         recipe.descriptors.iter().map(|(number, file)| (number, file)).unzip();
     send(socket, &(&recipe.settings, numbers))?;

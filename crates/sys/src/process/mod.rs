@@ -56,6 +56,12 @@ pub fn status(process: impl Display) -> io::Result<Status> {
         .map_err(io::Error::other)
 }
 
+/// Whether the machine lists this program as one. The path must have no links.
+pub fn is_shell(program: &Path) -> bool {
+    let shells = fs::read_to_string("/etc/shells").unwrap_or_default();
+    shells.lines().chain(["/bin/sh"]).flat_map(fs::canonicalize).any(|it| it == program)
+}
+
 /// Names this kernel, namespace and user. `/proc` may hide another user's processes.
 pub fn pid_space() -> Option<u64> {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;

@@ -68,7 +68,7 @@ pub struct RunArguments {
     #[arg(long, action = ArgAction::HelpLong)]
     help_all: Option<bool>,
     /// This is one run of a `--binary`, started from inside its script
-    #[arg(long, hide = true, num_args = 6, value_names = ["BINARY", "DIR", "NUMBER", "SCRIPT", "PLACE", "BEGAN"])]
+    #[arg(long, hide = true, num_args = 7, value_names = ["BINARY", "DIR", "NUMBER", "SCRIPT", "PLACE", "BEGAN", "INBOX"])]
     pub inside: Vec<OsString>,
     /// Try it on N nodes of this one machine
     ///
@@ -282,7 +282,7 @@ pub struct Launching {
     /// binary and the job's directory must have the same paths inside.
     #[arg(long, value_name = "COMMAND")]
     pub container: Option<String>,
-    /// This process outside that container guards the command's pipeline
+    /// This process outside that container guards the command's script
     #[arg(long, hide = true)]
     pub guard: Option<String>,
     /// This is inside that container, and this process outside starts the nodes
@@ -323,7 +323,7 @@ pub struct Stopping {
     /// Standard output is only a log: after a stop, a new one need not have what the old one got
     #[arg(long)]
     pub stdout_is_log: bool,
-    /// The batch script sees this command's status in a pipeline too, so a stop need not cancel its Slurm job
+    /// The batch script acts on this command's status, so a stop or a halt need not end the script or fail its job
     #[arg(long, hide_short_help = true)]
     pub script_checks_status: bool,
 }

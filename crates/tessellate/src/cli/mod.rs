@@ -149,8 +149,10 @@ Its output goes where it did, and whoever is waiting for it gets the job's exit 
         detach: bool,
     },
     #[command(hide = true)]
-    GuardPipeline {
+    GuardScript {
         line: Vec<i32>,
+        #[arg(long)]
+        standby: bool,
         #[arg(long)]
         detach: bool,
     },

@@ -1,0 +1,93 @@
+//! Ends what a time limit would have ended, while the run's pipes are still open.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use libc::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
+use rustix::io::ioctl_fionread;
+use tessellate_sys::child::kill;
+
+use super::family::{Family, first_value, stat, words};
+use super::{STOPPED, Unfinished, heed};
+use crate::slurm;
+
+/// For the readers to pass on what they have had.
+const READERS_PATIENCE: Duration = Duration::from_secs(20);
+/// For the script's other runs to take their last checkpoints.
+const RUNS_PATIENCE: Duration = Duration::from_secs(600);
+/// For a process to act on `SIGTERM`.
+const SIGNAL_PATIENCE: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(20);
+
+/// Nothing of the script runs from the run's end until all of it has been signalled.
+pub fn end_script(family: &Family, run: &mut Unfinished, is_watched: bool) {
+    send(family.ancestors.iter().rev(), SIGSTOP);
+    run.call = None;
+    let mut runs = family.everyone().1;
+    runs.retain(|&it| words(it).get(1).is_some_and(|it| ["run", "resume"].contains(&&**it)));
+    send(&runs, SIGTERM);
+    wait_until(RUNS_PATIENCE, || have_ended(&runs));
+    await_readers(family, run, false);
+    slurm::await_end_of_grace_time();
+
+    send(&family.everyone().0, SIGSTOP);
+    // Now none can start another.
+    let mut everyone = family.everyone().0;
+    everyone.extend(&family.ancestors);
+    let is_cancelled = slurm::cancel_job();
+    let would_go_on = |&&pid: &&i32| {
+        heed::shrugs_off_sigterm(pid) || pid == family.script && !is_watched && !is_cancelled
+    };
+    send(&everyone, SIGTERM);
+    send(family.ancestors.iter().filter(would_go_on), SIGKILL);
+    send(&everyone, SIGCONT);
+    // The script cannot end before we attend to it, if we are its tracer.
+    everyone.retain(|&it| it != family.script);
+    wait_until(SIGNAL_PATIENCE, || have_ended(&everyone));
+}
+
+/// For a script that goes on. Those end who would keep half an output, whatever the script does.
+pub fn end_consumers(family: &Family, run: &mut Unfinished) {
+    // Their deaths give a pipeline the status of a stop, which must not hide that of a halt.
+    let readers = if run.status == STOPPED { await_readers(family, run, true) } else { Vec::new() };
+    // `make` deletes a half-made target only after a signal. It counts itself in its children's variable.
+    let level = |pid| first_value(pid, "MAKELEVEL");
+    let children = [family.launcher].into_iter().chain(family.ancestors.iter().copied());
+    let is_make =
+        |&(child, pid): &(i32, &i32)| level(child).is_some_and(|it| Some(it) != level(*pid));
+    let makes = children.zip(&family.ancestors).filter(is_make).map(|it| it.1);
+    let all = Vec::from_iter(makes.take(1).chain(&readers).copied());
+    for signal in [SIGSTOP, SIGTERM, SIGCONT] {
+        send(&all, signal);
+    }
+    wait_until(SIGNAL_PATIENCE, || have_ended(&readers));
+}
+
+/// Returns them, once they have taken all that there is, and wait for more.
+fn await_readers(family: &Family, run: &Unfinished, only_own: bool) -> Vec<i32> {
+    let (readers, numbers) = family.readers(only_own);
+    let are_idle = || {
+        let is_empty = |number| !ioctl_fionread(&run.pipes[number]).is_ok_and(|it| it > 0);
+        numbers.iter().all(is_empty)
+            && readers.iter().filter_map(|&it| stat(it)).all(|it| it.state == 'S')
+    };
+    let stay_idle = || (0..3).all(|_| are_idle().then(|| sleep(POLL)).is_some());
+    wait_until(READERS_PATIENCE, || have_ended(&readers) || stay_idle());
+    readers
+}
+
+fn have_ended(processes: &[i32]) -> bool {
+    processes.iter().all(|&it| stat(it).is_none())
+}
+
+fn wait_until(patience: Duration, is_so: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !is_so() && began.elapsed() < patience {
+        sleep(POLL);
+    }
+}
+
+fn send<'a>(processes: impl IntoIterator<Item = &'a i32>, signal: i32) {
+    // One may have just ended.
+    processes.into_iter().for_each(|&pid| _ = kill(pid, signal));
+}

@@ -1,0 +1,182 @@
+//! The processes of a batch script, and the pipes between them, as `/proc` shows them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{OsStr, OsString};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::{env, fs, iter};
+
+use libc::{STDERR_FILENO, STDIN_FILENO, STDOUT_FILENO};
+use procfs::process::{FDPermissions, Process, Stat, all_processes};
+use rustix::fs::{FileType, fstat};
+
+use crate::{Scheduler, slurm};
+
+/// As `/proc` names it. To ask for a file's inode could wait for a server.
+type Pipe = PathBuf;
+
+/// This process and its ancestors, up to the batch script. `None` if that is not among them.
+pub fn line_to_script() -> Option<Vec<Stat>> {
+    let own = Process::myself().ok()?.stat().ok()?;
+    let (session, has_terminal) = (own.session, own.tty_nr != 0);
+    let mut line = Vec::from_iter(iter::successors(Some(own), |it| stat(it.ppid)));
+    if slurm::is_in_allocation() {
+        // With `hidepid`, root's processes cannot be seen.
+        let hidden = (line.last()?.ppid != 0).then_some(line.len());
+        line.truncate(line.iter().position(|it| it.comm == "slurmstepd").or(hidden)?);
+        return (first_value(line.last()?.pid, "ENVIRONMENT")? == "BATCH").then_some(line);
+    }
+    // The others' daemons have no one name. But they start the script with the job's variables.
+    let name = Scheduler::current().filter(|_| !has_terminal)?.variable_for_job();
+    let is_in_job =
+        |it: &&Stat| it.session == session && first_value(it.pid, name) == env::var_os(name);
+    line.truncate(line.iter().take_while(is_in_job).count());
+    Some(line)
+}
+
+/// As the process was started with it.
+pub fn first_value(pid: i32, variable: &str) -> Option<OsString> {
+    Process::new(pid).ok()?.environ().ok()?.remove(OsStr::new(variable))
+}
+
+pub fn stat(pid: i32) -> Option<Stat> {
+    Process::new(pid).ok()?.stat().ok().filter(|it| it.state != 'Z')
+}
+
+/// Tells a process from a later one with its id.
+pub fn birth(pid: i32) -> Option<u64> {
+    Some(stat(pid)?.starttime)
+}
+
+pub fn words(pid: i32) -> Vec<String> {
+    let bytes = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    String::from_utf8_lossy(&bytes).split_terminator('\0').map(Into::into).collect()
+}
+
+pub fn executable(pid: i32) -> Option<PathBuf> {
+    Process::new(pid).ok()?.exe().ok()
+}
+
+pub fn is_tessellate(pid: i32) -> bool {
+    executable(pid).is_some_and(|it| Some(it) == env::current_exe().ok())
+}
+
+pub fn is_pipe(file: impl AsFd) -> bool {
+    let kind = fstat(file).map(|it| FileType::from_raw_mode(it.st_mode));
+    matches!(kind, Ok(FileType::Fifo | FileType::Socket))
+}
+
+/// Seen from one run.
+pub struct Family {
+    pub launcher: i32,
+    /// Those that are left, from its parent to the script.
+    pub ancestors: Vec<i32>,
+    pub script: i32,
+    /// What it writes to, by its numbers. What all of the script's output goes through is left out.
+    pipes: BTreeMap<i32, Pipe>,
+}
+
+impl Family {
+    /// `ancestors` have each its [`birth`]. `None` if the script has ended.
+    pub fn of(
+        launcher: i32,
+        ancestors: &[(i32, Option<u64>)],
+        pipes: &BTreeMap<i32, OwnedFd>,
+    ) -> Option<Family> {
+        let lives = |&&(pid, born): &&(i32, Option<u64>)| born.is_some() && birth(pid) == born;
+        let script = ancestors.last().filter(lives)?.0;
+        let own = std::process::id() as i32;
+        let name = |(&number, pipe): (&i32, &OwnedFd)| Some((number, file(own, pipe.as_raw_fd())?));
+        let common = standard_outputs(script);
+        let pipes = pipes.iter().filter_map(name).filter(|it| !common.contains(&it.1)).collect();
+        let ancestors = ancestors.iter().filter(lives).map(|it| it.0).collect();
+        Some(Family { launcher, ancestors, script, pipes })
+    }
+
+    /// Those that a shell may have made for a `|`. The Korn shell uses sockets.
+    fn pipeline(&self) -> BTreeSet<Pipe> {
+        let standard = self.pipes.range(STDOUT_FILENO..=STDERR_FILENO).map(|it| it.1);
+        standard.filter(|it| is_nameless(it)).cloned().collect()
+    }
+
+    /// Whether the run is in a pipeline, whose status is another command's. An ancestor that collects
+    /// the output, as for `$(...)`, may get the status too.
+    pub fn hides_status(&self) -> bool {
+        let collected = |&pid: &i32| &files(pid, FDPermissions::READ) - &inputs(pid);
+        !self.pipeline().is_subset(&self.ancestors.iter().flat_map(collected).collect())
+    }
+
+    /// The nearest ancestor that is not itself a part of the run's pipeline.
+    pub fn maker_of_pipeline(&self) -> Option<i32> {
+        let pipeline = self.pipeline();
+        self.ancestors.iter().copied().find(|&it| standard_outputs(it).is_disjoint(&pipeline))
+    }
+
+    /// The script and all that it has started, parents first. Tessellate's processes come apart, and
+    /// without their children.
+    pub fn everyone(&self) -> (Vec<i32>, Vec<i32>) {
+        let all = all_processes().into_iter().flatten().flatten().flat_map(|it| it.stat());
+        let all = Vec::from_iter(all.filter(|it| it.state != 'Z' && it.pid != self.launcher));
+        let (mut found, mut ours, mut next) = (vec![self.script], Vec::new(), 0);
+        while let Some(&parent) = found.get(next) {
+            for child in all.iter().filter(|it| it.ppid == parent) {
+                if is_tessellate(child.pid) { &mut ours } else { &mut found }.push(child.pid);
+            }
+            next += 1;
+        }
+        (found, ours)
+    }
+
+    /// All who read the run's output, at first hand or not, and the run's numbers for what they read.
+    /// With `only_own`, a pipe does not count if an ancestor writes to it too, and so may need it still.
+    pub fn readers(&self, only_own: bool) -> (Vec<i32>, BTreeSet<i32>) {
+        let mut common = standard_outputs(self.script);
+        if only_own {
+            let goes_on = |&&it: &&i32| !super::heed::only_passes_on(it);
+            let others = self.ancestors.iter().filter(goes_on);
+            common.extend(others.flat_map(|&it| files(it, FDPermissions::WRITE)));
+        }
+        let read = |pid| match self.ancestors.contains(&pid) {
+            true => BTreeSet::new(),
+            // One that holds both ends, as of `make`'s tokens, sees no end.
+            false => &files(pid, FDPermissions::READ) - &files(pid, FDPermissions::WRITE),
+        };
+        let mut others = Vec::from_iter(self.everyone().0.into_iter().map(|it| (it, read(it))));
+        let mut pipes = &BTreeSet::from_iter(self.pipes.values().cloned()) - &common;
+        let (mut readers, mut numbers) = (Vec::new(), BTreeSet::new());
+        while let Some(at) = others.iter().position(|(_, read)| !read.is_disjoint(&pipes)) {
+            let (reader, read) = others.swap_remove(at);
+            numbers.extend(self.pipes.iter().filter(|it| read.contains(it.1)).map(|it| *it.0));
+            let written = &files(reader, FDPermissions::WRITE) - &common;
+            pipes.extend(written.into_iter().filter(is_nameless));
+            readers.push(reader);
+        }
+        (readers, numbers)
+    }
+}
+
+#[allow(clippy::ptr_arg)]
+fn is_nameless(pipe: &Pipe) -> bool {
+    [&b"pipe:"[..], b"socket:"].iter().any(|it| pipe.as_os_str().as_bytes().starts_with(it))
+}
+
+fn file(pid: i32, number: i32) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/{pid}/fd/{number}")).ok()
+}
+
+fn standard_outputs(pid: i32) -> BTreeSet<PathBuf> {
+    [STDOUT_FILENO, STDERR_FILENO].into_iter().filter_map(|it| file(pid, it)).collect()
+}
+
+/// Its standard input, and what its command names, as for `<(...)`.
+fn inputs(pid: i32) -> BTreeSet<PathBuf> {
+    let named = words(pid).into_iter().filter_map(|it| it.rsplit_once("/fd/")?.1.parse().ok());
+    named.chain([STDIN_FILENO]).filter_map(|it| file(pid, it)).collect()
+}
+
+/// All that it has open in that way.
+pub fn files(pid: i32, access: FDPermissions) -> BTreeSet<PathBuf> {
+    let descriptors = Process::new(pid).and_then(|it| it.fd()).into_iter().flatten().flatten();
+    descriptors.filter(|it| it.mode().contains(access)).filter_map(|it| file(pid, it.fd)).collect()
+}

@@ -1,0 +1,192 @@
+//! Whether a script may act on a run's status, as by trying again or requeueing its job.
+//!
+//! Only a shell's text can show that it does not: it has no word that looks at a status.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use procfs::process::FDPermissions;
+
+use super::family::{Family, executable, files, words};
+
+const MOST_SCRIPT_BYTES: u64 = 1 << 20;
+
+#[derive(Debug, PartialEq)]
+enum Heed {
+    /// It would take its next step.
+    None,
+    /// It ends, with that status.
+    PassesOn,
+    MayAct,
+}
+
+/// `is_hidden` says that the run is in a pipeline.
+pub fn may_be_heeded(family: &Family, is_hidden: bool) -> bool {
+    let sees_inside = |pid| Text::of(pid).has_any(&["pipefail", "pipestatus", "pipe_fail"]);
+    let first = family.ancestors.iter().map(|&it| heed(it)).find(|it| *it != Heed::PassesOn);
+    first != Some(Heed::None) && (!is_hidden || family.maker_of_pipeline().is_some_and(sees_inside))
+}
+
+pub fn only_passes_on(pid: i32) -> bool {
+    heed(pid) == Heed::PassesOn
+}
+
+/// Whether it is a shell that would go on after `SIGTERM` as if nothing had happened.
+pub fn shrugs_off_sigterm(pid: i32) -> bool {
+    is_shell(pid) && Text::of(pid).has_idle_trap()
+}
+
+fn heed(pid: i32) -> Heed {
+    let text = Text::of(pid);
+    match is_shell(pid) {
+        true => text.heed(),
+        // Such as `timeout` and `time`.
+        false if is_run(&text.options) => Heed::PassesOn,
+        false => Heed::MayAct,
+    }
+}
+
+fn is_shell(pid: i32) -> bool {
+    executable(pid).is_some_and(|it| tessellate_sys::process::is_shell(&it))
+}
+
+fn is_run(command: &str) -> bool {
+    ["tessellate run ", "tessellate resume"].iter().any(|it| command.contains(it))
+}
+
+/// In lower case.
+struct Text {
+    /// The command line, but for the script after `-c`.
+    options: String,
+    /// Without comments. `None` if it cannot be found.
+    script: Option<String>,
+}
+
+impl Text {
+    fn of(pid: i32) -> Text {
+        let mut words = words(pid);
+        let script = match words.iter().position(|it| has_option(it, 'c')) {
+            Some(at) => (at + 1 < words.len()).then(|| words.remove(at + 1)),
+            None => words.iter().skip(1).find_map(|name| read_script(pid, name.as_ref())),
+        };
+        Text::new(&words.join(" "), script.as_deref())
+    }
+
+    fn new(options: &str, script: Option<&str>) -> Text {
+        let tidy = |script: &str| {
+            let lines = script.lines().filter(|it| !it.trim_start().starts_with('#'));
+            Vec::from_iter(lines).join("\n").replace("\\\n", " ").to_lowercase()
+        };
+        Text { options: options.to_lowercase(), script: script.map(tidy) }
+    }
+
+    fn has_any(&self, parts: &[&str]) -> bool {
+        let mut texts = self.script.iter().chain([&self.options]);
+        texts.any(|text| parts.iter().any(|part| text.contains(part)))
+    }
+
+    fn commands(&self) -> impl Iterator<Item = &str> {
+        let commands = self.script.iter().flat_map(|it| it.split(['\n', ';']));
+        commands.map(str::trim).filter(|it| !it.is_empty())
+    }
+
+    fn heed(&self) -> Heed {
+        let commands = Vec::from_iter(self.commands());
+        let run = commands.iter().position(|it| is_run(it));
+        let resumes =
+            commands.iter().skip(run.map_or(0, |at| at + 1)).any(|it| it.contains(" resume"));
+        let exits_on_error =
+            |command: &str| command.split_whitespace().any(|it| has_option(it, 'e'));
+        if self.script.is_none()
+            || resumes
+            || self.has_any(&["$?", "${?", "$status", "pipestatus"])
+            || commands.iter().any(|it| may_test_a_run(it))
+        {
+            Heed::MayAct
+        } else if run.is_some_and(|at| at + 1 == commands.len() && !commands[at].contains(" & "))
+            || self.has_any(&["errexit", "err_exit"])
+            || exits_on_error(&self.options)
+            || commands.iter().any(|it| it.contains("set ") && exits_on_error(it))
+        {
+            Heed::PassesOn
+        } else {
+            Heed::None
+        }
+    }
+
+    fn has_idle_trap(&self) -> bool {
+        self.commands().any(|command| match Vec::from_iter(command.split_whitespace())[..] {
+            ["trap", action, ref signals @ ..] => {
+                ["", ":", "true"].contains(&action.trim_matches(['\'', '"']))
+                    && signals.iter().any(|it| ["term", "sigterm", "15"].contains(it))
+            }
+            _ => false,
+        })
+    }
+}
+
+/// A condition that is only `[ ... ]` or `read` does not. A file that is read in may do anything.
+fn may_test_a_run(command: &str) -> bool {
+    let spaced = command.replace("||", " || ").replace("&&", " && ").replace(['(', '{'], " ");
+    let words = Vec::from_iter([""].into_iter().chain(spaced.split_whitespace()).chain([""]));
+    words.windows(2).any(|pair| match (pair[0], pair[1]) {
+        ("if" | "elif" | "while" | "until", next) => !["[", "[[", "read"].contains(&next),
+        (before, "||" | "&&") => !["]", "]]"].contains(&before),
+        ("" | "then" | "&&", "source" | ".") => true,
+        (_, "err") => words[1] == "trap",
+        (_, "break") => true,
+        _ => false,
+    }) || ["until", "while"].contains(&words[1]) && !words.contains(&"read")
+}
+
+fn has_option(word: &str, letter: char) -> bool {
+    let letters = word.strip_prefix('-').filter(|it| it.chars().all(|it| it.is_ascii_alphabetic()));
+    letters.is_some_and(|it| it.contains(letter))
+}
+
+/// A shell keeps its script open, and may have changed its directory.
+fn read_script(pid: i32, name: &Path) -> Option<String> {
+    let open =
+        files(pid, FDPermissions::READ).into_iter().find(|it| it.file_name() == name.file_name());
+    let path = open.unwrap_or_else(|| Path::new(&format!("/proc/{pid}/cwd")).join(name));
+    let mut text = Vec::new();
+    path.is_file().then_some(())?;
+    File::open(path).and_then(|it| it.take(MOST_SCRIPT_BYTES).read_to_end(&mut text)).ok()?;
+    Some(String::from_utf8_lossy(&text).into())
+}
+
+#[test]
+fn a_script_is_heedless_only_if_it_cannot_act_on_a_status() {
+    let heed =
+        |script: &str| Text::new("sh", Some(&script.replace("RUN", "tessellate run -- a"))).heed();
+    for script in [
+        "trap : TERM; RUN >out; wc out",
+        "# if it fails, $? is lost\nRUN\nrm in",
+        "[ -e out ] || RUN >out; next",
+        "if [ ! -e out ]; then RUN; fi; next",
+        "for s in a b; do RUN <$s; done",
+        "RUN & RUN & wait",
+        "while read s; do RUN $s; done <list",
+    ] {
+        assert_eq!(heed(script), Heed::None, "{script}");
+    }
+    for script in ["module load x\nRUN \\\n >out\n", "set -ue; RUN; next", "set -o errexit; RUN; a"]
+    {
+        assert_eq!(heed(script), Heed::PassesOn, "{script}");
+    }
+    for script in [
+        "RUN; s=$?; exit $s",
+        "RUN||RUN; next",
+        "until RUN; do :; done",
+        "if ! RUN; then a; fi",
+        "while [ ! -e done ]; do RUN; done",
+        "for _ in 1 2; do RUN; [ -e done ] && break; done",
+        "trap again ERR; RUN; next",
+        ". lib.sh; retry RUN; next",
+        "RUN; tessellate resume job; next",
+    ] {
+        assert_eq!(heed(script), Heed::MayAct, "{script}");
+    }
+    assert_eq!(Text::new("sh", None).heed(), Heed::MayAct);
+}

@@ -1,0 +1,84 @@
+//! Tells a run's *overseer* how the run has ended. That is the process which answers for the script
+//! around it: the wrapper of `--binary`, or the guard of a batch script.
+//!
+//! A run is unfinished unless it says that it has the program's own status. The overseer keeps the
+//! run's pipes open, so that it can act before any reader takes the end of the run for that of the output.
+//!
+//! This file is the launcher's side, and an [`Inbox`] the overseer's. Without an overseer it does nothing.
+
+mod attempt;
+mod notice;
+
+use std::collections::BTreeSet;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{LazyLock, OnceLock};
+use std::{io, process};
+
+pub use attempt::Attempt;
+pub use notice::{Call, Inbox, Notice};
+use parking_lot::Mutex;
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
+use tessellate_sys::descriptor::duplicate_inherited;
+
+static OVERSEER: OnceLock<String> = OnceLock::new();
+static ATTEMPT: LazyLock<Mutex<Attempt>> = LazyLock::new(|| Attempt::of_command().into());
+static KEPT_OPEN: Mutex<BTreeSet<i32>> = Mutex::new(BTreeSet::new());
+
+/// `inbox` is the name of the overseer's.
+pub fn report_to(inbox: &str) {
+    OVERSEER.set(inbox.into()).expect("a run has one overseer");
+    describe(|_| ());
+}
+
+/// Gives the overseer each pipe and socket that this process was given to write to.
+pub fn hand_pipes_over() -> io::Result<()> {
+    let is_for_writing =
+        |it: &OwnedFd| fcntl_getfl(it).is_ok_and(|it| it.intersects(OFlags::ACCMODE));
+    for (number, file) in duplicate_inherited()? {
+        let kind = FileType::from_raw_mode(fstat(&file)?.st_mode);
+        if (kind.is_fifo() || kind.is_socket())
+            && is_for_writing(&file)
+            && let Some(inbox) = OVERSEER.get()
+            && Notice::Writes(number).send(inbox, Some(file.as_fd())).is_ok()
+        {
+            KEPT_OPEN.lock().insert(number);
+        }
+    }
+    Ok(())
+}
+
+/// Whether that descriptor's reader may be ended, and lose what it has read, if the run does not finish.
+pub fn may_end_reader(number: i32) -> bool {
+    KEPT_OPEN.lock().contains(&number)
+}
+
+/// Says more of which job this run is an attempt at.
+pub fn describe(change: impl FnOnce(&mut Attempt)) {
+    let mut attempt = ATTEMPT.lock();
+    change(&mut attempt);
+    OVERSEER.get().inspect(|inbox| drop(Notice::Attempts(attempt.clone()).send(inbox, None)));
+}
+
+/// The program has closed that descriptor for good, so its reader may see the end.
+pub fn has_closed(number: i32) {
+    if KEPT_OPEN.lock().remove(&number) {
+        OVERSEER.get().inspect(|inbox| drop(Notice::Closed(number).send(inbox, None)));
+    }
+}
+
+/// The run will end with the status that the program would have had natively.
+pub fn has_finished() {
+    OVERSEER.get().inspect(|inbox| drop(Notice::Finished(ATTEMPT.lock().clone()).deliver(inbox)));
+}
+
+/// The run will end with `status`, since it has stopped, halted or been refused. Returns once the
+/// overseer is ready for the script to see that.
+pub fn is_unfinished(status: u8) {
+    let notice = Notice::Unfinished(ATTEMPT.lock().clone(), status);
+    OVERSEER.get().inspect(|inbox| drop(notice.deliver(inbox)));
+}
+
+pub fn exit_unfinished(status: u8) -> ! {
+    is_unfinished(status);
+    process::exit(status.into())
+}

@@ -1,0 +1,54 @@
+//! What the program has met that a signal to the whole job could have caused.
+//!
+//! Natively that signal would have ended the program too. So no checkpoint may hold what it made of
+//! these, unless time has shown that no stop came with them.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tessellate_hostfs::Inode;
+
+/// A signal that is sent to a whole job reaches its processes within this time of each other.
+pub const SIGNAL_SPREAD: Duration = Duration::from_secs(1);
+
+pub enum Break {
+    /// A write has failed for lack of a reader, or a terminal has failed or given its end.
+    Descriptor(Inode),
+    /// A piped input has ended.
+    Input,
+    /// A command that the program started has died of a signal.
+    Child,
+}
+
+#[derive(Default)]
+pub struct Breaks(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    last: Option<Instant>,
+    /// A descriptor breaks once, however often the program then tries it.
+    broken: BTreeSet<Inode>,
+}
+
+impl Breaks {
+    pub fn note(&self, what: Break) {
+        let mut state = self.0.lock();
+        let is_news = match what {
+            Break::Descriptor(inode) => state.broken.insert(inode),
+            Break::Input | Break::Child => true,
+        };
+        if is_news {
+            state.last = Some(Instant::now());
+        }
+    }
+
+    /// A terminal can be read on after its end.
+    pub fn is_whole(&self, descriptor: Inode) {
+        self.0.lock().broken.remove(&descriptor);
+    }
+
+    pub fn last(&self) -> Option<Instant> {
+        self.0.lock().last
+    }
+}

@@ -1,0 +1,39 @@
+//! Tells whoever answers for the script around this command whether that has the program's own status.
+
+use anyhow::Result;
+use tessellate_hosts::guard;
+use tessellate_launcher::Stopped;
+use tessellate_origin::CannotRun;
+
+use crate::cli::{Launching, Stopping};
+
+/// Natively, a program whose reader leaves is over too, and its script goes on.
+pub const NO_READER: u8 = 128 + libc::SIGPIPE as u8;
+
+/// Call it before a container is entered, where the scheduler cannot be asked.
+pub fn guard(stopping: &Stopping, launching: &mut Launching, is_standby: bool) -> Result<()> {
+    if launching.agent.is_none() && !stopping.script_checks_status {
+        launching.guard = guard::start_guard(is_standby)?;
+    }
+    match &launching.guard {
+        Some(inbox) => submit_to(inbox)?,
+        None => guard::inbox_of_script().iter().for_each(|it| tessellate_overseer::report_to(it)),
+    }
+    Ok(())
+}
+
+pub fn submit_to(inbox: &str) -> Result<()> {
+    tessellate_overseer::report_to(inbox);
+    Ok(tessellate_overseer::hand_pipes_over()?)
+}
+
+/// For a command that is about to exit with `status`.
+pub fn report(status: u8, error: Option<&anyhow::Error>) {
+    let is_as_native = |error: &anyhow::Error| {
+        error.is::<CannotRun>() || error.is::<Stopped>() && status == NO_READER
+    };
+    match error.is_none_or(is_as_native) {
+        true => tessellate_overseer::has_finished(),
+        false => tessellate_overseer::is_unfinished(status),
+    }
+}
