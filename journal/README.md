@@ -58,6 +58,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [failed-disks](failures/failed-disks.md): leaving out a dead, stuck or slow store
 - [upgrades](failures/upgrades.md): reading old formats by their recorded schemas
 - [nobody there](failures/nobody-there.md): waiting, taking machines back, warnings, the default standby and slow nodes
+- [what a standby may use](failures/standby-world.md): proving that a path is shared, and giving a job back
 - [checkpoint pipeline](failures/checkpoint-pipeline.md): stripes, partners, and who inherits a lost node
 
 ## Speed on one node

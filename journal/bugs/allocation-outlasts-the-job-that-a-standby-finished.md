@@ -6,6 +6,8 @@
 
 **Cause.** `end_allocation` (crates/launcher/src/resume.rs:75) asks once, and does nothing while Slurm still lists the script's node. The first daemons ask later, but leave it to a deputy, once only (crates/hosts/src/hired.rs:72). That sees another launcher's token, and says `Attended` (crates/launcher/src/deputy.rs:150). Read, and borne out by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** The daemons go on asking Slurm, and call a deputy each time. That looks for the job's end before it looks at the holder.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/allocation-outlasts-the-job-that-a-standby-finished`.

@@ -6,6 +6,8 @@
 
 **Cause.** The node missed the orderly end of its lifeline. The nodes that saw it leave no word (crates/node/src/lifeline/far.rs:124), and a deputy asks only the record (crates/launcher/src/deputy.rs:134). Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** A shell that waits for the launcher's end removes its brief a second later, and no deputy acts without that.
+
+**Cost.** One more process beside each launcher that has a standby. If it is killed too, a node that is cut off just then still takes over.
 
 **Test.** `tests/bugs/cases/cut-off-node-revives-a-killed-job`.

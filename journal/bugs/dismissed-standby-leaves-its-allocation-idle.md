@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:263 exits without `end_allocation`. The first daemons have called their one deputy, and ask no more (crates/hosts/src/hired.rs:71). Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** A deputy that makes way ends its allocation. So does one that finds the job with a launcher outside it.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/dismissed-standby-leaves-its-allocation-idle`.

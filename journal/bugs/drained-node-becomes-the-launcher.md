@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/pool/choice.rs:115 (`drain`) leaves the node's post open, with the succession and the rank that crates/launcher/src/pool/attendance.rs:37 gave it. Read, and confirmed by where the deputy runs.
 
-**Open.** No fix has been tried yet.
+**Fix.** A node that is drained or turned away gets new terms, by which its deputy declines.
+
+**Cost.** None. SIGTERM to a deputy that has become the launcher still stops the job.
 
 **Test.** `tests/bugs/cases/drained-node-becomes-the-launcher`.

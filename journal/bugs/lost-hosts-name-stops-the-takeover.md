@@ -6,6 +6,8 @@
 
 **Cause.** crates/hosts/src/crew.rs:180 calls "Could not resolve" a fault of the set-up, and crates/launcher/src/pool/hired.rs:100 fails for any such host, even under `may_lack_hosts`. Read, and confirmed by standby.log.
 
-**Open.** No fix has been tried yet.
+**Fix.** A launcher that takes its hosts from the record goes without one that is unfit, with a warning.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/lost-hosts-name-stops-the-takeover`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:154. A deputy that once sees the record move exits, and its daemon starts no other (crates/node/src/lifeline/far.rs:125). The comment there shows that this is meant, but docs/unattended.md has no such exception. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** A deputy keeps watch for as long as its lifeline is down, and begins its wait again whenever the record moves (`deputy/watch.rs`). See `cut-off-node-revives-a-killed-job` for a launcher that is killed meanwhile.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/no-standby-if-the-launcher-is-first-cut-off`.

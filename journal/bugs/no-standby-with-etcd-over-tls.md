@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:122 passes on only $XDG_STATE_HOME. The deputy has its daemon's variables, so it cannot read the record, and line 143 ends it in silence. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** The brief has the three variables that name etcd's certificates.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/no-standby-with-etcd-over-tls`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:143, :226 and :230. A deputy that cannot go on itself runs `scancel` for all. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** A deputy that cannot go on itself cancels the allocation only once every turn has passed, and Slurm lists no new step.
+
+**Cost.** If no node can go on, the allocation lasts 40 s longer, and 10 s more for each node.
 
 **Test.** `tests/bugs/cases/one-node-cancels-the-slurm-job-that-another-took-over`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/pool/hired.rs:100 fails for an unfit host even where line 94 does without an absent one. crates/launcher/src/resume.rs:75 then cancels. Confirmed by standby.log.
 
-**Open.** No fix has been tried yet.
+**Fix.** A launcher that takes its hosts from the record goes without one that is unfit, with a warning.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/one-unusable-node-stops-a-slurm-takeover`.

@@ -6,6 +6,8 @@
 
 **Cause.** One broken lifeline and a still record are enough (crates/launcher/src/deputy.rs:134). The other nodes' lifelines are whole. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** A daemon without its lifeline asks up to four others every 3 s. Its deputy's wait begins again whenever one still has its own.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/paused-launcher-is-replaced-after-a-brief-cut`.

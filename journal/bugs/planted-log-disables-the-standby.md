@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:170 and :256 use fixed names that are free until the takeover. Confirmed by the messages.
 
-**Open.** No fix has been tried yet.
+**Fix.** The launcher makes the log as it starts, and a private directory for the deputies' other files.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/planted-log-disables-the-standby`.

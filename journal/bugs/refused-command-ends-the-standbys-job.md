@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/earlier.rs:50 dismisses the deputy before the checks at :79 and :80. crates/launcher/src/resume.rs:113 does so before it has read the key or reached a host, so a mistyped `resume` does the same. Read, and confirmed by standby.log.
 
-**Open.** No fix has been tried yet.
+**Fix.** The same command is compared with the record, and `resume` reads its key, before either asks a deputy for the job.
+
+**Cost.** None. A refusal that needs the checkpoint, such as for a changed input, still comes after the deputy has left.
 
 **Test.** `tests/bugs/cases/refused-command-ends-the-standbys-job`.

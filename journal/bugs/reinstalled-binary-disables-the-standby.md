@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:186 runs `env::current_exe()`, which is now "tessellate (deleted)". Workers and the deputy itself are started as /proc/self/exe for this reason (crates/node/src/child.rs:15). Read, and confirmed by standby.log.
 
-**Open.** No fix has been tried yet.
+**Fix.** A deputy runs `/proc/self/exe`.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/reinstalled-binary-disables-the-standby`.

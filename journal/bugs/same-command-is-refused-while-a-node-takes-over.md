@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/earlier.rs:50 asks a deputy to make way only once, before the 6 s for which line 52 watches the record. A deputy that claims it meanwhile is taken for another launcher of the user's. crates/launcher/src/resume.rs:113 is alike. Read, and confirmed by the timing.
 
-**Open.** No fix has been tried yet.
+**Fix.** A deputy marks itself as one before it claims, and the user's command asks any such holder for the job.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/same-command-is-refused-while-a-node-takes-over`.

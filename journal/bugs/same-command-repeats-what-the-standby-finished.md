@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/earlier.rs:83 clears any finished job. The record does not say that a deputy ended it, so that no caller has heard of that. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** A deputy notes what the job's output was made from, and keeps its copy of a `>` file. The first same command after that checks the inputs and outputs, and gives the status.
+
+**Cost.** If an input or a variable has changed, that command is refused until `resume` or `remove` has been given.
 
 **Test.** `tests/bugs/cases/same-command-repeats-what-the-standby-finished`.

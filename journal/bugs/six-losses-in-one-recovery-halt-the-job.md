@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/driver.rs:24 and :223 count every epoch that ends before threads run, and the one before those, whatever ended it. The sixth halts the job (:246), though each had another cause, which is gone. Read, and it agrees with the message and the count. split-between-nodes-halts-the-job meets the same limit, but a cure that only spares quarrels would leave this.
 
-**Open.** No fix has been tried yet.
+**Fix.** An attempt to recover is not counted if it was ended by a node's first failure since the last checkpoint.
+
+**Cost.** A fault that kills every worker takes up to one more attempt for each node to halt the job.
 
 **Test.** `tests/bugs/cases/six-losses-in-one-recovery-halt-the-job`.

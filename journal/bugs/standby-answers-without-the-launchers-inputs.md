@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:160 asks only whether the working directory and the output's directory are the same ones there. Any path that the job has not yet used is then looked up on the node's own file systems. Read, and confirmed by the outcome.
 
-**Open.** No fix has been tried yet.
+**Fix.** The launcher leaves a brief in the job's directory, with its mounts. A deputy uses a path only if it is on the file system where it found that brief, on one that both machines mount from one server, or among the system's own files (`hostfs/src/world.rs`). Any other path of the program's or a child's halts the job before it is used. See [the decision](../failures/standby-world.md).
+
+**Cost.** After a takeover, a job halts if it turns to a disk that each machine has for itself, even to `/tmp`. `resume` goes on.
 
 **Test.** `tests/bugs/cases/standby-answers-without-the-launchers-inputs`.

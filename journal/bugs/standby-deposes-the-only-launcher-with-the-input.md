@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:114 gives no deputy to piped output, but gives one to piped input, for which it can never go on. The deputy claims the record before it finds that out. Read, and confirmed by standby.log.
 
-**Open.** No fix has been tried yet.
+**Fix.** A deputy reads the checkpoint and the undo log before it claims. It declines if the job needs a stream or a connection, or has done what cannot be undone.
+
+**Cost.** One more roll call in each takeover.
 
 **Test.** `tests/bugs/cases/standby-deposes-the-only-launcher-with-the-input`.

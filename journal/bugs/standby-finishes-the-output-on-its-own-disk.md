@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:160 checks only the working directory and the directory of standard output. The restore takes a written file that is absent for one that was deleted. Read, and confirmed by the outcome.
 
-**Open.** No fix has been tried yet.
+**Fix.** See `standby-answers-without-the-launchers-inputs`. Every name in the checkpoint and the undo log is held to that, before the deputy claims the record and again before a file is put back.
+
+**Cost.** Such a job has no standby.
 
 **Test.** `tests/bugs/cases/standby-finishes-the-output-on-its-own-disk`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:103 leaves that option out. Read, and confirmed by standby.log.
 
-**Open.** No fix has been tried yet.
+**Fix.** The brief passes the option on.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/standby-forgets-stop-on`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:143: a deputy ends for good at any failed read of the record after its first 10 s, and 10 s more for each rank. A daemon starts only one (crates/node/src/lifeline/far.rs:125). Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** A deputy waits for a record that it cannot read, and says so in the log.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/standby-gives-up-while-etcd-is-away`.

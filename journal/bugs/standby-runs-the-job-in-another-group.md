@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:129 compares only the user. The deputy has its daemon's groups, and over ssh those are always the login's. Read, and confirmed by the outcome.
 
-**Open.** No fix has been tried yet.
+**Fix.** A deputy declines unless it has the launcher's group, and is in all of its other groups.
+
+**Cost.** A job that is started under `newgrp` has no standby over ssh.
 
 **Test.** `tests/bugs/cases/standby-runs-the-job-in-another-group`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:7 counts on the restore to bring the emptied output back. Only crates/launcher/src/earlier.rs:50 stops the deputy. Neither a write nor a checkpoint notices that the file has been cut by somebody else. Read, and confirmed by the outcome.
 
-**Open.** No fix has been tried yet.
+**Fix.** A deputy keeps the first 4 KiB of its output as the job left them, and reads them again before each commit and the exit. If they differ it halts, and the checkpoint brings the file back.
+
+**Cost.** If the second command is then refused, the job lies halted until it is given rightly.
 
 **Test.** `tests/bugs/cases/standby-saves-the-output-that-the-shell-emptied`.

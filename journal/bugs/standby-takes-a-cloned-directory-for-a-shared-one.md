@@ -6,6 +6,8 @@
 
 **Cause.** `Place::is_here` (crates/launcher/src/deputy.rs:72) compares only the inode number and the birth time. Copies of a disk agree in both. Confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** See `standby-answers-without-the-launchers-inputs`. Inodes are no longer compared.
+
+**Cost.** A working directory on a second FUSE, 9p, virtiofs or BeeGFS mount cannot be shown to be shared. Keep the job's directory on that one.
 
 **Test.** `tests/bugs/cases/standby-takes-a-cloned-directory-for-a-shared-one`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:160 checks only the working directory and the output. The restore's check of owners (crates/rollback/src/restore/directories.rs:178) covers only directories that the job has already written in. Confirmed: if the program wrote there before its checkpoint, the takeover halts.
 
-**Open.** No fix has been tried yet.
+**Fix.** See `standby-answers-without-the-launchers-inputs`. No path on a node's own disk is written, whoever owns it.
+
+**Cost.** As there.
 
 **Test.** `tests/bugs/cases/standby-writes-into-a-strangers-directory`.

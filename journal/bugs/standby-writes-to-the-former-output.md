@@ -6,6 +6,8 @@
 
 **Cause.** The deputy opens out2, rightly (crates/launcher/src/deputy.rs:185), but runs with `--standby`. So `set_logs_apart` (crates/rollback/src/given/originals.rs:123) takes any file but the first launcher's for a standby's log, and the checkpoint's name is used. Read, and confirmed by standby.log.
 
-**Open.** No fix has been tried yet.
+**Fix.** The brief names the files that the launcher was given to write. A deputy's restore puts those names in place of the checkpoint's (`restore/reading/stand_in.rs`).
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/standby-writes-to-the-former-output`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:234 gives the deputy its daemon's key as --key, and crates/launcher/src/resume.rs:154 records that as the job's for good. Read, and confirmed by the message.
 
-**Open.** No fix has been tried yet.
+**Fix.** A deputy uses its daemon's key, and does not record it.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/standbys-key-stops-resume`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:263 calls `process::exit` whatever the job is doing. Read, and confirmed by both logs.
 
-**Open.** No fix has been tried yet.
+**Fix.** A deputy makes way only while the job could go back to its checkpoint, and takes one if it could not (`handover.rs`).
+
+**Cost.** The user's command is refused after 90 s if no such moment comes. The job goes on.
 
 **Test.** `tests/bugs/cases/taking-a-job-back-cuts-its-command-short`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:104 and :185 make the log the reader of the output, so those bytes count as delivered. crates/tessellate/src/venue.rs:117 (`discard`) keeps a directory for what was set aside, but not for that log. Read, and confirmed by the outcome.
 
-**Open.** No fix has been tried yet.
+**Fix.** The launcher that takes the job back names the log, and prints on its terminal what was meant for one. A default directory's log is moved beside it before the directory is deleted.
+
+**Cost.** The user has to delete that log.
 
 **Test.** `tests/bugs/cases/taking-a-job-back-deletes-its-terminal-output`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/deputy.rs:105 passes --rerun-children to a takeover that no person has checked. Nothing holds the old launcher's commands to its lease, though it traces them. Read, and confirmed by the outcome.
 
-**Open.** No fix has been tried yet.
+**Fix.** The tracer of a command holds every system call while the launcher's lease has lapsed. A launcher that finds itself deposed then kills the command.
+
+**Cost.** Commands pause with the program while the record is out of reach. One that cannot be traced is still not held, nor is a store to a mapped file.
 
 **Test.** `tests/bugs/cases/woken-machines-child-overwrites-the-result`.

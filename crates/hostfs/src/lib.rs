@@ -5,6 +5,7 @@
 //! - `unreadable` opens a file whatever its mode, and `settled` says when its times can be trusted.
 //! - [`disk`] has the syncs, and [`terminal`] shares standard error.
 //! - `machine` names this kernel, and starts the threads that wait for it.
+//! - [`world`] says which paths mean the same on a machine that stands in for this one.
 
 mod attributes;
 pub mod disk;
@@ -17,6 +18,7 @@ mod settled;
 pub mod terminal;
 mod translation;
 mod unreadable;
+pub mod world;
 
 pub use attributes::Attributes;
 pub use inode::{Inode, Kind, MEMORY_DEVICES, inode_of, magic_link, reopen};

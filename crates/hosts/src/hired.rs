@@ -58,7 +58,6 @@ pub fn serve_hired(
 
 fn watch_launcher() {
     let mut watch = slurm::ScriptWatch::of_input();
-    let mut has_called_deputy = false;
     loop {
         let (has_input, attendance) = (watch.has_input_after(LOOK), lifeline::attendance());
         match attendance {
@@ -68,11 +67,10 @@ fn watch_launcher() {
             _ if !has_input => process::exit(0),
             _ => {}
         }
-        if !has_called_deputy && let Some(ending) = watch.ask_if_due() {
-            has_called_deputy = lifeline::call_deputy();
-            if !has_called_deputy {
-                ending.carry_out();
-            }
+        if let Some(ending) = watch.ask_if_due()
+            && !lifeline::call_deputy()
+        {
+            ending.carry_out();
         }
     }
 }

@@ -89,6 +89,7 @@ impl Course {
         if !std::mem::replace(&mut self.forwards_signals, true) {
             signals::listen(self.board.clone(), self.stop_rule.clone());
         }
+        job.origin().watch_outputs();
         self.false_starts = 0;
         self.proven = self.board.scene.lock().names.clone();
         self.pool.note_members(&self.proven);

@@ -9,6 +9,7 @@ use tessellate_streams::Undelivered;
 use crate::backoff::Backoff;
 use crate::commit::{self, Opened};
 use crate::course::Course;
+use crate::deputy::commission;
 use crate::epoch::{self, End, Mishap, TooLittleMemory};
 use crate::order::{Operation, Order};
 use crate::pool::{Joiner, Member};
@@ -63,7 +64,9 @@ impl Driver {
                         host.hurry_when(signals::is_told_to_end(self.course.board.clone(), status));
                     }
                     let outputs = origin.sync_outputs(self.course.board.keeper.is_durable())?;
+                    origin.check_outputs()?;
                     let tail = origin.tail()?;
+                    commission().map(|it| it.note_sources(origin.sources().ok())).transpose()?;
                     if self.course.keep_for_retry(status, &origin, &tail)? {
                         return Ok(status);
                     }
@@ -219,8 +222,12 @@ impl Driver {
     /// Blames whoever ended the epoch. Fails if another epoch would do no better.
     fn bear_failure(&mut self, error: Error, members: &[Member]) -> Result<()> {
         let has_run = self.course.false_starts == 0 && self.course.has_run();
-        self.course.fruitless_epochs += 1;
-        self.course.false_starts += 1;
+        // Machines may go down one after another, and each can do so for the first time only once.
+        let lost = error.downcast_ref::<Mishap>().filter(|it| !it.is_panic && it.accuser.is_none());
+        let is_news =
+            lost.is_some_and(|it| self.course.pool.is_blameless(&members[it.node.index()].name));
+        self.course.fruitless_epochs += u32::from(has_run || !is_news);
+        self.course.false_starts += u32::from(has_run || !is_news);
         let has_hope = self.course.fruitless_epochs < FRUITLESS_EPOCHS
             && self.course.false_starts < FALSE_STARTS;
         if error.is::<TooLittleMemory>()

@@ -8,6 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tessellate_record::Version;
+use tessellate_rollback::Originals;
 use tessellate_rollback::has_undo_log;
 use tessellate_store::{Store, seal};
 use tessellate_types::JobId;
@@ -20,6 +21,7 @@ use crate::state_files::{Entry, StateFiles};
 use crate::status::State;
 use crate::{Recipe, Site, deputy, parameters, tell_user, warn_user};
 
+const IN_USE: &str = "another job is running with that record";
 const REMEDIES: &str = "finish that with `tessellate resume`, discard it with `tessellate remove`, \
                         or choose another --job-dir";
 
@@ -27,6 +29,8 @@ pub enum Way {
     /// A new record may replace this version.
     Clear(Version),
     Unfinished(Version, Box<JobRecord>),
+    /// A deputy has finished this command's job, and nobody has been given its status.
+    Unheard(Box<JobRecord>),
 }
 
 /// Clears up after earlier jobs, unless one has a checkpoint to go on from or files to undo.
@@ -45,15 +49,32 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
             job_dir.display()
         );
     }
-    if record::read(&register)
-        .is_ok_and(|it| it.is_some_and(|(_, it)| it.recipe.identity() == recipe.identity()))
-    {
-        deputy::dismiss(site, &register)?;
-    }
-    let (version, earlier) = vacant(&register)?;
+    let (version, earlier) = match record::read(&register)? {
+        Some(found) if found.1.recipe.identity() == recipe.identity() => {
+            // What is bound to be refused must not cost a deputy the job.
+            if deputy::holds(job_dir, &found.1) && found.1.is_unfinished() {
+                refuse_unknown_facts(&found.1, recipe, job_dir)?;
+                refuse_other_parameters(&found.1, recipe, site)?;
+                if let Some(difference) = other_start(&found.1, recipe, site)? {
+                    bail!(
+                        "a node is running the job, which {difference}: give the command as it was"
+                    );
+                }
+            }
+            let (version, record) =
+                deputy::await_vacancy(job_dir, &register, found)?.context(IN_USE)?;
+            (version, Some(record))
+        }
+        _ => vacant(&register)?,
+    };
     let known = Vec::from_iter(former.iter().chain(&earlier).map(|it| it.job));
     refuse_other_job(job_dir, &known)?;
     let way = match earlier {
+        Some(it)
+            if deputy::has_ended(job_dir, &it) && it.recipe.identity() == recipe.identity() =>
+        {
+            Way::Unheard(it.into())
+        }
         Some(it) if it.failed_with.is_some() && it.exit_status.is_none() => {
             ensure!(
                 it.recipe.identity() == recipe.identity(),
@@ -122,7 +143,7 @@ fn vacant(register: &Register) -> Result<(Version, Option<JobRecord>)> {
     let (version, found) = record::look(register)?;
     let Some(found) = found else { return Ok((version, None)) };
     let vacant = record::await_vacancy(register, (version, found))?;
-    let (version, record) = vacant.context("another job is running with that record")?;
+    let (version, record) = vacant.context(IN_USE)?;
     Ok((version, Some(record)))
 }
 
@@ -180,6 +201,14 @@ fn refuse_other_parameters(earlier: &JobRecord, now: &Recipe, site: &Site) -> Re
         names.join(", "),
         output.unwrap_or_default()
     )
+}
+
+/// What the program would now be started with, and the job would not take up.
+pub fn other_start(former: &JobRecord, now: &Recipe, site: &Site) -> Result<Option<String>> {
+    let umasks = former.recipe.umask.zip(now.umask).filter(|(old, new)| old != new);
+    let umasks = umasks.map(|(old, new)| format!("had umask {old:03o}, and this has {new:03o}"));
+    let descriptors = Originals::of_launcher(site.output_is_log)?;
+    Ok(umasks.or(former.originals.difference(&descriptors, site.output_is_log)))
 }
 
 /// Another job would destroy the checkpoints of one whose record is lost, or elsewhere.

@@ -24,9 +24,9 @@ pub const POINTER: &str = "record-location";
 pub const STORE_PREFIX: &str = "node-";
 /// A deputy's standard error, and its standard output if the first launcher's was a terminal.
 pub const DEPUTY_LOG: &str = "standby.log";
-/// Names the deputy that has the job. It leaves at once if this is removed.
-pub const DEPUTY_OFFICE: &str = "standby-in-charge";
-const DEPUTY_FILES: [&str; 2] = [DEPUTY_LOG, DEPUTY_OFFICE];
+/// A directory for what launchers and their deputies tell each other.
+pub const DEPUTY_NOTES: &str = "standby.d";
+const DEPUTY_FILES: [&str; 2] = [DEPUTY_LOG, DEPUTY_NOTES];
 
 pub struct JobDir(pub Directory);
 
@@ -95,7 +95,7 @@ impl JobDir {
     pub fn clear(job_dir: &Path) -> io::Result<()> {
         for entry in fs::read_dir(job_dir)? {
             let (name, path) = entry.map(|it| (it.file_name(), it.path()))?;
-            if name.to_str().is_some_and(is_undo) {
+            if name.to_str().is_some_and(is_undo) || name == DEPUTY_NOTES {
                 fs::remove_dir_all(path)?;
             } else if [SOCKET, LAST_STATUS, LAST_LIVE]
                 .iter()

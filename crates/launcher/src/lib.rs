@@ -12,7 +12,7 @@
 //! - The [`pool`] has the nodes, which an [`order`] may change. A [`witness`] shows a directory to be old.
 //! - [`commit`] begins each epoch at the stores, and makes its checkpoints count. The [`clock`] goes on from those.
 //! - [`stats`] and [`watch`] keep what the nodes report, which they do to the [`live`] epoch.
-//! - The [`board`] outlasts the epochs. The [`monitor`] shows it, and [`signals`] and [`control`] put orders on it.
+//! - The [`board`] outlasts the epochs. The [`monitor`] shows it, and [`signals`] and [`control`] put orders on it. So does a [`handover`].
 //! - The [`steward`] changes the members as nodes come and go. A job that lacks too many waits, with [`backoff`].
 //! - The job's [`course`] passes through one [`epoch`] after another, and may be kept for a [`retry`]. The [`driver`] runs those.
 //! - [`outlets`] is what any launcher does once it has the record. First it asks whether it may [`discard`] whatever [`earlier`] jobs have left.
@@ -31,6 +31,7 @@ mod discard;
 mod driver;
 mod earlier;
 mod epoch;
+mod handover;
 mod job_dir;
 mod live;
 mod log;
@@ -63,7 +64,7 @@ pub use client::{
 pub use commit::room_in_mirrors;
 pub use deputy::serve_deputy;
 pub use earlier::{is_kept_for_retry, refuse_other_format};
-pub use job_dir::{DEFAULT_JOB_DIRS, check_job_dir, is_job};
+pub use job_dir::{DEFAULT_JOB_DIRS, DEPUTY_LOG, check_job_dir, is_job};
 pub use options::{Nodes, Recipe, Site, Watching, standing_address};
 pub use parameters::may_be_parameter;
 pub use pool::hidden_on_loopback;

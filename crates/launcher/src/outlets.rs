@@ -14,6 +14,7 @@ use crate::board::Board;
 use crate::commit::{self, Opened, Unrestorable};
 use crate::control::Control;
 use crate::course::Course;
+use crate::deputy::{Commission, commission};
 use crate::driver::Driver;
 use crate::job_dir::JobDir;
 use crate::monitor::Watchers;
@@ -24,7 +25,7 @@ use crate::state_files::StateFiles;
 use crate::stats::StatsFile;
 use crate::status::State;
 use crate::stopped::Stopped;
-use crate::{Site, parameters, tell_user, warn_user, witness};
+use crate::{Site, handover, parameters, tell_user, warn_user, witness};
 
 /// Where a launcher reports. They are opened first, so that a bad path does not come to light late.
 pub struct Outlets {
@@ -63,12 +64,13 @@ impl Outlets {
         let credentials = pool.credentials.clone();
         let control =
             self.job_dir.map(|it| Control::serve(it, board.clone(), credentials)).transpose()?;
+        let _will = handover::arrange(site, &pool, &board)?;
         let outcome = open(&mut pool, &board).and_then(|opened| {
             let trust = witness::trust_in_directory(keeper);
             witness::report_outside(keeper);
             former.inspect(|_| witness::leave_revision(keeper));
             former.map(|former| refuse_start_without_log(site, former)).transpose()?;
-            let host = host(site, keeper, trust)?;
+            let host = host(site, keeper.record(), trust)?;
             let standing = keeper.record().standing;
             if let Some(host) = host.as_ref().filter(|_| standing.saved.is_none()) {
                 host.begin_log(standing.epoch)?;
@@ -120,7 +122,8 @@ impl Outlets {
         if let Some(control) = control {
             control.close(status, outcome.as_ref().err());
         }
-        if state == State::Finished {
+        // Nobody has had the status from a deputy.
+        if state == State::Finished && commission().is_none() {
             commit::drop_copies(site.job_dir.as_deref(), keeper.record().job);
         }
         outcome
@@ -143,8 +146,8 @@ fn refuse_start_without_log(site: &Site, former: &JobRecord) -> Result<()> {
     Ok(())
 }
 
-fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {
-    let JobRecord { job, recipe, originals, .. } = keeper.record();
+pub fn host(site: &Site, record: JobRecord, trust: Trust) -> Result<Option<Host>> {
+    let JobRecord { job, recipe, originals, .. } = record;
     let settings = Settings {
         directory: site.job_dir.as_deref().map(|job_dir| JobDir::undo_directory(job_dir, job)),
         spare_directory: site.job_dir.as_ref().and_then(|_| StateFiles::spare_log(job)),
@@ -163,7 +166,8 @@ fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {
             && !site.has_other_output,
         other_scratch: parameters::other_scratch(&recipe),
         trust: if site.keep_new_files { Trust::Vouched } else { trust },
-        is_standby: site.is_standby,
+        is_standby: site.is_standby && commission().is_none_or(Commission::is_for_standby),
+        lost_launchers_outputs: commission().map(Commission::outputs),
         originals: site.is_successor.then_some(originals),
         arguments: recipe.args.iter().skip(1).cloned().collect(),
         script_began: tessellate_hosts::slurm::script_began(),

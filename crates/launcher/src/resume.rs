@@ -7,16 +7,17 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tessellate_hostfs::scratch;
 use tessellate_record::Version;
-use tessellate_rollback::Originals;
+use tessellate_rollback::Trust;
 use tessellate_types::JobId;
 
 use crate::backoff::Backoff;
 use crate::commit::{self, Stage, Unrestorable};
+use crate::deputy::{Commission, commission};
 use crate::job_dir::JobDir;
-use crate::outlets::Outlets;
+use crate::outlets::{self, Outlets};
 use crate::pool::Pool;
 use crate::record::{self, Deposed, JobRecord, Keeper, Predecessor, Register};
 use crate::signals::STOPPED;
@@ -69,12 +70,11 @@ pub(crate) enum Rerun {
 
 /// Like [`run`](crate::run()), it returns the program's exit status.
 pub fn resume(resumption: &Resumption, site: &Site) -> Result<u8> {
-    let outcome = take_over_and_lead(resumption, site);
-    if matches!(resumption.source, Source::Deputy(_))
-        && !outcome.as_ref().is_err_and(Error::is::<Deposed>)
-    {
-        deputy::end_allocation();
+    if let (Source::Deputy(lost), Some(job_dir)) = (&resumption.source, &site.job_dir) {
+        Commission::accept(job_dir, *lost, resumption.key.clone())?;
     }
+    let outcome = take_over_and_lead(resumption, site);
+    commission().inspect(|it| it.lay_down(outcome.as_ref().err()));
     outcome
 }
 
@@ -84,9 +84,7 @@ fn take_over_and_lead(resumption: &Resumption, site: &Site) -> Result<u8> {
     loop {
         match take_over(resumption, site, &mut has_waited) {
             Ok(Takeover::Won(claim)) => {
-                if let Source::Deputy(_) = resumption.source {
-                    deputy::take_office(site)?;
-                }
+                commission().map(Commission::take_office).transpose()?;
                 return claim.lead(outlets, site);
             }
             Ok(Takeover::TooLate(status)) => {
@@ -111,8 +109,8 @@ fn take_over_and_lead(resumption: &Resumption, site: &Site) -> Result<u8> {
 fn take_over(resumption: &Resumption, site: &Site, has_waited: &mut bool) -> Result<Takeover> {
     let mut register = locate(site)?;
     let (version, mut record) = match resumption.source {
-        Source::Record => deputy::dismiss(site, &register).and_then(|()| find_vacant(&register))?,
-        Source::Deputy(lost) => deputy::find_left_by(lost, &register)?,
+        Source::Record => find_vacant(&register, resumption, site)?,
+        Source::Deputy(_) => commission().expect("it was accepted").find_record(&register)?,
         Source::Standby => stand_by(&mut register, site, has_waited)?,
         Source::Copies(job) => {
             let found = record::look(&register)?.0;
@@ -124,15 +122,13 @@ fn take_over(resumption: &Resumption, site: &Site, has_waited: &mut bool) -> Res
     if let Some(status) = record.exit_status {
         // A standby sees the job end, and by then its output may rightly have been moved on.
         if !*has_waited {
-            commit::check_outputs(&record, site.job_dir.as_deref(), status)?;
-            if !site.is_standby && !site.output_is_log {
-                let first = record.recipe.output.as_ref().map(AsRef::as_ref);
-                let checked = record.outputs.check_standard_output(first);
-                let checked = checked.and_then(|()| record.originals.check_uncuttable());
-                checked.context(format!("the job has already finished, with status {status}"))?;
-            }
-            commit::drop_copies(site.job_dir.as_deref(), record.job);
+            hand_over_outputs(&record, status, site)?;
         }
+        site.job_dir
+            .as_deref()
+            .filter(|_| commission().is_none())
+            .map(deputy::catch_up_on_log)
+            .transpose()?;
         return Ok(Takeover::TooLate(status));
     }
     if let Some(status) = record.failed_with.filter(|_| site.is_standby) {
@@ -152,11 +148,54 @@ fn take_over(resumption: &Resumption, site: &Site, has_waited: &mut bool) -> Res
         "the job has no checkpoint, and its release did not note how its inputs were redirected: \
          run its command again"
     );
-    recipe.key = resumption.key.clone().or(recipe.key.take());
+    recipe.key = resumption.key.clone().filter(|_| commission().is_none()).or(recipe.key.take());
     recipe.memory_per_node = resumption.memory_per_node.or(recipe.memory_per_node);
     let nodes = resumption.nodes.clone().unwrap_or(recipe.nodes.clone());
     let site = &Site { may_lack_hosts: resumption.nodes.is_none(), ..site.clone() };
     Claim::make(register, (version, former), record, nodes, site).map(Takeover::Won)
+}
+
+/// For a job that has finished under another launcher.
+fn hand_over_outputs(record: &JobRecord, status: u8, site: &Site) -> Result<()> {
+    commit::check_outputs(record, site.job_dir.as_deref(), status)?;
+    if !site.is_standby && !site.output_is_log {
+        let first = record.recipe.output.as_ref().map(AsRef::as_ref);
+        let checked = record.outputs.check_standard_output(first);
+        let checked = checked.and_then(|()| record.originals.check_uncuttable());
+        checked.context(format!("the job has already finished, with status {status}"))?;
+    }
+    commit::drop_copies(site.job_dir.as_deref(), record.job);
+    Ok(())
+}
+
+/// The command that began the job never returned, so this one is to finish it, and not to run it twice.
+pub(crate) fn answer_for_deputy(record: &JobRecord, now: &Recipe, site: &Site) -> Result<u8> {
+    let (job_dir, status) = site.job_dir.as_deref().zip(record.exit_status).expect("it has ended");
+    let check_likeness = || {
+        let others = parameters::that_differ(&record.recipe, now, site);
+        others.iter().try_for_each(|name| Err(anyhow!("it had another ${}", name.display())))?;
+        earlier::other_start(record, now, site)?.map_or(Ok(()), |it| Err(anyhow!("it {it}")))?;
+        let sources = deputy::sources(job_dir).filter(|it| !it.has_read_stream());
+        let sources = sources.context("its inputs cannot be checked")?;
+        let host = outlets::host(
+            &Site { is_rerun: true, ..site.clone() },
+            record.clone(),
+            Trust::default(),
+        )?;
+        host.context("it had no checkpoints")?.check_final_inputs(sources.files())
+    };
+    let finished = format!("a node has already finished this command's job, with status {status}");
+    if let Err(why) = check_likeness() {
+        bail!(
+            "{finished}, but {why:#}. Take its result with `tessellate resume {0}`, or discard it with \
+             `tessellate remove {0}`. The command then starts afresh",
+            job_dir.display()
+        );
+    }
+    hand_over_outputs(record, status, site)?;
+    deputy::catch_up_on_log(job_dir)?;
+    tell_user(finished);
+    Ok(status)
 }
 
 /// Goes on with the job that this same command left, on the nodes that it has now. Without a
@@ -174,7 +213,7 @@ pub(crate) fn rerun(
     let recipe = &mut record.recipe;
     let checkpoint_every = now.checkpoint_every.or(recipe.checkpoint_every);
     if let Some(saved) = record.standing.saved {
-        if let Some(difference) = other_start(&former, &now, site)? {
+        if let Some(difference) = earlier::other_start(&former, &now, site)? {
             bail!(
                 "the unfinished job in {job_dir} {difference}: give the command as it was, finish \
                  that job with `tessellate resume`, or discard it with `tessellate remove`"
@@ -203,14 +242,6 @@ pub(crate) fn rerun(
     })
 }
 
-/// What the program would now be started with, and the job would not take up.
-fn other_start(former: &JobRecord, now: &Recipe, site: &Site) -> Result<Option<String>> {
-    let umasks = former.recipe.umask.zip(now.umask).filter(|(old, new)| old != new);
-    let umasks = umasks.map(|(old, new)| format!("had umask {old:03o}, and this has {new:03o}"));
-    let descriptors = Originals::of_launcher(site.output_is_log)?;
-    Ok(umasks.or(former.originals.difference(&descriptors, site.output_is_log)))
-}
-
 impl Claim {
     fn make(
         register: Register,
@@ -231,6 +262,20 @@ impl Claim {
             .with_context(|| format!("cannot enter {}", directory.display()))?;
         let mut pool = Pool::start(&nodes, recipe.key.as_ref(), site, true)?;
         pool.serve_former_stores(|name| record.stores.contains(name))?;
+        // The launcher may be only paused, and able to go on where we could not.
+        if commission().is_some()
+            && let Some(Stage::Running(manifest)) = commit::peek(&record, &mut pool)
+        {
+            manifest.origin.check_for_stand_in(
+                &JobDir::undo_directory(
+                    site.job_dir.as_ref().expect("a record needs one"),
+                    record.job,
+                ),
+                recipe.rerun_children || site.rerun_children,
+                recipe.reset_connections || site.reset_connections,
+            )?;
+        }
+        commission().map(Commission::will_claim).transpose()?;
 
         // In one swap with the claim, so that no late swap of the old epoch can follow it.
         record.standing = record.standing.successor();
@@ -244,7 +289,7 @@ impl Claim {
     fn give_up_if_superseded(&mut self, site: &Site) -> Result<bool> {
         let Claim { keeper, pool, predecessor, made_at, .. } = self;
         let Some(began) = site.script_began else { return Ok(false) };
-        let Some(stage) = commit::peek(keeper, pool) else { return Ok(false) };
+        let Some(stage) = commit::peek(&keeper.record(), pool) else { return Ok(false) };
         let input = match &stage {
             Stage::Running(manifest) => manifest.origin.files().input_rewritten_since(began),
             Stage::Ended(ending) => ending.sources.files().rewritten_since(began, &|_| false),
@@ -302,10 +347,22 @@ fn salvage(resumption: &Resumption, site: &Site, job: Option<JobId>) -> Result<J
     commit::salvage(&pool, job, site.trust_copy)
 }
 
-fn find_vacant(register: &Register) -> Result<(Version, JobRecord)> {
+fn find_vacant(
+    register: &Register,
+    resumption: &Resumption,
+    site: &Site,
+) -> Result<(Version, JobRecord)> {
     let found = record::read(register)?
         .context("there is no job's record here. If it is lost, try --from-copies with --hosts")?;
-    record::await_vacancy(register, found)?
+    let job_dir = site.job_dir.as_deref().expect("a record needs one");
+    // What is bound to be refused must not cost a deputy the job.
+    if deputy::holds(job_dir, &found.1) {
+        earlier::check_resumption(site, found.1.job)?;
+        let key = resumption.key.as_ref().or(found.1.recipe.key.as_ref()).map(Path::new);
+        // A pipe can be read only once.
+        (site.credentials)(key.filter(|it| it.is_file() || !it.exists()))?;
+    }
+    deputy::await_vacancy(job_dir, register, found)?
         .context("another launcher is still driving the job: stop that one first, or add --standby")
 }
 

@@ -28,6 +28,7 @@ fn run_with(outlets: Outlets, mut recipe: Recipe, site: &Site) -> Result<u8> {
         None => (None, Version::NONE),
         Some(job_dir) => match make_way(job_dir, &recipe, site)? {
             (register, Way::Clear(version)) => (Some(register), version),
+            (_, Way::Unheard(ended)) => return resume::answer_for_deputy(&ended, &recipe, site),
             (register, Way::Unfinished(version, earlier)) => {
                 return match resume::rerun(
                     outlets,

@@ -85,7 +85,9 @@ pub fn serve(
                 });
             }
             (Purpose::Lifeline, session) => {
-                let _ = thread::Builder::new().spawn(move || lifeline::serve(session));
+                let daemon = daemon.clone();
+                let _ = thread::Builder::new()
+                    .spawn(move || lifeline::serve(session, &daemon.credentials));
             }
             (Purpose::Control, session) => {
                 let daemon = daemon.clone();

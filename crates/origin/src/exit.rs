@@ -38,6 +38,10 @@ impl Sources {
         &self.files
     }
 
+    pub fn has_read_stream(&self) -> bool {
+        self.streams.values().any(|it| it.position > 0)
+    }
+
     /// A command that is given again gets that output only if it has the same. `resume` needs none.
     pub fn check(&self, host: &Host, epoch: Epoch) -> Result<()> {
         if host.settings.is_rerun {

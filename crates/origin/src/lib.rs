@@ -11,7 +11,7 @@
 //!   [`tessellate_tasks`], and starts real children.
 //! - A checkpoint holds an [`image`] of those, and the [`host`] outlasts each [`epoch`].
 //!   That has [`tessellate_rollback`] return the files, and [`tessellate_streams`] the pipes.
-//! - [`exit`] makes the output count.
+//! - [`exit`] makes the output count. A [`stand_in`] for a lost launcher has more to check.
 
 mod adopted;
 mod cancel;
@@ -24,6 +24,7 @@ mod pool;
 mod process;
 mod program;
 mod prospect;
+mod stand_in;
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};

@@ -105,6 +105,13 @@ pub struct SavedFiles {
 }
 
 impl SavedFiles {
+    /// Those that the job has changed, but for the files that it was given open.
+    pub fn own_names(&self) -> impl Iterator<Item = &Location> {
+        let is_given =
+            |entry: &Entry| matches!(entry, Entry::File(it) if self.files[it].given.is_some());
+        self.names.iter().filter(move |(_, entry)| !is_given(entry)).map(|(name, _)| name)
+    }
+
     /// An input to which others have written new bytes since that time.
     pub fn input_rewritten_since(&self, time: SystemTime) -> Option<&Location> {
         self.inputs.rewritten_since(time, &|it| self.names.contains_key(it))

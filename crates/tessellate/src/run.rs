@@ -31,7 +31,6 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
     }
     arguments.launching.enter_container()?;
     usage::warn_of_late_options(&arguments.command);
-    arguments.key.as_deref().inspect(|key| key_file::warn_if_exposed(key));
     match arguments.binary.is_empty() {
         true => launch(arguments, None),
         false => wrapper::run(&arguments),
@@ -90,7 +89,6 @@ pub fn adopt(mut arguments: RunArguments) -> Result<u8> {
     report_panics();
     let pid = arguments.command[0].to_str().and_then(|it| it.parse().ok()).filter(|&pid| pid > 0);
     let pid: i32 = pid.context("give the id of a process, as `ps` shows it")?;
-    arguments.key.as_deref().inspect(|key| key_file::warn_if_exposed(key));
     let mut site = site(&arguments)?;
     // Its output is the process's, and not ours.
     site.wants_deputy = false;

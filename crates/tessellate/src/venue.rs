@@ -15,7 +15,7 @@ use rustix::fs::{Access, access};
 use tessellate_hostfs::is_set_aside;
 use tessellate_hosts::{Search, slurm};
 use tessellate_launcher::{
-    DEFAULT_JOB_DIRS, Nodes, Recipe, check_job_dir, standing_address, tell_user,
+    DEFAULT_JOB_DIRS, DEPUTY_LOG, Nodes, Recipe, check_job_dir, standing_address, tell_user,
 };
 use tessellate_origin::ignored_signals;
 
@@ -122,6 +122,17 @@ pub fn discard(job_dir: &Path, status: Option<&u8>) {
     }
     if tessellate_launcher::is_kept_for_retry(job_dir) {
         return;
+    }
+    // It may be the only copy of some of the program's output.
+    let (log, kept) = (
+        job_dir.join(DEPUTY_LOG),
+        job_dir.with_added_extension(format!("{}.{DEPUTY_LOG}", std::process::id())),
+    );
+    if log.metadata().is_ok_and(|it| it.len() > 0) {
+        if kept.exists() || fs::rename(log, &kept).is_err() {
+            return;
+        }
+        tell_user(format_args!("what the standby printed is now in {}", kept.display()));
     }
     // Half of a record must never be found under its name.
     let doomed = job_dir.with_added_extension(format!("over-{}", std::process::id()));

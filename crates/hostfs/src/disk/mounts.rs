@@ -13,6 +13,31 @@ pub struct Mount {
     /// The same, with the kernel's escapes.
     pub spelling: Vec<u8>,
     pub is_writable_disk: bool,
+    pub kind: Vec<u8>,
+    pub source: Vec<u8>,
+    /// The directory of its file system that it shows.
+    pub root: Vec<u8>,
+    id: Vec<u8>,
+    parent: Vec<u8>,
+}
+
+impl Mount {
+    /// Whether another has been mounted on it, or on a directory above it.
+    pub fn is_hidden_among(&self, all: &[Mount]) -> bool {
+        let others = || all.iter().filter(|it| it.id != self.id);
+        others().any(|it| it.parent == self.id && it.place == self.place) || self.is_buried(all)
+    }
+
+    fn is_buried(&self, all: &[Mount]) -> bool {
+        all.iter().filter(|it| it.id != self.id).any(|it| match it.id == self.parent {
+            true => it.is_buried(all),
+            false => {
+                it.parent == self.parent
+                    && it.place != self.place
+                    && self.place.starts_with(&it.place)
+            }
+        })
+    }
 }
 
 pub fn mounts() -> io::Result<Vec<Mount>> {
@@ -23,8 +48,10 @@ pub fn mounts() -> io::Result<Vec<Mount>> {
 /// From a line of `mountinfo`.
 fn mount(line: &[u8]) -> Option<Mount> {
     let mut words = line.split(|&byte| byte == b' ');
-    let (device, place, options) = (words.nth(2)?, words.nth(1)?, words.next()?);
-    let kind = words.skip_while(|word| *word != b"-").nth(1)?;
+    let (id, parent, device) = (words.next()?, words.next()?, words.next()?);
+    let (root, place, options) = (words.next()?, words.next()?, words.next()?);
+    let mut words = words.skip_while(|word| *word != b"-");
+    let (kind, source) = (words.nth(1)?, words.next()?);
     let is_disk = !device.starts_with(b"0:") || matches!(kind, b"btrfs" | b"zfs" | b"overlay");
     let (high, low) = str::from_utf8(device).ok()?.split_once(':')?;
     Some(Mount {
@@ -32,6 +59,11 @@ fn mount(line: &[u8]) -> Option<Mount> {
         place: unescape(place),
         spelling: place.into(),
         is_writable_disk: is_disk && options.starts_with(b"rw"),
+        kind: kind.into(),
+        source: source.into(),
+        root: root.into(),
+        id: id.into(),
+        parent: parent.into(),
     })
 }
 

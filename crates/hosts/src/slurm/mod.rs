@@ -162,6 +162,15 @@ impl Ending {
     }
 }
 
+/// The ids of the allocation's steps that are running. `None` outside one, or if Slurm will not say.
+pub fn steps() -> Option<Vec<String>> {
+    let id = env::var_os("SLURM_JOB_ID").filter(|_| is_in_allocation())?;
+    let mut squeue = Command::new("squeue");
+    squeue.args(["--noheader", "--steps", "--format=%i", "--jobs"]).arg(id).stdin(Stdio::null());
+    let listing = squeue.output().ok().filter(|it| it.status.success())?.stdout;
+    Some(String::from_utf8_lossy(&listing).lines().map(Into::into).collect())
+}
+
 /// The nodes that the allocation still has. Slurm never gives back one that it has taken away.
 pub fn nodes_left() -> Option<Vec<String>> {
     let nodes = |component: &String| hostlist::expand(field(component, "NodeList")?);

@@ -158,9 +158,9 @@ pub fn give_back(keeper: &Arc<Keeper>, pool: &mut Pool, former: &JobRecord) -> R
 }
 
 /// The last checkpoint's, if it can be read as things are. It opens no epoch.
-pub fn peek(keeper: &Keeper, pool: &mut Pool) -> Option<Stage> {
-    let (record, mut catalog) = (keeper.record(), Catalog::default());
-    let (saved, client) = (record.standing.saved?, client(pool, &record));
+pub fn peek(record: &JobRecord, pool: &mut Pool) -> Option<Stage> {
+    let mut catalog = Catalog::default();
+    let (saved, client) = (record.standing.saved?, client(pool, record));
     let answers = roll_call(&client, pool, &(&record.stores | &pool.names()));
     answers.present.values().for_each(|(store, inventory)| catalog.add(&store.address, inventory));
     Stage::read(&Reader::new(client, catalog), &saved.manifest).ok()

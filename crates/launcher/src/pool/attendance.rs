@@ -11,6 +11,9 @@ use super::{Joiner, Pool};
 use crate::options::Name;
 use crate::{Nodes, standing_address};
 
+/// How many other daemons one asks whether they still hear the launcher.
+const PEERS: usize = 4;
+
 impl Pool {
     /// Opens it, if the node has none.
     pub(super) fn post(&mut self, name: &Name) -> Result<Post> {
@@ -34,7 +37,11 @@ impl Pool {
                 .for_each(tessellate_sys::inbox::post);
         };
         tell(News::IsUp(daemon.is_some()));
-        let terms = crate::deputy::terms(self.succession.as_ref(), self.posts.len());
+        let others = self.candidates.iter().filter(|it| *it != name && self.has_daemon(it));
+        let peers =
+            others.step_by(self.candidates.len().div_ceil(PEERS)).map(|it| self.locate(it).address);
+        let terms =
+            crate::deputy::terms(self.succession.as_ref(), self.posts.len(), peers.collect());
         let host = self.hired.as_ref().and_then(|it| it.name_to_look_up(name));
         let post = Post::open(daemon, (starter, host), (self.credentials.clone(), terms), tell)?;
         self.posts.insert(name.clone(), post.clone());

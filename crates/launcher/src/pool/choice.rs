@@ -81,6 +81,11 @@ impl Pool {
         self.conduct.remove(name);
     }
 
+    /// Whether it has not failed since the last checkpoint.
+    pub fn is_blameless(&self, name: &Name) -> bool {
+        !self.strikes.contains_key(name)
+    }
+
     pub fn blame(&mut self, name: &Name) {
         *self.strikes.entry(name.clone()).or_default() += 1;
         self.able.remove(name);
@@ -121,6 +126,7 @@ impl Pool {
     pub fn turn_away(&mut self, name: &Name) {
         self.candidates.retain(|candidate| candidate != name);
         self.expected.remove(name);
+        self.posts.get(name).inspect(|it| it.note_departure(true));
         self.wanted = self.wanted.min(self.candidates.len());
     }
 
@@ -132,6 +138,7 @@ impl Pool {
         self.wanted = self.wanted.max(place + 1);
         self.conduct.remove(name);
         self.posts[name].disregard_warning();
+        self.posts[name].note_departure(false);
         self.welcome(name);
     }
 

@@ -32,7 +32,7 @@ use self::chorus::Chorus;
 use self::conduct::Conduct;
 use self::hired::Hired;
 use self::local::Locals;
-use crate::deputy::Succession;
+use crate::deputy::{Succession, commission};
 use crate::job_dir::is_local;
 use crate::options::Name;
 use crate::{Nodes, Site};
@@ -71,7 +71,7 @@ pub struct Pool {
     chorus: Arc<Mutex<Chorus>>,
     /// If the daemons agree on one of these, it is raised in this process too.
     stop_signals: Vec<i32>,
-    succession: Option<Succession>,
+    pub succession: Option<Succession>,
     /// All that have been members, and so may hold something that the job needs.
     veterans: BTreeSet<Name>,
     conduct: BTreeMap<Name, Conduct>,
@@ -107,7 +107,8 @@ impl Pool {
         needs_stores: bool,
     ) -> Result<Pool> {
         check_descriptor_limit(nodes)?;
-        let credentials = (site.credentials)(key.map(Path::new))?;
+        let lent = commission().and_then(|it| it.key.as_ref()).filter(|_| key.is_some());
+        let credentials = (site.credentials)(lent.or(key).map(Path::new))?;
         let mut locals = Locals::new(credentials.clone(), site.job_dir.as_deref());
         let mut hired = None;
         let (candidates, wanted) = match nodes {
@@ -136,7 +137,9 @@ impl Pool {
             posts: BTreeMap::new(),
             chorus: Arc::default(),
             stop_signals: if hired.is_some() { site.stop_signals.clone() } else { Vec::new() },
-            succession: needs_stores.then(|| Succession::of(site, &nodes)).flatten(),
+            succession: needs_stores
+                .then(|| Succession::of(site, &nodes, candidates.len()))
+                .flatten(),
             veterans: candidates[..wanted].iter().cloned().collect(),
             conduct: BTreeMap::new(),
             just_waited_for: BTreeMap::new(),

@@ -50,6 +50,8 @@ struct State {
     failure: Option<String>,
     warned_at: Option<Instant>,
     is_released: bool,
+    /// It has left the job, and so must not take that over.
+    has_left: bool,
     /// If its daemon is gone: when to start another, and how long to wait after that.
     restart: Option<(Instant, Duration)>,
     /// The user has asked for it, so that is due now.
@@ -64,7 +66,7 @@ impl Post {
     pub fn open(
         daemon: Option<Daemon>,
         (starter, host): (Option<Starter>, Option<String>),
-        (credentials, terms): (Credentials, Terms),
+        (credentials, terms): (Credentials, [Terms; 2]),
         tell: impl Fn(News) + Send + 'static,
     ) -> Result<Post> {
         let state = Mutex::new(State { daemon, ..State::default() });
@@ -99,6 +101,11 @@ impl Post {
     /// The job has done all that it can about the warning.
     pub fn release(&self) {
         self.change(|state| state.is_released = true);
+        self.0.bell.ring();
+    }
+
+    pub fn note_departure(&self, has_left: bool) {
+        self.change(|state| state.has_left = has_left);
         self.0.bell.ring();
     }
 
@@ -147,7 +154,8 @@ struct Lookout {
     /// The name that the starter goes by, which may come to lead elsewhere.
     host: Option<String>,
     credentials: Credentials,
-    terms: Terms,
+    /// For a node of the job, and for one that has left it.
+    terms: [Terms; 2],
     /// A daemon, and how many of its signals have been heard of.
     heard: (u64, usize),
 }
@@ -207,7 +215,11 @@ impl Lookout {
     fn dial(&self) -> Result<Lifeline, Error> {
         let address = self.post.daemon().ok_or(Error::Vacant)?.address;
         let heard = |daemon| if daemon == self.heard.0 { self.heard.1 } else { 0 };
-        Lifeline::dial(&address, &self.credentials, &self.terms, heard)
+        Lifeline::dial(&address, &self.credentials, self.terms(), heard)
+    }
+
+    fn terms(&self) -> &Terms {
+        &self.terms[usize::from(self.post.0.state.lock().has_left)]
     }
 
     /// `None` if it is not time for that.
@@ -243,6 +255,7 @@ impl Lookout {
 
     fn listen(&mut self, line: &mut Lifeline, tell: &dyn Fn(News)) -> Result<(), Error> {
         while !self.post.0.state.lock().is_closed {
+            line.change_terms(self.terms().clone())?;
             if self.post.is_released() {
                 line.release()?;
             }

@@ -3,25 +3,28 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::{Condvar, Mutex};
+use rustix::io::ioctl_fionbio;
 use rustix::net::{RecvFlags, recv};
 use signal_hook::iterator::Signals;
-use tessellate_net::{Error, Session};
+use tessellate_net::{Credentials, Error, Purpose, Session};
 
-use super::{Bell, Terms, WARNING};
+use super::{Bell, Opening, Terms, WARNING, Word};
 use crate::child;
 use crate::tenancy::SILENCE_LIMIT;
 
 /// A launcher whose connection was only reset calls again at once.
 const REDIAL_TIME: Duration = Duration::from_secs(2);
+const BETWEEN_INQUIRIES: Duration = Duration::from_secs(3);
 const LOOK: Duration = Duration::from_millis(200);
 
 static NUMBER: LazyLock<u64> = LazyLock::new(rand::random);
 static KEY: OnceLock<PathBuf> = OnceLock::new();
+static CREDENTIALS: OnceLock<Credentials> = OnceLock::new();
 static STATE: LazyLock<Mutex<State>> = LazyLock::new(Mutex::default);
 static CHANGED: Condvar = Condvar::new();
 
@@ -103,17 +106,24 @@ pub fn call_deputy() -> bool {
     terms.is_some_and(|terms| run_deputy(&terms).unwrap_or(false))
 }
 
-pub(crate) fn serve(mut session: Session) -> Result<(), Error> {
+pub(crate) fn serve(mut session: Session, credentials: &Credentials) -> Result<(), Error> {
+    CREDENTIALS.get_or_init(|| credentials.clone());
     session.keep_alive(SILENCE_LIMIT)?;
     session.send(&*NUMBER)?;
-    let (terms, told): (Terms, usize) = session.receive()?;
+    let (mut terms, told) = match session.receive()? {
+        Opening::Launcher(terms, told) => (terms, told),
+        Opening::Inquiry(launcher) => {
+            let is_heard = STATE.lock().lines.values().any(|it| it.launcher == launcher);
+            return session.send(&is_heard);
+        }
+    };
     let (id, bell) = (rand::random(), Arc::new(Bell::new()?));
     change(|state| {
         let line = Line { launcher: terms.launcher, bell: bell.clone(), is_released: false };
         state.lines.insert(id, line);
         state.terms = Some(terms.clone());
     });
-    let outcome = attend(session, &bell, id, told);
+    let outcome = attend(session, &bell, id, told, &mut terms);
     change(|state| {
         state.lines.remove(&id);
         state.aftermath = match outcome {
@@ -128,7 +138,13 @@ pub(crate) fn serve(mut session: Session) -> Result<(), Error> {
 }
 
 /// Returns when the launcher has ended. Fails if the connection does.
-fn attend(mut session: Session, bell: &Bell, id: u64, mut told: usize) -> Result<(), Error> {
+fn attend(
+    mut session: Session,
+    bell: &Bell,
+    id: u64,
+    mut told: usize,
+    terms: &mut Terms,
+) -> Result<(), Error> {
     loop {
         let untold = Vec::from_iter(STATE.lock().signals.iter().skip(told).copied());
         untold.iter().try_for_each(|signal| session.send(signal))?;
@@ -138,22 +154,52 @@ fn attend(mut session: Session, bell: &Bell, id: u64, mut told: usize) -> Result
             if recv(&session, &mut [0], RecvFlags::PEEK)?.0 == 0 {
                 return Ok(());
             }
-            session.receive::<()>()?;
-            change(|state| _ = state.lines.entry(id).and_modify(|line| line.is_released = true));
+            match session.receive()? {
+                Word::Release => change(|state| {
+                    _ = state.lines.entry(id).and_modify(|line| line.is_released = true)
+                }),
+                Word::Terms(new) => (STATE.lock().terms, *terms) = (Some(new.clone()), new),
+            }
         }
     }
 }
 
-/// The end of its standard input tells it that the launcher has called again.
+/// The end of its standard input tells it that the launcher has called again, and a line that another
+/// daemon still hears it.
 fn run_deputy(terms: &Terms) -> io::Result<bool> {
     let Some(succession) = &terms.succession else { return Ok(false) };
     let mut command = child::command("deputy");
     let mut deputy = command.arg(succession).args(KEY.get()).stdin(Stdio::piped()).spawn()?;
     change(|state| state.deputies += 1);
-    while matches!(deputy.try_wait(), Ok(None)) && !is_back_within(LOOK, terms) {}
+    let (mut asked_at, (tell, told)) = (Instant::now(), mpsc::channel());
+    while matches!(deputy.try_wait(), Ok(None)) && !is_back_within(LOOK, terms) {
+        if asked_at.elapsed() >= BETWEEN_INQUIRIES {
+            asked_at = Instant::now();
+            for peer in terms.peers.clone() {
+                let (tell, launcher) = (tell.clone(), terms.launcher);
+                // A peer that is not asked is like one that does not answer.
+                let _ = thread::Builder::new()
+                    .spawn(move || hears(&peer, launcher).unwrap_or(false).then(|| tell.send(())));
+            }
+        }
+        if told.try_iter().count() > 0 {
+            // One that has become the launcher reads no more.
+            let input = deputy.stdin.as_ref().expect("it is piped");
+            let _ = ioctl_fionbio(input, true).and_then(|()| rustix::io::write(input, b"\n"));
+        }
+    }
     let ended = deputy.wait();
     change(|state| state.deputies -= 1);
     ended.map(|_| true)
+}
+
+fn hears(peer: &str, launcher: u64) -> Result<bool, Error> {
+    let credentials = CREDENTIALS.get().expect("a launcher has called");
+    let (mut session, _): (_, u64) =
+        Session::dial(peer, credentials, Purpose::Lifeline, BETWEEN_INQUIRIES)?;
+    session.keep_alive(SILENCE_LIMIT)?;
+    session.send(&Opening::Inquiry(launcher))?;
+    session.receive()
 }
 
 fn is_back_within(time: Duration, terms: &Terms) -> bool {

@@ -4,11 +4,12 @@
 //! daemon:    a number that tells it from any other that has had its address
 //! launcher:  its Terms, and how many of this daemon's signals it has heard of
 //! daemon:    each signal that it gets
-//! launcher:  (), once the job no longer needs a node that has been warned
+//! launcher:  new Terms, or that the job no longer needs a node that has been warned
 //! ```
 //!
 //! The kernel closes it in good order when the launcher ends, however that happens. If it breaks in
 //! any other way, the launcher's machine may be lost, and the daemon starts a *deputy* to find out.
+//! Meanwhile it asks other daemons, on such connections, whether theirs are whole.
 
 mod far;
 
@@ -27,12 +28,27 @@ use crate::tenancy::SILENCE_LIMIT;
 /// The signal by which a daemon learns that its machine is about to go.
 pub const WARNING: i32 = rustix::process::Signal::TERM.as_raw();
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Terms {
     /// The same in each of one launcher's calls.
     pub launcher: u64,
     /// The argument of `tessellate deputy`, if the job is to outlive the launcher's machine.
     pub succession: Option<String>,
+    /// The addresses of a few of the job's other daemons.
+    pub peers: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Opening {
+    Launcher(Terms, usize),
+    /// Another daemon asks whether this one has a lifeline to that launcher.
+    Inquiry(u64),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Word {
+    Release,
+    Terms(Terms),
 }
 
 /// The launcher's end.
@@ -55,7 +71,7 @@ impl Lifeline {
         let (mut session, daemon) =
             Session::dial(address, credentials, Purpose::Lifeline, SILENCE_LIMIT)?;
         session.keep_alive(SILENCE_LIMIT)?;
-        session.send(&(terms, heard(daemon)))?;
+        session.send(&Opening::Launcher(terms.clone(), heard(daemon)))?;
         Ok(Lifeline { session, daemon })
     }
 
@@ -65,7 +81,11 @@ impl Lifeline {
     }
 
     pub fn release(&mut self) -> Result<(), Error> {
-        self.session.send(&())
+        self.session.send(&Word::Release)
+    }
+
+    pub fn change_terms(&mut self, terms: Terms) -> Result<(), Error> {
+        self.session.send(&Word::Terms(terms))
     }
 }
 

@@ -35,6 +35,7 @@ pub enum Intent {
 }
 
 /// Which bytes a call changes.
+#[derive(Clone)]
 pub enum Extent {
     Bytes(Range<u64>),
     /// Up to this many, at the descriptor's offset.
@@ -187,6 +188,8 @@ impl Files {
         let mut state = tracked.state.lock();
         let note = |tail| self.tracker().inspect(|it| it.appends.note(tracked.key, tail));
         let extent = extent()?;
+        let own = extent.clone();
+        let change = || self.heads.around(file, &own, change);
         match (state.tail, &extent) {
             (Some(tail), &Extent::Appended(most)) => {
                 let len = file.len()?;

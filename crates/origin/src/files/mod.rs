@@ -4,6 +4,7 @@
 //! permissions are the kernel's own, and are shared with real children just as on Linux.
 //! No lock of ours is held across a call that can wait for another.
 
+mod abroad;
 mod adopted;
 mod changes;
 mod control;
@@ -90,6 +91,7 @@ pub(crate) struct Files {
     pub network: Network,
     pub loans: Arc<Loans>,
     pub room: Room,
+    pub heads: abroad::Heads,
     /// Transfers of more than a chunk that are under way, by thread. Nothing interrupts one.
     reads: Mutex<HashMap<Tid, read::Claim>>,
     writes: Mutex<HashMap<Tid, write::LongWrite>>,
@@ -146,6 +148,7 @@ impl Files {
             network: Network::default(),
             loans: Arc::default(),
             room: Room::default(),
+            heads: Default::default(),
             reads: Mutex::default(),
             writes: Mutex::default(),
             image: Mutex::default(),
@@ -203,6 +206,7 @@ impl Files {
             survey,
             deadline,
             is_rest,
+            need: abroad::need_of(&call),
             kept,
         };
         let outcome = request.serve_with_room(&call);

@@ -7,13 +7,14 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{Component, Path};
 use std::sync::{Arc, mpsc};
 
-use tessellate_hostfs::{Inode, Location, start_thread};
+use tessellate_hostfs::{Inode, Location, start_thread, world};
 use tessellate_identity::{ANY_CHILD, Finding, Look, Usage, links_along};
 use tessellate_linux::Errno;
 use tessellate_rollback::Disks;
 use tessellate_sys::child::{Observer, Sighting, Use};
 
 use super::Rollback;
+use super::abroad::{GO_HOME, child_may};
 use super::inputs::{mark, named_places, note_input};
 use crate::OriginState;
 
@@ -38,8 +39,13 @@ impl OriginState {
         let (job, tracker, (attached, is_attached)) =
             (Arc::downgrade(self), tracker.clone(), mpsc::channel::<()>());
         tracker.ledger.lock().inputs.child_begins();
+        let (events, family) = (self.events.clone(), self.family.mark);
         start_thread("origin-observer", move || {
             let lose_sight = |why: &String| {
+                if world::is_visited() {
+                    tracker.halt(format!("one of the job's children {why}, and may want files of the launching machine: {GO_HOME}"));
+                    let _ = family.kill_all();
+                }
                 tracker.disks.lose_sight();
                 tracker.ledger.lock().inputs.lose_sight(format!("one of its children {why}"))
             };
@@ -49,6 +55,9 @@ impl OriginState {
             let see = |sighting: Sighting| {
                 if let (Use::Signal, Some(job)) = (sighting.usage, job.upgrade()) {
                     return job.expect_signal(sighting.thread);
+                }
+                if !child_may(&sighting, &tracker) {
+                    return;
                 }
                 if tessellate_hostfs::scratch::to_present(sighting.path.as_ref()).is_some() {
                     tracker.halt(format!(
@@ -71,7 +80,9 @@ impl OriginState {
                 |pid, sent| job.upgrade().is_some_and(|it| it.signal_by_old_pid(pid, sent));
             if let Ok(observer) = &observer {
                 let has_ended = || job.upgrade().is_some_and(|job| job.has_program_gone());
-                let _ = observer.watch(see, has_ended, deliver).inspect_err(lose_sight);
+                let _ = observer
+                    .watch(see, has_ended, deliver, || events.lease_left())
+                    .inspect_err(lose_sight);
             }
             tracker.with_inputs(|inputs, doings| inputs.child_ends(doings));
             let _ = observer.map(Observer::let_go);
@@ -83,7 +94,9 @@ impl OriginState {
 /// Even a write among the machine's files may take room, and `/dev/fd` may lead to any disk.
 fn is_of_interest(Sighting { usage, path, .. }: &Sighting) -> bool {
     let takes_room = matches!(usage, Use::Write | Use::Make | Use::Replace);
-    may_matter(path.as_ref()) || takes_room && path != "/dev/null" && path != "/dev/tty"
+    world::is_visited()
+        || may_matter(path.as_ref())
+        || takes_room && path != "/dev/null" && path != "/dev/tty"
 }
 
 /// A rename is seen as two names that are `replaced` in a row.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessellate_hostfs::Kind;
+use tessellate_hostfs::world::Need;
 use tessellate_identity::Look;
 use tessellate_linux::calls::{Caller, Fd, FileCall, FileReply, Overlap, Survey};
 use tessellate_linux::{Errno, Interrupted};
@@ -76,6 +77,8 @@ pub struct Request<'a> {
     pub deadline: Option<JobTime>,
     /// It sends what is left of a call of the guest's, which therefore ends with a count.
     pub is_rest: bool,
+    /// What the call does with the paths that it names.
+    pub need: Need,
     /// The files of a call that may wait. Their numbers may no longer lead to them.
     pub kept: Vec<(Fd, Arc<Description>)>,
 }
@@ -152,7 +155,7 @@ impl Request<'_> {
                 self.seeking(subject, Look::Test, |it| self.access(it, mode, effective))
             }
             ReadLink(ref subject) => self.seeking(subject, Look::Test, |it| self.read_link(it)),
-            List { fd, room } => self.list(fd, room),
+            List { fd, room } => self.check_listing(fd).and_then(|()| self.list(fd, room)),
             Attribute { ref subject, ref name } => {
                 self.seeking(subject, Look::Test, |it| self.attribute(it, name.as_ref()))
             }

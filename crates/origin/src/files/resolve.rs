@@ -86,6 +86,14 @@ impl Request<'_> {
     }
 
     pub fn resolve(&self, path: &Path, follow: bool) -> Outcome<Target> {
+        let target = self.walk(path, follow)?;
+        if let Target::Real(name) = &target {
+            self.check_world(name)?;
+        }
+        Ok(target)
+    }
+
+    fn walk(&self, path: &Path, follow: bool) -> Outcome<Target> {
         let is_absolute = path.text.starts_with(b"/");
         let from = self.start(if is_absolute { Fd::CWD } else { path.from })?;
         if !is_absolute && !scratch::has_moved() && is_plainly_below(&from, &path.text) {

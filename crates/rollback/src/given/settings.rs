@@ -1,5 +1,6 @@
 //! What the user and the scheduler have told this launcher.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -42,6 +43,8 @@ pub struct Settings {
     pub trust: Trust,
     /// This launcher was started to wait for another's death.
     pub is_standby: bool,
+    /// Set if it stands in for that one unasked: the files that that was given to write, by their descriptors.
+    pub lost_launchers_outputs: Option<BTreeMap<i32, PathBuf>>,
     /// What the job's first launcher was given, if that was another.
     pub originals: Option<Originals>,
     /// Those of the job's command. They may name inputs that only its children open.

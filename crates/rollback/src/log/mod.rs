@@ -148,6 +148,18 @@ pub fn seal_since(fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
     Ok(records)
 }
 
+/// Like [`seal_since`], for one who has no fence and must change nothing. More may follow.
+pub fn peek_since(directory: &Path, mark: Mark) -> Result<Vec<Record>> {
+    let mut records = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let (own, path) = entry.map(|it| (it.file_name().display().to_string(), it.path()))?;
+        if own.starts_with(PREFIX) && own >= name(mark) {
+            records.extend(read(&fs::read(path)?, 0, &own)?.0);
+        }
+    }
+    Ok(records)
+}
+
 /// Returns one log's records, and how many bytes they take.
 pub fn read(bytes: &[u8], least_len: usize, name: &str) -> Result<(Vec<Record>, usize)> {
     let (batches, len) = batches(bytes, least_len, name)?;

@@ -28,6 +28,10 @@ impl Names {
         self.all.len()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Location> {
+        self.all.iter()
+    }
+
     pub fn add(&mut self, name: Location) {
         if !name.is_kernels() {
             self.all.insert(name);

@@ -1,5 +1,7 @@
 //! Makes the plan, from the image and the undo log.
 
+mod stand_in;
+
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,7 +28,7 @@ impl<'a> Plan<'a> {
             records = fence.spare.lock().bring_back(fence, mark)?;
         }
         records.extend(log::seal_since(fence, mark)?);
-        Plan::of_records(launch, fence, image, records)
+        Plan::of_records(launch, fence, image, records)?.follow_lost_launcher()
     }
 
     pub(super) fn of_records(

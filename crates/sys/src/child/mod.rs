@@ -12,6 +12,7 @@ mod path_calls;
 mod placeholder;
 mod reserved;
 mod shield;
+mod sweeper;
 
 use std::time::Duration;
 use std::{io, mem, ptr};
@@ -25,6 +26,7 @@ pub use observer::Observer;
 pub use path_calls::{Sighting, Use};
 pub use reserved::{Failure, News, Recipe, Reserved, Settings, Started};
 use serde::{Deserialize, Serialize};
+pub use sweeper::Sweeper;
 
 use crate::checked;
 

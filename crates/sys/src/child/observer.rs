@@ -7,6 +7,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::parent_id;
 use std::path::Path;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,10 +16,10 @@ use super::placeholder::set_death_signal;
 use super::reserved::{receive, send};
 use super::shield::Shields;
 use super::{Sent, fork_helper, kill, reap, set_group};
-use crate::checked;
 use crate::process::Stat;
 use crate::signals::replace_mask;
 use crate::trace::{Call, Stop, Tracee, await_stop};
+use crate::{checked, uptime};
 
 /// A helper, since a tracer's threads would also hear of each stop when they wait for the child.
 /// It ends soon after our process.
@@ -35,11 +36,14 @@ enum Report {
     AsksAfterProgram,
     /// A `kill` of this pid. The answer is 1 if the signal has been taken.
     Sends(i32, Sent),
+    /// The answer is for how many tenths of a second the children may go on.
+    AsksForLease,
     AllEnded,
     /// With what a child does that we cannot follow.
     LostSight(String),
 }
 
+const TENTH: Duration = Duration::from_millis(100);
 const FORBIDDEN: &str = "could not be traced";
 
 impl Observer {
@@ -63,23 +67,26 @@ impl Observer {
 
     /// Each call waits until `see` has returned. After an error, the children go on unseen once
     /// [`Observer::let_go`] is called. If `deliver` takes a signal for a pid, that `kill` only succeeds.
+    /// No call at all begins once the time has passed that `lease` last gave.
     pub fn watch(
         &self,
         mut see: impl FnMut(Sighting),
         has_program_ended: impl Fn() -> bool,
         deliver: impl Fn(i32, Sent) -> bool,
+        lease: impl Fn() -> Duration,
     ) -> Result<(), String> {
         loop {
-            let mut answer = false;
+            let mut answer = 0;
             match receive(&self.socket) {
                 Ok(Report::Seen(all)) => all.into_iter().for_each(&mut see),
-                Ok(Report::AsksAfterProgram) => answer = has_program_ended(),
-                Ok(Report::Sends(pid, sent)) => answer = deliver(pid, sent),
+                Ok(Report::AsksAfterProgram) => answer = has_program_ended().into(),
+                Ok(Report::Sends(pid, sent)) => answer = deliver(pid, sent).into(),
+                Ok(Report::AsksForLease) => answer = lease().div_duration_f32(TENTH) as u8,
                 Ok(Report::AllEnded) => return Ok(()),
                 Ok(Report::LostSight(why)) => return Err(why),
                 Ok(Report::Attached) | Err(_) => return Err(FORBIDDEN.into()),
             }
-            let _ = (&self.socket).write_all(&[answer.into()]);
+            let _ = (&self.socket).write_all(&[answer]);
         }
     }
 
@@ -137,6 +144,7 @@ fn follow(
     launcher: &Launcher,
     shields: &mut Shields,
 ) -> io::Result<bool> {
+    let mut lease_end = Duration::ZERO;
     while !launcher.has_ended() {
         let (tracee, stop) = match await_stop() {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
@@ -186,6 +194,10 @@ fn follow(
                 let _ = tracee.skip_call(0);
             }
         }
+        // A successor may have the job by now. One that is killed leaves its stop, and must be waited for.
+        while matches!(stop, Stop::AtCall) && uptime() >= lease_end && tracee.call().is_some() {
+            lease_end = renew_lease(socket).inspect_err(|_| drop(kill(tracee.0, libc::SIGKILL)))?;
+        }
         // It may have been killed meanwhile.
         let _ = match stop {
             Stop::Ended(_) => Ok(()),
@@ -195,6 +207,17 @@ fn follow(
         };
     }
     Ok(true)
+}
+
+/// Returns when it ends, by [`uptime`].
+fn renew_lease(mut socket: &UnixStream) -> io::Result<Duration> {
+    let (asked_at, mut tenths) = (uptime(), [0]);
+    send(socket, &Report::AsksForLease)?;
+    socket.read_exact(&mut tenths)?;
+    if tenths == [0] {
+        std::thread::sleep(TENTH);
+    }
+    Ok(asked_at + TENTH * tenths[0].into())
 }
 
 fn has_program_ended(mut socket: &UnixStream) -> io::Result<bool> {

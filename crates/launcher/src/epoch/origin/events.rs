@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use anyhow::anyhow;
 use tessellate_net::Mesh;
@@ -13,6 +14,7 @@ use tessellate_wire::ToWorker;
 
 use crate::board::Board;
 use crate::live::{Event, LiveEpoch};
+use crate::record::Keeper;
 use crate::signals;
 
 pub struct OriginEvents {
@@ -20,12 +22,18 @@ pub struct OriginEvents {
     job: Weak<LiveEpoch>,
     board: Weak<Board>,
     mesh: Mesh,
+    keeper: Arc<Keeper>,
 }
 
 impl OriginEvents {
     pub fn new(job: &Arc<LiveEpoch>, board: &Arc<Board>) -> Box<OriginEvents> {
         let board = Arc::downgrade(board);
-        Box::new(OriginEvents { job: Arc::downgrade(job), board, mesh: job.mesh.clone() })
+        Box::new(OriginEvents {
+            job: Arc::downgrade(job),
+            board,
+            mesh: job.mesh.clone(),
+            keeper: job.keeper.clone(),
+        })
     }
 
     fn with_job(&self, act: impl FnOnce(&LiveEpoch)) {
@@ -47,6 +55,10 @@ impl Observer for OriginEvents {
             job.wants_checkpoint.store(true, Ordering::Relaxed);
             job.nudge();
         });
+    }
+
+    fn lease_left(&self) -> Duration {
+        self.keeper.lease_left().unwrap_or_default()
     }
 
     fn halt(&self, why: &str) {

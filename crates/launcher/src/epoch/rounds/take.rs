@@ -177,6 +177,7 @@ impl Rounds {
         );
         let (nodes, cluster) = (nodes.collect::<Result<_>>()?, self.cluster.clone());
         let manifest = Manifest { cluster, time, origin: files?, nodes };
+        self.job.origin().check_outputs()?;
         self.board.check_bystanders(self.job.origin())?;
         self.coordinator.commit(self.attempt, &Stage::Running(&manifest))?;
 
