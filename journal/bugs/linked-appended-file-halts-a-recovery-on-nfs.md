@@ -1,0 +1,11 @@
+# `linked-appended-file-halts-a-recovery-on-nfs`
+
+**Found by** a model that tested pipelines under Slurm and over ssh, and wrote none of the code.
+
+**Showed.** on NFS, a program appends to a file that has a second hard link, as after `cp -al`. No other process has it open, and there is no other launcher. One worker is killed. The job halts: "its end cannot be taken off while others may be appending: it has other hard links ...; start afresh". The kernel's real NFS 4.2 (Linux 6.1) gave the same.
+
+**Cause.** crates/rollback/src/restore/shorten.rs:63. With no lease the file counts as in use, and `replace_file_in_use` cannot give a linked file a new inode. Confirmed by the message.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/linked-appended-file-halts-a-recovery-on-nfs`.
