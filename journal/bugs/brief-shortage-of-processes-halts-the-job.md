@@ -6,6 +6,8 @@
 
 **Cause.** crates/tessellate/src/run.rs:203. Each checkpoint starts threads by calls that panic if they fail, and the panic hook exits. A worker gives the job up likewise (crates/executor/src/link/mod.rs:103). Confirmed by the message.
 
-**Open.** No fix has been tried yet.
+**Fix.** The launcher of a job with a directory, and any daemon, try for two minutes to start the threads that a checkpoint, a call or a connection needs (`sys::thread::start`).
+
+**Cost.** A lasting shortage halts the job two minutes later than it did. One that strikes a worker, or the start of an epoch, still halts it at once.
 
 **Test.** `tests/bugs/cases/brief-shortage-of-processes-halts-the-job`.

@@ -90,6 +90,9 @@ impl Course {
             signals::listen(self.board.clone(), self.stop_rule.clone());
         }
         job.origin().watch_outputs();
+        if self.board.keeper.is_durable() {
+            tessellate_sys::thread::be_patient();
+        }
         self.false_starts = 0;
         self.proven = self.board.scene.lock().names.clone();
         self.pool.note_members(&self.proven);

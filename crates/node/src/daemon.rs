@@ -66,6 +66,7 @@ pub fn serve(
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
     // And this. A write beyond `ulimit -f` must fail its checkpoint, and not kill the writer.
     tessellate_sys::outsiders::ignore(&[rustix::process::Signal::XFSZ.as_raw()]);
+    tessellate_sys::thread::be_patient();
     let (workers, endings) = Default::default();
     let daemon = Arc::new(Daemon { credentials, store, workers, endings });
     loop {

@@ -122,7 +122,9 @@ impl Claim {
         };
         let children = self.assignment.membership.tree().children(self.assignment.node);
         let (tenancies, processes): (_, Vec<_>) = thread::scope(|scope| {
-            let starts = Vec::from_iter(children.map(|child| scope.spawn(move || start(child))));
+            let starts = Vec::from_iter(
+                children.map(|child| tessellate_sys::thread::start_in(scope, move || start(child))),
+            );
             let join = |it: thread::ScopedJoinHandle<_>| it.join().expect("a panic ends us");
             starts.into_iter().map(join).collect::<Result<_, _>>()
         })?;

@@ -190,7 +190,7 @@ impl Store {
         let (shelf, done) = (self.directory.job(relay.job), |()| encode(&()));
         let client = Client::new(self.credentials.clone(), relay.job, relay.epoch);
         thread::scope(|scope| {
-            let below = scope.spawn(|| client.pass_on(relay));
+            let below = tessellate_sys::thread::start_in(scope, || client.pass_on(relay));
             let own = match &relay.routine {
                 Routine::List => self.list(relay.job).map(|inventory| encode(&inventory)),
                 Routine::Mark(mark) => shelf.mark(*mark, &self.identity).map(done),

@@ -1,12 +1,58 @@
-//! Hints to the host's scheduler about the calling thread. Threads that it starts inherit them.
+//! Starting threads, and hints to the host's scheduler about the calling one. Threads that it starts inherit them.
 
 use std::io;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
+use std::thread::{Builder, Scope, ScopedJoinHandle};
+use std::time::{Duration, Instant};
 
 use crate::checked;
 
 /// Enough for any kernel's set of cores.
 const MASK_WORDS: usize = 128;
+
+/// Other programs of the user's may use up `ulimit -u` for a while.
+const SHORTAGE_PATIENCE: Duration = Duration::from_secs(120);
+const BETWEEN_TRIES: Duration = Duration::from_millis(20);
+
+static IS_PATIENT: AtomicBool = AtomicBool::new(false);
+
+/// For a process that has work to lose: from now on, [`start`] waits out a shortage of threads.
+pub fn be_patient() {
+    IS_PATIENT.store(true, Ordering::Relaxed);
+}
+
+/// For a thread that we cannot do without. It panics if there is none to be had.
+pub fn start(name: &str, body: impl FnOnce() + Send + 'static) {
+    insist(body, |body| Builder::new().name(name.into()).spawn(body));
+}
+
+/// The same, in a scope.
+pub fn start_in<'scope, T: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    body: impl FnOnce() -> T + Send + 'scope,
+) -> ScopedJoinHandle<'scope, T> {
+    insist(body, |body| Builder::new().spawn_scoped(scope, body))
+}
+
+fn insist<'a, T, H, F: FnOnce() -> T + Send + 'a>(
+    body: F,
+    spawn: impl Fn(Box<dyn FnOnce() -> T + Send + 'a>) -> io::Result<H>,
+) -> H {
+    let began = Instant::now();
+    loop {
+        // An attempt that fails drops what it was given.
+        let (to_thread, from_starter) = mpsc::channel::<F>();
+        match spawn(Box::new(move || from_starter.recv().expect("it is sent next")())) {
+            Ok(thread) => return to_thread.send(body).map(|()| thread).expect("it is waiting"),
+            Err(_) if IS_PATIENT.load(Ordering::Relaxed) && began.elapsed() < SHORTAGE_PATIENCE => {
+                std::thread::sleep(BETWEEN_TRIES)
+            }
+            // In the standard library's words, which the launcher turns into advice.
+            Err(error) => panic!("failed to spawn thread: {error}"),
+        }
+    }
+}
 
 /// How late Linux lets an ordinary thread's timers be. Programs that poll with the shortest
 /// possible sleep depend on it not to spin.

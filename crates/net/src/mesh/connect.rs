@@ -84,7 +84,7 @@ impl Shared {
                     free_slot.recv().expect("we hold a sender");
                 }
                 let finished = finished.clone();
-                scope.spawn(move || {
+                tessellate_sys::thread::start_in(scope, move || {
                     if let Some(loss) = self.dial(route) {
                         on_lost(route.peer, loss);
                     }

@@ -168,7 +168,9 @@ pub fn at_each<T: Send>(stores: &[impl AsRef<str>], call: impl Fn(&str) -> T + S
     let call = &call;
     thread::scope(|scope| {
         let stores = stores.iter().map(AsRef::as_ref);
-        let calls: Vec<_> = stores.map(|store| scope.spawn(move || call(store))).collect();
+        let calls: Vec<_> = stores
+            .map(|store| tessellate_sys::thread::start_in(scope, move || call(store)))
+            .collect();
         calls.into_iter().map(|call| call.join().expect("a panic ends the process")).collect()
     })
 }

@@ -95,7 +95,9 @@ impl Client {
         let client = &Client { patience: relay.patience, ..self.clone() };
         std::thread::scope(|scope| {
             let branches = relay.below.chunk_by(|_, next| next.0 > top);
-            let ask = |branch| scope.spawn(move || client.ask_branch(relay, branch));
+            let ask = |branch| {
+                tessellate_sys::thread::start_in(scope, move || client.ask_branch(relay, branch))
+            };
             let calls = Vec::from_iter(branches.map(ask));
             calls.into_iter().flat_map(|it| it.join().expect("a panic ends the process")).collect()
         })
