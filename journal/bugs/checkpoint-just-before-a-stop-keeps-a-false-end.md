@@ -4,8 +4,10 @@
 
 **Showed.** `writer | tessellate run` is stopped. The writer gets SIGTERM 0.7 s before the launcher, and a periodic checkpoint commits in between. The same pipeline is refused, and told "if it is [the same], go on with `tessellate resume`". It is the same. `writer | tessellate resume` then never looks at the pipe, and answers for 30 of 60 lines with status 0 and no warning.
 
-**Cause.** `check_bystanders` (crates/launcher/src/board.rs:202) passes any checkpoint that commits before our own signal. crates/streams/src/again.rs:110 checks nothing for `resume` once the end was seen. Read, and the control confirms it.
+**Cause.** Only a checkpoint that was committed after the launcher's own signal was examined.
 
-**Open.** No fix has been tried yet.
+**Fix.** An input's end is a break. Such ends are all noted in `crates/streams/src/breaks.rs`. A stop takes no checkpoint after one, and any other checkpoint waits a second for a stop that may follow. If the same command finds the same bytes and then more, it says so, and no longer advises `resume`.
+
+**Cost.** A checkpoint just after the end of an input commits up to a second later.
 
 **Test.** `tests/bugs/cases/checkpoint-just-before-a-stop-keeps-a-false-end`.

@@ -4,8 +4,10 @@
 
 **Showed.** `tessellate run -- tool 2>&1 >out | tee log` gets SIGTERM as a whole. `tee` dies at once. The tool's forked workers log as they work, and die of SIGPIPE. The stop's checkpoint keeps their deaths. The same command goes on without them, and gives a result with 0 of 2 tasks, status 0 and no warning.
 
-**Cause.** `check_bystanders` (crates/launcher/src/board.rs:204) asks only about started programs, and `may_have_lost_pipe_since` (crates/origin/src/epoch.rs:292) only about inputs. Read, and the control confirms it. It is near stop-saves-a-failed-write-to-standard-error, but needs no ignored SIGPIPE.
+**Cause.** Nothing noted an EPIPE on standard error, which is passed through.
 
-**Open.** No fix has been tried yet.
+**Fix.** A write that finds no reader is a break, on any descriptor that the job was given. Such ends are all noted in `crates/streams/src/breaks.rs`. A stop takes no checkpoint after one, and any other checkpoint waits a second for a stop that may follow.
+
+**Cost.** Such a stop loses the work since the last checkpoint.
 
 **Test.** `tests/bugs/cases/stop-saves-a-forked-childs-death-by-sigpipe`.

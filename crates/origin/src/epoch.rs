@@ -16,7 +16,7 @@ use tessellate_protocol::loan::Scope;
 use tessellate_rollback::{
     FilesCut, Library, Observer, Plan, SavedLibraries, Sink, Source, begin_log, discard_undone,
 };
-use tessellate_streams::{FeedCut, HeldOutput, SavedInput, SavedStreams, Streams};
+use tessellate_streams::{Doubts, FeedCut, HeldOutput, SavedInput, SavedStreams, Streams};
 use tessellate_sys::Disk;
 use tessellate_types::{Epoch, JobTime, Segment};
 
@@ -48,6 +48,7 @@ pub struct Cut {
     outputs: BTreeMap<i32, (Arc<HeldOutput>, u64)>,
     inputs: BTreeMap<i32, SavedInput>,
     feeds: BTreeMap<u32, FeedCut>,
+    doubts: Doubts,
     /// With the last checkpoint's, and the segments that it makes little use of.
     libraries: (Vec<Library<Arc<Description>>>, SavedLibraries, BTreeSet<Segment>),
 }
@@ -65,6 +66,7 @@ impl Cut {
         let feeds = feeds.collect::<Result<_>>().context("saving a child's output")?;
         let (libraries, last, sparse) = self.libraries;
         let libraries = last.save_next(libraries, &sparse, sink).context("saving the libraries")?;
+        self.doubts.settle()?;
         let Cut { process, inputs, .. } = self;
         Ok(OriginImage { process, files, outputs, inputs, feeds, libraries })
     }
@@ -251,7 +253,7 @@ impl Origin {
         let libraries = (libraries, job.files.saved_libraries.lock().clone(), sparse);
         let files = tracker.cut(open)?;
         host.streams.let_flow(false);
-        Ok(Cut { process, files, outputs, inputs, feeds, libraries })
+        Ok(Cut { doubts: host.streams.doubts(), process, files, outputs, inputs, feeds, libraries })
     }
 
     /// For as long as a cut is being saved, and until what the stores do not need has been swept.
@@ -288,12 +290,12 @@ impl Origin {
         self.0.files.rollback.iter().for_each(|it| it.host.streams.hide_ends());
     }
 
-    /// Whether a pipe or a connection from outside the job may have come to its end since then.
+    /// Whether a pipe, a terminal or a connection that leads outside the job may have broken since then.
     pub fn may_have_lost_pipe_since(&self, moment: Instant) -> bool {
         let Files { rollback, named_pipes, network, .. } = &self.0.files;
         named_pipes.was_any_open_since(moment)
             || network.has_lost_peer_since(moment)
-            || rollback.as_ref().is_some_and(|it| it.host.streams.has_input_ended_since(moment))
+            || rollback.as_ref().is_some_and(|it| it.host.streams.breaks.last() >= Some(moment))
     }
 
     /// No recovery will go back further than this. Starts to release the output that it holds.

@@ -4,10 +4,13 @@
 //! these, unless time has shown that no stop came with them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessellate_hostfs::Inode;
+
+use crate::{HeldOutput, Streams};
 
 /// A signal that is sent to a whole job reaches its processes within this time of each other.
 pub const SIGNAL_SPREAD: Duration = Duration::from_secs(1);
@@ -50,5 +53,27 @@ impl Breaks {
 
     pub fn last(&self) -> Option<Instant> {
         self.0.lock().last
+    }
+}
+
+/// What a cut holds of them.
+pub struct Doubts {
+    until: Option<Instant>,
+    /// The program has had a write to each of these fail.
+    with_gaps: Vec<Arc<HeldOutput>>,
+}
+
+impl Streams {
+    pub fn doubts(&self) -> Doubts {
+        let with_gaps = self.outputs().into_iter().filter(|it| it.knows_of_loss()).collect();
+        Doubts { until: self.breaks.last().map(|it| it + SIGNAL_SPREAD), with_gaps }
+    }
+}
+
+impl Doubts {
+    /// Waits until any signal that caused one has reached the launcher, which then commits nothing.
+    pub fn settle(&self) -> anyhow::Result<()> {
+        self.until.inspect(|it| std::thread::sleep(it.saturating_duration_since(Instant::now())));
+        self.with_gaps.iter().try_for_each(|it| it.accept_loss())
     }
 }

@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::{Condvar, Mutex};
@@ -23,6 +24,7 @@ use tessellate_types::Block;
 use crate::archive::Archive;
 use crate::progress::Progress;
 use crate::release::Release;
+use crate::replayed::END_DELAY;
 use crate::spool::Spool;
 use crate::{Alarm, PAUSE, becomes_ready, events_now, stream_name};
 
@@ -68,6 +70,10 @@ pub(super) struct State {
     saving_from: Option<u64>,
     /// Each byte is committed as it comes.
     is_flowing: bool,
+    /// The job is stopping, so the reader's going may be the signal's work.
+    hides_end: bool,
+    /// When we found that the reader has gone.
+    deserted_at: Option<Instant>,
     inlet: Inlet,
     alarm: Alarm,
 }
@@ -123,6 +129,8 @@ impl HeldOutput {
             archive,
             saving_from: None,
             is_flowing: false,
+            hides_end: false,
+            deserted_at: None,
             inlet: Inlet::None,
             alarm: Alarm::default(),
         };
@@ -148,6 +156,18 @@ impl HeldOutput {
 
     pub fn has_refused_write(&self) {
         self.state.lock().knows_of_loss = true;
+    }
+
+    pub fn hide_end(&self) {
+        self.state.lock().hides_end = true;
+    }
+
+    /// For bytes that the shut pipe has refused, after the guest was told that they were written.
+    pub fn keep_acknowledged(self: &Arc<Self>, bytes: &[u8]) -> Result<()> {
+        let mut state = self.state.lock();
+        self.drain(&mut state)?;
+        self.add(&mut state, bytes);
+        Ok(())
     }
 
     pub fn released(&self) -> u64 {
@@ -203,10 +223,27 @@ impl HeldOutput {
             bail!(lacks(self.number));
         }
         let count = rustix::io::read(inlet, &mut bytes)?;
-        state.spool.add(&bytes[..count]);
-        state.opening.extend(bytes[..count].iter().take(OPENING_LEN - state.opening.len()));
-        self.flow(state);
+        self.add(state, &bytes[..count]);
         Ok(count)
+    }
+
+    fn add(self: &Arc<Self>, state: &mut State, bytes: &[u8]) {
+        state.spool.add(bytes);
+        state.opening.extend(bytes.iter().take(OPENING_LEN - state.opening.len()));
+        self.flow(state);
+    }
+
+    /// For a checkpoint that may be committed with a failed write in it. No later reader could get the whole.
+    pub(crate) fn accept_loss(&self) -> Result<()> {
+        let (why, mut state) =
+            ("its reader has gone, and the program has run on", self.state.lock());
+        ensure!(!state.hides_end || state.archive.is_none(), "{}: {why}", stream_name(self.number));
+        self.give_up_archive(&mut state, &why);
+        Ok(())
+    }
+
+    pub fn knows_of_loss(&self) -> bool {
+        self.state.lock().knows_of_loss
     }
 
     pub fn save(&self, end: u64, sink: &mut dyn Sink) -> Result<SavedOutput> {
@@ -277,7 +314,11 @@ fn collect(output: &Weak<HeldOutput>, inlet: &Weak<OwnedFd>) -> Option<()> {
     let mut state = output.state.lock();
     matches!(&state.inlet, Inlet::Open(current) if Arc::ptr_eq(current, &inlet)).then_some(())?;
     let alarm = state.alarm.clone();
-    if state.release == Release::NoReader {
+    if state.release == Release::NoReader && !state.hides_end {
+        if state.deserted_at.get_or_insert_with(Instant::now).elapsed() < END_DELAY {
+            output.has_released.wait_for(&mut state, PAUSE);
+            return Some(());
+        }
         return state.shut_inlet(&inlet).map_err(|error| alarm.halt(&error)).ok();
     }
     if !is_ready {

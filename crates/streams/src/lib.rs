@@ -8,9 +8,11 @@
 //! - Input is looked at through a `tap`, and `replayed` after a rollback. So is a `named` pipe. A new
 //!   launcher reads it `again`.
 //! - A `feed` spools what a child writes to the guest, so that the child can finish before a checkpoint.
+//! - What a stop may have done to any of them is among the `breaks`.
 
 mod again;
 mod archive;
+mod breaks;
 mod feed;
 mod held;
 mod log;
@@ -27,10 +29,11 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 pub use again::SavedInput;
 use anyhow::{Error, Result};
+pub use breaks::{Break, Breaks, Doubts, SIGNAL_SPREAD};
 pub use feed::{Feed, FeedCut, LoadedFeed, SavedFeed, size_to_hold};
 pub use held::{HeldOutput, SavedOutput};
 use parking_lot::Mutex;
@@ -68,13 +71,14 @@ pub struct Streams {
     /// Of this epoch's pipes.
     numbers: Mutex<BTreeMap<Inode, i32>>,
     alarm: Mutex<Alarm>,
+    pub breaks: Arc<Breaks>,
     /// Says whether the launcher has been told to end.
     pub hurry: Mutex<Option<Box<dyn Fn() -> bool + Send>>>,
 }
 
 /// The way to the epoch that a stream is attached to.
 #[derive(Clone, Default)]
-pub struct Alarm(Option<Weak<dyn Observer>>);
+pub struct Alarm(Option<Weak<dyn Observer>>, Arc<Breaks>);
 
 impl Alarm {
     fn observer(&self) -> Option<Arc<dyn Observer>> {
@@ -130,18 +134,15 @@ impl Streams {
         self.outputs().iter().for_each(|output| output.let_flow(is_flowing));
     }
 
-    pub fn has_input_ended_since(&self, moment: Instant) -> bool {
-        self.inputs.lock().values().any(|input| input.has_ended_since(moment))
-    }
-
     /// No checkpoint has a hash to check such a one by.
     pub fn has_begun_input_since_commit(&self) -> bool {
         self.inputs.lock().values().any(|input| input.has_begun_since_commit())
     }
 
-    /// For a job that is stopping. From now on the guest learns of no input's end.
+    /// For a job that is stopping. From now on the guest learns of no input's end, and no reader's.
     pub fn hide_ends(&self) {
         self.inputs.lock().values().for_each(|input| input.hide_end());
+        self.outputs().iter().for_each(|output| output.hide_end());
     }
 
     fn is_attached(&self, number: i32) -> bool {
@@ -160,6 +161,11 @@ impl Streams {
     pub fn has_refused_write(&self, pipe: Inode) {
         let Some(number) = self.number_of(pipe) else { return };
         self.outputs.lock().get(&number).inspect(|output| output.has_refused_write());
+    }
+
+    pub fn output(&self, pipe: Inode) -> Option<Arc<HeldOutput>> {
+        let number = self.number_of(pipe)?;
+        self.outputs.lock().get(&number).cloned()
     }
 
     fn input(&self, pipe: Inode) -> Option<Arc<ReplayedInput>> {
@@ -192,7 +198,8 @@ impl Streams {
             Some(image) => (image.outputs.clone(), image.inputs.clone()),
             None => (at_start(launch, Role::Held), at_start(launch, Role::Replayed)),
         };
-        let (mut pipes, alarm) = (Pipes::new(), Alarm(Some(Arc::downgrade(observer))));
+        let (mut pipes, alarm) =
+            (Pipes::new(), Alarm(Some(Arc::downgrade(observer)), self.breaks.clone()));
         *self.alarm.lock() = alarm.clone();
         self.take_up(launch, fence, &inputs, image.map_or(&|_| true, |it| it.is_open))?;
         self.check_lost_openings(fence, launch.settings.is_rerun)?;

@@ -20,11 +20,11 @@ use tessellate_rollback::Fence;
 use crate::again::{SavedInput, Skipped, Takings};
 use crate::spool::Spool;
 use crate::tap::{PIECE, SHORTEST_PAUSE, Tap};
-use crate::{Alarm, PAUSE, Streams, becomes_ready, events_now};
+use crate::{Alarm, Break, PAUSE, Streams, becomes_ready, events_now};
 
 /// A signal that stops the job may kill the writer a moment sooner. So the guest learns this late of the end
 /// of a long stream, and the stop can still take a checkpoint.
-const END_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const END_DELAY: Duration = Duration::from_millis(100);
 const LONG_STREAM: u64 = 1 << 20;
 
 pub struct ReplayedInput {
@@ -206,6 +206,7 @@ impl ReplayedInput {
         } else if state.has_ended && state.is_end_in_doubt() {
             self.pause(state);
         } else if state.has_ended {
+            state.ended_at.inspect(|_| state.alarm.1.note(Break::Input));
             state.writer = None;
         } else if let Err(full) = state.spool.make_room() {
             state.alarm.tell_of(&self.label, full);
@@ -271,12 +272,6 @@ impl ReplayedInput {
 
     pub fn takes_room(&self) -> bool {
         self.state.lock().spool.takes_room()
-    }
-
-    /// As far as the guest can know.
-    pub fn has_ended_since(&self, moment: Instant) -> bool {
-        let state = self.state.lock();
-        state.writer.is_none() && state.ended_at.is_some_and(|ended| ended >= moment)
     }
 
     pub fn has_begun_since_commit(&self) -> bool {

@@ -7,8 +7,10 @@ use tessellate_hostfs::Kind;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Fd;
 use tessellate_rollback::lacks;
+use tessellate_streams::Break;
 use tessellate_types::Tid;
 
+use super::request::{Outcome, Stop};
 use super::{Description, Files, Rollback};
 
 /// The minor numbers of `/dev/null`, `/dev/zero`, `/dev/full`, `/dev/random`, `/dev/urandom` and `/dev/kmsg`.
@@ -101,6 +103,39 @@ impl Files {
         Ok(())
     }
 
+    pub fn note_break(&self, what: Break) {
+        self.rollback.as_ref().inspect(|it| it.host.streams.breaks.note(what));
+    }
+
+    /// The guest is about to get this outcome of a read or a write.
+    pub fn note_failure<T>(&self, file: &Description, outcome: Outcome<T>) -> Outcome<T> {
+        if let Some(Rollback { host, .. }) = &self.rollback
+            && let Err(Stop::Failed(Errno::EPIPE | Errno::EIO | Errno(libc::ECONNRESET))) = outcome
+        {
+            let held = host.streams.output(file.inode).inspect(|it| it.has_refused_write());
+            if held.is_some() || host.given.has(file.inode) || file.file_type.is_char_device() {
+                self.note_break(Break::Descriptor(file.inode));
+            }
+        }
+        outcome
+    }
+
+    /// A terminal that hangs up gives its end too.
+    pub fn has_read_end(&self, file: &Description) {
+        let is_passed = |it: &Rollback| it.host.given.passed(file.inode).is_some();
+        if file.kind == Kind::Stream
+            && (file.file_type.is_char_device() || self.rollback.iter().any(is_passed))
+        {
+            self.note_break(Break::Descriptor(file.inode));
+        }
+    }
+
+    /// For bytes that were written on loan, and find no reader. Held output keeps them for the next.
+    pub fn keep_acknowledged(&self, file: &Description, bytes: &[u8]) -> anyhow::Result<()> {
+        let held = self.rollback.as_ref().and_then(|it| it.host.streams.output(file.inode));
+        held.map_or(Ok(()), |it| it.keep_acknowledged(bytes))
+    }
+
     pub fn has_read(&self, file: &Description) -> Result<(), Errno> {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
         if file.file_type.is_fifo() {
@@ -108,6 +143,9 @@ impl Files {
             host.streams
                 .was_read(file.inode)
                 .map_err(|error| tracker.halt(format!("{error:#}")))?;
+        }
+        if file.file_type.is_char_device() {
+            host.streams.breaks.is_whole(file.inode);
         }
         let is_passed = || host.given.passed(file.inode).is_some();
         if file.kind == Kind::Stream && (file.file_type.is_char_device() || is_passed()) {

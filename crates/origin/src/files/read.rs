@@ -84,10 +84,14 @@ impl Request<'_> {
         let bytes = match (at == Position::Current).then(|| take_unread(&file, true, len)).flatten()
         {
             Some(bytes) => bytes,
-            None => self.transfer(&file, || read_once(&file, at, len))?,
+            None => self
+                .files
+                .note_failure(&file, self.transfer(&file, || read_once(&file, at, len)))?,
         };
         if !bytes.is_empty() {
             self.files.has_read(&file)?;
+        } else if len > 0 {
+            self.files.has_read_end(&file);
         }
         Ok(FileReply::Data { bytes: bytes.into(), more: false })
     }

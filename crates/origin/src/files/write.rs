@@ -41,7 +41,8 @@ impl Request<'_> {
                 }
                 _ => self.transfer(&file, || self.files.write(&file, at, bytes)),
             };
-            let count = terminal::make_way(&file, Some(file.inode), bytes, write)?;
+            let count = terminal::make_way(&file, Some(file.inode), bytes, write);
+            let count = self.files.note_failure(&file, count)?;
             return Ok(FileReply::Written { count, more: false });
         }
         let write = if appends(&file)? {
@@ -98,10 +99,13 @@ impl Request<'_> {
         self.files.will_read_device(&from)?;
         self.files.will_send(&to)?;
         if to.file_type.is_socket() {
-            return self.sending(&to, None, copy).map(FileReply::Number);
+            return self
+                .files
+                .note_failure(&to, self.sending(&to, None, copy))
+                .map(FileReply::Number);
         }
         let stream = if from.kind == Kind::Stream { &from } else { &to };
-        Ok(FileReply::Number(self.transfer(stream, copy)?))
+        Ok(FileReply::Number(self.files.note_failure(&to, self.transfer(stream, copy))?))
     }
 }
 

@@ -122,6 +122,10 @@ impl OriginState {
                 Err(Stop::Failed(Errno::EAGAIN)) => {
                     let _ = poll(&mut [PollFd::new(file, PollFlags::OUT)], None);
                 }
+                Err(Stop::Failed(Errno::EPIPE)) => {
+                    self.files.keep_acknowledged(file, bytes).map_err(io::Error::other)?;
+                    return Err(io::ErrorKind::BrokenPipe.into());
+                }
                 Err(Stop::Failed(errno)) => return Err(io::Error::from_raw_os_error(errno.0)),
                 _ => return Err(io::ErrorKind::WriteZero.into()),
             }

@@ -225,6 +225,10 @@ fn watch(job: &Arc<OriginState>, id: Tid, pid: i32, started: Started) {
     job.zombies.lock().insert(id, started.into_zombie());
     job.note_silent(pid);
     job.family.note_end();
+    // A shell says so of its own child.
+    if exit.was_killed || exit.status > 128 {
+        job.files.note_break(tessellate_streams::Break::Child);
+    }
     job.update(|table| table.end_child(id, ending(&exit), cpu));
     if job.files.tracker().is_some() {
         job.watch_descendants();
