@@ -6,6 +6,6 @@
 
 **Cause.** `Places::next` (crates/tessellate/src/places.rs:22-38) hashes the raw command line, directory, variables and file names. Only `Recipe::identity` takes $TMPDIR out, and it adds that hash unchanged (crates/launcher/src/options.rs:91). Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** The scheduler's `$TMPDIR` is taken out of all that makes a run's place and the script's id. Any other variable that a script derives from its allocation still makes another run.
 
 **Test.** `tests/bugs/cases/binary-run-never-goes-on-in-a-new-tmpdir`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Places::next` (crates/tessellate/src/places.rs:22-38) knows a run by its raw command line. The control confirms it. It is the same function as in `binary-run-never-goes-on-in-a-new-tmpdir`, but no variable tells which part differs.
 
-**Open.** No fix has been tried yet.
+**Fix.** In the name of a named pipe, the id of one of the script's own processes is no part of a run's place. The run finds its job by that place, and the program reaches the new pipe by the old name. Other words that are new each time, such as a name from `mktemp` or a computed `-Xmx`, still make another run: nothing shows that they mean the same.
 
 **Test.** `tests/bugs/cases/binary-run-with-a-pid-in-its-command-never-goes-on`.

@@ -6,6 +6,6 @@
 
 **Cause.** for the same command, `check_lost_openings` (crates/streams/src/named.rs:68) throws away the note that bytes were taken, and `open_again` (:86) skips its look for the old writer. The checkpoint is at byte 0, so no hash can tell. Read, and it fits the run.
 
-**Open.** No fix has been tried yet.
+**Fix.** Where the checkpoint has no hash of a named pipe, the same command is refused if an earlier launcher took bytes from that very pipe and a process still has it open.
 
 **Test.** `tests/bugs/cases/rerun-reads-on-in-a-named-pipe-after-a-checkpoint`.

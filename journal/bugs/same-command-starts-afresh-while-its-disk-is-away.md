@@ -6,6 +6,6 @@
 
 **Cause.** `make_way` (crates/launcher/src/earlier.rs:92) looks only in the directory, and never asks `StateFiles::unfinished`. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** The state directory notes where each job's file system was mounted. A command whose directory holds no job is refused, before it makes anything, if an unfinished job was there and nothing is mounted at that place now. A directory that has been deleted from a mounted disk still starts afresh.
 
 **Test.** `tests/bugs/cases/same-command-starts-afresh-while-its-disk-is-away`.

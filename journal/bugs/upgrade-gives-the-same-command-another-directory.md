@@ -6,6 +6,6 @@
 
 **Cause.** The directory's name is a hash (`job_dir_for`, crates/tessellate/src/venue.rs:108) that is part of the stored format, but is not in formats/. Format 3 changed both `Recipe::identity` (crates/launcher/src/options.rs:78) and the variables of a run's place (crates/tessellate/src/places.rs:54). Confirmed: each trigger leaves the old job where it was, and without them the old job is found.
 
-**Open.** No fix has been tried yet.
+**Fix.** A command that finds no directory of its name reads the records beside it that have the same program, and compares each with itself by today's rules (`crates/launcher/src/namesakes.rs`). So no release needs an earlier one's hash.
 
 **Test.** `tests/bugs/cases/upgrade-gives-the-same-command-another-directory`.

@@ -6,6 +6,8 @@
 
 **Cause.** `ensure_none_lies_stopped` (crates/tessellate/src/wrapper.rs:57) finds runs by `Status::script` (crates/tessellate/src/jobs.rs, `of_script`), which formats 1 and 2 lack. crates/formats/src/steps/from_2.rs:13 makes it `None`, which says "of no script" and not "unknown". Read, and the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** An unfinished job of an earlier release that names no script counts as this script's, if it lies where the script keeps its runs and `--binary` names its program.
+
+**Cost.** So does such a job that was started by itself.
 
 **Test.** `tests/bugs/cases/upgraded-script-gives-0-over-a-stopped-run`.

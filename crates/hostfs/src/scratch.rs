@@ -1,4 +1,4 @@
-//! A scheduler's `$TMPDIR`, which has another name in each submission.
+//! A scheduler's `$TMPDIR`, which has another name in each submission. So may a script's named pipe.
 //!
 //! The program knows only the first name, and that is the one in all that is stored. A launcher works
 //! with the present one. So paths are changed as they are loaded and saved, and as they pass to and from the guest.
@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use parking_lot::RwLock;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-static MOVE: RwLock<Option<Move>> = RwLock::new(None);
+/// The first that fits a path is the one that counts.
+static MOVES: RwLock<Vec<Move>> = RwLock::new(Vec::new());
 
 pub struct Move {
     /// As the program was told, and without links.
@@ -25,7 +26,10 @@ impl Move {
         let unlike = Vec::from_iter(first.iter().zip(present).filter(|(a, b)| a != b));
         let is_alike = matches!(unlike[..], [(a, b)] if is_numbered(a) && is_numbered(b));
         (is_alike && first.is_absolute() && first.iter().count() == present.iter().count())
-            .then_some(())?;
+            .then(|| Move::new(first, present))?
+    }
+
+    pub fn new(first: &Path, present: &Path) -> Option<Move> {
         let without_links =
             |left: &Path| Some(join(&left.canonicalize().ok()?, first.strip_prefix(left).ok()?));
         let first = [first.components().collect(), first.ancestors().find_map(without_links)?];
@@ -34,33 +38,31 @@ impl Move {
 }
 
 /// Call it before any checkpoint or undo log is read.
-pub fn set(new: Option<Move>) {
-    *MOVE.write() = new;
+pub fn set(new: impl Iterator<Item = Move>) {
+    *MOVES.write() = new.collect();
 }
 
 pub fn has_moved() -> bool {
-    MOVE.read().is_some()
+    !MOVES.read().is_empty()
 }
 
 /// `None` if it is not in the first directory.
 pub fn to_present(path: &Path) -> Option<PathBuf> {
-    let known = MOVE.read();
-    let Move { first, present } = known.as_ref()?;
-    first.iter().find_map(|first| Some(join(present, path.strip_prefix(first).ok()?)))
+    MOVES.read().iter().find_map(|Move { first, present }| {
+        first.iter().find_map(|first| Some(join(present, path.strip_prefix(first).ok()?)))
+    })
 }
 
 pub fn to_first(path: OsString) -> OsString {
-    let known = MOVE.read();
     let first =
         |it: &Move| Some(join(&it.first[1], Path::new(&path).strip_prefix(&it.present).ok()?));
-    known.as_ref().and_then(first).map_or(path, Into::into)
+    let found = MOVES.read().iter().find_map(first);
+    found.map_or(path, Into::into)
 }
 
 /// For an argument or a variable of a child, which may have such paths anywhere in it.
 pub fn text_to_present(text: Vec<u8>) -> Vec<u8> {
-    let known = MOVE.read();
-    let Some(Move { first, present }) = known.as_ref() else { return text };
-    replace(&text, first, present)
+    MOVES.read().iter().fold(text, |text, it| replace(&text, &it.first, &it.present))
 }
 
 /// Wherever the text has one of the `first` as a path, or as the start of one.

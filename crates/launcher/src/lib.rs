@@ -16,7 +16,7 @@
 //! - The [`steward`] changes the members as nodes come and go. A job that lacks too many waits, with [`backoff`].
 //! - The job's [`course`] passes through one [`epoch`] after another, and may be kept for a [`retry`]. The [`driver`] runs those.
 //! - [`outlets`] is what any launcher does once it has the record. First it asks whether it may [`discard`] whatever [`earlier`] jobs have left.
-//! - [`remove`] discards a job, [`resume`] takes one over, and [`run`] starts one.
+//! - [`remove`] discards a job, [`resume`] takes one over, and [`run`] starts one, unless it is found among its [`namesakes`].
 
 mod adoptee;
 mod backoff;
@@ -36,6 +36,7 @@ mod job_dir;
 mod live;
 mod log;
 mod monitor;
+mod namesakes;
 mod options;
 mod order;
 mod outlets;
@@ -65,7 +66,8 @@ pub use commit::room_in_mirrors;
 pub use deputy::serve_deputy;
 pub use earlier::{is_kept_for_retry, refuse_other_format};
 pub use job_dir::{DEFAULT_JOB_DIRS, DEPUTY_LOG, check_job_dir, is_job};
-pub use options::{Nodes, Recipe, Site, Watching, standing_address};
+pub use namesakes::{find_again, program_of_unknown_script, without_pids};
+pub use options::{Nodes, Recipe, Site, Watching, standing_address, without_scratch};
 pub use parameters::may_be_parameter;
 pub use pool::hidden_on_loopback;
 pub use remove::remove;

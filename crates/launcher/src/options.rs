@@ -192,6 +192,8 @@ pub struct Site {
     pub is_rerun: bool,
     /// And with another `>` file, so even in a requeue it may be another turn of a loop.
     pub has_other_output: bool,
+    /// The first and the present name of each pipe that a script has named after its process.
+    pub renamed_pipes: Vec<(PathBuf, PathBuf)>,
     /// The files in which the scheduler keeps this submission's output.
     pub scheduler_logs: Vec<PathBuf>,
     /// When the script began of which this is one run, under `--binary`.
@@ -211,6 +213,10 @@ pub struct Site {
 }
 
 impl Site {
+    pub(crate) fn moves_of_pipes(&self) -> impl Iterator<Item = Move> {
+        self.renamed_pipes.iter().filter_map(|(first, present)| Move::new(first, present))
+    }
+
     /// With no directory, and nothing asked for.
     pub fn new(credentials: fn(Option<&Path>) -> Result<Credentials>) -> Site {
         Site {
@@ -228,6 +234,7 @@ impl Site {
             output_is_log: false,
             is_rerun: false,
             has_other_output: false,
+            renamed_pipes: Vec::new(),
             scheduler_logs: Vec::new(),
             script_began: None,
             is_standby: false,

@@ -255,7 +255,7 @@ impl Claim {
         let recipe = std::mem::replace(&mut record.recipe, former.recipe.clone());
         let nodes = nodes.with_store_of(&recipe.nodes);
         // A job that starts afresh has the present name, and its old files went with the old one.
-        scratch::set(recipe.move_of_scratch(site.is_rerun));
+        scratch::set(site.moves_of_pipes().chain(recipe.move_of_scratch(site.is_rerun)));
         let directory = Path::new(&recipe.working_directory);
         let directory = &scratch::to_present(directory).unwrap_or(directory.into());
         env::set_current_dir(directory)

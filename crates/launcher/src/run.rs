@@ -7,19 +7,25 @@ use tessellate_sys::ours;
 use tessellate_types::{JobId, OWN_FAILURE};
 
 use crate::earlier::{Way, make_way};
-use crate::job_dir::JobDir;
+use crate::job_dir::{JobDir, is_job};
 use crate::outlets::Outlets;
 use crate::pool::Pool;
 use crate::record::{JobRecord, Keeper, Standing};
+use crate::state_files::StateFiles;
 use crate::{Recipe, Site, commit, resume, tell_user};
 
 /// Runs the program and returns its exit status. Call it on the main thread, and exit afterwards.
 pub fn run(recipe: Recipe, site: &Site) -> Result<u8> {
+    if let (Some(job_dir), Ok(files)) = (&site.job_dir, StateFiles::of_user())
+        && !is_job(job_dir)
+    {
+        files.refuse_bare_mount_point(job_dir)?;
+    }
     run_with(Outlets::open(site, JobDir::claim)?, recipe, site)
 }
 
 fn run_with(outlets: Outlets, mut recipe: Recipe, site: &Site) -> Result<u8> {
-    tessellate_hostfs::scratch::set(None);
+    tessellate_hostfs::scratch::set(site.moves_of_pipes());
     // A container's volume is often such a place, and its user cannot change that.
     if let Some(Err(why)) = site.job_dir.as_deref().map(ours::check_above) {
         tell_user(format_args!("warning: another user could take the job's directory away: {why}"));

@@ -4,6 +4,7 @@
 //! directory. The first is a witness for a job whose directory comes back old, the second for
 //! one that has lost it, and the third lets other commands find it. A directory can come back after
 //! its job has ended, so the numbers then go on as one line of `ended`, which is kept to a bounded size.
+//! A link in `mounts` leads to where its directory's file system was mounted.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -14,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{env, str};
 
+use tessellate_hostfs::disk::mounts;
 use tessellate_sys::ours;
 use tessellate_types::{Checkpoint, Epoch, JobId};
 
@@ -106,7 +108,41 @@ impl StateFiles {
         draft.write_all(&[numbers.as_bytes(), job_dir.as_os_str().as_bytes()].concat())?;
         draft.as_file().sync_all()?;
         draft.persist(self.path(*job))?;
+        File::open(directory)?.sync_all()?;
+        self.note_mount(entry)
+    }
+
+    fn note_mount(&self, Entry { job, job_dir, .. }: &Entry) -> io::Result<()> {
+        let (link, directory) = (self.link_to_mount(*job), self.0.join("mounts"));
+        if link.is_symlink() {
+            return Ok(());
+        }
+        let (real, places) = (job_dir.canonicalize()?, mounts()?.into_iter().map(|it| it.place));
+        let place = places.filter(|it| real.starts_with(it)).max().unwrap_or("/".into());
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+        std::os::unix::fs::symlink(place, link)?;
         File::open(directory)?.sync_all()
+    }
+
+    /// For a directory that holds no job. A new one there would start on the last one's half-made files.
+    pub fn refuse_bare_mount_point(&self, job_dir: &Path) -> anyhow::Result<()> {
+        for entry in self.unfinished().iter().filter(|it| it.job_dir == job_dir) {
+            let link = self.link_to_mount(entry.job);
+            let Ok(place) = fs::read_link(&link) else { continue };
+            anyhow::ensure!(
+                place.parent().is_none() || mounts()?.iter().any(|it| it.place == place),
+                "{} had an unfinished job, and {} is not mounted now: mount it, or remove {} to \
+                 start afresh",
+                job_dir.display(),
+                place.display(),
+                link.display()
+            );
+        }
+        Ok(())
+    }
+
+    fn link_to_mount(&self, job: JobId) -> PathBuf {
+        self.0.join(format!("mounts/{:016x}", job.0))
     }
 
     /// Loses nothing that [`revision`](Self::revision) needs, so it is safe even for a job that runs.
@@ -124,6 +160,7 @@ impl StateFiles {
             )?;
             ended.sync_all()?;
         }
+        let _ = fs::remove_file(self.link_to_mount(job));
         fs::remove_file(self.path(job))
     }
 

@@ -61,7 +61,7 @@ impl Takings {
     }
 
     /// An earlier release left one byte, which names no pipe.
-    fn may_include(&self, pipe: &OwnedFd) -> Result<bool> {
+    pub fn may_include(&self, pipe: &OwnedFd) -> Result<bool> {
         let (marks, rest) = self.earlier.as_chunks();
         Ok(!rest.is_empty() || marks.contains(&mark_of(pipe)?))
     }

@@ -9,17 +9,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{FileType, Mode, OFlags, fstat, open};
-use tessellate_hostfs::{Inode, Location};
+use tessellate_hostfs::{Inode, Location, scratch};
 use tessellate_rollback::Fence;
 
-use crate::again::{SavedInput, WAS_TAKEN};
+use crate::again::{SavedInput, Takings, WAS_TAKEN};
 use crate::{ReplayedInput, Streams};
 
 /// Their numbers are above those of all descriptors.
 const FIRST: i32 = 1 << 30;
 
 fn number_for(name: &Location) -> i32 {
-    let hash = blake3::hash(name.as_os_str().as_encoded_bytes());
+    let hash = blake3::hash(scratch::to_first(name.as_os_str().into()).as_encoded_bytes());
     FIRST | i32::from_le_bytes(hash.as_bytes().as_chunks().0[0]) & i32::MAX
 }
 
@@ -69,24 +69,37 @@ impl Streams {
                 "since its last checkpoint the job has read from a named pipe, which cannot be undone: \
                  run its command again"
             );
+            refuse_old_writer(fence, number)?;
             fs::remove_file(takings)?;
         }
         Ok(())
     }
 }
 
-/// A writer that has begun again is still waiting for us in its `open`. One that has the pipe open may
-/// be the old one, and a stream that repeats itself would not show that.
-pub fn open_again(name: &Location, is_rerun: bool) -> Result<Arc<OwnedFd>> {
+/// The pipe's name, if any process has it open. A writer that has begun again is still waiting for us in
+/// its `open`. So this may be the old one, and a stream that repeats itself would not show that.
+fn name_if_open(number: i32) -> Option<Location> {
     let entries =
         |directory| fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path());
-    let mut links =
-        entries("/proc".into()).flat_map(|it: std::path::PathBuf| entries(it.join("fd")));
-    ensure!(
-        is_rerun || !links.any(|link| fs::read_link(link).is_ok_and(|it| it == **name)),
-        "another process still has the pipe {} open: end that, and start the writer again",
-        name.display()
-    );
+    let links = entries("/proc".into()).flat_map(|it: std::path::PathBuf| entries(it.join("fd")));
+    links.flat_map(fs::read_link).map(Location::from).find(|it| number_for(it) == number)
+}
+
+fn still_open(name: &Location) -> String {
+    let name = name.display();
+    format!("another process still has the pipe {name} open: end that, and start the writer again")
+}
+
+/// For a pipe of which the checkpoint has no hash. Nothing would show that it lacks what a launcher has taken.
+pub fn refuse_old_writer(fence: &Fence, number: i32) -> Result<()> {
+    let Some(name) = name_if_open(number) else { return Ok(()) };
+    let pipe = open(&*name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    ensure!(!Takings::open(fence, number)?.may_include(&pipe)?, still_open(&name));
+    Ok(())
+}
+
+pub fn open_again(name: &Location, is_rerun: bool) -> Result<Arc<OwnedFd>> {
+    ensure!(is_rerun || name_if_open(number_for(name)).is_none(), still_open(name));
     let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
     let real = open(&**name, flags, Mode::empty()).ok();
     let real =

@@ -10,10 +10,12 @@ use std::{env, fs};
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use tessellate_launcher::{
-    DEFAULT_JOB_DIRS, State, Status, is_job, is_own_job, known_jobs, last_status, status, tell_user,
+    DEFAULT_JOB_DIRS, Recipe, Site, State, Status, find_again, is_job, is_own_job, known_jobs,
+    last_status, program_of_unknown_script, status, tell_user,
 };
 use tessellate_report::{fit, host_list};
 use tessellate_types::{OWN_FAILURE, Size};
+use tessellate_wrap::Choice;
 
 use crate::cli::values;
 use crate::show;
@@ -193,12 +195,39 @@ fn all() -> Vec<Job> {
     examine([in_or_under(".".as_ref()), known_jobs()].concat())
 }
 
-/// The jobs that runs of this script have left, as they last described themselves. No launcher is
-/// asked, since one may be held at its end.
-pub fn of_script(script: &str, job_dir: Option<&Path>) -> Vec<(PathBuf, Status)> {
-    let directories = [in_or_under(job_dir.unwrap_or(".".as_ref())), known_jobs()].concat();
-    let jobs = directories.into_iter().filter_map(|it| Some((it.clone(), last_status(&it).ok()?)));
-    jobs.filter(|(_, status)| status.script.as_deref() == Some(script)).collect()
+/// The jobs that runs of a script with one of these ids have left, as they last described themselves.
+/// No launcher is asked, since one may be held at its end.
+pub fn of_script(
+    ids: &[String],
+    choice: &Choice,
+    job_dir: Option<&Path>,
+) -> Vec<(PathBuf, Status)> {
+    let near = in_or_under(job_dir.unwrap_or(".".as_ref()));
+    let is_its = |(directory, status): &(PathBuf, Status)| match &status.script {
+        Some(id) => ids.contains(id),
+        None => {
+            near.contains(directory)
+                && program_of_unknown_script(directory).is_some_and(|it| choice.matches(&it))
+        }
+    };
+    let directories = near.iter().cloned().chain(known_jobs());
+    directories.filter_map(|it| Some((it.clone(), last_status(&it).ok()?))).filter(is_its).collect()
+}
+
+/// Where the command's job is, or is to be, if it is given no directory of its own.
+pub fn directory_for(recipe: &mut Recipe, site: &mut Site) -> PathBuf {
+    let usual = crate::venue::job_dir_for(recipe, site.job_dir.as_deref());
+    let has_own = site.job_dir.is_some() && recipe.script.is_none();
+    let others = if has_own || usual.exists() { Vec::new() } else { siblings(&usual) };
+    find_again(others, recipe, site).unwrap_or(usual)
+}
+
+/// The jobs beside it that have the same program.
+fn siblings(job_dir: &Path) -> Vec<PathBuf> {
+    let program = |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
+    let mut siblings = job_dir.parent().map(in_or_under).unwrap_or_default();
+    siblings.retain(|other| program(other) == program(job_dir));
+    siblings
 }
 
 /// None if it is not a number. PBS adds its server's name, after a dot.
@@ -219,12 +248,9 @@ fn with_batch_id(id: &str) -> Result<Vec<Job>> {
 /// with another subcommand is only another of its steps.
 pub fn warn_of_stopped_siblings(job_dir: &Path, command: &[OsString], is_step: bool) {
     let command = Vec::from_iter(command.iter().map(|it| it.to_string_lossy().into_owned()));
-    let program = |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
-    let mut siblings = job_dir.parent().map(in_or_under).unwrap_or_default();
-    siblings.retain(|other| program(other) == program(job_dir));
     let is_unfinished =
         |job: &&Job| Wanted::Stopped.suits(job) && job.status.checkpoints_committed > 0;
-    let mut jobs = examine(siblings);
+    let mut jobs = examine(siblings(job_dir));
     if let Some(own) = subcommand(&command).filter(|_| is_step) {
         jobs.retain(|job| subcommand(&job.status.command).is_none_or(|it| it == own));
     }

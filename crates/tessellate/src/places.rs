@@ -4,13 +4,14 @@
 //! run is known by what the script has set up for it, and is counted only among runs that are alike.
 
 use std::collections::{BTreeSet, HashMap};
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use tessellate_launcher::may_be_parameter;
+use tessellate_launcher::{may_be_parameter, without_pids, without_scratch};
+use tessellate_sys::process::Stat;
 
 #[derive(Default)]
 pub struct Places {
@@ -27,11 +28,13 @@ impl Places {
         let files = files(&run).filter(|(_, name)| !own_files.contains(name));
         let files = BTreeSet::from_iter(files.map(|(number, name)| [number, name].join(&b'>')));
         let link = |name| fs::read_link(run.join(name)).unwrap_or_default().into_os_string();
-        let command = [link("exe").into_vec(), link("cwd").into_vec(), read(&run, "cmdline")];
+        let line = without_pids(&read(&run, "cmdline"), link("cwd").as_ref(), &lineage(pid));
+        let command = [link("exe").into_vec(), link("cwd").into_vec(), line];
 
-        let mut hasher = blake3::Hasher::new();
+        let (mut hasher, env) = (blake3::Hasher::new(), environment(&run));
         for part in command.iter().chain(&variables).chain(&files) {
-            hasher.update(&part.len().to_le_bytes()).update(part);
+            let part = without_scratch(&env, part);
+            hasher.update(&part.len().to_le_bytes()).update(&part);
         }
         let count = self.counts.entry(hasher.finalize()).or_default();
         *count += 1;
@@ -43,13 +46,23 @@ fn read(process: &Path, name: &str) -> Vec<u8> {
     fs::read(process.join(name)).unwrap_or_default()
 }
 
-/// Each as `NAME=VALUE`.
-fn variables(process: &Path) -> BTreeSet<Vec<u8>> {
+/// The process, and those of the script that have led to it.
+fn lineage(pid: i32) -> Vec<i32> {
+    let all = std::iter::successors(Some(pid), |it| Some(Stat::of(it)?.relatives()[0]));
+    all.take_while(|&it| it != std::process::id() as i32 && it > 1).collect()
+}
+
+fn environment(process: &Path) -> Vec<(OsString, OsString)> {
     let parts = |setting: &[u8]| {
         let mut parts = setting.splitn(2, |&byte| byte == b'=').map(OsStr::from_bytes);
         Some((parts.next()?.to_owned(), parts.next()?.to_owned()))
     };
-    let env = Vec::from_iter(read(process, "environ").split(|&byte| byte == 0).filter_map(parts));
+    read(process, "environ").split(|&byte| byte == 0).filter_map(parts).collect()
+}
+
+/// Each as `NAME=VALUE`.
+fn variables(process: &Path) -> BTreeSet<Vec<u8>> {
+    let env = environment(process);
     // A run with another `PATH` must find its stopped job, which says whether that will do.
     let parameters = env.iter().filter(|(name, _)| name != "PATH" && may_be_parameter(&env, name));
     parameters.map(|(name, value)| [name.as_bytes(), value.as_bytes()].join(&b'=')).collect()

@@ -58,7 +58,7 @@ fn launch(arguments: RunArguments, run: Option<wrapper::Run>) -> Result<u8> {
     if recipe.checkpoint_every.is_some() {
         venue::warn_if_output_is_foreign();
     }
-    let job_dir = venue::job_dir_for(&recipe, site.job_dir.as_deref());
+    let job_dir = jobs::directory_for(&mut recipe, &mut site);
     tessellate_overseer::describe(|attempt| {
         attempt.set_job(&recipe.identity());
         attempt.set_directory(site.job_dir.as_ref().unwrap_or(&job_dir));

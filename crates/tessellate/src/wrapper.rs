@@ -1,7 +1,7 @@
 //! `tessellate run --binary NAME -- SCRIPT`, and each run of that binary.
 
 use std::env;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use rustix::time::{ClockId, clock_gettime};
-use tessellate_launcher::{State, Status, status, tell_user};
+use tessellate_launcher::{State, Status, status, tell_user, without_scratch};
 use tessellate_origin::{Origin, resolve_program};
 use tessellate_report::fit;
 use tessellate_sys::process::is_shell;
@@ -27,8 +27,9 @@ struct Runs {
     options: Vec<OsString>,
     directory: PathBuf,
     job_dir: Option<PathBuf>,
-    /// The same whenever this command is given. Each run's job bears it.
-    script: String,
+    /// The same whenever this command is given. Each run's job bears the first. Format 3's bear the second,
+    /// which has the scheduler's `$TMPDIR` in it.
+    ids: [String; 2],
     places: Places,
     /// Since 1970, by the clock that stamps files.
     began: Duration,
@@ -40,27 +41,34 @@ impl Runs {
         options.truncate(options.len() - arguments.command.len());
         options.pop_if(|last| last == "--");
         let directory = env::current_dir()?;
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&venue::array_task()).update(directory.as_os_str().as_bytes());
-        arguments.command.iter().for_each(|word| _ = hasher.update(&[0]).update(word.as_bytes()));
-        let (script, job_dir) =
-            (hasher.finalize().to_hex()[..32].into(), arguments.job_dir.clone());
+        let ids = [env::vars_os().collect(), Vec::new()].map(|env| {
+            let general = |word: &OsStr| without_scratch(&env, word.as_bytes());
+            let mut hasher = blake3::Hasher::new();
+            hasher.update(&venue::array_task()).update(&general(directory.as_ref()));
+            arguments
+                .command
+                .iter()
+                .for_each(|word| _ = hasher.update(&[0]).update(&general(word)));
+            hasher.finalize().to_hex()[..32].into()
+        });
+        let job_dir = arguments.job_dir.clone();
         let began = clock_gettime(ClockId::RealtimeCoarse).try_into()?;
-        Ok(Runs { began, options, directory, job_dir, script, places: Places::default() })
+        Ok(Runs { began, options, directory, job_dir, ids, places: Places::default() })
     }
 
-    fn unfinished(&self) -> impl Iterator<Item = (PathBuf, Status)> {
-        let jobs = jobs::of_script(&self.script, self.job_dir.as_deref()).into_iter();
+    fn unfinished(&self, choice: &Choice) -> impl Iterator<Item = (PathBuf, Status)> {
+        let jobs = jobs::of_script(&self.ids, choice, self.job_dir.as_deref()).into_iter();
         jobs.filter(|(_, it)| it.state != State::Finished && it.exit_status != Some(NO_READER))
     }
 
     /// The script may have taken what such a job has written so far for its result.
-    fn ensure_none_lies_stopped(&self) -> Result<()> {
+    fn ensure_none_lies_stopped(&self, choice: &Choice) -> Result<()> {
         let lies_stopped = |it: Status| {
             // One that was killed on another machine seems for a while to be running.
             it.state != State::Finished && it.checkpoints_committed > 0
         };
-        let found = self.unfinished().find(|(job_dir, _)| status(job_dir).is_ok_and(lies_stopped));
+        let found =
+            self.unfinished(choice).find(|(job_dir, _)| status(job_dir).is_ok_and(lies_stopped));
         let Some((job_dir, job)) = found else {
             return Ok(());
         };
@@ -78,7 +86,7 @@ impl StandIn for Runs {
     fn arguments(&mut self, binary: &Path, number: u32, pid: i32, inbox: &str) -> Vec<OsString> {
         let (place, number) = (self.places.next(pid).into(), number.to_string().into());
         let (binary, directory) = (binary.into(), self.directory.clone().into());
-        let script = self.script.clone().into();
+        let script = self.ids[0].clone().into();
         let began = self.began.as_nanos().to_string().into();
         let inner = [
             "--inside".into(),
@@ -120,7 +128,7 @@ pub fn run(arguments: &RunArguments) -> Result<u8> {
     if let Some(status) = outcome.status_after_stop {
         tessellate_overseer::exit_unfinished(status);
     } else if outcome.status == 0 {
-        runs.ensure_none_lies_stopped()?;
+        runs.ensure_none_lies_stopped(&choice)?;
     }
     Ok(outcome.status)
 }
