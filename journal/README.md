@@ -54,6 +54,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [restorable-checkpoints](failures/restorable-checkpoints.md): failing the checkpoint and not the recovery, and a guest that holds every kind of state
 - [without-the-undo-log](failures/without-the-undo-log.md): why a job then halts, and why a salvage needs every store
 - [doubtful-bytes-and-links](failures/doubtful-bytes-and-links.md): a rollback that destroys no doubtful byte, and imitates no link
+- [files-beside-others](failures/files-beside-others.md): knowing who wrote a file, and a rollback that undoes only what the job did
 - [same-command](failures/same-command.md): what a repeated command is held to
 - [failed-disks](failures/failed-disks.md): leaving out a dead, stuck or slow store
 - [upgrades](failures/upgrades.md): reading old formats by their recorded schemas

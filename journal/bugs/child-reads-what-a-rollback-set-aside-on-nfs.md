@@ -6,6 +6,8 @@
 
 **Cause.** crates/rollback/src/restore/shorten.rs:63. NFS gives no lease, so every appended file counts as in use, and sharers.rs:195 links the old inode into the same directory. Only the program's own listings hide that name (crates/origin/src/files/listing.rs:127). Confirmed by the files and the warnings.
 
-**Open.** No fix has been tried yet.
+**Fix.** If nothing shows that another process uses the file, its old inode goes to the job's directory, or else gets a name with a dot.
+
+**Cost.** What is known to be others' is still set aside in plain view.
 
 **Test.** `tests/bugs/cases/child-reads-what-a-rollback-set-aside-on-nfs`.

@@ -6,6 +6,8 @@
 
 **Cause.** each change goes by its whole path, behind the fence's own (crates/origin/src/files/guard.rs:373, crates/rollback/src/log/fence.rs:128). The two together must fit in 4,096 bytes. Confirmed with strace.
 
-**Open.** No fix has been tried yet.
+**Fix.** The job halts, and names the limit. To make the change by a short path would go round the fence.
+
+**Cost.** Such a program still cannot run with checkpoints.
 
 **Test.** `tests/bugs/cases/deep-directory-cannot-be-changed`.

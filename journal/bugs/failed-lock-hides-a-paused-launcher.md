@@ -6,6 +6,8 @@
 
 **Cause.** crates/rollback/src/launch.rs:66 ignores the failure, and :140 takes an unlocked sign of life for a dead launcher's. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** A launcher that cannot lock its sign of life gives it a name that no kernel claims, so it counts as alive.
+
+**Cost.** Its successor gives written files new inodes, even if it is dead.
 
 **Test.** `tests/bugs/cases/failed-lock-hides-a-paused-launcher`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/rollback/src/restore/content.rs:135. A file that the job only renamed is in the image with no content, and must be there at a restore, although the log shows that the job has not touched it since the cut. Confirmed by the message.
 
-**Open.** No fix has been tried yet.
+**Fix.** A file that no checkpoint holds, and that the job has not touched since the cut, may be missing, with a warning. The same command is refused, since it would lack a result, and says that `resume` goes on.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/job-is-lost-when-a-file-that-it-moved-is-collected`.

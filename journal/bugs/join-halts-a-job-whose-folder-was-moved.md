@@ -6,6 +6,8 @@
 
 **Cause.** The join's checkpoint cannot be restored, as in checkpoint-after-a-folder-is-archived-cannot-be-restored (crates/rollback/src/tracker/cut.rs:210). And crates/launcher/src/driver.rs:268 turns newcomers away for any error of the start, even one of the launcher's own files. Confirmed by the messages.
 
-**Open.** No fix has been tried yet.
+**Fix.** Each cut looks at every name, and drops those that have gone, so the join's checkpoint can be restored.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/join-halts-a-job-whose-folder-was-moved`.

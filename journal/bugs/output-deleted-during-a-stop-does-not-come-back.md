@@ -6,6 +6,8 @@
 
 **Cause.** the stop's cut looks at the names again, and drops one that is absent (crates/rollback/src/tracker/cut.rs:231), although the job did not remove it. The output is saved as a deleted open file, and the job goes on writing to that. Confirmed by deleting the file at several delays: only a deletion before the cut does it.
 
-**Open.** No fix has been tried yet.
+**Fix.** The tracker notes when another process has deleted or emptied a file of the job's. If that may have followed the signal, the stop commits no checkpoint, and the one before brings the output back.
+
+**Cost.** Such a stop loses the work since the last checkpoint.
 
 **Test.** `tests/bugs/cases/output-deleted-during-a-stop-does-not-come-back`.

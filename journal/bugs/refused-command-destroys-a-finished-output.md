@@ -6,6 +6,8 @@
 
 **Cause.** `Plan::carry_out` restores all files (crates/rollback/src/restore/mod.rs:142-143) before it checks the inputs (:162). Confirmed by the order of the messages.
 
-**Open.** No fix has been tried yet.
+**Fix.** A restore first works out which names it may change, and checks every other input, each descriptor, the locks and others' changes. Only then does it change a file.
+
+**Cost.** Inputs are looked at twice, and read once.
 
 **Test.** `tests/bugs/cases/refused-command-destroys-a-finished-output`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/rollback/src/restore/directories.rs:56 makes a missing parent with mode 0700, since `image.parents` has no modes. crates/identity/src/searches.rs:57 then compares that with what the job saw. The control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A checkpoint has the attributes of the directories above the job's files, and one that is made again gets them.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/remade-output-directory-stops-the-same-command`.

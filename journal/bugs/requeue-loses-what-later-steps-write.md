@@ -6,6 +6,8 @@
 
 **Cause.** crates/rollback/src/restore/given.rs:76. If an earlier launcher may be alive, the output gets a new inode, though the script still has the old one and writes on. Line 109 asks `is_written_by_parent` for the other way of getting a new inode, and this one does not. Read, and the warning confirms the branch.
 
-**Open.** No fix has been tried yet.
+**Fix.** The job halts if its output would need a new inode for fear of a launcher on another machine, its parent has the file open, and it runs under a scheduler or the file had a header.
+
+**Cost.** Such a requeue waits for a person to say that the old launcher has gone.
 
 **Test.** `tests/bugs/cases/requeue-loses-what-later-steps-write`.

@@ -6,6 +6,8 @@
 
 **Cause.** `complete` (crates/rollback/src/restore/content.rs:252) takes a logged file whose inode is not found for another's (`is_anothers`), and for that very reason spares none of it. Read, and the control confirms it. rollback-destroys-anothers-new-file-at-a-freed-name is akin, but here the job freed no name.
 
-**Open.** No fix has been tried yet.
+**Fix.** Whatever has one of the job's names is set aside, unless its inode or its content shows it to be the job's.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/restored-project-loses-others-rows`.

@@ -6,6 +6,8 @@
 
 **Cause.** a reader makes db-wal and db-shm, so both count as the job's own (crates/rollback/src/restore/wanted.rs:64). The rollback returns them to the checkpoint, although the log shows that the job has not written db-wal since (crates/rollback/src/restore/patch.rs:71). `is_left_alone` (given.rs:25) holds only for files that the job was given. Confirmed by the warning.
 
-**Open.** No fix has been tried yet.
+**Fix.** A recovery leaves alone any file that the job has not written since the cut, and keeps its locks. If both have written a file that the job locks or maps directly, it halts first. See [the design](../failures/files-beside-others.md).
+
+**Cost.** A job that shares a database with others can be halted by a failure.
 
 **Test.** `tests/bugs/cases/rollback-of-a-reader-loses-others-sqlite-rows`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/hostfs/src/attributes.rs:57 keeps only access lists, and crates/rollback/src/restore/content.rs:310 gives the file a new inode. Read; the control keeps its inode and its attribute.
 
-**Open.** No fix has been tried yet.
+**Fix.** A file's `user.*` attributes, capabilities and SELinux label are saved with its ACL. A new inode gets those that the old one has, or else the checkpoint's. A warning names a file that cannot.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/takeover-strips-extended-attributes`.

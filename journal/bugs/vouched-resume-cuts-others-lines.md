@@ -6,6 +6,8 @@
 
 **Cause.** `may_end_in_others_bytes` (crates/rollback/src/restore/patch.rs:82) keeps a grown file's end only if `knows_every_write` (:90) shows that it is not the job's. In doubt it is destroyed, where doubt should keep it. Read, and each of the ways to make that false shows it.
 
-**Open.** No fix has been tried yet.
+**Fix.** What a file loses is set aside whenever it does not look as the job left it, however far the log is trusted.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/vouched-resume-cuts-others-lines`.

@@ -57,6 +57,7 @@ kinds! {
     UNDO_LENGTH: "u64" in "undo-log",
     UNDO_FLOOR: "(Mark, [string])" in "undo-log",
     APPENDS: "(Key, Tail)" in "appends",
+    IMPRINTS: "(Key, Imprint)" in "imprints",
     OUTPUT_NOTE: "Note" in "output-progress",
     TRANSCRIPT: "Mark" in "transcript",
 }

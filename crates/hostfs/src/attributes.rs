@@ -13,6 +13,12 @@ use crate::{FileIdentity, Time, Translation, examine, magic_link, time};
 
 const ACLS: [&str; 3] = ["system.posix_acl_access", "system.posix_acl_default", "system.nfs4_acl"];
 
+/// Whether an extended attribute belongs to the file, and not to its inode, its file system or us.
+fn is_users(name: &str) -> bool {
+    name.starts_with("user.") && !name.starts_with("user.tessellate.")
+        || ["security.selinux", "security.capability"].contains(&name)
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Attributes {
     /// With the file's type.
@@ -20,6 +26,7 @@ pub struct Attributes {
     pub user: u32,
     group: u32,
     pub links: u32,
+    /// With its other extended attributes.
     acls: BTreeMap<String, ByteBuf>,
     accessed: Time,
     pub modified: Time,
@@ -53,8 +60,10 @@ impl Attributes {
         if matches!(fs::listxattr(&path, &mut [0u8; 1]), Ok(0) | Err(Errno::NOTSUP)) {
             return Ok(self);
         }
-        let mut value = vec![0; 1 << 16];
-        for name in ACLS {
+        let (mut names, mut value) = (vec![0; 1 << 16], vec![0; 1 << 16]);
+        let len = fs::listxattr(&path, &mut names[..]).unwrap_or(0);
+        let names = names[..len].split(|&it| it == 0).flat_map(str::from_utf8);
+        for name in names.filter(|it| is_users(it)).chain(ACLS) {
             match fs::getxattr(&path, name, &mut value[..]) {
                 Ok(len) => drop(self.acls.insert(name.into(), value[..len].to_vec().into())),
                 // The last is for one that we may not read, and so could not set either.
@@ -115,7 +124,11 @@ impl Attributes {
         let (has_user, has_group) = (now.user == self.user, now.group == self.group);
         let is_ours = now.user == geteuid().as_raw();
         // An ACL speaks of the file's group, and would let another one in.
-        let has_acls = (has_group || self.acls.is_empty()) && self.set_acls(&file, now).is_ok();
+        let has_none = self.acls.keys().all(|it| is_users(it));
+        let present = now.with_acls(&file).map(|it| it.acls);
+        let has_rest = present.as_ref().is_ok_and(|it| self.add_lacking(&file, it));
+        let has_acls =
+            (has_group || has_none) && present.and_then(|it| self.set_acls(&file, &it)).is_ok();
         let mut mode = if has_user { self.mode } else { self.mode & !libc::S_ISUID };
         if !has_acls {
             mode &= !(libc::S_ISGID | 0o077);
@@ -130,15 +143,34 @@ impl Attributes {
                 changed => changed?,
             }
         }
-        Ok(has_user && has_group && has_acls)
+        Ok(has_user && has_group && has_acls && has_rest)
+    }
+
+    /// The extended attributes besides its ACLs. Returns whether it has them all.
+    fn add_lacking(&self, file: impl AsFd, present: &BTreeMap<String, ByteBuf>) -> bool {
+        let lacking =
+            self.acls.iter().filter(|it| is_users(it.0) && present.get(it.0) != Some(it.1));
+        let path = magic_link(&file);
+        lacking.filter(|it| fs::setxattr(&path, it.0, it.1, XattrFlags::empty()).is_err()).count()
+            == 0
+    }
+
+    /// Takes over what others may have set since. The job cannot set extended attributes, and has
+    /// set no mode or owner unless `is_altered`.
+    pub fn follow(&mut self, now: Attributes, is_altered: bool) {
+        self.acls.retain(|name, _| is_altered && !is_users(name));
+        self.acls.extend(now.acls.into_iter().filter(|it| !is_altered || is_users(&it.0)));
+        if !is_altered {
+            (self.mode, self.user, self.group) = (now.mode, now.user, now.group);
+        }
     }
 
     /// A new file may have inherited some from its directory.
-    fn set_acls(&self, file: impl AsFd, now: Attributes) -> Result<()> {
+    fn set_acls(&self, file: impl AsFd, present: &BTreeMap<String, ByteBuf>) -> Result<()> {
         if self.acls.contains_key(tessellate_formats::UNKNOWN) {
             return Ok(());
         }
-        let (present, path) = (now.with_acls(&file)?.acls, magic_link(&file));
+        let path = magic_link(&file);
         for name in ACLS.into_iter().filter(|&name| present.get(name) != self.acls.get(name)) {
             match self.acls.get(name) {
                 Some(value) => fs::setxattr(&path, name, value, XattrFlags::empty())?,

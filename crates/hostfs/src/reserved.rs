@@ -9,12 +9,14 @@ pub const SET_ASIDE: &str = "tessellate-set-aside-";
 
 /// Whether a name is one that a restore leaves behind, and so is not for the guest to list.
 pub fn is_left_by_restore(name: &[u8]) -> bool {
-    [DRAFT, SET_ASIDE].iter().any(|it| name.starts_with(it.as_bytes()))
-        || is_silly_name(std::os::unix::ffi::OsStrExt::from_bytes(name))
+    let text = std::os::unix::ffi::OsStrExt::from_bytes(name);
+    name.starts_with(DRAFT.as_bytes()) || is_set_aside(text) || is_silly_name(text)
 }
 
+/// One that most likely holds nothing of others' may have a dot in front.
 pub fn is_set_aside(name: &OsStr) -> bool {
-    name.as_encoded_bytes().starts_with(SET_ASIDE.as_bytes())
+    let name = name.as_encoded_bytes();
+    name.strip_prefix(b".").unwrap_or(name).starts_with(SET_ASIDE.as_bytes())
 }
 
 /// NFS cannot delete a file that is open. It renames it so, and deletes it when it is closed.

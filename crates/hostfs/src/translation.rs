@@ -8,13 +8,12 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::os::fd::AsFd;
-use std::path::Path;
 
 use rustix::fs::{Statx, StatxTimestamp};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::{Inode, disk, examine};
+use crate::{Inode, Location, disk, examine};
 
 /// In seconds and nanoseconds.
 pub type Time = (i64, i64);
@@ -98,14 +97,12 @@ impl Translation {
     }
 }
 
-/// Whether the path was on a file system that is not mounted now.
-pub fn is_unmounted(path: &Path, before: &Mounts) -> io::Result<bool> {
+/// The places at which nothing is mounted any more.
+pub fn lost_mounts(before: &Mounts) -> io::Result<Vec<Location>> {
     let now = mounts()?;
-    let mut above = path.ancestors().map(|it| {
-        // As the kernel spells it there.
-        ByteBuf::from(it.to_string_lossy().replace(' ', "\\040"))
-    });
-    Ok(above.any(|it| before.contains_key(&it) && !now.contains_key(&it)))
+    let lost = before.keys().filter(|it| !now.contains_key(*it));
+    // As the kernel spells it there.
+    Ok(lost.map(|it| String::from_utf8_lossy(it).replace("\\040", " ").into()).collect())
 }
 
 fn mounts() -> io::Result<Mounts> {

@@ -197,6 +197,7 @@ impl Board {
         let since = told - SIGNAL_SPREAD;
         ensure!(!origin.has_had_child_since(since), "the signal may have reached a child process");
         ensure!(!origin.may_have_lost_pipe_since(since), "the signal may have cut a pipe short");
+        ensure!(!origin.has_lost_file_since(since), "the signal may have had an output deleted");
         Ok(())
     }
 

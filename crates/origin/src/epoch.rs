@@ -163,6 +163,10 @@ impl Origin {
             }
         }
         plan.libraries = image.map(|it| it.libraries.names()).unwrap_or_default();
+        let locks = image.map(|it| it.process.descriptors.hold_locks(host, it.files.mark));
+        let locks = locks.transpose()?.unwrap_or_default();
+        plan.lost_locks = locks.lost.clone();
+        plan.open = descriptors.map(SavedDescriptors::open_files).unwrap_or_default();
         let mut restored = plan.carry_out(source.as_deref_mut(), observer.clone())?;
         let mut libraries = BTreeMap::new();
         if let Some((image, source)) = image.zip(source) {
@@ -193,7 +197,7 @@ impl Origin {
                     saved.table.job,
                     host,
                     (&pipes, feeds),
-                    libraries,
+                    (libraries, locks),
                     &mut restored,
                 )?;
                 restored.finish()?;
@@ -209,6 +213,7 @@ impl Origin {
         origin.0.files.note_open_outputs();
         origin.0.take_placeholders(host);
         host.sockets.let_go();
+        host.locks.let_go();
         resets.inspect(|warning| origin.0.events.warn(warning));
         if let Some(image) = image {
             origin.committed(image);
@@ -298,6 +303,11 @@ impl Origin {
             || rollback.as_ref().is_some_and(|it| it.host.streams.breaks.last() >= Some(moment))
     }
 
+    /// Whether another process has been found to have deleted or emptied a file of the job's since then.
+    pub fn has_lost_file_since(&self, moment: Instant) -> bool {
+        self.0.files.tracker().is_some_and(|it| it.has_lost_file_since(moment))
+    }
+
     /// No recovery will go back further than this. Starts to release the output that it holds.
     pub fn committed(&self, image: &OriginImage) {
         let Rollback { host, tracker } = self.0.files.rollback.as_ref().expect("it made a cut");
@@ -326,6 +336,7 @@ impl Origin {
         self.end_calls();
         self.0.files.stop_watching_room();
         self.0.kill_descendants();
+        self.0.files.keep_locks();
         self.0.files.close_all();
     }
 

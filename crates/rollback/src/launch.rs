@@ -16,6 +16,7 @@ use tessellate_sys::ours;
 use tessellate_types::Epoch;
 
 use crate::given::{Given, Settings};
+use crate::locks::Locks;
 use crate::log::Fence;
 use crate::tracker::Tracker;
 
@@ -25,6 +26,7 @@ pub struct Launch {
     pub given: Given,
     /// The job's threads that may be waiting for a name, so that no other need ask the ledger.
     pub pollers: Mutex<BTreeSet<i32>>,
+    pub locks: Locks,
     directory: PathBuf,
     /// Its name, and a lock that lasts as long as this launcher does.
     sign_of_life: (PathBuf, File),
@@ -62,14 +64,22 @@ impl Launch {
         let signs = fs::read_dir(&directory)?.flatten();
         let signs = signs.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix));
         let earlier_signs = signs.map(|it| it.path()).collect();
-        let (lock, name) =
+        let (lock, mut name) =
             tempfile::Builder::new().prefix(&prefix).tempfile_in(&directory)?.keep()?;
-        // Where there are no locks, a successor cannot take it either, and assumes that we live.
-        let _ = lock.try_lock();
+        if lock.try_lock().is_err() {
+            // A successor whose locks work would take us for dead, so it must not ask.
+            let unlockable = tempfile::Builder::new()
+                .prefix("launcher-unlocked-")
+                .tempfile_in(&directory)?
+                .keep()?
+                .1;
+            fs::rename(std::mem::replace(&mut name, unlockable), &name)?;
+        }
         Ok(Launch {
             given: Given::new(descriptors, &settings)?,
             settings,
             pollers: Mutex::default(),
+            locks: Locks::default(),
             directory,
             sign_of_life: (name, lock),
             earlier_signs,

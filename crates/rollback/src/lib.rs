@@ -8,6 +8,7 @@
 //!
 //! - An [`observer`] is told of trouble, and [`bulk`] leads to the stores.
 //! - A file is read in [`blocks`], and [`saved`] describes it. [`libraries`] are saved whole.
+//! - The program's [`locks`] outlast an epoch.
 //! - The [`log`] is in the undo directory, behind a fence that keeps earlier launchers out.
 //! - [`output`] makes sure of what no image holds. [`given`] has the launcher's descriptors and settings.
 //! - The [`file`]s that the job has touched are followed by the [`tracker`], which also takes each cut.
@@ -19,6 +20,7 @@ mod file;
 mod given;
 mod launch;
 mod libraries;
+mod locks;
 mod log;
 mod observer;
 mod output;
@@ -27,10 +29,11 @@ mod saved;
 mod tracker;
 
 pub use bulk::{Sink, Source};
-pub use file::{EVERYTHING, Held};
+pub use file::{EVERYTHING, Held, State};
 pub use given::{Given, Originals, Role, Settings, Trust, is_same, lacks};
 pub use launch::Launch;
 pub use libraries::{Library, SavedLibraries};
+pub use locks::{LockedFile, Locks, Unclosed};
 pub use log::appends::Tail;
 pub use log::{
     Fence, OUTPUT_LIST, Record, begin_log, discard_undone, frame, has_undo_log, peek_since,
@@ -44,4 +47,5 @@ pub use saved::{Key, Mark, SavedFiles};
 pub use tracker::Tracker;
 pub use tracker::cut::{FilesCut, OpenFile, OpenFiles};
 pub use tracker::ledger::Ledger;
+pub use tracker::others::{Part, Retiming};
 pub use tracker::renaming::Renaming;

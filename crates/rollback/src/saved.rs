@@ -1,6 +1,6 @@
 //! How files and names are described, in the undo log and in images.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -69,6 +69,10 @@ pub struct SavedFile {
     pub is_appended: bool,
     /// Whether others may have added to it between the job's writes, though those were no appends.
     pub is_shared: bool,
+    /// Whether the job had locked it or mapped it directly, as programs do that share a file.
+    pub takes_turns: bool,
+    /// Whether the release that described it logs each change of its mode.
+    pub is_watched: bool,
     /// How many names it had, whether or not we know them.
     pub links: u32,
     /// The launcher's descriptor that it was given as.
@@ -93,8 +97,8 @@ pub struct SavedFiles {
     /// Those that the job has touched, and that exist.
     pub names: BTreeMap<Location, Entry>,
     pub files: BTreeMap<Key, SavedFile>,
-    /// The user's own directories above those names.
-    pub parents: BTreeSet<Location>,
+    /// The user's own directories above those names. An older release noted no attributes.
+    pub parents: BTreeMap<Location, Option<Attributes>>,
     /// The first names in the working directory, with their inodes' numbers. If the undo log is
     /// lost, they show what has only been moved.
     pub at_home: BTreeMap<Location, u64>,

@@ -1,7 +1,7 @@
 //! From format 3 to format 4.
 
 use super::Step::{self, Edit, Zeroes};
-use crate::value::Value::Bool;
+use crate::value::Value::{Bool, List, Zero};
 
 pub const STEPS: &[Step] = &[
     // The record and the stores.
@@ -11,6 +11,11 @@ pub const STEPS: &[Step] = &[
     Zeroes("Recipe", &["umask"]),
     Zeroes("Ending'", &["sources"]),
     Zeroes("Inputs", &["waits"]),
+    // The job's files.
+    Zeroes("SavedFile", &["takes_turns", "is_watched"]),
+    Edit("SavedFiles", |it| {
+        it.at("parents").list().iter_mut().for_each(|name| *name = List(vec![name.clone(), Zero]));
+    }),
     // Timers.
     Zeroes("Timer", &["is_span"]),
     Zeroes("Schedule", &["is_span"]),

@@ -91,6 +91,7 @@ impl Request<'_> {
         if let Some(tracker) = self.files.tracker().filter(|_| is_posix) {
             tracker.or_halt(|| file.will_lock(tracker))?;
         }
+        self.files.will_change_lock(&file)?;
         if lock.len != 0 {
             self.files.mapped.note_lock_bytes(&file);
         }
@@ -123,6 +124,7 @@ impl Request<'_> {
             _ => return Err(Errno::EINVAL.into()),
         };
         let file = self.file(fd)?;
+        self.files.will_change_lock(&file)?;
         done(self.blocking(|| fs::flock(&file, operation)))
     }
 

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::fs::{fstat, fstatvfs};
 use tessellate_hostfs::disk::is_full;
 use tessellate_hostfs::start_thread;
+use tessellate_sys::Disk;
 
 use super::Files;
 use super::observed::may_matter;
@@ -139,7 +140,16 @@ impl Files {
             // Only a write tells of a quota.
             let write = || tracker.fence.scratch_file()?.write_all(&[0]);
             let is_refused = || write().is_err_and(|it| it.raw_os_error().is_some_and(is_full));
-            let is_full = || free <= SLACK || path == tracker.fence.directory() && is_refused();
+            let is_spare_refused = || {
+                let spare = tracker.fence.spare.lock();
+                Disk::of(&directory).is_ok_and(|it| spare.takes_room_on(&it))
+                    && spare.is_out_of_room()
+            };
+            let is_full = || {
+                free <= SLACK
+                    || path == tracker.fence.directory() && is_refused()
+                    || is_spare_refused()
+            };
             let is_followed = tracker.fence.is_durable && may_matter(&path);
             if is_followed && !self.disks.may_be_childs(&directory) {
                 continue;

@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -10,7 +11,9 @@ use std::sync::Arc;
 use rustix::fs::{self, Access, AtFlags, FileType, OFlags};
 use tessellate_hostfs::{Kind, Location, Translation, magic_link, reopen};
 use tessellate_linux::Errno;
-use tessellate_rollback::{EVERYTHING, Held, Ledger, Renaming, Role, Tail, Tracker};
+use tessellate_rollback::{
+    EVERYTHING, Held, Ledger, Part, Renaming, Retiming, Role, State, Tail, Tracker,
+};
 use tessellate_sys::descriptor::truncate_by_path;
 
 use super::look::locate;
@@ -109,6 +112,22 @@ impl Files {
         Ok(())
     }
 
+    /// Before a lock of any kind.
+    pub fn will_change_lock(&self, file: &Description) -> Result<(), Errno> {
+        let Some(tracker) = self.tracker().filter(|_| file.file_type.is_file()) else {
+            return Ok(());
+        };
+        tracker.or_halt(|| tracker.will_change_lock(file.hold(tracker)?))
+    }
+
+    /// Before each access to a direct mapping.
+    pub fn will_use_mapping(&self, file: &Description) -> Result<(), Errno> {
+        let Some(tracker) = self.tracker().filter(|_| file.file_type.is_file()) else {
+            return Ok(());
+        };
+        tracker.or_halt(|| tracker.will_use_mapping(file.hold(tracker)?, file.as_fd()))
+    }
+
     /// A file that the job was given open to write may be its input too.
     pub fn will_use_content(&self, file: &Description) -> Result<(), Errno> {
         let Some((number, Rollback { host, tracker })) = file.given.zip(self.rollback.as_ref())
@@ -135,7 +154,7 @@ impl Files {
     }
 
     /// See [`Tracker::will_set_times`].
-    pub fn will_set_times(&self, name: &Name) -> Result<Option<Held>, Errno> {
+    pub fn will_set_times(&self, name: &Name) -> Result<Option<Retiming<'_>>, Errno> {
         let Some(tracker) = self.tracker() else { return Ok(None) };
         let is_regular =
             |it: &_| fs::fstat(it).is_ok_and(|it| matches!(Kind::of(&it), Kind::Regular(_)));
@@ -185,18 +204,37 @@ impl Files {
             }
             return Ok(outcome?);
         };
-        let mut state = tracked.state.lock();
-        let note = |tail| self.tracker().inspect(|it| it.appends.note(tracked.key, tail));
-        let extent = extent()?;
-        let own = extent.clone();
-        let change = || self.heads.around(file, &own, change);
-        match (state.tail, &extent) {
+        let (tracker, extent) = (self.tracker().expect("it tracks the file"), extent()?);
+        let change = || self.heads.around(file, &extent, change);
+        let part = || match &extent {
+            Extent::Appended(_) => Outcome::Ok(Part::Appended),
+            Extent::Bytes(bytes) => Ok(Part::Within(bytes.clone())),
+            Extent::AtOffset(len) => {
+                let start = fs::tell(file)?;
+                Ok(Part::Within(start..start.saturating_add(*len)))
+            }
+        };
+        tracker.change_content((tracked, file.as_fd()), part, |state, part| {
+            let note = |tail| tracker.appends.note(tracked.key, tail);
+            Files::follow_change(file, state, (&extent, part), note, change)
+        })
+    }
+
+    /// Keeps track of which blocks change, and of whose the file's end is.
+    fn follow_change(
+        file: &Description,
+        state: &mut State,
+        (extent, part): (&Extent, Part),
+        note: impl Fn(Tail) + Copy,
+        change: impl FnOnce() -> rustix::io::Result<u64>,
+    ) -> Outcome<u64> {
+        match (state.tail, extent) {
             (Some(tail), &Extent::Appended(most)) => {
                 let len = file.len()?;
                 note(tail.after(len, most));
                 let count = change();
                 state.tail = Some(tail.after(len, count.unwrap_or(0)));
-                state.tail.filter(|_| count != Ok(most)).map(note);
+                state.tail.filter(|_| count != Ok(most)).into_iter().for_each(note);
                 return Ok(count?);
             }
             (Some(_), _) => {
@@ -205,28 +243,25 @@ impl Files {
             }
             (None, _) => {}
         }
-        let (bytes, start) = match extent {
-            Extent::Appended(_) => (0..0, None),
-            Extent::Bytes(bytes) => (bytes, None),
-            Extent::AtOffset(len) => {
-                let start = fs::tell(file)?;
-                (start..start.saturating_add(len), Some(start))
-            }
+        let bytes = match part {
+            Part::Within(bytes) => bytes,
+            Part::Appended => 0..0,
         };
+        let start = matches!(extent, Extent::AtOffset(_)).then_some(bytes.start);
         if let Some(tail) = state.shared_tail {
             let len = file.len()?;
             let read = |to: &mut [u8], at| state.read(file, |it| it.read_exact_at(to, at));
             let end = if bytes.is_empty() { EVERYTHING.end } else { bytes.end };
             state.shared_tail =
                 Some(tail.past_messages(len, read).after(len, end.saturating_sub(len)));
-            state.shared_tail.map(note);
+            state.shared_tail.into_iter().for_each(note);
         }
         state.will_change(file, bytes.clone());
         let count = change();
         let is_as_noted = !bytes.is_empty() && count == Ok(bytes.end - bytes.start);
         if let Some(tail) = state.shared_tail.filter(|_| !is_as_noted) {
             state.shared_tail = Some(tail.within(file.len().unwrap_or(0)));
-            state.shared_tail.map(note);
+            state.shared_tail.into_iter().for_each(note);
         }
         let count = count?;
         // Another thread's read or seek takes no lock of ours.
@@ -281,6 +316,18 @@ impl Files {
         };
         let mut ledger = tracker.ledger.lock();
         let (places, was_irreversible) = (places(), ledger.is_irreversible);
+        let is_too_long = |it: &&Location| {
+            tracker.fence.through(it).as_os_str().len() >= libc::PATH_MAX as usize - 1
+        };
+        let is_valid = |it: &&Location| it.iter().all(|part| part.len() <= libc::NAME_MAX as usize);
+        if let Some(name) = places.iter().flat_map(|it| &it.0).filter(is_valid).find(is_too_long) {
+            // Linux would make the change, so no error would be true.
+            return Err(tracker.halt(format!(
+                "the program changes a name whose whole path is too long to be rolled back: work in a \
+                 directory that is less deep, or with --checkpoint-every never and no job directory: {}",
+                name.display()
+            )).into());
+        }
         let (renaming, usual) = tracker.or_halt(|| {
             let mut usual = Vec::new();
             for (place, intent) in places.clone() {
@@ -352,7 +399,7 @@ fn touch_nameless(ledger: &mut Ledger, name: &Name) -> anyhow::Result<()> {
     let Ok(found) = locate(name, OFlags::empty()) else { return Ok(()) };
     if matches!(Kind::of(&fs::fstat(&found)?), Kind::Regular(_)) && Location::of(&found).is_none() {
         let file = ledger.track(found, None)?;
-        ledger.touch_file(&file);
+        ledger.will_alter_file(&file);
     }
     Ok(())
 }

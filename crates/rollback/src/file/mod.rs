@@ -4,6 +4,7 @@
 //! descriptor of the guest's.
 
 mod saving;
+mod watch;
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -21,7 +22,9 @@ use tessellate_hostfs::{Attributes, Inode, Location, reopen_as_owner};
 use tessellate_types::Segment;
 
 use self::saving::Saving;
+use self::watch::Watch;
 use crate::blocks::blocks_of;
+use crate::locks::Unclosed;
 use crate::log::Deed;
 use crate::log::appends::Tail;
 use crate::saved::{Blocks, Key, Mark, SavedFile};
@@ -68,6 +71,7 @@ pub struct State {
     /// In place of that, if it was given open to write anywhere, or the job began at its end.
     pub shared_tail: Option<Tail>,
     pub given: Option<i32>,
+    pub watch: Watch,
     /// Its length and content in the last committed image.
     pub base: (u64, Arc<Blocks>),
     /// When each block that may differ from the base last changed.
@@ -82,6 +86,8 @@ struct Reader {
     open: Option<File>,
     /// Another, since a sync is made without the lock.
     for_sync: Option<File>,
+    /// Those of earlier epochs and restores.
+    unclosed: Vec<Unclosed>,
 }
 
 impl Reader {
@@ -110,7 +116,7 @@ impl State {
         self.is_written || self.is_orphan || self.given.is_some()
     }
 
-    /// Whether it is for certain as the last committed image has it.
+    /// Whether all that the job has written to it is in the last committed image, and so is synced.
     pub fn is_settled(&self) -> bool {
         self.is_written && !self.is_logged && self.dirty.is_empty()
     }
@@ -142,6 +148,8 @@ impl State {
             content: None,
             is_appended: self.tail.is_some(),
             is_shared: self.shared_tail.is_some(),
+            takes_turns: self.watch.takes_turns,
+            is_watched: true,
             links: self.links,
             given,
             last_name: None,
@@ -164,6 +172,7 @@ impl State {
             self.dirty.insert(index..index + 1, self.generation);
         }
         self.base = base;
+        self.watch.others_wrote_in.take_if(|it| *it < mark);
     }
 
     /// Each block that the last image holds is to be saved again.
@@ -183,6 +192,11 @@ impl Held {
     /// The guest is about to take an `fcntl` lock.
     pub fn will_lock(&self) {
         self.state.lock().reader.must_stay_open = true;
+    }
+
+    /// They are closed once that can release no lock of the guest's.
+    pub fn keep_open(&self, unclosed: Vec<Unclosed>) {
+        self.state.lock().reader.unclosed.extend(unclosed);
     }
 }
 

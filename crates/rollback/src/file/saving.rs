@@ -144,6 +144,20 @@ impl State {
         }
     }
 
+    /// Another process has changed it. Only a single block is read at one time.
+    pub(super) fn spoil_save(&mut self) {
+        if let Some(saving) = self.saving.as_mut().filter(|it| it.len > BLOCK) {
+            saving.failure = Some("another process wrote to it meanwhile".into());
+        }
+    }
+
+    /// Fails if the blocks that were saved may be of two versions.
+    fn check_save(&mut self) -> Result<()> {
+        let handle = self.saving.as_mut().and_then(|it| it.handle.take());
+        handle.map(|(file, _)| self.search_for_others(file.as_fd())).transpose()?;
+        self.saving.as_ref().and_then(|it| it.failure.as_ref()).map_or(Ok(()), |why| bail!("{why}"))
+    }
+
     pub fn stop_saving(&mut self) {
         self.saving = None;
     }
@@ -180,7 +194,7 @@ impl Tracked {
                 blocks.insert(index, same.map_or_else(|| sink.append(&bytes), Ok)?);
             }
         }
-        Ok(blocks)
+        self.state.lock().check_save().map(|()| blocks)
     }
 
     /// Empty for a hole.

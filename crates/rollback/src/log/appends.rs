@@ -4,22 +4,14 @@
 //! Each append is noted first, without a sync. If a note is lost, the job's own bytes are taken
 //! for somebody else's and set aside, which does no harm.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessellate_formats::Kind;
 use tessellate_hostfs::terminal;
 
-use super::{Fence, frame, remove_if_there, unframe};
-use crate::saved::Key;
+use super::notes::Note;
 
-const PREFIX: &str = "appended-";
-const NOTE_LEN: usize = 64;
 const MOST_MESSAGE_BYTES: u64 = 1 << 20;
 
 /// Of a file that the job has only appended to, or was given open.
@@ -68,6 +60,11 @@ impl Tail {
         if is_ours { Tail { own_end: len, ..self } } else { self }
     }
 
+    /// Whether the job has found others' bytes in front of its own.
+    pub fn is_interleaved(self) -> bool {
+        self.others_end > 0
+    }
+
     pub fn is_shared(self, len: u64) -> bool {
         self.would_lose(len, 0)
     }
@@ -78,48 +75,14 @@ impl Tail {
     }
 }
 
-/// An epoch's notes, with one place for each file.
-pub struct Appends {
-    fence: Arc<Fence>,
-    notes: Mutex<(Option<File>, BTreeMap<Key, usize>)>,
-}
-
-impl Appends {
-    pub fn new(fence: Arc<Fence>) -> Appends {
-        Appends { fence, notes: Mutex::default() }
-    }
-
-    pub fn note(&self, key: Key, tail: Tail) {
-        let (file, places) = &mut *self.notes.lock();
-        if file.is_none() {
-            let name = format!("{PREFIX}{:010}", self.fence.epoch.0);
-            *file = File::create(self.fence.own(name)).ok();
-        }
-        let next = places.len();
-        let at = *places.entry(key).or_insert(next) * NOTE_LEN;
-        let _ = file.as_ref().map(|file| file.write_all_at(&frame(&(key, tail)), at as u64));
-    }
-}
-
-/// The last note of each file since the files last went back.
-pub fn read(fence: &Fence) -> io::Result<BTreeMap<Key, Tail>> {
-    let mut tails = BTreeMap::new();
-    for name in fence.list(PREFIX)? {
-        let notes = fs::read(fence.own(format!("{PREFIX}{name}")))?;
-        let notes =
-            notes.chunks(NOTE_LEN).filter_map(|it| unframe::<(Key, Tail)>(Kind::APPENDS, it));
-        tails.extend(notes.map(|it| it.0));
-    }
-    Ok(tails)
-}
-
-pub fn discard(fence: &Fence) -> io::Result<()> {
-    let remove = |name: &String| remove_if_there(&fence.own(format!("{PREFIX}{name}")));
-    fence.list(PREFIX)?.iter().try_for_each(remove)
+impl Note for Tail {
+    const PREFIX: &str = "appended-";
+    const KIND: Kind = Kind::APPENDS;
+    const LEN: usize = 64;
 }
 
 #[test]
 fn the_format_of_the_notes_changes_only_with_its_number() {
-    let saved = tessellate_harness::Format::default().of::<(Key, Tail)>();
+    let saved = tessellate_harness::Format::default().of::<(crate::saved::Key, Tail)>();
     saved.check(tessellate_types::CHECKPOINT_FORMAT, "appends");
 }

@@ -21,6 +21,8 @@ pub const PREFIX: &str = "kept-";
 pub const UNTIL: &str = ".until-";
 /// Of a link to a FIFO, socket, device or symbolic link.
 pub const NODE: &str = "node-";
+/// Before a mark and a key: what the job then cut from that file, after others had written to it.
+pub const TAKEN: &str = "cut-off-";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Form {

@@ -6,7 +6,9 @@
 pub mod appends;
 mod fence;
 mod frame;
+pub mod imprint;
 pub mod kept;
+pub mod notes;
 mod spare;
 mod upgrade;
 
@@ -68,6 +70,18 @@ pub enum Deed {
     Wrote,
     /// The job has cut it to nothing.
     Emptied,
+    /// The job has set its mode, owner or times.
+    Altered,
+    /// The job has locked it or mapped it directly, for the first time.
+    TookTurns,
+    /// Another process has written to it.
+    OthersWrote,
+    /// The job has then cut it or deleted it, and what went has been kept.
+    Took,
+    /// A restore has begun to write to it.
+    Restored,
+    /// A restore has finished with it, so it has nothing that the job has written since the cut.
+    Settled,
 }
 
 pub struct Log {
@@ -81,6 +95,10 @@ pub struct Log {
 impl Log {
     pub fn new(fence: Arc<Fence>, mark: Mark) -> Log {
         Log { fence, mark, file: None, unwritten: Vec::new() }
+    }
+
+    pub fn fence(&self) -> &Fence {
+        &self.fence
     }
 
     pub fn add(&mut self, record: Record) {

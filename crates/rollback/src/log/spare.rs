@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, FileTimes};
 use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
-use std::io::{self, Seek, SeekFrom};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -17,6 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::fs::statvfs;
 use tessellate_formats::Kind;
+use tessellate_sys::descriptor::with_own_table;
 use tessellate_sys::{Disk, ours};
 
 use super::{Fence, Record, frame, kept, remove_if_there, unframe};
@@ -74,6 +75,16 @@ impl Spare {
         self.disk.as_ref().is_some_and(|it| it.may_share_room(disk))
     }
 
+    /// Whether a write beside it finds no room. Nothing else tells of a quota.
+    pub fn is_out_of_room(&self) -> bool {
+        let write = |directory| {
+            let mut file = tempfile::tempfile_in(directory)?;
+            file.write_all(&[0]).and_then(|()| file.sync_data())
+        };
+        let refusal = self.directory.as_ref().and_then(|it| write(it).err()?.raw_os_error());
+        refusal.is_some_and(tessellate_hostfs::disk::is_full)
+    }
+
     /// The program comes first. The job does without a spare until its next commit.
     /// Returns whether there was one.
     pub fn give_way(&mut self) -> bool {
@@ -116,8 +127,10 @@ impl Spare {
             let cost = fs::metadata(&from)?.len().max(LEAST_COST);
             let room = free_room(to).map_or(ROOM, |free| ROOM.min(free / 4));
             let used: u64 = self.kept.values().map(|it| it.0).sum();
-            let is_here =
-                cost + used <= room && !self.lacks_a_copy(&name) && copy(&from, &name).is_ok();
+            // It may be a link to a file that the program has locked.
+            let is_here = cost + used <= room
+                && !self.lacks_a_copy(&name)
+                && with_own_table(|| copy(&from, &name)).is_ok();
             self.kept.insert(name, (if is_here { cost } else { 0 }, now));
             has_new_names = true;
         }

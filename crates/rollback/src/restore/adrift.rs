@@ -1,4 +1,5 @@
-//! Files that others have put in a directory which the job made or moved after the cut.
+//! Files that others have put in a directory which the job made or moved after the cut, or at a
+//! name that it had freed.
 //!
 //! What the job did to them is undone too. They stay in a directory that is moved back, and are
 //! set aside from one that goes. None is deleted, since nothing shows for certain who made it.
@@ -9,8 +10,8 @@ use std::fs::{self, File};
 use anyhow::Result;
 use tessellate_hostfs::{Location, Time, is_set_aside};
 
-use super::Plan;
 use super::content::has_directory;
+use super::{Plan, Wanted};
 use crate::log::{Deed, Record};
 use crate::observer::Observer;
 use crate::saved::{Entry, Key};
@@ -32,8 +33,7 @@ impl Visits {
     }
 
     pub fn may_have_made(&self, name: &Location) -> bool {
-        !self.before.is_empty()
-            && name.ancestors().skip(1).any(|it| self.before.contains(&it.into()))
+        !self.before.is_empty() && name.ancestors().any(|it| self.before.contains(&it.into()))
     }
 }
 
@@ -44,7 +44,7 @@ fn lost_ancestor(names: &BTreeMap<Location, Entry>, name: &Location) -> Option<L
 }
 
 /// Takes the names out of the plan, and returns those of files.
-pub fn take(names: &mut BTreeMap<Location, Entry>) -> BTreeMap<Location, Key> {
+pub fn take(names: &mut BTreeMap<Location, Entry>) -> BTreeSet<(Location, Key)> {
     let present = names.iter().filter(|(_, entry)| **entry != Entry::Absent).map(|it| it.0);
     let adrift = Vec::from_iter(present.filter(|it| lost_ancestor(names, it).is_some()).cloned());
     let file = |name| match names.remove(&name) {
@@ -52,6 +52,14 @@ pub fn take(names: &mut BTreeMap<Location, Entry>) -> BTreeMap<Location, Key> {
         _ => None,
     };
     adrift.into_iter().filter_map(file).collect()
+}
+
+/// Those that came after the cut, to names that are to lead elsewhere.
+pub fn displaced(files: &BTreeMap<Key, Wanted>) -> impl Iterator<Item = (Location, Key)> {
+    let is_others = |it: &Wanted| !it.saved.is_written && it.saved.content.is_none();
+    let displaced = files.iter().filter(move |(_, it)| is_others(it) && it.names.is_empty());
+    let displaced = displaced.filter(|(_, it)| it.saved.given.is_none());
+    displaced.filter_map(|(&key, it)| Some((it.last_name.clone()?, key)))
 }
 
 impl Plan<'_> {
@@ -78,10 +86,11 @@ impl Plan<'_> {
                     .entry(beside.parent().map(Location::from))
                     .or_insert_with(|| self.can_move_to_job_dir(&beside));
             let mut home = name.clone();
+            let is_taken = self.names.contains_key(&name) || self.left_to_others.contains(&name);
             if goes_to_job_dir {
                 home = self.scratch.aside(&self.fence.directory().into(), key);
                 childs += 1;
-            } else if lost.is_some() || beside != name || self.names.contains_key(&name) {
+            } else if lost.is_some() || beside != name || is_taken {
                 home = self.scratch.aside(&beside, key);
                 observer.warn(&format!(
                     "{} was not made by the job, and is now {}",
@@ -89,7 +98,7 @@ impl Plan<'_> {
                     home.display()
                 ));
             }
-            if home != name && !self.names.contains_key(&name) {
+            if home != name && !is_taken {
                 homes.push((name, Entry::Absent));
             }
             self.files.entry(key).and_modify(|it| it.names.push(home.clone()));

@@ -7,13 +7,16 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fstat, memfd_create};
-use tessellate_hostfs::{Inode, Kind, Location, disk, reopen, reopen_as_owner};
+use tessellate_hostfs::{
+    Attributes, FileIdentity, Inode, Kind, Location, Time, disk, is_set_aside, reopen,
+};
+use tessellate_identity::PUT_BACK;
 
 use super::patch::{Patch, sync_restored};
 use super::shorten::InUse;
@@ -24,6 +27,7 @@ use crate::log::kept::{self, Form};
 use crate::log::remove_if_there;
 use crate::observer::Observer;
 use crate::saved::{Key, SavedFile};
+use crate::tracker::cut::parents;
 
 /// The way to a file. There may be more files than we can have open.
 pub enum Way {
@@ -53,7 +57,7 @@ impl Staged {
     }
 
     /// A file server may free a deleted file that is only marked.
-    pub fn held_open(file: File) -> Result<Staged> {
+    pub fn held_open(file: impl AsFd + Send + Sync + 'static) -> Result<Staged> {
         Staged::new(Way::Open(Arc::new(file)))
     }
 }
@@ -112,6 +116,48 @@ impl Plan<'_> {
         wanted.names.first().map(|name| self.scratch.draft(name, key))
     }
 
+    /// One that is nowhere else must still be there.
+    pub(super) fn check_only_copy(&self, key: Key, wanted: &Wanted) -> Result<()> {
+        let is_needed = |name: &Location| !name.file_name().is_some_and(is_set_aside);
+        if !wanted.is_only_copy() || !wanted.names.iter().any(is_needed) {
+            return Ok(());
+        }
+        let survivor =
+            self.survivors.get(&key).with_context(|| format!("it is missing; {PUT_BACK}"))?;
+        let FileIdentity { inode, born, .. } = wanted.saved.attributes.real;
+        // If others have moved it, the job may have met it anew, and written it.
+        let is_others_doing = || {
+            let is_it = |it: &Attributes| (it.real.inode, it.real.born) == (inode, born);
+            let is_sure = !wanted.is_logged
+                || survivor.inode.number == inode.number && born != Time::default();
+            self.has_log
+                && is_sure
+                && !self.files.values().any(|it| it.has_copy() && it.sightings().any(is_it))
+        };
+        let may_differ = self.child_ran || wanted.is_left_to_user;
+        // Another inode may be from a backup that is older than the job's rename. An input has a hash.
+        let is_input =
+            self.image.is_some_and(|it| wanted.names.iter().any(|name| it.inputs.has(name)));
+        let is_trusted =
+            may_differ || is_input || self.is_recovery || self.launch.settings.keep_new_files;
+        let status =
+            survivor.name.as_ref().filter(|_| !is_trusted).map(regular).transpose()?.flatten();
+        let is_it = |now: rustix::fs::Statx| {
+            wanted
+                .sightings()
+                .any(|it| it.are_of(&now, true) || it.modified.0 == now.stx_mtime.tv_sec)
+        };
+        ensure!(
+            status.is_none_or(is_it),
+            "it is not the file that the job left there; put that back, or add --keep-new-files to `tessellate resume`"
+        );
+        ensure!(
+            survivor.len == wanted.saved.len || may_differ || is_others_doing(),
+            "it has changed; {PUT_BACK}"
+        );
+        Ok(())
+    }
+
     /// `None` if nothing needs the file.
     fn stage(
         &self,
@@ -132,16 +178,22 @@ impl Plan<'_> {
         }
         let survivor = self.survivors.get(&key);
         if wanted.is_only_copy() {
-            let survivor = survivor.context("it is missing")?;
-            let may_differ = self.child_ran || wanted.is_left_to_user;
-            ensure!(survivor.len == wanted.saved.len || may_differ, "it has changed");
+            let survivor = survivor.context("it has just gone")?;
+            if let Some(draft) = self.draft(key, wanted).filter(|_| survivor.name.is_none())
+                && draft
+                    .parent()
+                    .and_then(|it| it.metadata().ok())
+                    .is_some_and(|it| Ok(it.dev()) != self.fence.device().map_err(drop))
+            {
+                return self.copy_kept_link(key, wanted, draft).map(Some);
+            }
             return self.stage_survivor(key, wanted, survivor).map(Some);
         }
         // An `O_TMPFILE` that has had a name since could never be given one again.
         let was_nameless = wanted.saved.links == 0 && wanted.names.is_empty();
         if let Some(survivor) = survivor.filter(|_| !was_nameless) {
             let staged = self.stage_survivor(key, wanted, survivor)?;
-            if let Some(staged) = self.in_place(key, staged, survivor, source.as_deref_mut())? {
+            if let Some(staged) = self.in_place(key, staged, source.as_deref_mut())? {
                 return Ok(Some(staged));
             }
         }
@@ -152,6 +204,19 @@ impl Plan<'_> {
             return self.build(key, wanted, source, observer).map(Some);
         }
         built.map(Some)
+    }
+
+    /// The job's directory has been moved to another file system, and the link with it.
+    fn copy_kept_link(&self, key: Key, wanted: &Wanted, draft: Location) -> Result<Staged> {
+        self.scratch.will_make([draft.clone()])?;
+        let path = self.fence.through(&draft);
+        let mut copy = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+        std::io::copy(&mut File::open(kept::path(self.fence, key, Form::Link))?, &mut copy)?;
+        // A later restore finds it by its time.
+        wanted.saved.attributes.apply(&copy)?;
+        disk::sync(&copy)?;
+        self.fence.sync_directories(&parents([&draft]).collect())?;
+        Staged::new(Way::Draft(path))
     }
 
     /// Removes the old file first, if the checkpoint has all of it and that would free its room.
@@ -187,7 +252,7 @@ impl Plan<'_> {
         let stray = survivor.name.clone().filter(|name| !wanted.names.contains(name));
         if stray.is_some() && wanted.names.is_empty() {
             // Its name is about to go.
-            return Staged::held_open(reopen_as_owner(way.open()?, OFlags::RDONLY)?.into());
+            return Staged::held_open(self.launch.locks.reopen(way.open()?, OFlags::RDONLY)?);
         }
         Ok(Staged { stray, ..Staged::new(way)? })
     }
@@ -197,19 +262,15 @@ impl Plan<'_> {
         &self,
         key: Key,
         staged: Staged,
-        survivor: &Survivor,
         source: Option<&mut (dyn Source + '_)>,
     ) -> Result<Option<Staged>> {
         let wanted = &self.files[&key];
-        // Our own last epoch has stopped for certain, so a file that it left alone is still right.
-        let is_untouched = self.is_recovery && !wanted.is_logged && !self.child_ran;
-        if is_untouched && survivor.len == wanted.saved.len {
+        if wanted.stays {
             return Ok(Some(staged));
         }
         let is_safe = self.is_alone || !wanted.was_ever_written();
-        let open = |access| staged.way.open().and_then(|it| reopen_as_owner(it, access));
+        let open = |access| staged.way.open().and_then(|it| self.launch.locks.reopen(it, access));
         let (true, Ok(file)) = (is_safe, open(OFlags::RDONLY)) else { return Ok(None) };
-        let file = File::from(file);
         let patch = match self.compare(&file, key, wanted) {
             // A failed write may have left blocks that cannot be read.
             Err(error) if errno(&error) == Some(libc::EIO) => return Ok(None),
@@ -235,8 +296,8 @@ impl Plan<'_> {
     ) -> Result<()> {
         let wanted = &self.files[&key];
         if let Some(Staged { way, patch: Some(patch), .. }) = staged {
-            let mut file = reopen_as_owner(way.open()?, OFlags::RDWR)?.into();
-            wanted.saved.attributes.close_up(&file);
+            let mut file = self.launch.locks.reopen(way.open()?, OFlags::RDWR)?;
+            wanted.saved.attributes.close_up(&*file);
             return self.apply(patch, &mut file, (key, wanted), source, observer);
         }
         if self.is_unwritten(wanted) {
@@ -245,14 +306,12 @@ impl Plan<'_> {
         let survivor = self.survivors.get(&key).and_then(|it| it.name.as_ref());
         let has_others = self.may_end_in_others_bytes(key, wanted)
             || wanted.may_hold_others_writes() && !wanted.is_only_copy();
-        let Some(name) = survivor.or(wanted.names.first()).filter(|_| has_others) else {
+        let Some(name) = survivor.filter(|_| has_others) else {
             return Ok(());
         };
         let Some(old) = regular(name)?.as_ref().map(Inode::of_statx) else { return Ok(()) };
-        let is_anothers = survivor.is_none() && wanted.is_logged;
-        if !is_anothers && staged.is_none_or(|staged| staged.inode != old) {
-            let old = name.find()?.context("it has just gone")?;
-            let old = File::from(reopen_as_owner(old, OFlags::RDONLY)?);
+        if staged.is_none_or(|it| it.twin.as_deref().unwrap_or(it).inode != old) {
+            let old = self.open_named(name)?;
             let may_be_rewritten =
                 wanted.is_appended && !wanted.is_new() || wanted.may_hold_others_writes();
             let patch = match may_be_rewritten.then(|| self.compare(&old, key, wanted)) {

@@ -10,10 +10,11 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{FileType, Mode, Statx, chmod};
 use rustix::process::geteuid;
-use tessellate_hostfs::{Attributes, Location, is_unmounted};
+use tessellate_hostfs::{Attributes, Location, lost_mounts};
 
 use super::Plan;
 use super::content::has_directory;
+use super::removal::IN_THE_WAY;
 use crate::observer::Observer;
 use crate::saved::Entry;
 
@@ -45,20 +46,54 @@ fn is_directory(status: &Statx) -> bool {
 }
 
 impl Plan<'_> {
-    /// Those above the job's files that it did not make, such as a scheduler's `TMPDIR`.
-    pub(super) fn check_parents(&self, observer: &dyn Observer) -> Result<()> {
-        let Some(image) = self.image else { return Ok(()) };
-        for directory in image.parents.iter().filter(|it| !self.is_planned(it)) {
+    /// Those above the job's files that it did not make, such as a scheduler's `TMPDIR`, and that have gone.
+    pub(super) fn lost_parents(&self) -> Result<BTreeMap<&Location, &Option<Attributes>>> {
+        let mut lost = BTreeMap::new();
+        let Some(image) = self.image else { return Ok(lost) };
+        for (directory, attributes) in image.parents.iter().filter(|it| !self.is_planned(it.0)) {
             match directory.examine()? {
                 Some(status) => ensure_not_taken(directory, &status, geteuid().as_raw())?,
-                None if is_unmounted(directory, &image.mounts)? => {}
-                None => {
-                    let made = DirBuilder::new().mode(0o700).create(self.fence.through(directory));
-                    let directory = directory.display();
-                    made.with_context(|| format!("{directory} is missing, and cannot be made"))?;
-                    observer.warn(&format!("{directory} had gone, and has been made again"));
-                }
+                None if lost_mounts(&image.mounts)?
+                    .iter()
+                    .any(|it| directory.starts_with(&**it))
+                    && !self.launch.settings.keep_new_files => {}
+                None => drop(lost.insert(directory, attributes)),
             }
+        }
+        Ok(lost)
+    }
+
+    pub(super) fn make_parents(&self, observer: &dyn Observer) -> Result<()> {
+        for (directory, attributes) in self.lost_parents()? {
+            let made = DirBuilder::new().mode(0o700).create(self.fence.through(directory));
+            made.with_context(|| {
+                format!("{} is missing, and cannot be made", directory.display())
+            })?;
+            if let Some((mut attributes, found)) = attributes.clone().zip(directory.find()?) {
+                attributes.mode |= libc::S_IRWXU;
+                attributes.apply(found)?;
+            }
+            observer.warn(&format!("{} had gone, and has been made again", directory.display()));
+        }
+        Ok(())
+    }
+
+    /// Names on a disk that is away would pass for gone, and files be made again in its mount point.
+    /// One that is not bare is an ordinary directory of this machine's.
+    pub(super) fn check_mounts(&self) -> Result<()> {
+        let Some(image) = self.image.filter(|_| !self.launch.settings.keep_new_files) else {
+            return Ok(());
+        };
+        let is_given =
+            |it: &Entry| matches!(it, Entry::File(key) if self.files[key].saved.given.is_some());
+        for top in lost_mounts(&image.mounts)? {
+            let is_needed = self.names.range(top.below()).any(|it| !is_given(it.1));
+            ensure!(
+                !is_needed || !fs::read_dir(&*top).is_ok_and(|mut it| it.next().is_none()),
+                "the job's files were on a disk at {}; mount that, or add --keep-new-files to \
+                 `tessellate resume` if it is lost",
+                top.display()
+            );
         }
         Ok(())
     }
@@ -83,6 +118,21 @@ impl Plan<'_> {
         path.ancestors().any(|it| self.names.contains_key(&it.into()))
     }
 
+    /// Lets us look into all that the plan has. Returns the modes that they had, the deepest first.
+    pub(super) fn unlock_directories(&self) -> Result<Vec<(Location, Mode)>> {
+        let mut modes = Vec::new();
+        for name in self.names.keys() {
+            let status = name.examine().with_context(|| format!("restoring {}", name.display()))?;
+            let mode =
+                status.filter(is_directory).map(|it| Mode::from_raw_mode(it.stx_mode.into()));
+            if let Some(mode) = mode.filter(|it| !it.contains(Mode::RWXU)) {
+                self.unlock_directory(name)?;
+                modes.insert(0, (name.clone(), mode));
+            }
+        }
+        Ok(modes)
+    }
+
     pub(super) fn place_directories(&mut self) -> Result<()> {
         let directory = |(name, entry): (&Location, &Entry)| match entry {
             Entry::Directory(it) => Some((name.clone(), it.clone())),
@@ -103,7 +153,6 @@ impl Plan<'_> {
         for name in self.names.keys() {
             let status = name.examine().with_context(|| format!("restoring {}", name.display()))?;
             let Some(status) = status.filter(is_directory) else { continue };
-            self.unlock_directory(name)?;
             match wanted.get(name).filter(|it| it.are_of(&status, true)) {
                 Some(_) => found.insert(name.clone(), name.clone()),
                 None => strays.entry(status.stx_ino).or_default().push((name, status)),
@@ -138,7 +187,7 @@ impl Plan<'_> {
             } else if is_it || will_do && is_directory(&status) {
                 return ensure_not_taken(name, &status, attributes.user);
             }
-            self.move_all(name, &self.scratch.draft(name, number), found)?;
+            self.move_all(name, &self.scratch.draft(name, format!("{IN_THE_WAY}{number}")), found)?;
         }
         match found.is_at.get(name).cloned() {
             Some(now) => self.move_all(&now, name, found),
@@ -155,7 +204,7 @@ impl Plan<'_> {
         self.names.extend(new.into_iter().map(|name| (name, Entry::Absent)));
         fs::rename(self.fence.through(from), self.fence.through(to))?;
         found.has_moved(from, to);
-        let adrift = Vec::from_iter(self.adrift.extract_if(from.below(), |_, _| true));
+        let adrift = Vec::from_iter(self.adrift.extract_if(.., |it| from.below().contains(&it.0)));
         self.adrift.extend(adrift.into_iter().map(|(name, key)| (name.moved(from, to), key)));
         Ok(())
     }

@@ -14,7 +14,7 @@ use super::shorten::InUse;
 use super::survey::regular;
 use super::{Plan, Wanted};
 use crate::bulk::Source;
-use crate::given::Role;
+use crate::given::{Role, Slot};
 use crate::log::kept::{self, Form};
 use crate::observer::Observer;
 use crate::saved::Key;
@@ -24,6 +24,59 @@ impl Plan<'_> {
     /// may have it too, such as the other steps of a script, and what they have written must stay.
     pub(super) fn is_left_alone(&self, wanted: &Wanted) -> bool {
         wanted.saved.given.is_some() && !wanted.is_logged && self.knows_every_write(wanted)
+    }
+
+    /// The descriptor that is to lead to the file, if this launcher has one.
+    fn slot_for(&self, key: Key, number: i32) -> Option<Slot> {
+        let slot = self.launch.given.get(number).ok().filter(|slot| slot.role == Role::Written);
+        slot.filter(|slot| slot.key.is_none_or(|own| own == key))
+    }
+
+    fn is_for_update(&self, number: i32) -> bool {
+        number == libc::STDIN_FILENO || self.launch.given.was_for_update(number)
+    }
+
+    pub(super) fn check_given(&self, key: Key, wanted: &Wanted) -> Result<()> {
+        let Some(number) = wanted.saved.given.filter(|_| !wanted.is_only_copy()) else {
+            return Ok(());
+        };
+        if !self.is_recovery && self.is_for_update(number) && wanted.saved.was_read {
+            self.refuse_edited_input(key, wanted)?;
+        }
+        let slot = self.slot_for(key, number);
+        if let Some((slot, name)) =
+            slot.as_ref().filter(|it| it.key.is_none()).zip(wanted.names.first())
+        {
+            // Whoever only waits for us, as `timeout` does, has it open too.
+            let has_other_steps = self.launch.settings.submission.is_some()
+                || !wanted.saved.is_own && !wanted.is_appended;
+            let is_rival_afar = || anyhow::Ok(self.launch.other_launchers()?.contains(&false));
+            ensure!(
+                !(has_other_steps
+                    && self.has_log
+                    && !self.is_unwritten(wanted)
+                    && is_same(slot, wanted)?
+                    && is_rival_afar()?
+                    && self.is_written_by_parent(name)),
+                "the script has it open too, and an earlier launcher may still write to it; once that \
+                 has gone for certain, remove launcher-* from the job's undo directory"
+            );
+        }
+        match slot {
+            _ if self.image.is_none() => {}
+            None => ensure!(
+                !wanted.names.is_empty(),
+                "descriptor {number} must be a file, as it was before"
+            ),
+            Some(slot) => ensure!(
+                slot.key.is_some()
+                    || is_same(&slot, wanted)?
+                    || had_name(&slot, wanted)
+                    || fstat(&slot.file)?.st_size == 0,
+                crate::given::is_other_file(number)
+            ),
+        }
+        Ok(())
     }
 
     /// Whoever gave us the descriptor holds its inode, so it is restored in place if that is safe.
@@ -37,39 +90,19 @@ impl Plan<'_> {
         let Some(number) = wanted.saved.given.filter(|_| !wanted.is_only_copy()) else {
             return Ok(None);
         };
-        let is_for_update =
-            number == libc::STDIN_FILENO || self.launch.given.was_for_update(number);
-        if !self.is_recovery && is_for_update && wanted.saved.was_read {
-            self.refuse_edited_input(key, wanted)?;
-        }
-        let slot = self.launch.given.get(number).ok().filter(|slot| slot.role == Role::Written);
-        let Some(slot) = slot.filter(|slot| slot.key.is_none_or(|own| own == key)) else {
-            match (self.image, wanted.names.first()) {
-                (None, _) => {}
-                (Some(_), None) => bail!("descriptor {number} must be a file, as it was before"),
-                (Some(_), Some(_)) if self.is_unwritten(wanted) => {}
-                (Some(_), Some(name)) => {
-                    observer.warn(&format!("the program's output goes on into {}", name.display()));
-                }
+        let Some(slot) = self.slot_for(key, number) else {
+            let is_news = self.image.is_some() && !self.is_unwritten(wanted);
+            if let Some(name) = wanted.names.first().filter(|_| is_news) {
+                observer.warn(&format!("the program's output goes on into {}", name.display()));
             }
             return self.stage_unwritten(wanted);
         };
         let status = examine(&slot.file)?;
-        let mut is_same =
-            wanted.names.is_empty() && wanted.sightings().any(|it| it.are_of(&status, false));
-        for name in &wanted.names {
-            is_same |= name.try_leads_to(slot.inode)?;
-        }
+        let (is_same, had_name) = (is_same(&slot, wanted)?, had_name(&slot, wanted));
         let is_new_to_us = slot.key.is_none();
         if is_new_to_us && !is_same && self.image.is_none() {
             return Ok(None);
         }
-        // An earlier takeover gave the name to a new file, and whoever started us still had the old.
-        let had_name = is_new_to_us && wanted.names.iter().any(|name| name.once_led_to(&slot.file));
-        ensure!(
-            !is_new_to_us || is_same || had_name || status.stx_size == 0,
-            crate::given::is_other_file(number)
-        );
         let is_unwritten = self.is_unwritten(wanted);
         let may_have_rival =
             had_name || is_new_to_us && is_same && !self.launch.is_only_launcher()?;
@@ -86,7 +119,7 @@ impl Plan<'_> {
             self.build(key, wanted, source.as_deref_mut(), observer)?
         } else {
             self.launch.given.update(slot.leader, |slot| slot.key = Some(key));
-            let mut file = File::from(reopen(&slot.file, OFlags::RDWR)?);
+            let mut file = self.launch.locks.reopen(&slot.file, OFlags::RDWR)?;
             if wanted.saved.can_be_linked && self.names.keys().any(|it| it.leads_to(slot.inode)) {
                 self.keep_linkable(key, &file).with_context(|| {
                     format!(
@@ -96,7 +129,7 @@ impl Plan<'_> {
                 })?;
             }
             // The shell's `>` has emptied it for us, and what a script first put there must come back.
-            let was_emptied = !is_for_update && status.stx_size == 0;
+            let was_emptied = !self.is_for_update(number) && status.stx_size == 0;
             let stays = self.is_recovery && self.is_left_alone(wanted)
                 || is_unwritten && is_same && !was_emptied;
             let fill = || self.fill(&mut file, key, wanted, source.as_deref_mut(), observer);
@@ -128,7 +161,13 @@ impl Plan<'_> {
             self.launch.given.update(slot.leader, |it| (it.file, it.inode) = (file.clone(), inode));
             self.launch.given.update(slot.leader, |slot| slot.key = Some(key));
         } else if !is_same && !wanted.names.is_empty() && has_directory(&wanted.names[0])? {
-            let twin = self.stage_unwritten(wanted)?;
+            // The job needs nothing of the old file, so it does not go back if others have used it.
+            let name = &wanted.names[0];
+            let is_others = wanted.others_wrote() || self.has_anothers_file(name, &self.owners)?;
+            let twin = match is_others && name.find()?.is_some() {
+                true => Some(Staged::new(Way::Name(name.to_path_buf()))?),
+                false => self.stage_unwritten(wanted)?,
+            };
             staged.twin =
                 Some(twin.map_or_else(|| self.build(key, wanted, source, observer), Ok)?.into());
         }
@@ -143,7 +182,7 @@ impl Plan<'_> {
         for slot in
             self.launch.given.slots().values().filter(|it| it.inode == inode && it.is_past(len))
         {
-            seek(&slot.file, SeekFrom::Start(len))?;
+            seek(&slot.file, SeekFrom::End(0))?;
         }
         Ok(())
     }
@@ -188,4 +227,19 @@ impl Plan<'_> {
         }
         Ok(())
     }
+}
+
+fn is_same(slot: &Slot, wanted: &Wanted) -> Result<bool> {
+    let status = examine(&slot.file)?;
+    let mut is_same =
+        wanted.names.is_empty() && wanted.sightings().any(|it| it.are_of(&status, false));
+    for name in &wanted.names {
+        is_same |= name.try_leads_to(slot.inode)?;
+    }
+    Ok(is_same)
+}
+
+/// An earlier takeover gave the name to a new file, and whoever started us still had the old.
+fn had_name(slot: &Slot, wanted: &Wanted) -> bool {
+    slot.key.is_none() && wanted.names.iter().any(|name| name.once_led_to(&slot.file))
 }

@@ -1,4 +1,4 @@
-//! Holds the job's inputs against its checkpoint, once its own files are back.
+//! Holds the job's inputs against its checkpoint: before any file changes, and the rest once they are back.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -54,33 +54,44 @@ impl Launch {
 }
 
 impl Plan<'_> {
-    /// `awaited` is the last epoch's, if that was this launcher's. Returns the saved libraries that
-    /// are no longer at their names.
+    pub(super) fn names_of_the_job(&self) -> impl Fn(&Location) -> bool + use<> {
+        let (names, given) =
+            (BTreeSet::from_iter(self.names.keys().cloned()), self.launch.given.slots());
+        move |it| names.contains(it) || given.values().any(|slot| it.leads_to(slot.inode))
+    }
+
+    /// All but those that are `put_off`. Returns the names that the job is waiting for, and that have appeared.
     pub(super) fn check_inputs(
         &self,
-        image: &SavedFiles,
-        tracker: &Tracker,
-        awaited: Option<BTreeSet<Location>>,
-    ) -> Result<Vec<Location>> {
-        let given = self.launch.given.slots();
-        let is_the_jobs = |it: &Location| {
-            self.names.contains_key(it) || given.values().any(|slot| it.leads_to(slot.inode))
-        };
-        let comparer = Comparer::new(self.is_recovery, &is_the_jobs);
-        let usual = self.launch.circumstances(&image.inputs, &comparer);
-        let appeared = image.inputs.check(&Circumstances {
+        comparer: &Comparer,
+        put_off: impl Fn(&Location) -> bool,
+    ) -> Result<BTreeSet<Location>> {
+        let Some(image) = self.image else { return Ok(BTreeSet::new()) };
+        let usual = self.launch.circumstances(&image.inputs, comparer);
+        image.inputs.check(&Circumstances {
             occasion: if self.is_recovery { Occasion::Recovery } else { usual.occasion },
             child_ran: self.child_ran,
             changed_by_children: &self.changed_by_children,
-            is_the_jobs: &is_the_jobs,
-            is_launchers: &|it| self.launch.is_launchers(it),
+            is_the_jobs: &self.names_of_the_job(),
+            is_launchers: &|it| self.launch.is_launchers(it) || put_off(it),
             libraries: &self.libraries,
             ..usual
-        })?;
-        let is_replaced = |it: &&Location| image.inputs.has_changed(it, &comparer);
+        })
+    }
+
+    /// `awaited` is the last epoch's, if that was this launcher's. Returns the saved libraries that
+    /// are no longer at their names.
+    pub(super) fn accept_inputs(
+        &self,
+        image: &SavedFiles,
+        (tracker, comparer): (&Tracker, &Comparer),
+        awaited: Option<BTreeSet<Location>>,
+    ) -> Result<Vec<Location>> {
+        let appeared = self.check_inputs(comparer, |_| false)?;
+        let is_replaced = |it: &&Location| image.inputs.has_changed(it, comparer);
         let replaced = self.libraries.iter().filter(is_replaced).cloned().collect();
         tracker.with_inputs(|inputs, doings| {
-            inputs.update(&comparer);
+            inputs.update(comparer);
             inputs.accept_childrens(&self.changed_by_children, doings);
             inputs.awaited = awaited.unwrap_or(appeared);
         });
@@ -106,7 +117,7 @@ impl Plan<'_> {
             let is_as_at_cut = || -> Result<bool> {
                 Ok(status.stx_size == wanted.saved.len
                     && wanted.saved.content.is_some()
-                    && self.compare(&File::open(&**name)?, *key, wanted)?.is_empty())
+                    && self.compare(&*self.open_named(name)?, *key, wanted)?.is_empty())
             };
             let may_have_changed = wanted.is_logged || self.child_ran || wanted.is_only_copy();
             // If it has moved the file since the cut, what it has put in its place may be new.

@@ -1,19 +1,22 @@
 //! Returning files and names to a cut.
 //!
 //! Every step makes something what the plan says, whatever it was, and none changes what the plan
-//! is made from. So a restore can be cut short anywhere and started again. Directories are moved
-//! back, then all content is checked, and only then is anything overwritten or removed. So a
+//! is made from. So a restore can be cut short anywhere and started again. The plan is checked
+//! against the inputs and others' changes before anything is done. Directories are moved back, then all content is checked, and only then is anything overwritten or removed. So a
 //! damaged checkpoint destroys nothing, and a file that the job has only moved always has a name.
 
 mod adrift;
 mod content;
 mod directories;
+mod foresight;
 mod given;
 mod inputs;
 mod names;
 mod nodes;
+mod others;
 mod patch;
 mod reading;
+mod removal;
 mod restored;
 mod scratch;
 mod sharers;
@@ -26,10 +29,12 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 pub use restored::Restored;
-use tessellate_hostfs::Location;
+use rustix::fs::chmod;
+use tessellate_hostfs::{Attributes, Inode, Location, Sharers};
+use tessellate_identity::Comparer;
 
 use self::scratch::Scratch;
 use self::survey::Survivor;
@@ -37,7 +42,9 @@ use self::wanted::Wanted;
 use crate::bulk::Source;
 use crate::given::Trust;
 use crate::launch::Launch;
-use crate::log::appends::{self, Tail};
+use crate::log::appends::Tail;
+use crate::log::imprint::Imprint;
+use crate::log::notes::Note;
 use crate::log::{self, Fence, Record, kept};
 use crate::observer::Observer;
 use crate::saved::{Absences, Entry, Key, Mark, SavedFiles};
@@ -50,8 +57,22 @@ pub struct Plan<'a> {
     image: Option<&'a SavedFiles>,
     names: BTreeMap<Location, Entry>,
     files: BTreeMap<Key, Wanted>,
-    /// Others' files, in directories that were not there at the cut.
-    adrift: BTreeMap<Location, Key>,
+    /// Those that the job has made since, but for any that it only appends to.
+    new_files: BTreeMap<Key, Wanted>,
+    /// All of its making that are still there, each with a name that it had when the restore began.
+    made: BTreeMap<Inode, (Key, Location)>,
+    /// The links and special files that the job has made or touched, by their inodes' numbers.
+    known_nodes: BTreeMap<u64, Vec<Attributes>>,
+    /// The names that it has touched since the cut.
+    touched: BTreeSet<Location>,
+    /// Those that others have changed since, and that stay so.
+    left_to_others: BTreeSet<Location>,
+    /// The files that the job had open or mapped at the cut.
+    pub open: BTreeSet<Key>,
+    /// Those of them on which it had a lock that has not been held ever since.
+    pub lost_locks: BTreeSet<Key>,
+    /// Others' files, at names that they cannot keep.
+    adrift: BTreeSet<(Location, Key)>,
     /// Those whose times the job has set since the cut.
     retimed: BTreeSet<Key>,
     /// Where each of the launcher's descriptors was before the job moved it.
@@ -67,8 +88,12 @@ pub struct Plan<'a> {
     is_recovery: bool,
     /// Whether nothing of an earlier epoch can still write to a file.
     is_alone: bool,
+    /// Whether no epoch will follow.
+    is_final: bool,
     survivors: BTreeMap<Key, Survivor>,
+    owners: removal::Owners,
     descriptors: OnceCell<sharers::Descriptors>,
+    sharers: Sharers,
 }
 
 impl<'a> Plan<'a> {
@@ -94,7 +119,8 @@ impl<'a> Plan<'a> {
         let records = log::seal_since(fence, Mark::default())?.into_iter();
         let (streams, files) =
             records.partition(|it| matches!(it, Record::Unrepeatable(_) | Record::Traffic(_)));
-        let restored = Plan::of_records(launch, fence, None, files)?.carry_out(None, observer)?;
+        let plan = Plan { is_final: true, ..Plan::of_records(launch, fence, None, files)? };
+        let restored = plan.carry_out(None, observer)?;
         let tracker = restored.tracker.clone();
         restored.finish()?;
         let mut ledger = tracker.ledger.lock();
@@ -131,20 +157,32 @@ impl<'a> Plan<'a> {
         let absences = self.absences(last.as_deref())?;
         self.is_recovery = last.is_some();
         self.is_alone = self.is_recovery || self.launch.is_only_launcher()?;
-        self.check_parents(&*observer)?;
-        self.check_for_new_links()?;
+        let locked = self.unlock_directories()?;
+        let is_the_jobs = self.names_of_the_job();
+        let comparer = Comparer::new(self.is_recovery, &is_the_jobs);
+        self.check(last.as_deref(), &comparer, &*observer).inspect_err(|_| {
+            locked.iter().for_each(|(name, mode)| _ = chmod(self.fence.through(name), *mode));
+        })?;
+
+        self.make_parents(&*observer)?;
         self.place_directories()?;
         self.place_adrift(&*observer)?;
         self.survivors = self.survey(last.as_deref())?;
-        self.refuse_replaced_links()?;
+        self.owners = self.owners();
         self.forget_what_the_user_took();
         self.clear_way_to_shared_files(&*observer)?;
         let mut staged = self.stage_all(source, &*observer)?;
         self.place_all(&mut staged, &*observer)?;
-        appends::discard(self.fence)?;
+        self.set_aside_taken(&*observer)?;
+        self.log_outcome()?;
+        Tail::discard(self.fence)?;
+        Imprint::discard(self.fence)?;
         self.drop_suspicion()?;
         for (&number, &offset) in self.offsets.iter().filter(|_| self.image.is_none()) {
-            self.launch.given.rewind(number, offset)?;
+            let is_its_end = |it: &Wanted| (it.saved.given, it.saved.len) == (Some(number), offset);
+            if !self.files.values().any(|it| it.has_live_sharer && is_its_end(it)) {
+                self.launch.given.rewind(number, offset)?;
+            }
         }
         let awaited = last.as_ref().map(|it| it.ledger.lock().inputs.awaited.clone());
         drop(last);
@@ -154,12 +192,13 @@ impl<'a> Plan<'a> {
             // The times that the job changed must be back first, and no others: those tell of edits.
             for (key, (file, way, _)) in &restored.files {
                 let state = file.state.lock();
-                let is_copied = self.files[key].has_copy();
+                let is_copied = self.files[key].has_copy() && !self.files[key].stays;
                 if !state.is_written && (is_copied || self.retimed.contains(key)) {
                     state.status.1.apply(way.open()?)?;
                 }
             }
-            restored.replaced_libraries = self.check_inputs(image, &restored.tracker, awaited)?;
+            restored.replaced_libraries =
+                self.accept_inputs(image, (&restored.tracker, &comparer), awaited)?;
             let mut translation = image.translation.carried_over(&image.mounts)?;
             restored.tracker.ledger.lock().inputs.translate(&image.translation, &mut translation);
             restored.translation = Some(translation);
@@ -167,6 +206,28 @@ impl<'a> Plan<'a> {
         self.note_launcher(&restored.tracker);
         log::discard_before(self.fence, self.mark())?;
         Ok(restored)
+    }
+
+    /// Completes the plan, or refuses it.
+    fn check(
+        &mut self,
+        last: Option<&Tracker>,
+        comparer: &Comparer,
+        observer: &dyn Observer,
+    ) -> Result<()> {
+        self.check_mounts()?;
+        self.lost_parents()?;
+        self.check_for_new_links()?;
+        self.survivors = self.survey(last)?;
+        self.refuse_replaced_links()?;
+        self.regard_others(observer)?;
+        let sight = self.foresee()?;
+        self.check_inputs(comparer, |it| sight.may_change(it))?;
+        self.files.iter().try_for_each(|(&key, wanted)| {
+            self.check_given(key, wanted)
+                .and_then(|()| self.check_only_copy(key, wanted))
+                .with_context(|| wanted.restoring())
+        })
     }
 
     fn absences(&self, last: Option<&Tracker>) -> Result<Absences> {

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use anyhow::{Context, Result};
-use rustix::fs::{AtFlags, CWD, RenameFlags, linkat, renameat_with};
-use rustix::io::Errno;
-use tessellate_hostfs::{Kind, Location, magic_link};
+use rustix::fs::{AtFlags, CWD, linkat};
+use tessellate_hostfs::{Location, magic_link};
 
 use super::Plan;
 use super::content::{Staged, Way, has_directory};
@@ -72,6 +71,8 @@ impl Plan<'_> {
         // A draft replaces a file in one step. Others would make a missing name again, to append.
         if !matches!(file.way, Way::Draft(_)) || regular(name)?.is_none() {
             self.clear(name, observer)?;
+        } else {
+            self.spare(name, observer)?;
         }
         let fenced = self.fence.through(name);
         if let Way::Draft(draft) = &file.way {
@@ -81,39 +82,6 @@ impl Plan<'_> {
             let found = file.way.open()?;
             linkat(CWD, magic_link(&found), CWD, fenced, AtFlags::SYMLINK_FOLLOW)?;
         }
-        Ok(())
-    }
-
-    /// Removes the name. What the job did not put in a directory is set aside, never deleted.
-    pub(super) fn clear(&self, location: &Location, observer: &dyn Observer) -> Result<()> {
-        let Some(status) = location.status()? else { return Ok(()) };
-        let fenced = self.fence.through(location);
-        if Kind::of(&status) != Kind::Directory {
-            return Ok(fs::remove_file(fenced)?);
-        }
-        self.unlock_directory(location)?;
-        for entry in fs::read_dir(&fenced)?.collect::<Result<Vec<_>, _>>()? {
-            let inner = Location::from(location.join(entry.file_name()));
-            if self.names.contains_key(&inner) {
-                self.clear(&inner, observer)?;
-            }
-        }
-        match rustix::fs::rmdir(&fenced) {
-            Err(Errno::NOTEMPTY) => self.set_aside(location, observer),
-            removed => Ok(removed?),
-        }
-    }
-
-    fn set_aside(&self, directory: &Location, observer: &dyn Observer) -> Result<()> {
-        let number = directory.status()?.map_or(0, |status| status.st_ino);
-        let aside = self.scratch.aside(directory, number);
-        let (from, to) = (self.fence.through(directory), self.fence.through(&aside));
-        renameat_with(CWD, from, CWD, to, RenameFlags::empty())?;
-        observer.warn(&format!(
-            "{} held files that the job did not make, and is now {}",
-            directory.display(),
-            aside.display()
-        ));
         Ok(())
     }
 }

@@ -10,7 +10,8 @@ use anyhow::{Context, Result, ensure};
 use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, fstat, statx};
 use tessellate_hostfs::{Inode, Location, disk, inode_of};
 
-use super::shorten::shorten_shared;
+use super::removal::has_only_messages;
+use super::shorten::{shorten_beside_step, shorten_shared};
 use super::{Plan, Wanted};
 use crate::blocks::{BLOCK, block_len, each_block_with_data, read_block};
 use crate::bulk::Source;
@@ -31,7 +32,7 @@ pub struct Patch {
 }
 
 impl Patch {
-    fn first_change(&self) -> Option<u64> {
+    pub fn first_change(&self) -> Option<u64> {
         self.missing.first().into_iter().chain(self.surplus.first()).min().map(|it| it * BLOCK)
     }
 
@@ -132,6 +133,12 @@ impl Plan<'_> {
         observer: &dyn Observer,
     ) -> Result<()> {
         self.spare_doubtful_bytes(file, patch, (key, wanted), observer)?;
+        let is_survivor = self.survivors.get(&key).map(|it| it.inode) == inode_of(&*file);
+        if is_survivor && !patch.is_empty() {
+            // If this restore is cut short, the next must not take what it wrote for others' writes.
+            let evidence = wanted.others_wrote().then_some((key, Deed::OthersWrote));
+            self.scratch.log_deeds(evidence.into_iter().chain([(key, Deed::Restored)]))?;
+        }
         let mut aside = None;
         // Others may go on appending meanwhile.
         let mut spare = |file: &File| {
@@ -150,10 +157,20 @@ impl Plan<'_> {
             }
             anyhow::Ok(())
         };
-        if patch.changes_len && wanted.is_appended && file.metadata()?.len() > 0 {
-            let (inode, slots) = (Inode::of(&fstat(&*file)?), self.launch.given.slots());
-            let given = slots.values().find(|it| it.inode == inode && it.role == Role::Written);
+        let inode = Inode::of(&fstat(&*file)?);
+        // No lease is to be had beside the descriptors that keep the program's lock.
+        let is_locked_for_us = || {
+            let is_unused = |name: Location| !self.has_other_writer(&name);
+            self.launch.locks.are_kept_on(inode) && Location::of(&*file).is_some_and(is_unused)
+        };
+        let (len, slots) = (file.metadata()?.len(), self.launch.given.slots());
+        let given = slots.values().find(|it| it.inode == inode && it.role == Role::Written);
+        if patch.changes_len && wanted.is_appended && len > 0 && !is_locked_for_us() {
             shorten_shared(file, given.map(|it| &*it.file), patch.len, &mut spare)?;
+        } else if let Some(given) =
+            given.filter(|_| wanted.has_live_sharer && patch.changes_len && len > patch.len)
+        {
+            shorten_beside_step(file, &given.file, patch.len, &mut spare)?;
         } else {
             spare(file)?;
             if patch.changes_len {
@@ -203,10 +220,13 @@ impl Plan<'_> {
             false => tail,
         };
         // Others may have sorted it, or cut it in a rollback of their own and appended again.
-        let is_not_our_doing =
-            wanted.is_appended && tail != Tail::ALL_OURS && !wanted.deeds.contains(&Deed::Wrote);
+        let is_not_our_doing = wanted.is_appended
+            && (tail != Tail::ALL_OURS || wanted.others_wrote())
+            && !wanted.deeds.contains(&Deed::Wrote);
         let changed =
             patch.and_then(Patch::first_change).filter(|&at| at < len && is_not_our_doing);
+        let changed =
+            changed.or((wanted.is_new() && wanted.others_wrote() && len > 0).then_some(0));
         let start = changed.or((loses_end && tail.would_lose(len, end)).then_some(end));
         let Some(start) = start.filter(|_| self.may_end_in_others_bytes(key, wanted)) else {
             return Ok(None);
@@ -239,11 +259,14 @@ impl Plan<'_> {
     ) -> Result<()> {
         let len = file.metadata()?.len();
         let mut blocks = BTreeSet::from_iter(patch.missing.iter().chain(&patch.surplus).copied());
-        if patch.changes_len && len > patch.len && !wanted.is_shared() {
+        let is_end_spared = wanted.is_shared()
+            || self.may_end_in_others_bytes(key, wanted) && !self.tails.contains_key(&key);
+        if patch.changes_len && len > patch.len && !is_end_spared {
             blocks.extend(patch.len / BLOCK..len.div_ceil(BLOCK));
         }
         blocks.retain(|index| index * BLOCK < len);
-        let is_needed = wanted.may_hold_others_writes() && !blocks.is_empty();
+        let is_needed =
+            wanted.may_hold_others_writes() && !blocks.is_empty() && !has_only_messages(file, 0)?;
         let Some(name) = Location::of(file).filter(|_| is_needed) else { return Ok(()) };
         let copy_blocks = |copy: &File| {
             each_block_with_data(file, len, |index, bytes| match blocks.contains(&index) {
@@ -271,7 +294,7 @@ impl Plan<'_> {
     }
 
     /// Bytes that are most likely the job's own do not belong among its results.
-    fn copy_aside(
+    pub(super) fn copy_aside(
         &self,
         name: &Location,
         label: impl Display,

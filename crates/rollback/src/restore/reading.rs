@@ -12,7 +12,9 @@ use super::scratch::Scratch;
 use super::wanted::Wanted;
 use super::{Plan, adrift};
 use crate::launch::Launch;
-use crate::log::{self, Fence, Record, appends};
+use crate::log::appends::Tail;
+use crate::log::notes::Note;
+use crate::log::{self, Fence, Record};
 use crate::saved::{Entry, Mark, SavedFiles};
 
 impl<'a> Plan<'a> {
@@ -49,12 +51,24 @@ impl<'a> Plan<'a> {
         let mut changed_by_children = BTreeSet::new();
         let mut last_new = BTreeSet::new();
         let mut visits = adrift::Visits::default();
+        let (mut touched, mut known_nodes) = (BTreeSet::new(), BTreeMap::<u64, Vec<_>>::new());
+        let mut note_node = |entry: &Entry| {
+            if let Entry::Symlink(_, it) | Entry::Special(_, it) = entry {
+                known_nodes.entry(it.real.inode.number).or_default().push(it.clone());
+            }
+        };
+        names.values().for_each(&mut note_node);
         for record in records {
+            if let Record::Name(name, entry) = &record {
+                touched.insert(name.clone());
+                note_node(entry);
+            }
             visits.note(&record);
             if let Record::Name(name, Entry::File(key)) = &record
-                && let Some(file) = files.get_mut(key).filter(|it| !it.was_named)
+                && let Some(file) = files.get_mut(key)
+                && file.last_name.replace(name.clone()).is_none()
             {
-                (file.was_named, file.may_be_childs) = (true, visits.may_have_made(name));
+                file.may_be_childs = visits.may_have_made(name);
             }
             match record {
                 Record::Name(location, _) if names.contains_key(&location) => {
@@ -68,11 +82,12 @@ impl<'a> Plan<'a> {
                     last_new.take(&location).and_then(|location| names.remove(&location));
                 }
                 Record::File(key, saved) => {
-                    let attributes = saved.attributes.clone();
+                    let (attributes, takes_turns) = (saved.attributes.clone(), saved.takes_turns);
                     let file = files.entry(key).or_insert(Wanted::new(saved));
                     if file.sightings().all(|it| it.real != attributes.real) {
                         file.later.push(attributes);
                     }
+                    file.saved.takes_turns |= takes_turns;
                     file.is_logged = true;
                 }
                 Record::Offset(number, offset) => _ = offsets.entry(number).or_insert(offset),
@@ -94,24 +109,34 @@ impl<'a> Plan<'a> {
                 }
             }
         }
-        files.retain(|_, it| !it.is_new() || it.is_appended);
+        let new_files = files.extract_if(.., |_, it| it.is_new() && !it.is_appended).collect();
         for entry in names.values_mut() {
             if matches!(entry, Entry::File(key) if files.get(key).is_none_or(Wanted::is_new)) {
                 *entry = Entry::Absent;
             }
         }
-        let adrift = adrift::take(&mut names);
+        let mut adrift = adrift::take(&mut names);
         for (location, entry) in &names {
             if let Entry::File(key) = entry {
                 files.entry(*key).and_modify(|file| file.names.push(location.clone()));
             }
         }
+        adrift.extend(adrift::displaced(&files));
         Ok(Plan {
             launch,
             fence,
             image,
             names,
             files,
+            new_files,
+            made: BTreeMap::new(),
+            known_nodes,
+            touched,
+            left_to_others: BTreeSet::new(),
+            open: BTreeSet::new(),
+            lost_locks: BTreeSet::new(),
+            owners: BTreeMap::new(),
+            is_final: false,
             adrift,
             retimed,
             offsets,
@@ -119,12 +144,13 @@ impl<'a> Plan<'a> {
             changed_by_children,
             libraries: BTreeSet::new(),
             has_log: floor.is_some() || image.is_none(),
-            tails: appends::read(fence)?,
+            tails: Tail::read(fence)?,
             scratch: Scratch::new(fence),
             is_recovery: false,
             is_alone: false,
             survivors: BTreeMap::new(),
             descriptors: OnceCell::new(),
+            sharers: Default::default(),
         })
     }
 

@@ -5,12 +5,12 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tessellate_hostfs::{Attributes, Inode, Location, Translation, examine};
+use tessellate_hostfs::{Attributes, FileIdentity, Inode, Location, Translation, examine, time};
 
 use super::Plan;
 use super::content::{Staged, Way};
 use super::wanted::Wanted;
-use crate::file::{Held, State, Tracked};
+use crate::file::{EVERYTHING, Held, State, Tracked};
 use crate::log::appends::Tail;
 use crate::observer::Observer;
 use crate::saved::{Entry, Key};
@@ -27,8 +27,10 @@ pub struct Restored {
     pub(super) translation: Option<Translation>,
     /// The launcher's descriptors whose offsets the job has moved since the cut, if that is known.
     moved: Option<BTreeSet<i32>>,
-    /// Files that it was given and has not written since, with the lengths that they had.
+    /// Files that it was given, and that may now end in others' bytes, with the lengths that they had.
     left_alone: BTreeMap<Key, u64>,
+    /// Those of them to which another step is adding, by the same offset.
+    interleaved: BTreeSet<Key>,
     /// About the file that is our standard error. Given sooner, they would go back with it.
     late_warnings: Vec<String>,
 }
@@ -41,9 +43,10 @@ impl Plan<'_> {
         observer: Arc<dyn Observer>,
     ) -> Result<Restored> {
         let (mut ledger, mut files) = (Ledger::new(self.fence), BTreeMap::new());
-        for (key, Staged { inode, way, given, .. }) in staged {
+        for (key, Staged { inode, way, given, twin, .. }) in staged {
             let Wanted { saved, names, .. } = &self.files[&key];
             let mut state = State::default();
+            state.generation = ledger.log.mark;
             state.is_written = saved.content.is_some() && !self.is_unwritten(&self.files[&key]);
             (state.given, state.is_own, state.was_read) = (given, saved.is_own, saved.was_read);
             (state.names, state.status) = (names.clone(), (saved.len, saved.attributes.clone()));
@@ -51,15 +54,32 @@ impl Plan<'_> {
                 (saved.links, saved.is_appended.then(|| Tail::at(saved.len)));
             state.shared_tail = self.files[&key].is_shared().then(|| Tail::at(saved.len));
             state.can_be_linked = saved.can_be_linked;
+            state.watch.takes_turns = saved.takes_turns;
+            let (wanted, found) = (&self.files[&key], way.open()?);
+            let status = examine(&found)?;
+            let stays = wanted.stays
+                || self.is_left_alone(wanted) && self.is_recovery
+                || self.is_unwritten(wanted);
+            if stays && (saved.takes_turns || FileIdentity::of(&status) != saved.attributes.real) {
+                state.mark_dirty(EVERYTHING);
+            }
+            state.watch.others_wrote_in =
+                (wanted.stays && wanted.others_wrote()).then_some(ledger.log.mark);
             let file = ledger.insert(key, inode, state);
             ledger.named.insert(key, file.clone());
             ledger.restored.extend(saved.content.is_none().then(|| file.clone()));
             let mut attributes = saved.attributes.clone();
-            let wanted = &self.files[&key];
-            if self.is_left_alone(wanted) && self.is_recovery || self.is_unwritten(wanted) {
-                attributes = Attributes::of(&examine(way.open()?)?, &Translation::default())
-                    .with_acls(way.open()?)?;
+            let now = || Attributes::of(&status, &Translation::default()).with_acls(&found);
+            if stays && saved.given.is_some() {
+                attributes = now()?;
                 attributes.identity = saved.attributes.identity;
+            } else if twin.is_some() {
+                // It is another file, with access of the user's choosing.
+                attributes.follow(now()?, false);
+            } else if (stays || wanted.is_only_copy() && !self.child_ran)
+                && !self.retimed.contains(&key)
+            {
+                attributes.modified = time(status.stx_mtime);
             }
             files.insert(key, (file, way, attributes));
         }
@@ -77,6 +97,7 @@ impl Plan<'_> {
         }
         if let Some(image) = self.image {
             (ledger.names, ledger.inputs) = (image.names.clone(), image.inputs.clone());
+            ledger.names.retain(|name, _| !self.left_to_others.contains(name));
             // A file that went to one of the launcher's descriptors may have a new name.
             for (file, way, _) in files.values().filter(|it| it.0.state.lock().given.is_some()) {
                 ledger.names.retain(|_, entry| *entry != Entry::File(file.key));
@@ -97,8 +118,12 @@ impl Plan<'_> {
         let has_past = self.image.is_some() || self.launch.settings.was_adopted;
         let tracker = Tracker::new(self.fence, ledger, has_past, observer);
         let moved = self.has_log.then(|| self.offsets.keys().copied().collect());
-        let left_alone = self.files.iter().filter(|(_, it)| self.is_left_alone(it));
+        let left_alone =
+            self.files.iter().filter(|(_, it)| self.is_left_alone(it) || it.has_live_sharer);
         let left_alone = left_alone.map(|(&key, it)| (key, it.saved.len)).collect();
+        let is_interleaved = |&(key, tail): &(&Key, &Tail)| {
+            tail.is_interleaved() && self.files.get(key).is_some_and(|it| it.has_live_sharer)
+        };
         let (others, late_warnings) = (others.collect(), self.late_warnings().clone());
         Ok(Restored {
             replaced_libraries: Vec::new(),
@@ -108,6 +133,7 @@ impl Plan<'_> {
             translation: None,
             moved,
             left_alone,
+            interleaved: self.tails.iter().filter(is_interleaved).map(|it| *it.0).collect(),
             late_warnings,
         })
     }
@@ -129,9 +155,14 @@ impl Restored {
         self.moved.as_ref().is_none_or(|moved| moved.contains(&number))
     }
 
-    /// Its length at the cut, if the job was given it and has not written it since.
+    /// Its length at the cut, if the job was given it, and it may now end in others' bytes.
     pub fn left_alone(&self, key: Key) -> Option<u64> {
         self.left_alone.get(&key).copied()
+    }
+
+    /// Then its offset and its length moved on even during the cut.
+    pub fn is_interleaved(&self, key: Key) -> bool {
+        self.interleaved.contains(&key)
     }
 
     /// We then need no descriptor of our own for it.
@@ -154,7 +185,7 @@ impl Restored {
             && let Some(name) = Location::of(&file)
         {
             self.tracker.observer.warn(&format!(
-                "{} could not be given its owner, group or ACL again, so some may have lost access",
+                "{} could not be given its owner, group, ACL or extended attributes again, so some may have lost access",
                 name.display()
             ));
         }
@@ -165,10 +196,11 @@ impl Restored {
     pub fn finish(mut self) -> Result<()> {
         self.give_late_warnings();
         self.tracker.fence.check()?;
-        for (_, way, attributes) in std::mem::take(&mut self.files).into_values() {
+        for (file, way, attributes) in std::mem::take(&mut self.files).into_values() {
             let found = way.open()?;
             let name = || format!("{}", Location::shown(&found).display());
             self.remade(&found, &attributes).with_context(name)?;
+            file.state.lock().begin_watch(found.as_fd())?;
         }
         for (location, attributes) in std::mem::take(&mut self.others).iter().rev() {
             let applied = location.find()?.map(|found| self.remade(found, attributes)).transpose();

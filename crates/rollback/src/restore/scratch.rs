@@ -3,6 +3,7 @@
 //! Nobody can foresee them, and each is logged as absent before it is made. So if the restore is
 //! cut short, the next one finds what is there, and removes the name like any other of the job's.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
@@ -11,11 +12,12 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tessellate_hostfs::{DRAFT, Location, SET_ASIDE};
 
-use crate::log::{Fence, Log, Record};
-use crate::saved::{Entry, Mark};
+use crate::log::{Deed, Fence, Log, Record};
+use crate::saved::{Entry, Key, Mark};
 
 pub struct Scratch {
     tag: u64,
+    labels: Cell<u64>,
     log: Mutex<(Log, BTreeSet<Location>)>,
 }
 
@@ -24,7 +26,7 @@ impl Scratch {
     pub fn new(fence: &Arc<Fence>) -> Scratch {
         let mark = Mark { epoch: fence.epoch.0.saturating_sub(1), cut: u32::MAX };
         let log = (Log::new(fence.clone(), mark), BTreeSet::new()).into();
-        Scratch { tag: RandomState::new().hash_one(fence.epoch.0), log }
+        Scratch { tag: RandomState::new().hash_one(fence.epoch.0), labels: Cell::new(0), log }
     }
 
     pub fn draft(&self, beside: &Location, label: impl std::fmt::Display) -> Location {
@@ -34,6 +36,17 @@ impl Scratch {
     /// For what is not the job's, and is left for the user.
     pub fn aside(&self, beside: &Location, label: impl std::fmt::Display) -> Location {
         beside.with_file_name(format!("{SET_ASIDE}{:08x}-{label}", self.tag as u32)).into()
+    }
+
+    /// One that nothing else has.
+    pub fn next_label(&self) -> String {
+        self.labels.replace(self.labels.get() + 1).to_string()
+    }
+
+    pub fn log_deeds(&self, deeds: impl IntoIterator<Item = (Key, Deed)>) -> Result<()> {
+        let log = &mut self.log.lock().0;
+        deeds.into_iter().for_each(|(key, deed)| log.add(Record::Did(key, deed)));
+        log.flush()
     }
 
     pub fn will_make(&self, names: impl IntoIterator<Item = Location>) -> Result<()> {

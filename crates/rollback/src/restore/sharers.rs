@@ -10,7 +10,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use rustix::fs::StatxAttributes;
+use rustix::fs::{Statx, StatxAttributes};
 use rustix::process::{Pid, Signal, geteuid, pidfd_send_signal};
 use tessellate_hostfs::{Inode, Location, is_left_by_restore};
 use tessellate_sys::process::FdInfo;
@@ -138,13 +138,30 @@ impl Plan<'_> {
 
     /// Whether a process on this machine has it open to write, other than launchers and their nodes.
     pub(super) fn has_other_writer(&self, name: &Location) -> bool {
+        let mut writers = self.descriptors.get_or_init(Descriptors::list).writers(name);
+        writers.any(|it| self.is_stranger(it.process))
+    }
+
+    /// The same, but for those above us, which are likely to be waiting.
+    pub(super) fn is_written_by_sibling(&self, name: &Location) -> bool {
+        let above = Vec::from_iter(std::iter::successors(own_number(), |&it| parent_of(it)));
+        let mut writers = self.descriptors.get_or_init(Descriptors::list).writers(name);
+        writers.any(|it| self.is_stranger(it.process) && !above.contains(&it.process))
+    }
+
+    /// Whether such a process has a lock on it, or a mapping that it can store to.
+    pub(super) fn is_in_use_by_others(&self, name: &Location, status: &Statx) -> bool {
+        let open = self.descriptors.get_or_init(Descriptors::list).0.get(&**name);
+        let lockers = open.into_iter().flatten().filter(|it| it.holds_lock()).map(|it| it.process);
+        let storers = self.sharers.storers(Inode::of_statx(status));
+        lockers.chain(storers).any(|it| self.is_stranger(it))
+    }
+
+    fn is_stranger(&self, process: Pid) -> bool {
         let mut launchers = Vec::from_iter(self.earlier_launchers().map(|it| it.0.process));
         launchers.extend(own_number());
-        let is_ours = |it: &Descriptor| {
-            launchers.contains(&it.process)
-                || parent_of(it.process).is_none_or(|it| launchers.contains(&it))
-        };
-        !self.descriptors.get_or_init(Descriptors::list).writers(name).all(is_ours)
+        !launchers.contains(&process)
+            && parent_of(process).is_some_and(|it| !launchers.contains(&it))
     }
 
     /// As by a script that was itself started with `>>`.
@@ -198,8 +215,23 @@ impl Plan<'_> {
         key: Key,
         observer: &dyn Observer,
     ) -> Result<()> {
-        let aside = self.scratch.aside(name, format!("{key}-old"));
-        if fs::hard_link(self.fence.through(name), self.fence.through(&aside)).is_ok() {
+        let beside = self.scratch.aside(name, format!("{key}-old"));
+        let mut places = vec![beside.clone()];
+        let is_shared = |len| self.tails.get(&key).is_some_and(|it| it.is_shared(len));
+        let has_others = self.files[&key].others_wrote()
+            || self.survivors.get(&key).is_some_and(|it| is_shared(it.len))
+            || self.has_other_writer(name);
+        if let Some(last) = beside.file_name().filter(|_| !has_others) {
+            // A child or a later step would take it for one of the job's results.
+            let in_job_dir =
+                self.fence.is_durable.then(|| self.fence.directory().with_file_name(last));
+            let hidden = name.with_file_name(format!(".{}", last.display()));
+            places = in_job_dir.into_iter().chain([hidden]).map(Location::from).collect();
+        }
+        let link = |to: &&Location| {
+            fs::hard_link(self.fence.through(name), self.fence.through(to)).is_ok()
+        };
+        if let Some(aside) = places.iter().find(link) {
             observer.warn(&format!(
                 "what others append to {} without opening it again will be in {}",
                 name.display(),

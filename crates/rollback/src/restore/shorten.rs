@@ -12,14 +12,16 @@ use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use rustix::fs::{FallocateFlags, OFlags, fallocate, fstatvfs};
+use anyhow::{Result, bail, ensure};
+use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl, fcntl_setfl, fstatvfs, seek};
 use tessellate_hostfs::terminal::SIGNATURE;
 use tessellate_hostfs::{disk, inode_of, reopen_as_owner};
 use tessellate_sys::lease::Lease;
 
 const MOST_TRIES_FOR_LEASE: usize = 20;
 const MOST_TRIES_FOR_PADDING: usize = 100;
+/// A step that writes nothing for so long is taken to be idle, where no range can be taken out.
+const QUIET_TIME: Duration = Duration::from_millis(200);
 
 /// Somebody may be appending to the file, so it still has all its bytes.
 #[derive(Debug)]
@@ -62,6 +64,35 @@ pub fn shorten_shared(
         }),
         None => bail!(InUse),
     }
+}
+
+/// For a description that another step of the script shares, as after `{ job & step & } >out`.
+/// Its writes are made appends meanwhile, so that none lands beyond the end or on the job's.
+pub fn shorten_beside_step(
+    file: &File,
+    given: &OwnedFd,
+    len: u64,
+    mut spare: impl FnMut(&File) -> Result<()>,
+) -> Result<()> {
+    let mut shorten = || {
+        if len > 0 && take_out(file, len, b"", &mut spare)? {
+            return Ok(());
+        }
+        let end = file.metadata()?.len();
+        spare(file)?;
+        sleep(QUIET_TIME);
+        ensure!(
+            file.metadata()?.len() == end,
+            "another process is writing to it, so its end cannot be taken off; go on once that has finished"
+        );
+        Ok(file.set_len(len)?)
+    };
+    let flags = fcntl_getfl(given)?;
+    fcntl_setfl(given, flags | OFlags::APPEND)?;
+    let outcome = shorten();
+    seek(given, rustix::fs::SeekFrom::End(0))?;
+    fcntl_setfl(given, flags)?;
+    outcome
 }
 
 /// Puts `instead` in the place of the spared bytes from `len` on. Returns whether it could.

@@ -5,13 +5,20 @@ use tessellate_hostfs::{Attributes, Location};
 use crate::log::Deed;
 use crate::saved::SavedFile;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Writer {
+    Job,
+    /// One that was cut short.
+    Restore,
+}
+
 pub struct Wanted {
     pub saved: SavedFile,
     pub names: Vec<Location>,
     /// Whether the job has done anything to it since the cut.
     pub is_logged: bool,
-    /// Whether a record gives it a name, even one that was not there at the cut.
-    pub was_named: bool,
+    /// The last that a record gives it, even if that was not there at the cut.
+    pub last_name: Option<Location>,
     /// Whether the job first met it in a directory that a child had had the chance to fill.
     pub may_be_childs: bool,
     /// Its old content is lost, and the user has said that it will do as it is.
@@ -23,6 +30,12 @@ pub struct Wanted {
     pub is_appended: bool,
     /// It may have had other inodes since the cut.
     pub later: Vec<Attributes>,
+    /// `None` if neither has written to it since the cut, or since it last went back to that.
+    pub last_writer: Option<Writer>,
+    /// Whether its content stays as it is, since only others can have changed that since the cut.
+    pub stays: bool,
+    /// Whether another step of a script may be writing through the description that the job was given.
+    pub has_live_sharer: bool,
 }
 
 impl Wanted {
@@ -33,18 +46,31 @@ impl Wanted {
             saved,
             names,
             is_logged: false,
-            was_named: false,
+            last_name: None,
             is_left_to_user: false,
             may_be_childs: false,
             has_unknown_name: false,
             deeds,
             later,
+            last_writer: None,
+            stays: false,
+            has_live_sharer: false,
         }
     }
 
     pub fn note(&mut self, deed: Deed) {
-        if matches!(deed, Deed::Appended | Deed::Wrote) {
-            self.is_appended = deed == Deed::Appended;
+        match deed {
+            Deed::Appended | Deed::Wrote => {
+                (self.is_appended, self.last_writer) = (deed == Deed::Appended, Some(Writer::Job));
+            }
+            Deed::Restored => self.last_writer = Some(Writer::Restore),
+            Deed::Settled => {
+                self.last_writer = None;
+                self.deeds.retain(|it| !matches!(it, Deed::OthersWrote | Deed::Took));
+            }
+            Deed::TookTurns => self.saved.takes_turns = true,
+            Deed::Moved | Deed::Copied | Deed::Emptied | Deed::Altered => {}
+            Deed::OthersWrote | Deed::Took => {}
         }
         if !self.deeds.contains(&deed) {
             self.deeds.push(deed);
@@ -62,8 +88,22 @@ impl Wanted {
 
     /// Whether any byte of it may be another's, and nothing says which.
     pub fn may_hold_others_writes(&self) -> bool {
-        let is_own = self.saved.is_own || self.deeds.contains(&Deed::Emptied) || self.is_new();
-        !is_own && !self.is_appended
+        let is_in_place = !self.is_appended || self.deeds.contains(&Deed::Wrote);
+        !self.is_own() && !self.is_appended || self.others_wrote() && is_in_place && !self.is_new()
+    }
+
+    fn is_own(&self) -> bool {
+        self.saved.is_own || self.deeds.contains(&Deed::Emptied) || self.is_new()
+    }
+
+    pub fn others_wrote(&self) -> bool {
+        self.deeds.contains(&Deed::OthersWrote)
+    }
+
+    /// Whether it is common to the job and others, as a database is, and not just the job's output.
+    pub fn is_common(&self) -> bool {
+        let is_edited = !self.is_own() && !self.is_appended && !self.is_shared();
+        self.saved.given.is_none() && (self.saved.takes_turns || is_edited)
     }
 
     pub fn has_copy(&self) -> bool {
@@ -94,7 +134,8 @@ impl Wanted {
 
     /// Whether the job's writes show under names that we do not know.
     pub fn needs_own_inode(&self) -> bool {
-        let is_dropped = self.names.is_empty() && (self.was_named || self.saved.given.is_some());
+        let is_dropped =
+            self.names.is_empty() && (self.last_name.is_some() || self.saved.given.is_some());
         let is_written = self.saved.is_written || self.was_written_since();
         let has_other_names = self.has_unknown_name || self.saved.links as usize > self.names.len();
         is_written && !is_dropped && has_other_names

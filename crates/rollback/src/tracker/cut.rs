@@ -12,9 +12,10 @@ use std::{env, fs};
 use anyhow::{Context, Result, ensure};
 use rangemap::RangeSet;
 use rustix::fs::{Access, AtFlags, CWD, Stat, accessat, fcntl_get_seals, fstat};
+use rustix::io::Errno;
 use rustix::process::geteuid;
 use tessellate_hostfs::disk::may_be_remote;
-use tessellate_hostfs::{Inode, Location};
+use tessellate_hostfs::{Attributes, Inode, Location, examine};
 use tessellate_identity::{Doings, Inputs};
 use tessellate_types::{Block, Segment};
 
@@ -79,6 +80,8 @@ impl Tracker {
                 nameless.insert(file.key, (file.clone(), description));
             }
         }
+        // This cut may never be committed, and the last must still learn what others have done.
+        ledger.log.flush()?;
 
         // Nothing fails from here on, so that a generation either ends or goes on.
         let inputs = ledger.refresh_inputs(open.inputs);
@@ -88,7 +91,7 @@ impl Tracker {
             let mut state = file.state.lock();
             let saved = described.entry(file.key).or_insert_with(|| state.describe());
             if state.is_saved() {
-                if ledger.child_ran {
+                if ledger.child_ran || state.may_hide_others_writes() {
                     state.mark_dirty(EVERYTHING);
                 }
                 saved.content = Some(state.base.1.clone());
@@ -113,7 +116,7 @@ impl Tracker {
                 cut_at,
                 names: ledger.names.clone(),
                 files: described,
-                parents: BTreeSet::new(),
+                parents: BTreeMap::new(),
                 at_home,
                 inputs,
                 absences: ledger.absences.clone(),
@@ -129,9 +132,9 @@ impl Tracker {
 
     /// Looks where a cut will, at one name in each directory. It holds no lock meanwhile.
     pub fn await_disks(&self, open: impl Iterator<Item = Location>) {
-        let doubtful = self.ledger.lock().doubtful_names();
+        let names = self.ledger.lock().all_names();
         let mut seen = BTreeSet::new();
-        for name in doubtful.into_iter().chain(open) {
+        for name in names.into_iter().chain(open) {
             if seen.insert(name.parent().map(Location::from)) {
                 let _ = name.examine();
             }
@@ -200,6 +203,7 @@ impl Tracker {
         ledger.renamed.retain(|_, mark| *mark >= image.mark);
         ledger.directories.retain(|_, path| in_use.contains(path));
         log::discard_before(&self.fence, image.mark)?;
+        self.discard_taken_before(image.mark)?;
         // A launcher that has been replaced does not get this far.
         let _ = self.fence.spare.lock().discard_before(image.mark);
         Ok(ledger.kept.discard_before(image.mark)?)
@@ -207,24 +211,36 @@ impl Tracker {
 }
 
 impl Ledger {
-    fn doubtful_names(&self) -> BTreeSet<Location> {
-        let is_settled = |key| self.named.get(key).is_some_and(|it| it.state.lock().is_settled());
-        let unsettled = self.names.iter().filter(|(_, entry)| {
-            self.child_ran || matches!(entry, Entry::File(key) if !is_settled(key))
-        });
-        self.touched.iter().chain(unsettled.map(|(name, _)| name)).cloned().collect()
+    fn all_names(&self) -> BTreeSet<Location> {
+        self.touched.iter().chain(self.names.keys()).cloned().collect()
     }
 
-    /// Looks at whatever may have changed, and keeps only the files that the names lead to.
+    /// Whether the job has left it as the last committed image has it.
+    fn is_settled(&self, name: &Location) -> bool {
+        let is_saved = |entry: &Entry| match entry {
+            Entry::File(key) => self.named.get(key).is_some_and(|it| it.state.lock().is_settled()),
+            Entry::Absent | Entry::Directory(_) | Entry::Symlink(..) | Entry::Special(..) => true,
+        };
+        !self.child_ran
+            && !self.touched.contains(name)
+            && self.names.get(name).is_some_and(is_saved)
+    }
+
+    /// Looks at every name, since others may have changed any, and keeps only the files that they lead to.
     fn refresh_names<'a>(&mut self, open: impl Iterator<Item = &'a Location>) -> Result<()> {
-        let mut doubtful = self.doubtful_names();
-        doubtful.extend(open.cloned());
-        // Their times have changed.
-        doubtful.extend(parents(&self.touched).filter(|it| self.names.contains_key(it)));
+        let mut all = self.all_names();
+        all.extend(open.cloned());
         let mut to_be_replaced = BTreeSet::new();
-        for location in doubtful {
-            let (entry, found) = self.look(&location)?;
-            if found.is_some_and(|(file, _)| file.state.lock().would_be_replaced()) {
+        for location in all {
+            let is_settled = self.is_settled(&location);
+            let (entry, found) = match self.look(&location) {
+                // It is behind a directory that has been closed.
+                Err(error) if is_settled && error.downcast_ref() == Some(&Errno::ACCESS) => {
+                    continue;
+                }
+                looked => looked?,
+            };
+            if !is_settled && found.is_some_and(|(file, _)| file.state.lock().would_be_replaced()) {
                 to_be_replaced.extend(parents([&location]));
             }
             match entry {
@@ -316,16 +332,21 @@ impl FilesCut {
     }
 
     /// Only the user's own. A file that was given to us need not come back under its name.
-    fn directories_above(&self) -> BTreeSet<Location> {
+    fn directories_above(&self) -> BTreeMap<Location, Option<Attributes>> {
         let SavedFiles { names, files, .. } = &self.image;
         let is_given =
             |entry: &Entry| matches!(entry, Entry::File(it) if files[it].given.is_some());
         let own = names.iter().filter(|(_, entry)| !is_given(entry));
         let nearest = BTreeSet::from_iter(own.filter_map(|(name, _)| name.parent()));
         let all = BTreeSet::from_iter(nearest.into_iter().flat_map(std::path::Path::ancestors));
-        let is_ours = |status: Stat| status.st_uid == geteuid().as_raw();
+        let describe = |name: Location| {
+            let found = name.find().ok()??;
+            let attributes = Attributes::of(&examine(&found).ok()?, &self.image.translation);
+            (attributes.user == geteuid().as_raw())
+                .then(|| (name, attributes.with_acls(found).ok()))
+        };
         let all = all.into_iter().map(Location::from).filter(|it| !names.contains_key(it));
-        all.filter(|it| it.status().is_ok_and(|status| status.is_some_and(is_ours))).collect()
+        all.filter_map(describe).collect()
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use anyhow::Result;
 use rustix::fs::{FileType, OFlags, Statx, fcntl_getfl, makedev, readlinkat, tell};
@@ -14,12 +15,17 @@ use super::busy::Busy;
 use super::keeping::Kept;
 use crate::file::{Held, State, Tracked};
 use crate::log::appends::Tail;
+use crate::log::imprint::Imprint;
+use crate::log::notes::Notes;
 use crate::log::{Deed, Fence, Log, Record};
 use crate::saved::{Absences, Entry, Key, Mark};
 
 pub struct Ledger {
     pub log: Log,
     pub kept: Kept,
+    pub(super) imprints: Arc<Notes<Imprint>>,
+    /// When another process may last have deleted or emptied one of the job's files.
+    pub(super) last_loss: Option<Instant>,
     /// Every name that the job has touched and that existed at the last cut, as it was then.
     pub names: BTreeMap<Location, Entry>,
     /// Those in this generation's log.
@@ -60,6 +66,8 @@ impl Ledger {
         Ledger {
             log: Log::new(fence.clone(), Mark { epoch: fence.epoch.0, cut: 0 }),
             kept: Kept::new(fence.clone()),
+            imprints: Arc::new(Notes::new(fence.clone())),
+            last_loss: None,
             names: BTreeMap::new(),
             touched: BTreeSet::new(),
             unsynced: BTreeSet::new(),
@@ -132,7 +140,9 @@ impl Ledger {
             Some(_) => links,
             None => state.links.min(links.saturating_sub(has_silly_name(open).into())),
         };
+        state.search_for_others(open)?;
         drop(state);
+        self.hear_of_others(&file, open);
         name.inspect(|name| file.add_name(name));
         Ok(file)
     }
@@ -146,7 +156,13 @@ impl Ledger {
 
     /// What the name leads to now.
     pub fn look(&mut self, location: &Location) -> Result<(Entry, Option<Found>)> {
-        let Some(found) = location.find()? else { return Ok((Entry::Absent, None)) };
+        let Some(found) = location.find()? else {
+            let is_expected = self.child_ran || self.touched.contains(location);
+            if !is_expected && self.names.contains_key(location) {
+                self.note_loss(location);
+            }
+            return Ok((Entry::Absent, None));
+        };
         let status = examine(&found)?;
         let attributes = Attributes::of(&status, &self.translation);
         let entry = match attributes.file_type() {
@@ -169,13 +185,15 @@ impl Ledger {
     /// The name, or what it leads to, is about to change.
     pub fn touch(&mut self, location: &Location) -> Result<Option<Found>> {
         let (entry, found) = self.look(location)?;
+        // Others may have put it at a name that the log has already.
+        let is_new_to_log = found.as_ref().is_some_and(|(file, _)| !file.state.lock().is_logged);
         found.as_ref().inspect(|(file, _)| self.touch_file(file));
         // What others have done to it so far must not pass for the job's doing.
         if !found.as_ref().is_some_and(|(file, _)| file.state.lock().is_written) {
             let doings = Doings { touched: &self.touched, child_ran: self.child_ran };
             self.inputs.look_again(location, doings);
         }
-        if self.touched.insert(location.clone()) {
+        if self.touched.insert(location.clone()) || is_new_to_log {
             self.has_names_since_child = true;
             if !matches!(entry, Entry::Absent | Entry::File(_))
                 && !self.names.contains_key(location)
@@ -218,14 +236,22 @@ impl Ledger {
         Ok(())
     }
 
-    /// The job has just made the file at this name, so no earlier cut needs anything of it.
+    /// The job has just made the file at this name, so no earlier cut needs anything of it. The
+    /// record tells it from what others may put there later.
     pub fn was_born(&mut self, location: &Location) -> Result<()> {
         location.status()?.map(|status| self.files.remove(&Inode::of(&status)));
-        if let (_, Some((file, _))) = self.look(location)? {
+        let (entry, found) = self.look(location)?;
+        if let Some((file, _)) = found {
             let mut state = file.state.lock();
-            (state.is_written, state.is_logged, state.deeds) = (true, true, vec![Deed::Wrote]);
+            (state.is_written, state.deeds) = (true, vec![Deed::Wrote]);
+            self.imprints.note(file.key, state.watch.imprint);
+            drop(state);
+            self.touch_file(&file);
         }
-        Ok(())
+        if !matches!(entry, Entry::Absent | Entry::Directory(_)) {
+            self.log.add(Record::Name(location.clone(), entry));
+        }
+        self.log.flush()
     }
 
     /// The file, which was opened by that name, is about to be written.
@@ -255,6 +281,7 @@ impl Ledger {
         let start = (is_first || state.status.0 == 0).then(|| Tail::at(state.status.0));
         let has_been_emptied = !is_first && state.tail.is_none() && start.is_some();
         state.tail = state.tail.or(start).filter(|_| appends);
+        self.imprints.note(file.key, state.watch.imprint);
         let deed = if state.tail.is_some() { Deed::Appended } else { Deed::Wrote };
         drop(state);
         if has_been_emptied {

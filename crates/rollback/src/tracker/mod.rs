@@ -8,6 +8,7 @@ pub mod cut;
 mod hasher;
 pub mod keeping;
 pub mod ledger;
+pub mod others;
 pub mod renaming;
 mod syncing;
 
@@ -30,7 +31,9 @@ use tessellate_types::JobTime;
 use self::hasher::Hasher;
 use self::ledger::Ledger;
 use crate::file::Held;
-use crate::log::appends::{Appends, Tail};
+use crate::log::appends::Tail;
+use crate::log::imprint::Imprint;
+use crate::log::notes::Notes;
 use crate::log::{Fence, Record};
 use crate::observer::Observer;
 use crate::output::Disks;
@@ -39,7 +42,8 @@ pub struct Tracker {
     pub fence: Arc<Fence>,
     /// Held across each change to a name, so that paths stay true.
     pub ledger: Mutex<Ledger>,
-    pub appends: Appends,
+    pub appends: Notes<Tail>,
+    imprints: Arc<Notes<Imprint>>,
     pub disks: Arc<Disks>,
     /// The descriptors whose offsets are in this generation's log. The ledger may be held for long.
     moved_offsets: Mutex<BTreeSet<i32>>,
@@ -65,8 +69,9 @@ impl Tracker {
     ) -> Arc<Tracker> {
         Arc::new(Tracker {
             fence: fence.clone(),
+            imprints: ledger.imprints.clone(),
             ledger: ledger.into(),
-            appends: Appends::new(fence.clone()),
+            appends: Notes::new(fence.clone()),
             disks: Disks::new(has_past),
             moved_offsets: Default::default(),
             save_ended: Default::default(),
@@ -226,13 +231,6 @@ impl Tracker {
                 ledger.log.flush()
             });
         }
-    }
-
-    /// The record is written with those of the change, until which the result must be kept.
-    pub fn will_set_times(&self, file: impl AsFd) -> Result<Held> {
-        let file = self.hold(file)?;
-        self.ledger.lock().log.add(Record::Times(file.key));
-        Ok(file)
     }
 
     /// The file's status, without a link that is ours and not for the guest to count.

@@ -84,10 +84,19 @@ impl Ledger {
         renaming: &mut Renaming,
     ) -> Result<()> {
         renaming.subject = self.touch(name)?.map(|(file, _)| (file, name.clone()));
-        if !is_link && renaming.subject.as_ref().is_some_and(|it| !it.0.state.lock().is_written) {
-            self.log.want_spare(None);
+        if let Some((file, _)) = renaming.subject.as_ref().filter(|_| !is_link) {
+            self.will_alter_file(file);
+            if !file.state.lock().is_written {
+                self.log.want_spare(None);
+            }
         }
         Ok(())
+    }
+
+    /// It must have just been looked at.
+    pub fn will_alter_file(&mut self, file: &Tracked) {
+        self.touch_file(file);
+        self.will_do(file, Deed::Altered);
     }
 
     pub fn has_emptied(&mut self, file: &Tracked) -> Result<()> {
@@ -104,8 +113,11 @@ impl Ledger {
         let is_known = |it: &&Location| self.touched.contains(it) || self.names.contains_key(it);
         let known = state.names.iter().filter(is_known).filter(|it| it.leads_to(file.inode));
         let has_unknown_names = state.links > 1 && state.links as usize > known.count();
-        let is_written = state.is_written;
+        let (is_written, is_last_name) = (state.is_written, state.links <= 1);
         drop(state);
+        if is_last_name {
+            self.keep_others_bytes(&file, found.as_fd(), 0)?;
+        }
         // A restore must reach what those lead to.
         let needs_link = has_unknown_names || !is_written && !self.kept.has_copy(file.key);
         let is_linked = needs_link && self.kept.link(&file, found.as_fd(), self.log.mark)?;

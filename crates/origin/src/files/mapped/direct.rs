@@ -112,6 +112,7 @@ impl Request<'_> {
             // It may tell another process that a file is ready.
             self.exclude(Scope::Writes)?;
         }
+        self.files.will_use_mapping(&writer)?;
         // No call of the job's can now cut the file short.
         let settling = mapped.settling.lock();
         let mut all = mapped.direct.lock();

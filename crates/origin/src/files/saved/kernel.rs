@@ -8,13 +8,12 @@ use tessellate_linux::calls::EpollEvent;
 use tessellate_sys::process::FdInfo;
 
 use super::{Lock, Object};
-use crate::files::Description;
 
 /// A descriptor's page in `/proc/thread-self/fdinfo`.
 pub struct Info(FdInfo);
 
 impl Info {
-    pub fn of(file: &Description) -> io::Result<Info> {
+    pub fn of(file: &impl AsRawFd) -> io::Result<Info> {
         FdInfo::of(&file.as_raw_fd()).map(Info)
     }
 

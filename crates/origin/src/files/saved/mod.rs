@@ -3,6 +3,7 @@
 mod capture;
 mod channels;
 mod kernel;
+mod locks;
 mod rebuild;
 
 use std::collections::BTreeMap;
@@ -85,7 +86,7 @@ enum Object {
     MadeUp { path: ByteBuf, text: ByteBuf, has_been_read: bool },
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Lock {
     /// The `fcntl` that takes it without waiting, or `None` for `flock`.
     command: Option<i32>,

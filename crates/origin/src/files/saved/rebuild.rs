@@ -7,16 +7,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rustix::event::{EventfdFlags, epoll, eventfd};
-use rustix::fs::{self, FlockOperation, Mode, OFlags, SeekFrom};
+use rustix::fs::{self, Mode, OFlags, SeekFrom};
 use rustix::time::TimerfdFlags;
-use tessellate_hostfs::{Location, reopen, reopen_as_owner};
+use tessellate_hostfs::{Location, inode_of, reopen, reopen_as_owner};
 use tessellate_linux::calls::Fd;
-use tessellate_rollback::{Key, Restored, Role, Tracker};
+use tessellate_rollback::{Key, Restored, Role, Tracker, Unclosed};
 use tessellate_streams::{LoadedFeed, Pipes};
-use tessellate_sys::descriptor::lock_range;
 use tessellate_types::Tid;
 
-use super::{Lock, Object, SavedDescription, SavedDescriptors, SavedTable};
+use super::locks::HeldLocks;
+use super::{Object, SavedDescription, SavedDescriptors, SavedTable};
 use crate::Host;
 use crate::files::description::{Former, Made};
 use crate::files::made_up::MadeUpFile;
@@ -73,7 +73,7 @@ impl SavedDescriptors {
         job: Tid,
         host: &Host,
         (streams, feeds): (&Pipes, BTreeMap<u32, LoadedFeed>),
-        libraries: BTreeMap<Location, OwnedFd>,
+        (libraries, locks): (BTreeMap<Location, OwnedFd>, HeldLocks),
         restored: &mut Restored,
     ) -> Result<Files> {
         let tracker = &restored.tracker.clone();
@@ -85,7 +85,8 @@ impl SavedDescriptors {
                 *builder.ends_left.entry(id).or_default() += 1;
             }
         }
-        let all = self.descriptions.iter().map(|saved| builder.open(saved));
+        let all = self.descriptions.iter().enumerate();
+        let all = all.map(|(index, saved)| builder.open(saved, locks.holders.get(&index)));
         let all = all.collect::<Result<Vec<_>>>()?;
         for (saved, file) in self.descriptions.iter().zip(&all) {
             let name = || String::from_utf8_lossy(&file.path().unwrap_or_default()).into_owned();
@@ -95,6 +96,7 @@ impl SavedDescriptors {
                 watched.iter().try_for_each(|&(it, _)| host.streams.is_wanted(all[it].inode))?;
             }
         }
+        self.drop_later_locks(&all, &locks, host)?;
         let mut files = Files::resumed(job, self.tables[&job].rebuild(&all), host, tracker);
         for (&child, saved) in self.tables.iter().filter(|(process, _)| **process != job) {
             files.tables.get_mut().insert(child, Arc::new(saved.rebuild(&all).into()));
@@ -134,7 +136,11 @@ impl SavedTable {
 }
 
 impl Builder<'_> {
-    fn open(&mut self, saved: &SavedDescription) -> Result<Arc<Description>> {
+    fn open(
+        &mut self,
+        saved: &SavedDescription,
+        holder: Option<&Unclosed>,
+    ) -> Result<Arc<Description>> {
         let flags = OFlags::from_bits_retain(saved.former.flags);
         let access = flags & (OFlags::ACCMODE | OFlags::PATH | OFlags::SYNC);
         // Opening one end of a pipe must not wait for the other.
@@ -153,12 +159,12 @@ impl Builder<'_> {
                 let how = OFlags::PATH | OFlags::CLOEXEC | flags & OFlags::NOFOLLOW;
                 let opened = fs::open(&**name, how, Mode::empty()).and_then(|place| match access {
                     OFlags::PATH => Ok(place),
-                    _ => reopen_as_owner(place, at_once | OFlags::NOCTTY),
+                    _ => reopen_with_locks(place, at_once | OFlags::NOCTTY, holder),
                 });
                 (opened.with_context(|| format!("opening {}", name.display()))?, None)
             }
             Object::File { key, given, ref name } => {
-                return self.file(key, given, name.as_ref(), access);
+                return self.file(key, given, name.as_ref(), (access, holder));
             }
             Object::Passed(number) => {
                 self.host.given.pass_again(number)?;
@@ -210,13 +216,13 @@ impl Builder<'_> {
         key: Key,
         given: Option<i32>,
         name: Option<&Location>,
-        access: OFlags,
+        (access, holder): (OFlags, Option<&Unclosed>),
     ) -> Result<Arc<Description>> {
         let (file, found) = self.restored.find(key, name)?;
         let is_same = |&it: &i32| self.host.given.get(it).is_ok_and(|it| it.inode == file.inode);
         let description = match given.filter(is_same) {
             Some(number) => describe_given(self.host, number)?,
-            None => Description::new(reopen_as_owner(found, access)?)?,
+            None => Description::new(reopen_with_locks(found, access, holder)?)?,
         };
         let _ = description.held.set(file);
         self.restored.was_opened(key, description.clone());
@@ -293,7 +299,7 @@ impl SavedDescription {
         if self.locks.iter().any(|lock| lock.command == Some(libc::F_SETLK)) {
             file.will_lock(&restored.tracker)?;
         }
-        let taken = self.locks.iter().try_for_each(|lock| lock.take(file));
+        let taken = self.locks.iter().try_for_each(|lock| lock.take(file.as_fd()));
         let is_held_for_us = host.given.came_locked(file.inode);
         if is_held_for_us { Ok(()) } else { taken.context("taking its lock again") }
     }
@@ -305,6 +311,9 @@ impl SavedDescription {
             !restored.has_moved(number) && host.given.get(number).is_ok_and(|it| it.is_attached)
         });
         let len_at_cut = match self.object {
+            Object::File { key, given: Some(_), .. } if restored.is_interleaved(key) => {
+                return Some(SeekFrom::End(0));
+            }
             Object::File { key, given: Some(_), .. } => restored.left_alone(key),
             _ => None,
         };
@@ -317,21 +326,15 @@ impl SavedDescription {
     }
 }
 
-impl Lock {
-    fn take(&self, file: &Description) -> std::io::Result<()> {
-        let (kind, operation) = match self.is_exclusive {
-            true => (libc::F_WRLCK, FlockOperation::NonBlockingLockExclusive),
-            false => (libc::F_RDLCK, FlockOperation::NonBlockingLockShared),
-        };
-        let Some(command) = self.command else { return Ok(fs::flock(file, operation)?) };
-        let mut range = libc::flock {
-            l_type: kind as i16,
-            l_whence: libc::SEEK_SET as i16,
-            l_start: self.start,
-            l_len: self.len,
-            l_pid: 0,
-        };
-        lock_range(file.as_fd(), command, &mut range)
+/// `holder` is the description that has its locks, and serves unless the file has a new inode.
+fn reopen_with_locks(
+    file: OwnedFd,
+    access: OFlags,
+    holder: Option<&Unclosed>,
+) -> rustix::io::Result<OwnedFd> {
+    match holder.filter(|it| inode_of(it) == inode_of(&file)) {
+        Some(holder) => rustix::io::fcntl_dupfd_cloexec(holder, 0),
+        None => reopen_as_owner(file, access),
     }
 }
 

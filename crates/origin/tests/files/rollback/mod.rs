@@ -5,6 +5,7 @@ mod cost;
 mod descriptors;
 mod inputs;
 mod model;
+mod neighbour;
 mod others;
 mod output;
 mod rights;

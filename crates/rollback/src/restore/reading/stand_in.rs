@@ -20,8 +20,11 @@ impl Plan<'_> {
             }
             self.names.insert(name, Entry::File(key));
         }
-        let mut names =
-            self.names.keys().chain(self.adrift.keys()).chain(&self.changed_by_children);
+        let mut names = self
+            .names
+            .keys()
+            .chain(self.adrift.iter().map(|it| &it.0))
+            .chain(&self.changed_by_children);
         names.try_for_each(|it| world::check(it, Need::Change))?;
         Ok(self)
     }

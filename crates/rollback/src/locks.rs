@@ -1,0 +1,91 @@
+//! Keeps the program's file locks from one epoch to the next.
+//!
+//! A `flock` goes with the last descriptor of its description, and an `fcntl` lock with any descriptor
+//! of its file. So between epochs, no descriptor of a locked file is closed.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::ops::{Deref, DerefMut};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+use tessellate_hostfs::{Inode, inode_of, reopen_as_owner};
+
+use crate::saved::Mark;
+
+pub type Unclosed = Arc<dyn AsFd + Send + Sync>;
+
+#[derive(Clone, Default)]
+pub struct LockedFile {
+    pub unclosed: Vec<Unclosed>,
+    /// The generation in which the program last took or released a lock on it.
+    pub locked_in: Option<Mark>,
+}
+
+/// A handle; clones share it.
+#[derive(Clone, Default)]
+pub struct Locks(Arc<Mutex<BTreeMap<Inode, LockedFile>>>);
+
+impl Locks {
+    pub fn keep(&self, inode: Inode, locked_in: Option<Mark>) {
+        let mut all = self.0.lock();
+        let file = all.entry(inode).or_default();
+        file.locked_in = file.locked_in.max(locked_in);
+    }
+
+    pub fn are_kept_on(&self, inode: Inode) -> bool {
+        self.0.lock().contains_key(&inode)
+    }
+
+    /// It stays open for as long as the file's locks are kept.
+    pub fn close(&self, inode: Inode, file: Unclosed) {
+        self.0.lock().entry(inode).and_modify(|it| it.unclosed.push(file));
+    }
+
+    pub fn files(&self) -> BTreeMap<Inode, LockedFile> {
+        self.0.lock().clone()
+    }
+
+    /// Each file's locks go when it is dropped.
+    pub fn let_go(&self) -> BTreeMap<Inode, LockedFile> {
+        std::mem::take(&mut self.0.lock())
+    }
+
+    /// As [`reopen_as_owner`].
+    pub(crate) fn reopen(&self, file: impl AsFd, access: OFlags) -> rustix::io::Result<Opened> {
+        Ok(Opened(Some(reopen_as_owner(file, access)?.into()), self.clone()))
+    }
+}
+
+/// A file that is closed by [`Locks::close`].
+pub struct Opened(Option<File>, Locks);
+
+impl Deref for Opened {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        self.0.as_ref().expect("it is open until it is dropped")
+    }
+}
+
+impl DerefMut for Opened {
+    fn deref_mut(&mut self) -> &mut File {
+        self.0.as_mut().expect("it is open until it is dropped")
+    }
+}
+
+impl AsFd for Opened {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        (**self).as_fd()
+    }
+}
+
+impl Drop for Opened {
+    fn drop(&mut self) {
+        if let Some((inode, file)) = inode_of(&*self).zip(self.0.take()) {
+            self.1.close(inode, Arc::new(file));
+        }
+    }
+}

@@ -1,0 +1,313 @@
+//! Fits the plan to what other processes have done since the cut. It changes no file.
+//!
+//! | Who has written a file since | What becomes of it |
+//! |---|---|
+//! | Only the job | It goes back |
+//! | Only others, while this launcher ran | It stays, as if they had written just after the cut |
+//! | Only others, before this launcher began | One that is [common](Wanted::is_common) stays. An output goes back, and what it loses is set aside |
+//! | Both | The job halts for one that is common. An output goes back likewise |
+
+use std::collections::BTreeMap;
+use std::fs::File;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{OFlags, Statx};
+use tessellate_hostfs::{Attributes, FileIdentity, Inode, Location, Translation, examine, time};
+
+use super::survey::regular;
+use super::wanted::Writer;
+use super::{Plan, Wanted};
+use crate::locks::Opened;
+use crate::log::Deed;
+use crate::log::imprint::{Imprint, LARGEST_SUMMED, sum};
+use crate::log::notes::Note;
+use crate::observer::Observer;
+use crate::saved::{Entry, Key};
+
+const MOVE_IT: &str = "move it away, and the job goes on with its own version";
+
+/// What is to become of a file's content.
+enum Verdict {
+    GoesBack,
+    /// The same, once what it loses has been set aside.
+    IsSpared,
+    Stays {
+        is_changed: bool,
+    },
+    /// It is another's by now, and the job begins again, so it is no longer the job's concern.
+    IsGivenUp,
+}
+
+/// A file as it is now.
+struct Present<'a> {
+    key: Key,
+    wanted: &'a Wanted,
+    name: &'a Location,
+    status: Statx,
+}
+
+impl Plan<'_> {
+    /// Fails if going back would undo changes of others' that depend on the job's, or it on them.
+    pub(super) fn regard_others(&mut self, observer: &dyn Observer) -> Result<()> {
+        self.find_new_files()?;
+        let imprints = match self.has_log && !self.child_ran {
+            true => Imprint::read(self.fence)?,
+            false => BTreeMap::new(),
+        };
+        let old = self.survivors.iter().filter_map(|(key, it)| Some((*key, it.name.clone()?)));
+        for (key, name) in Vec::from_iter(old.chain(self.made.values().cloned())) {
+            let Some(found) = name.find()? else { continue };
+            let wanted = self.files.get(&key).unwrap_or_else(|| &self.new_files[&key]);
+            let file = Present { key, wanted, name: &name, status: examine(&found)? };
+            let verdict = self
+                .judge(&file, &imprints)
+                .with_context(|| format!("restoring {}", name.display()))?;
+            let now = Attributes::of(&file.status, &Translation::default()).with_acls(found)?;
+            let is_altered = wanted.deeds.contains(&Deed::Altered)
+                || wanted.is_logged && !wanted.saved.is_watched
+                || !self.knows_every_change();
+            let is_given = wanted.saved.given.is_some() && !wanted.is_appended;
+            let has_live_sharer = is_given && wanted.is_logged && self.is_written_by_sibling(&name);
+            let wanted = self.files.get_mut(&key).or(self.new_files.get_mut(&key));
+            let wanted = wanted.expect("it has just been found");
+            wanted.saved.attributes.follow(now, is_altered);
+            wanted.has_live_sharer = has_live_sharer;
+            match verdict {
+                Verdict::GoesBack => {}
+                Verdict::IsSpared => wanted.note(Deed::OthersWrote),
+                Verdict::Stays { is_changed } => {
+                    wanted.stays = true;
+                    is_changed.then(|| wanted.note(Deed::OthersWrote));
+                }
+                Verdict::IsGivenUp => self.give_up(key),
+            }
+        }
+        self.follow_directories()?;
+        self.leave_names_to_others(observer)
+    }
+
+    /// For when the files are back. The job may return to the same cut once more.
+    pub(super) fn log_outcome(&self) -> Result<()> {
+        let written =
+            self.files.iter().filter(|(_, it)| it.last_writer.is_some() || it.others_wrote());
+        let outcome = |it: &Wanted| if it.stays { Deed::OthersWrote } else { Deed::Settled };
+        self.scratch.log_deeds(written.map(|(&key, it)| (key, outcome(it))))
+    }
+
+    /// Whether the log would show anything that the job has done to a name or a mode since the cut.
+    fn knows_every_change(&self) -> bool {
+        self.has_log && !self.child_ran
+    }
+
+    /// Whether the program will next run from its start, and may be meant for new inputs.
+    fn begins_anew(&self) -> bool {
+        self.is_final || self.image.is_none() && !self.is_recovery
+    }
+
+    /// A later one may have got the number of an earlier one.
+    fn find_new_files(&mut self) -> Result<()> {
+        let mut by_number = BTreeMap::<u64, BTreeMap<Key, &Wanted>>::new();
+        for (&key, wanted) in self.files.iter().chain(&self.new_files).filter(|it| it.1.is_new()) {
+            by_number
+                .entry(wanted.saved.attributes.real.inode.number)
+                .or_default()
+                .insert(key, wanted);
+        }
+        for name in self.names.keys().filter(|_| !by_number.is_empty()) {
+            let Some(status) = regular(name)? else { continue };
+            let mut alike = by_number.get(&status.stx_ino).into_iter().flatten().rev();
+            if let Some((&key, _)) =
+                alike.find(|it| it.1.sightings().any(|it| it.are_of(&status, true)))
+            {
+                self.made.insert(Inode::of_statx(&status), (key, name.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    fn judge(&self, file: &Present, imprints: &BTreeMap<Key, Imprint>) -> Result<Verdict> {
+        let Present { key, wanted, status, .. } = file;
+        // Not every file system tells a new file from the deleted one that had its number.
+        let is_another = self.made.get(&Inode::of_statx(status)).is_some_and(|it| it.0 != *key);
+        if wanted.is_only_copy()
+            || is_another
+            || !self.has_log
+            || wanted.last_writer == Some(Writer::Restore)
+        {
+            Ok(Verdict::GoesBack)
+        } else if wanted.is_new() || wanted.last_writer.is_some() || self.child_ran {
+            self.judge_written(file, imprints.get(key).copied().unwrap_or_default())
+        } else {
+            self.judge_unwritten(file)
+        }
+    }
+
+    /// The job has not written it since the cut.
+    fn judge_unwritten(&self, file: &Present) -> Result<Verdict> {
+        let Present { key, wanted, status, .. } = file;
+        let (saved, len) = (&wanted.saved, status.stx_size);
+        let is_emptied = len == 0 && saved.len > 0;
+        let may_stay = saved.given.is_none() && self.knows_every_write(wanted);
+        let has_lost_lock = self.lost_locks.contains(key);
+        if may_stay && self.is_recovery && !has_lost_lock && (!is_emptied || saved.takes_turns) {
+            let is_restamped =
+                (len, time(status.stx_mtime)) != (saved.len, saved.attributes.modified);
+            let is_changed = match saved.takes_turns && len == saved.len && len <= LARGEST_SUMMED {
+                true => self.differs_in_front(file)?,
+                false => is_restamped,
+            };
+            return Ok(Verdict::Stays { is_changed });
+        }
+        let looks_same = (len, FileIdentity::of(status)) == (saved.len, saved.attributes.real);
+        if looks_same && !saved.takes_turns {
+            return Ok(Verdict::GoesBack);
+        }
+        // One that is older has come from a snapshot, and lacks writes of the job's.
+        let is_later = time(status.stx_mtime) >= saved.attributes.modified;
+        let is_gone = is_emptied && (has_lost_lock || !saved.takes_turns);
+        let has_only_grown = || anyhow::Ok(len > saved.len && !self.differs_in_front(file)?);
+        if may_stay && wanted.is_appended && !has_lost_lock && has_only_grown()? {
+            return Ok(Verdict::Stays { is_changed: true });
+        } else if !may_stay || !wanted.is_common() || !is_later || is_gone {
+            return Ok(Verdict::IsSpared);
+        } else if !(saved.takes_turns && len != saved.len || self.differs_in_front(file)?) {
+            return Ok(if len == saved.len { Verdict::GoesBack } else { Verdict::IsSpared });
+        }
+        ensure!(
+            !has_lost_lock,
+            "another process has changed it since the checkpoint, at which the job had it locked; {MOVE_IT}"
+        );
+        ensure!(
+            !self.launch.settings.is_rerun,
+            "another process has changed it since the checkpoint; `tessellate resume` goes on with \
+             it as it is, or else {MOVE_IT}"
+        );
+        Ok(Verdict::Stays { is_changed: true })
+    }
+
+    /// `left` is how the job left it.
+    fn judge_written(&self, file: &Present, left: Imprint) -> Result<Verdict> {
+        let Present { wanted, name, status, .. } = file;
+        let is_as_left = left.fits(status)
+            && match left {
+                Imprint::Summed(len, left) => sum(&*self.open_named(name)?, 0..len)? == left,
+                Imprint::Unknown | Imprint::Dated(..) | Imprint::Measured(_) => true,
+            };
+        // An earlier launcher that is alive may have written since we read its note.
+        let others_wrote_last = !is_as_left && self.is_alone;
+        let is_common = wanted.is_common();
+        let takes_turns = is_common && wanted.saved.takes_turns;
+        let is_replaced = || {
+            anyhow::Ok(
+                wanted.deeds.contains(&Deed::Emptied)
+                    || wanted.is_appended && self.differs_in_front(file)?,
+            )
+        };
+        let is_older = !wanted.is_new() && wanted.saved.given.is_none();
+        if others_wrote_last && self.begins_anew() && is_older && !takes_turns && is_replaced()? {
+            return Ok(Verdict::IsGivenUp);
+        }
+        // An end that can be taken off and set aside is not mixed with anything.
+        let is_mixed = || match wanted.is_new() {
+            _ if takes_turns && wanted.deeds.contains(&Deed::Took) => Ok(true),
+            true => Ok(!wanted.is_appended),
+            false => self.differs_in_front(file),
+        };
+        if is_common && (others_wrote_last || wanted.others_wrote()) && is_mixed()? {
+            bail!(
+                "both the job and another process have changed it since the last checkpoint, and \
+                 the one cannot be undone without the other; {MOVE_IT}"
+            );
+        } else if takes_turns && self.is_in_use_by_others(name, status) && is_mixed()? {
+            bail!(
+                "the job has changed it since the last checkpoint, and another process has it \
+                 locked or mapped; go on once that has let go of it"
+            );
+        }
+        let is_in_doubt = takes_turns && left == Imprint::Unknown && !wanted.is_new();
+        Ok(if !is_as_left || is_in_doubt { Verdict::IsSpared } else { Verdict::GoesBack })
+    }
+
+    pub(super) fn open_named(&self, name: &Location) -> Result<Opened> {
+        Ok(self.launch.locks.reopen(name.find()?.context("it has just gone")?, OFlags::RDONLY)?)
+    }
+
+    /// Whether going back would do more than to take its end off.
+    fn differs_in_front(&self, file: &Present) -> Result<bool> {
+        let open: &File = &*self.open_named(file.name)?;
+        let patch = self.compare(open, file.key, file.wanted)?;
+        Ok(patch.first_change().is_some() || file.status.stx_size < file.wanted.saved.len)
+    }
+
+    /// Those that the job has not touched since the cut keep the access that they have now.
+    fn follow_directories(&mut self) -> Result<()> {
+        let knows = self.knows_every_change();
+        for (name, entry) in &mut self.names {
+            let Entry::Directory(saved) = entry else { continue };
+            let Some(found) = name.find()? else { continue };
+            let status = examine(&found)?;
+            if saved.are_of(&status, true) {
+                let mut now = Attributes::of(&status, &Translation::default()).with_acls(found)?;
+                // A restore opens it to its owner for a while.
+                now.mode &= saved.mode | !libc::S_IRWXU;
+                saved.follow(now, !knows || self.touched.contains(name));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes out of the plan those that others have changed, if the job can do without them.
+    fn leave_names_to_others(&mut self, observer: &dyn Observer) -> Result<()> {
+        let owners = self.owners();
+        for (name, entry) in self.names.clone() {
+            let wanted = match entry {
+                Entry::File(key) => Some((key, &self.files[&key])),
+                Entry::Symlink(..) | Entry::Special(..) => None,
+                Entry::Absent | Entry::Directory(_) => continue,
+            };
+            let is_untouched = self.knows_every_change()
+                && !self.touched.contains(&name)
+                && wanted.is_none_or(|(key, it)| !it.is_logged && !self.open.contains(&key));
+            let is_lost = wanted
+                .is_some_and(|(key, it)| it.is_only_copy() && !self.survivors.contains_key(&key));
+            let may_be_left = self.begins_anew() || self.is_recovery && is_untouched;
+            if wanted.is_some_and(|it| it.1.saved.given.is_some()) {
+                continue;
+            } else if is_lost && is_untouched {
+                // A command that is given again must leave all of its results.
+                ensure!(
+                    self.is_recovery || !self.launch.settings.is_rerun,
+                    "{} is missing, and no checkpoint holds it; put it back, or `tessellate resume` \
+                     goes on without it",
+                    name.display()
+                );
+                observer
+                    .warn(&format!("{} has gone, and the job goes on without it", name.display()));
+            } else if !may_be_left || !self.has_anothers_file(&name, &owners)? {
+                continue;
+            }
+            if let Entry::File(key) = entry {
+                self.files.entry(key).and_modify(|it| it.names.retain(|it| *it != name));
+                self.adrift.insert((name.clone(), key));
+            }
+            self.names.remove(&name);
+            self.left_to_others.insert(name);
+            if let Entry::File(key) = entry
+                && is_untouched
+                && self.files[&key].names.is_empty()
+            {
+                self.give_up(key);
+            }
+        }
+        Ok(())
+    }
+
+    fn give_up(&mut self, key: Key) {
+        let names = self.files.remove(&key).into_iter().flat_map(|it| it.names);
+        for name in names.chain(self.survivors.remove(&key).and_then(|it| it.name)) {
+            self.names.remove(&name);
+            self.left_to_others.insert(name);
+        }
+        self.adrift.retain(|it| it.1 != key);
+    }
+}

@@ -1,0 +1,169 @@
+//! The one way in which a restore frees a name. What is not provably the job's is set aside.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use anyhow::{Context, Result};
+use rustix::fs::{FileType, Statx};
+use rustix::io::Errno;
+use tessellate_hostfs::{DRAFT, Inode, Location};
+
+use super::Plan;
+use crate::log::appends::Tail;
+use crate::log::kept::TAKEN;
+use crate::observer::Observer;
+use crate::saved::{Entry, Key};
+use crate::tracker::cut::parents;
+
+/// In the label of a draft that is not of our making, but was in a directory's way.
+pub const IN_THE_WAY: &str = "in-the-way-";
+
+/// The files of the cut, by their inodes.
+pub type Owners = BTreeMap<Inode, Key>;
+
+impl Plan<'_> {
+    pub(super) fn owners(&self) -> Owners {
+        self.survivors.iter().map(|(&key, it)| (it.inode, key)).collect()
+    }
+
+    /// Whether to remove the name could lose something that the job did not write.
+    pub(super) fn has_anothers_file(&self, name: &Location, owners: &Owners) -> Result<bool> {
+        let Some(status) = name.examine()? else { return Ok(false) };
+        let last = name.file_name().unwrap_or_default().to_string_lossy();
+        let is_ours = match FileType::from_raw_mode(status.stx_mode.into()) {
+            _ if last.starts_with(DRAFT) && !last.contains(IN_THE_WAY) => true,
+            FileType::Directory => true,
+            FileType::RegularFile => self.is_own_file(name, &status, owners)?,
+            _ => self.is_own_node(name, &status),
+        };
+        Ok(!is_ours)
+    }
+
+    fn is_own_file(&self, name: &Location, status: &Statx, owners: &Owners) -> Result<bool> {
+        let inode = Inode::of_statx(status);
+        if let Some((key, _)) = self.made.get(&inode) {
+            // What others have added to one that the job appends to has been copied.
+            return Ok(self
+                .new_files
+                .get(key)
+                .is_none_or(|it| !it.others_wrote() || status.stx_size == 0));
+        } else if let Some(wanted) = owners.get(&inode).and_then(|it| self.files.get(it)) {
+            return Ok(!wanted.names.is_empty() || wanted.saved.content.is_some());
+        } else if status.stx_size == 0 && !self.is_recovery {
+            // A shell's `>` has made it, or the job did as its launcher died.
+            return Ok(true);
+        }
+        // An earlier restore may have built it.
+        let Some(&Entry::File(key)) = self.names.get(name) else { return Ok(false) };
+        let wanted = &self.files[&key];
+        let (false, Ok(file)) = (wanted.is_only_copy(), self.open_named(name)) else {
+            return Ok(false);
+        };
+        let has_front =
+            self.compare(&file, key, wanted).is_ok_and(|it| it.first_change().is_none());
+        let from = if has_front { wanted.saved.len } else { 0 };
+        Ok(has_only_messages(&file, from)?)
+    }
+
+    fn is_own_node(&self, name: &Location, status: &Statx) -> bool {
+        let is_as_wanted = match self.names.get(name) {
+            Some(Entry::Symlink(target, _)) => {
+                fs::read_link(&**name).is_ok_and(|it| it == **target)
+            }
+            Some(Entry::Special(_, it)) => {
+                it.file_type() == FileType::from_raw_mode(status.stx_mode.into())
+            }
+            Some(Entry::Absent | Entry::File(_) | Entry::Directory(_)) | None => false,
+        };
+        let mut alike = self.known_nodes.get(&status.stx_ino).into_iter().flatten();
+        is_as_wanted || alike.any(|it| it.are_of(status, true))
+    }
+
+    /// From then on the name can be removed or replaced, unless it is a directory's.
+    pub(super) fn spare(&self, name: &Location, observer: &dyn Observer) -> Result<()> {
+        if !self.has_anothers_file(name, &self.owners)? {
+            return Ok(());
+        }
+        // The job or its child may have made it unseen, and then it does not belong among the results.
+        let aside = self.set_aside(name, self.child_ran || !self.has_log)?;
+        let (name, aside) = (name.display(), aside.display());
+        observer.warn(&format!("{name} was not as the job had left it, and is now {aside}"));
+        Ok(())
+    }
+
+    /// Removes the name.
+    pub(super) fn clear(&self, location: &Location, observer: &dyn Observer) -> Result<()> {
+        self.spare(location, observer)?;
+        let Some(status) = location.status()? else { return Ok(()) };
+        let fenced = self.fence.through(location);
+        if !FileType::from_raw_mode(status.st_mode).is_dir() {
+            return Ok(fs::remove_file(fenced)?);
+        }
+        self.unlock_directory(location)?;
+        for entry in fs::read_dir(&fenced)?.collect::<Result<Vec<_>, _>>()? {
+            let inner = Location::from(location.join(entry.file_name()));
+            if self.names.contains_key(&inner) {
+                self.clear(&inner, observer)?;
+            }
+        }
+        match rustix::fs::rmdir(&fenced) {
+            Err(Errno::NOTEMPTY) => {}
+            removed => return Ok(removed?),
+        }
+        let aside = self.set_aside(location, false)?;
+        let (location, aside) = (location.display(), aside.display());
+        observer
+            .warn(&format!("{location} held files that the job did not make, and is now {aside}"));
+        Ok(())
+    }
+
+    /// Returns its new name.
+    fn set_aside(&self, name: &Location, is_likely_ours: bool) -> Result<Location> {
+        let label = self.scratch.next_label();
+        let move_beside = |other: &Location| {
+            let aside = self.scratch.aside(other, &label);
+            fs::rename(self.fence.through(name), self.fence.through(&aside)).map(|()| aside)
+        };
+        let in_job_dir = (is_likely_ours && self.fence.is_durable)
+            .then(|| move_beside(&self.fence.directory().into()).ok());
+        let aside = in_job_dir.flatten().map_or_else(|| move_beside(name), Ok)?;
+        self.fence.sync_directories(&parents([&aside]).collect())?;
+        Ok(aside)
+    }
+
+    /// What others had written to files that the job has since cut or deleted.
+    pub(super) fn set_aside_taken(&self, observer: &dyn Observer) -> Result<()> {
+        let since = self.mark().to_string();
+        let taken = Vec::from_iter(self.fence.list(TAKEN)?.into_iter().filter(|it| *it >= since));
+        for (key, wanted) in self.files.iter().chain(&self.new_files).filter(|_| !taken.is_empty())
+        {
+            for name in taken.iter().filter(|it| it[since.len() + 1..] == key.to_string()) {
+                let path = self.fence.own(format!("{TAKEN}{name}"));
+                let home = wanted.names.first().or(wanted.last_name.as_ref());
+                let home = home.cloned().map_or_else(
+                    || std::path::absolute("a deleted file").map(Location::from),
+                    Ok,
+                )?;
+                let copy = |mut to: &File| io::copy(&mut File::open(&path)?, &mut to).map(drop);
+                let (aside, _) = (self.copy_aside(&home, self.scratch.next_label(), false, copy))
+                    .context("setting aside what the job has taken from others")?;
+                observer.warn(&format!(
+                    "others had written to {} before the job cut it or deleted it, and what went is kept in {}",
+                    home.display(),
+                    aside.display()
+                ));
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether nothing follows that offset but messages of ours, as with `>log 2>&1`.
+pub fn has_only_messages(file: &File, from: u64) -> io::Result<bool> {
+    let len = file.metadata()?.len();
+    let tail = Tail::at(from).past_messages(len, |to, at| file.read_exact_at(to, at));
+    Ok(!tail.would_lose(len, from))
+}

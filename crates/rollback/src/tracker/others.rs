@@ -1,0 +1,197 @@
+//! Logs what other processes have done to the job's files, before the job's own changes hide it.
+
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::OpenOptionsExt;
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use tessellate_hostfs::{Location, disk};
+use tessellate_linux::Errno;
+
+use super::Tracker;
+use super::ledger::Ledger;
+use crate::file::{EVERYTHING, Held, State, Tracked};
+use crate::log::imprint::Imprint;
+use crate::log::kept::TAKEN;
+use crate::log::{Deed, Record};
+use crate::saved::Mark;
+
+/// The bytes that a call of the job's is about to change.
+pub enum Part {
+    Within(Range<u64>),
+    Appended,
+}
+
+/// Lasts while the job sets a file's times.
+pub struct Retiming<'a>(&'a Tracker, Held, OwnedFd);
+
+impl Drop for Retiming<'_> {
+    fn drop(&mut self) {
+        let Retiming(tracker, file, open) = self;
+        let mut state = file.state.lock();
+        let looked = state.look_for_others(open.as_fd()).map(drop);
+        state.watch.retimers -= 1;
+        tracker.note_imprint(file, &mut state, looked);
+    }
+}
+
+impl Tracker {
+    /// Lets `change` alter the content of a file that is ready for that. It is told the `part`.
+    pub fn change_content<T, E: From<Errno>>(
+        &self,
+        (file, open): (&Tracked, BorrowedFd),
+        part: impl Fn() -> Result<Part, E>,
+        change: impl FnOnce(&mut State, Part) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut state = file.state.lock();
+        // If the file cannot be looked at, the call fails by itself, as it would natively.
+        let (mut len, mut asked) = (state.look_for_others(open), part()?);
+        let cut = match &asked {
+            Part::Within(bytes) if bytes.end == EVERYTHING.end => Some(bytes.start),
+            Part::Within(_) | Part::Appended => None,
+        };
+        if state.watch.has_news || cut.and(state.watch.others_wrote_in).is_some() {
+            drop(state);
+            let mut ledger = self.ledger.lock();
+            self.or_halt(|| {
+                ledger.hear_of_others(file, open);
+                cut.map(|from| ledger.keep_others_bytes(file, open, from)).transpose()?;
+                ledger.log.flush()
+            })?;
+            state = file.state.lock();
+            (len, asked) = (state.look_for_others(open), part()?);
+        }
+        let end = *len.as_ref().unwrap_or(&0);
+        let bytes = match &asked {
+            Part::Within(bytes) => bytes.clone(),
+            Part::Appended => end..EVERYTHING.end,
+        };
+        state.watch.is_overwritten |= cut.is_none() && !bytes.is_empty() && bytes.start < end;
+        let share = len.and_then(|len| state.share_of_sum(open, &bytes, len));
+        self.imprints.note(file.key, Imprint::Unknown);
+        let outcome = change(&mut state, asked);
+        let looked = share.and_then(|share| state.has_changed(open, &bytes, share));
+        self.note_imprint(file, &mut state, looked);
+        outcome
+    }
+
+    fn note_imprint(&self, file: &Tracked, state: &mut State, looked: io::Result<()>) {
+        if looked.is_err() {
+            state.watch.imprint = Imprint::Unknown;
+            state.mark_dirty(EVERYTHING);
+        }
+        let is_final = state.watch.retimers == 0;
+        self.imprints.note(file.key, if is_final { state.watch.imprint } else { Imprint::Unknown });
+    }
+
+    /// The record is written with those of the change, until which the result must be kept.
+    pub fn will_set_times(&self, open: OwnedFd) -> Result<Retiming<'_>> {
+        let file = self.hold(&open)?;
+        self.ledger.lock().log.add(Record::Times(file.key));
+        file.state.lock().watch.retimers += 1;
+        self.imprints.note(file.key, Imprint::Unknown);
+        Ok(Retiming(self, file, open))
+    }
+
+    /// The guest is about to use a real mapping of the file, which others may share.
+    pub fn will_use_mapping(&self, file: &Tracked, open: BorrowedFd) -> Result<()> {
+        self.will_take_turns(file)?;
+        let mut state = file.state.lock();
+        if !state.watch.is_mapped {
+            let looked = state.look_for_others(open);
+            state.watch.is_mapped = true;
+            let looked = looked.and_then(|_| state.begin_watch(open));
+            self.note_imprint(file, &mut state, looked);
+        }
+        Ok(())
+    }
+
+    /// The guest is about to take or release a lock of any kind.
+    pub fn will_change_lock(&self, file: &Tracked) -> Result<()> {
+        let mut state = file.state.lock();
+        state.watch.locked_in = Some(state.generation);
+        drop(state);
+        self.will_take_turns(file)
+    }
+
+    fn will_take_turns(&self, file: &Tracked) -> Result<()> {
+        let mut state = file.state.lock();
+        let is_new = !std::mem::replace(&mut state.watch.takes_turns, true);
+        if !is_new || !state.is_logged && !state.is_saved() {
+            return Ok(());
+        }
+        drop(state);
+        let mut ledger = self.ledger.lock();
+        ledger.will_do(file, Deed::TookTurns);
+        ledger.log.flush()
+    }
+
+    /// Whether another process has deleted or emptied one of the job's files since then, for all
+    /// that the last cut shows.
+    pub fn has_lost_file_since(&self, moment: Instant) -> bool {
+        self.ledger.lock().last_loss.is_some_and(|it| it >= moment)
+    }
+
+    pub(super) fn discard_taken_before(&self, mark: Mark) -> io::Result<()> {
+        let mut old = self.fence.list(TAKEN)?.into_iter().filter(|it| *it < mark.to_string());
+        old.try_for_each(|name| fs::remove_file(self.fence.own(format!("{TAKEN}{name}"))))
+    }
+}
+
+impl Ledger {
+    /// A child's writes cannot be told from others'.
+    pub(super) fn hear_of_others(&mut self, file: &Tracked, open: BorrowedFd) {
+        let mut state = file.state.lock();
+        let can_go_back = state.is_written || self.kept.has_copy(file.key);
+        if !std::mem::take(&mut state.watch.has_news) || !can_go_back || self.child_ran {
+            return;
+        }
+        state.watch.others_wrote_in = Some(self.log.mark);
+        drop(state);
+        self.will_do(file, Deed::OthersWrote);
+        if rustix::fs::fstat(open).is_ok_and(|it| it.st_size == 0) {
+            self.note_loss(&Location::shown(open));
+        }
+    }
+
+    /// It happened no later than what is left there was last modified.
+    pub(super) fn note_loss(&mut self, name: &Location) {
+        let left = name.ancestors().find_map(|it| Location::from(it).find().ok()?);
+        // A server has a clock of its own.
+        let left = left.filter(|it| !disk::may_be_remote(it)).map(File::from);
+        let modified = left.and_then(|it| it.metadata().ok()?.modified().ok());
+        let age = modified.and_then(|it| SystemTime::now().duration_since(it).ok());
+        self.last_loss = self.last_loss.max(Instant::now().checked_sub(age.unwrap_or_default()));
+    }
+
+    /// The file is about to lose its bytes from that one on. No checkpoint has those of others.
+    pub(super) fn keep_others_bytes(
+        &mut self,
+        file: &Tracked,
+        open: BorrowedFd,
+        from: u64,
+    ) -> Result<()> {
+        let mut state = file.state.lock();
+        if state.watch.others_wrote_in.is_none() || rustix::fs::fstat(open)?.st_size as u64 <= from
+        {
+            return Ok(());
+        }
+        let fence = self.log.fence();
+        let path = fence.own(format!("{TAKEN}{}-{}", self.log.mark, file.key));
+        let keep = |mut original: &File| {
+            let mut kept = File::options().append(true).create(true).mode(0o600).open(path)?;
+            original.seek(SeekFrom::Start(from))?;
+            io::copy(&mut original, &mut kept)?;
+            fence.sync(&kept).and_then(|()| fence.sync_directory())
+        };
+        let name = || format!("keeping what others wrote to {}", Location::shown(open).display());
+        state.read(open, keep).with_context(name)?;
+        state.watch.others_wrote_in.take_if(|_| from == 0);
+        drop(state);
+        self.will_do(file, Deed::Took);
+        Ok(())
+    }
+}

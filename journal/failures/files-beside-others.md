@@ -1,0 +1,41 @@
+# Files beside other processes
+
+**The problem.** A rollback took any file that the job had once touched to be the job's alone. Models that tested from outside showed 27 ways in which that failed.
+A job that only read an SQLite database lost others' rows, and a stop and `resume` tore another's transaction in half.
+
+## Knowing who wrote a file
+
+| Option | Why it was or was not taken |
+|---|---|
+| Set aside every block that a rollback overwrites | It needs no knowledge. But each rollback would copy all that the job had written since its checkpoint, and blocks beside a database do not mend it |
+| Read every changed file whole at each checkpoint | It gives true checkpoints, but a growing output is read again and again, and a rollback still knows nothing. It is kept for files where a write could hide |
+| `fanotify` or `inotify` | The first needs privileges, the second does not say who wrote, and neither sees other machines or stores through mappings. Not tried |
+| Compare length and time before and after each write of the job's | Taken. It costs two `statx` calls and two unsynced notes for each write |
+
+None of them was timed. The notes are believed only under the kernel that wrote them, since an old one would make the job's own last write look like another's, and halt it.
+One says "unknown" during each write, because a write sets the time as it begins.
+
+A server dates a write when that reaches it, and asking for the time flushes the file. So on a network file system only the length is compared, unless the job locks the file.
+A store through a mapping need not change the time, and a futex call may. So a directly mapped file has a sum of its bytes, which each store of the job's keeps up from the bytes that it changes.
+
+## What to do about it
+
+A change that only others made is left alone in a recovery: it might as well have come just after the cut. That argument fails for a new launcher.
+Another job may have overwritten a half-written output, and to go on with that would be a wrong answer. So outputs go back, and what they lose is set aside.
+Only a file that the job locks, maps or edits in place is taken to be common. The same command cannot tell another's commit from its script's `cp template db`, so it is refused.
+
+We first meant to halt whenever both had written a file. A `touch` against a scratch disk's purge would then have cost a night's job at its next failure, so only common files halt.
+
+## Locks
+
+Any close releases a process's `fcntl` locks on the file. Making them locks of a description would have changed the pid that others see, and lost deadlock detection.
+A restore in its own table of descriptors could hand none back. So between epochs no descriptor of a locked file is closed.
+
+## What the random test found
+
+`crates/origin/tests/files/rollback/neighbour.rs` lets the job and another process change three names at random. All 20 cases that had been worked on held, and it still failed within a few dozen seeds:
+
+- Another's file at a name that the log already had was never logged.
+- A file that was left alone by one rollback lost the other's bytes in a second one to the same checkpoint, and was not saved by the next.
+- A kept copy that outlived its epoch hid later writes by others.
+- Another's rewrite of a new appended file went unseen if it had the same length.
