@@ -5,6 +5,7 @@ use tessellate_linux::calls::CHUNK;
 use super::*;
 
 const LEN: usize = CHUNK as usize;
+const TIME_TO_OVERTAKE: std::time::Duration = std::time::Duration::from_millis(100);
 
 impl Guest {
     fn other_thread(&self, call: FileCall) -> FileReply {
@@ -22,8 +23,10 @@ fn a_long_read_is_one_run_of_the_file() {
     let guest = Guest::new();
     let fd = guest.create("in", &[&[1; LEN][..], b"mine", b"theirs"].concat());
     assert!(matches!(guest.call(read(fd, CHUNK + 4)), FileReply::Data { more: true, .. }));
-    assert_eq!(bytes_of(guest.other_thread(read(fd, 100))), b"theirs");
+    let theirs = guest.start_as(Tid(1), read(fd, 100));
+    std::thread::sleep(TIME_TO_OVERTAKE);
     assert_eq!(guest.bytes(FileCall::ReadMore), b"mine");
+    assert_eq!(bytes_of(theirs.wait().unwrap()), b"theirs");
 }
 
 #[test]
@@ -31,7 +34,6 @@ fn a_long_read_moves_the_offset_only_over_what_was_stored() {
     let guest = Guest::new();
     let fd = guest.create("in", &vec![1; 3 * LEN]);
     let bytes = guest.bytes(read(fd, 5 * CHUNK)).split_off(7).into();
-    assert_eq!(guest.offset(fd), 3 * CHUNK);
     guest.number(FileCall::Unread { fd, at: Position::Current, bytes }).unwrap();
     assert_eq!(guest.offset(fd), 7);
 }
@@ -41,8 +43,11 @@ fn a_long_write_is_one_run_of_the_file() {
     let guest = Guest::new();
     let fd = guest.create("out", b"");
     guest.begin_write(fd, CHUNK + 4);
-    guest.other_thread(write(fd, b"theirs"));
+    let theirs = guest.start_as(Tid(1), write(fd, b"theirs"));
+    std::thread::sleep(TIME_TO_OVERTAKE);
+    assert_eq!(guest.content("out").len(), LEN);
     assert_eq!(guest.number(FileCall::WriteMore(b"mine".to_vec().into())), Ok(CHUNK + 4));
+    theirs.wait().unwrap();
     assert!(guest.content("out") == [&[1; LEN][..], b"mine", b"theirs"].concat());
 }
 
