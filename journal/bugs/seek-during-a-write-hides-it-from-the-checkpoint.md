@@ -6,6 +6,8 @@
 
 **Cause.** `on_content` notes the blocks at the offset before the write, and only compares the offset afterwards (crates/origin/src/files/guard.rs:230). With one seek on each side of the write, it lands in blocks that nobody noted. Those are neither saved nor logged. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A read, write or seek takes a turn at its description's offset, and a write at the bytes that it changes (`origin/src/files/loans/turns.rs`). A long transfer keeps its turn until its last message, and no loan is out meanwhile. To make each one real call instead was rejected: a thousand threads could then need 2 GB each of the launcher's memory.
 
 **Test.** `tests/bugs/cases/seek-during-a-write-hides-it-from-the-checkpoint`.
+
+**Cost.** Long transfers at one offset, or to the same bytes, no longer overlap. They do not on Linux either.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/origin/src/files/locate.rs:45-57 works out a length, moves the offset by it, and only then finds that the claim passes the end. It drops the claim, and read.rs:43-54 moves the offset back by a relative seek. Nothing keeps other calls out meanwhile. If two claims have passed the end, the first to be dropped leaves the offset in the middle of unread bytes. The next read starts there, and the second drop then winds back over bytes that were read. By reading; the ranges that come fit it exactly.
 
-**Open.** No fix has been tried yet.
+**Fix.** A read, write or seek takes a turn at its description's offset, and a write at the bytes that it changes (`origin/src/files/loans/turns.rs`). A long transfer keeps its turn until its last message, and no loan is out meanwhile. To make each one real call instead was rejected: a thousand threads could then need 2 GB each of the launcher's memory.
 
 **Test.** `tests/bugs/cases/shared-offset-read-skips-and-repeats-bytes`.
+
+**Cost.** Long transfers at one offset, or to the same bytes, no longer overlap. They do not on Linux either.

@@ -104,8 +104,8 @@ pub enum FileCall {
     ReadMore,
     /// The transfer that was cut short will not go on.
     GiveUp,
-    /// What is `left` of a `Read` that was `Located`, if the node could not get it. Gets `Data`.
-    ReadLocated { fd: Fd, at: Position, inode: u64, left: Range<u64> },
+    /// Must follow `Located`, with how many bytes the node has got. Gets `Data`, for the rest.
+    ReadLocated { done: u64 },
     /// Gives back the end of this thread's last `Read`, which did not fit in the guest's memory.
     Unread { fd: Fd, at: Position, bytes: ByteBuf },
     /// `bytes` are the first of `total`. Gets `Written`.

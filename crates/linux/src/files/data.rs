@@ -93,11 +93,7 @@ fn receive(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers) -> SysResu
     let mut done = 0;
     if let Ok(FileReply::Located(located)) = &reply {
         done = receive_located(cx, located, buffers);
-        let left = located.range.start + done..located.range.end;
-        if left.is_empty() {
-            return Ok(done);
-        }
-        reply = cx.ask(FileCall::ReadLocated { fd, at, inode: located.version.inode, left });
+        reply = cx.ask(FileCall::ReadLocated { done });
     }
     loop {
         let (bytes, more) = match reply {

@@ -138,6 +138,7 @@ impl Request<'_> {
             libc::SEEK_HOLE => SeekFrom::Hole(offset as u64),
             _ => return Err(Errno::EINVAL.into()),
         };
+        let _turn = self.turn_at_offset(&file, true)?;
         // Stores to a mapping fill holes.
         if matches!(to, SeekFrom::Data(_) | SeekFrom::Hole(_)) {
             self.settle(file.kind, false, || Ok(offset as u64..u64::MAX))?;

@@ -1,15 +1,12 @@
 //! Answering a large read with where its bytes are, so that they need not cross this machine's link.
 //!
 //! The offset, the file's size and the order of calls are still settled here. The node reads the
-//! bytes only if the name leads it to the same version of the same file, and otherwise comes back.
+//! bytes only if the name leads it to the same version of the same file, and then says how far it got.
 
-use std::ops::Range;
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tessellate_hostfs::Kind;
-use tessellate_linux::Errno;
-use tessellate_linux::calls::{Fd, FileReply, Located, Position};
+use tessellate_linux::calls::{FileReply, Located, Position};
 use tessellate_sys::file_version;
 use tessellate_types::{FileVersion, Volume};
 
@@ -33,8 +30,7 @@ fn is_settled(version: &FileVersion, now: SystemTime) -> bool {
 }
 
 impl Request<'_> {
-    /// Moves the offset past the bytes, unless it returns `None`.
-    pub fn locate(&self, file: &Arc<Description>, at: Position, len: u64) -> Option<FileReply> {
+    pub fn locate(&self, file: &Description, at: Position, len: u64) -> Option<Located> {
         let may_try = len >= LEAST_BYTES
             && matches!((file.kind, at), (Kind::Regular(_), Position::Current | Position::At(_)))
             && self.files.loans.post.get().is_some()
@@ -42,29 +38,35 @@ impl Request<'_> {
             && self.files.mapped.shared(file.kind).is_none()
             && !file.hidden_from.lock().contains(&self.node);
         let version = may_try.then(|| file_version(file))??;
-        let len = len.min(version.len.saturating_sub(span(file, at, 0).ok()?.start));
+        let start = span(file, at, 0).ok()?.start;
+        let len = len.min(version.len.saturating_sub(start));
         if len < LEAST_BYTES || !is_settled(&version, SystemTime::now()) {
             return None;
         }
         let path = file.path().ok()?.into();
-        let mut claim = Claim::new(file.clone(), at, len).ok()?;
         // This also shows that the descriptor may be read.
-        let sample = read_once(file, Position::At(claim.left.start), SAMPLE_BYTES).ok()?.into();
-        // Another thread may have moved the offset since the length was worked out.
-        (claim.left.end <= version.len).then(|| {
-            let range = std::mem::take(&mut claim.left);
-            FileReply::Located(Box::new(Located { path, version, range, sample }))
-        })
+        let sample = read_once(file, Position::At(start), SAMPLE_BYTES).ok()?.into();
+        Some(Located { path, version, range: start..start + len, sample })
     }
 
-    pub fn read_located(&self, fd: Fd, at: Position, inode: u64, left: Range<u64>) -> Outcome {
-        let file = self.file(fd)?;
-        // Another thread has closed it meanwhile, which might as well have come first.
-        if file.inode.number != inode {
-            return Err(Errno::EBADF.into());
+    pub fn claim_located(&self, claim: Claim, located: Located) -> Outcome {
+        // Another process may share the offset.
+        if claim.left != located.range {
+            return self.read_claimed(claim);
         }
-        file.hidden_from.lock().insert(self.node);
-        self.read_claimed(Claim::resumed(file, at, left))
+        self.files.reads.lock().insert(self.caller.thread, claim);
+        Ok(FileReply::Located(located.into()))
+    }
+
+    pub fn read_located(&self, done: u64) -> Outcome {
+        let claim = self.files.reads.lock().remove(&self.caller.thread);
+        let mut claim = claim.expect("a read was located");
+        claim.left.start += done;
+        if !claim.left.is_empty() {
+            claim.file.hidden_from.lock().insert(self.node);
+            self.will_use(&claim.file)?;
+        }
+        self.read_claimed(claim)
     }
 }
 

@@ -34,6 +34,7 @@ mod sharers;
 mod sockets;
 mod stamp;
 mod table;
+mod telling;
 mod timer;
 mod wait;
 mod write;

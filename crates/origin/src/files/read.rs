@@ -1,7 +1,7 @@
 //! Reading.
 //!
-//! A read of more than a chunk moves the offset over all its bytes in one step, and then fetches
-//! them by position. So threads that share the offset each get one unbroken run of the file.
+//! A read of more than a chunk moves the offset over all its bytes, and then fetches them by position.
+//! It keeps its [`Turn`] until it has them all.
 
 use std::io::IoSliceMut;
 use std::ops::Range;
@@ -15,6 +15,7 @@ use tessellate_linux::calls::{CHUNK, Fd, FileReply, Position};
 
 use super::Description;
 use super::description::Made;
+use super::loans::Turn;
 use super::request::{DONE, Outcome, Request};
 
 /// The part of a file that one long transfer has set aside and not yet used.
@@ -22,21 +23,18 @@ pub struct Claim {
     pub file: Arc<Description>,
     pub left: Range<u64>,
     moved_offset: bool,
+    _turn: Turn,
 }
 
 impl Claim {
-    pub fn new(file: Arc<Description>, at: Position, len: u64) -> Outcome<Claim> {
+    pub fn new(file: Arc<Description>, at: Position, len: u64, turn: Turn) -> Outcome<Claim> {
         let start = match at {
             Position::At(offset) => offset,
             // `/dev/zero` is always at zero.
             _ => seek(&file, SeekFrom::Current(len as i64))?.saturating_sub(len),
         };
-        Ok(Claim::resumed(file, at, start..start.saturating_add(len)))
-    }
-
-    /// For bytes that were set aside earlier.
-    pub fn resumed(file: Arc<Description>, at: Position, left: Range<u64>) -> Claim {
-        Claim { file, left, moved_offset: at == Position::Current }
+        let left = start..start.saturating_add(len);
+        Ok(Claim { file, left, moved_offset: at == Position::Current, _turn: turn })
     }
 }
 
@@ -48,7 +46,7 @@ impl Drop for Claim {
     }
 }
 
-/// It can fail only if the guest moved the offset meanwhile, and then that move stands.
+/// It can fail only if another process moved the offset meanwhile, and then that move stands.
 fn move_back(file: &Description, len: u64) {
     let _ = seek(file, SeekFrom::Current(-(len as i64)));
 }
@@ -72,13 +70,17 @@ impl Request<'_> {
             return Ok(FileReply::InMemory(addr));
         }
         self.refresh_made_up(&file, at)?;
+        let turn = self.turn_at_offset(&file, at == Position::Current)?;
         self.settle(file.kind, false, || span(&file, at, len))?;
         if let Some(located) = self.locate(&file, at, len) {
-            return Ok(located);
+            return self.claim_located(
+                Claim::new(file, at, located.range.end - located.range.start, turn)?,
+                located,
+            );
         }
         let long = if len > CHUNK { len.min(available(&file, at)?) } else { 0 };
         if long > CHUNK {
-            return self.read_claimed(Claim::new(file, at, long)?);
+            return self.read_claimed(Claim::new(file, at, long, turn)?);
         }
         let len = len.min(CHUNK) as usize;
         let bytes = match (at == Position::Current).then(|| take_unread(&file, true, len)).flatten()
@@ -116,10 +118,8 @@ impl Request<'_> {
 
     pub fn unread(&self, fd: Fd, at: Position, bytes: &[u8]) -> Outcome {
         let claim = self.files.reads.lock().remove(&self.caller.thread);
-        if let Some(claim) = claim {
-            self.will_use(&claim.file)?;
-        }
-        let file = self.file(fd)?;
+        let file = claim.as_ref().map_or_else(|| self.file(fd), |it| Ok(it.file.clone()))?;
+        let _turn = self.turn_at_offset(&file, claim.is_none() && at == Position::Current)?;
         match file.kind {
             _ if at != Position::Current || !file.is_byte_stream() => {}
             Kind::Stream => drop(file.unread.lock().splice(..0, bytes.iter().copied())),

@@ -131,9 +131,7 @@ impl Request<'_> {
                 self.files.take_kept(self.caller);
                 Ok(DONE)
             }
-            ReadLocated { fd, at, inode, ref left } => {
-                self.read_located(fd, at, inode, left.clone())
-            }
+            ReadLocated { done } => self.read_located(done),
             Unread { fd, at, ref bytes } => self.unread(fd, at, bytes),
             Write { fd, at, ref bytes, total } => self.write(fd, at, bytes, total),
             WriteMore(ref bytes) => self.write_more(bytes),

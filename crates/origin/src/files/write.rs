@@ -1,7 +1,7 @@
 //! Writing.
 //!
 //! A write of more than a chunk lands in one unbroken run, whatever other threads do with the same
-//! offset: it claims its place first. An append cannot, so it is collected and written whole.
+//! offset: it keeps its turn throughout. Others can append too, so an append is collected and written whole.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,9 +11,10 @@ use tessellate_hostfs::{Kind, terminal};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Position};
 
+use super::Description;
+use super::loans::Turn;
 use super::read::{Claim, span};
 use super::request::{Outcome, Request, Stop};
-use super::{Description, Files};
 
 pub enum LongWrite {
     Placed { claim: Claim, start: u64 },
@@ -31,6 +32,7 @@ impl Request<'_> {
         }
         self.files.will_send(&file)?;
         let len = bytes.len() as u64;
+        let turn = self.turn_to_write(&file, at, total)?;
         self.settle(file.kind, true, || destination(&file, at, total))?;
         // Otherwise the caller comes back with the rest, as a write of its own.
         let is_long = len < total && matches!(file.kind, Kind::Regular(_));
@@ -46,12 +48,21 @@ impl Request<'_> {
             return Ok(FileReply::Written { count, more: false });
         }
         let write = if appends(&file)? {
+            drop(turn);
             LongWrite::Appended { file, at, bytes: Vec::new(), total }
         } else {
-            let claim = Claim::new(file, at, total)?;
+            let claim = Claim::new(file, at, total, turn)?;
             LongWrite::Placed { start: claim.left.start, claim }
         };
         self.go_on(write, bytes)
+    }
+
+    fn turn_to_write(&self, file: &Description, at: Position, len: u64) -> Outcome<Turn> {
+        let mut turn = self.turn_at_offset(file, at == Position::Current)?;
+        if let Kind::Regular(inode) = file.kind {
+            self.add_bytes(&mut turn, inode, destination(file, at, len)?)?;
+        }
+        Ok(turn)
     }
 
     pub fn write_more(&self, bytes: &[u8]) -> Outcome {
@@ -64,7 +75,7 @@ impl Request<'_> {
     }
 
     fn go_on(&self, mut write: LongWrite, chunk: &[u8]) -> Outcome {
-        let (count, more) = write.take(self.files, chunk)?;
+        let (count, more) = write.take(self, chunk)?;
         if more {
             self.files.writes.lock().insert(self.caller.thread, write);
         }
@@ -87,13 +98,14 @@ impl Request<'_> {
             let what = "copying in the kernel to or from a file that is mapped shared";
             return Err(Stop::Refused(what.into(), Errno::EINVAL));
         }
-        // A copy from a stream may wait for ever, so no mapping may wait for it.
-        match from.kind {
-            Kind::Stream => self.will_change(to.kind)?,
-            _ => self.settle(to.kind, true, || {
-                destination(&to, to_offset.map_or(Position::Current, Position::At), len)
-            })?,
-        }
+        let at = to_offset.map_or(Position::Current, Position::At);
+        // A copy from a stream may wait for ever, so no mapping and no other call may wait for it.
+        let _turn = if from.kind == Kind::Stream {
+            self.will_change(to.kind).map(|()| Turn::default())?
+        } else {
+            let turn = self.turn_to_write(&to, at, len)?;
+            self.settle(to.kind, true, || destination(&to, at, len)).map(|()| turn)?
+        };
         let copy = || self.files.copy((&from, from_offset), (&to, to_offset), len as usize, send);
         self.files.will_read(&from)?;
         self.files.will_read_device(&from)?;
@@ -111,7 +123,8 @@ impl Request<'_> {
 
 impl LongWrite {
     /// Returns the bytes taken so far, and whether more are wanted.
-    fn take(&mut self, files: &Files, chunk: &[u8]) -> Outcome<(u64, bool)> {
+    fn take(&mut self, request: &Request, chunk: &[u8]) -> Outcome<(u64, bool)> {
+        let files = request.files;
         match self {
             LongWrite::Placed { claim, start } => {
                 let count = match files.write(&claim.file, Position::At(claim.left.start), chunk) {
@@ -127,6 +140,7 @@ impl LongWrite {
                 if !chunk.is_empty() && (bytes.len() as u64) < *total {
                     return Ok((bytes.len() as u64, true));
                 }
+                let _turn = request.turn_to_write(file, *at, *total)?;
                 Ok((files.write(file, *at, bytes)?, false))
             }
         }

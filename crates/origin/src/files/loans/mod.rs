@@ -5,6 +5,7 @@
 mod habit;
 mod offer;
 mod serve;
+mod turns;
 
 use std::sync::{Arc, OnceLock};
 
@@ -17,6 +18,8 @@ use tessellate_protocol::loan::{Descriptor, ExclusionId, Lender, Scope, Terms, T
 use tessellate_types::{NodeId, Tid};
 
 use self::habit::RecentWrites;
+pub use self::turns::Turn;
+use self::turns::Turns;
 use super::request::{Outcome, Request, Stop};
 use super::{Description, Files};
 
@@ -29,6 +32,7 @@ pub struct Loans {
     state: Mutex<State>,
     /// A loan has been recalled or returned.
     changed: Condvar,
+    turns: Turns,
 }
 
 #[derive(Default)]
@@ -93,6 +97,7 @@ impl Loans {
 
     /// The epoch is over, and what the nodes hold is lost with them.
     pub fn abandon(&self) {
+        self.turns.abandon();
         let mut state = self.state.lock();
         state.is_abandoned |= !state.lender.loans().is_empty();
         state.lender.write_off();
@@ -207,7 +212,10 @@ impl Request<'_> {
     /// What a call needs, beyond what it finds out as it goes.
     pub fn will_serve(&self, call: &FileCall) -> Outcome<()> {
         use FileCall::*;
-        const CHANGING: u32 = (libc::O_CREAT | libc::O_TRUNC) as u32;
+        if self.files.may_tell(self.caller, call) {
+            // It may wait for long, and cannot tell of what is written meanwhile.
+            drop(self.files.loans.exclude(Scope::Writes)?);
+        }
         let number = |number: u32| number.try_into().unwrap_or(i32::MAX);
         self.exclude(match *call {
             Close(fd) | DuplicateOnto { onto: fd, .. } => Scope::Numbers(fd.0..=fd.0),
@@ -217,7 +225,6 @@ impl Request<'_> {
             // A name may lead to any file, and a new name may tell others that one is ready.
             Status(Subject::Named { .. }) | Change(_) => Scope::Writes,
             SyncDisks { .. } => Scope::Writes,
-            Open { flags, .. } if flags & CHANGING != 0 => Scope::Writes,
             _ => return Ok(()),
         })
     }

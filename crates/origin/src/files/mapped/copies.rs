@@ -8,8 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, bail};
-use tessellate_hostfs::Kind;
-use tessellate_linux::calls::{Call, Caller, FileCall, Position, Prerequisite, ProcessCall};
+use tessellate_linux::calls::{Call, Caller, Position, Prerequisite, ProcessCall};
 use tessellate_protocol::loan::Scope;
 use tessellate_types::FileId;
 
@@ -79,7 +78,6 @@ impl OriginState {
     }
 
     fn may_tell(&self, caller: Caller, call: &Call) -> bool {
-        use FileCall::*;
         let call = match call {
             Call::File(call) => call,
             Call::FileAgain(Prerequisite::Resumed { .. }, call) => call,
@@ -88,16 +86,7 @@ impl OriginState {
                 return matches!(call, ProcessCall::Send(..) | ProcessCall::Wait { .. });
             }
         };
-        let kind = |fd| Some(self.files.table(caller.process).ok()?.lock().get(fd).ok()?.kind);
-        match *call {
-            Write { fd, .. } | Copy { to: (fd, _), .. } => kind(fd) != Some(Kind::Device),
-            Close(fd) | DuplicateOnto { onto: fd, .. } => {
-                kind(fd) == Some(Kind::Stream) || self.files.has_locks.load(Relaxed)
-            }
-            Open { flags, .. } => flags as i32 & (libc::O_CREAT | libc::O_ACCMODE) != 0,
-            Change(_) | Socket(..) | CloseRange { .. } | LockRange { .. } | LockFile { .. } => true,
-            _ => false,
-        }
+        self.files.may_tell(caller, call)
     }
 
     /// Fails if another process has changed one of these pages since the job read it. A child may have,
