@@ -8,6 +8,6 @@
 
 **Fix.** See `standby-answers-without-the-launchers-inputs`. Inodes are no longer compared.
 
-**Cost.** A working directory on a second FUSE, 9p, virtiofs or BeeGFS mount cannot be shown to be shared. Keep the job's directory on that one.
+**Cost.** A working directory on a second FUSE, 9p, virtiofs or BeeGFS mount is shown to be shared only if it can have an extended attribute.
 
 **Test.** `tests/bugs/cases/standby-takes-a-cloned-directory-for-a-shared-one`.

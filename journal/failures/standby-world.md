@@ -7,11 +7,13 @@
 |---|---|
 | No standby by default | It is promised. |
 | Compare the inode of each mount's root | Clones of one image agree. |
-| A token in every file system | Most cannot be written. One in the working directory changes what the program lists. |
+| A file as a token in every file system | Most cannot be written. One in the working directory changes what the program lists. |
 | Take every network file system for shared | Two machines may mount different exports at one place. |
 | Decline unless all mounts are shared | The root never is. |
 
 **Chosen.** The launcher's brief is the token, so it proves the file system of the job's directory at no cost. Other mounts count if they name the same server and export.
+That alone was the first version. It would have cost any job on two FUSE or BeeGFS mounts its standby, and the promise check too, whose machines share several disks. So where the command
+names a place on a further file system, a directory there gets an extended attribute as a token.
 Each name on a path is checked as it is used, since a link on a local disk may differ too. Only a deputy pays for that. Nothing was timed.
 
 A shell looks for a command in directories that are local, and mostly lack it. So the brief lists those of `$PATH` and `$LD_LIBRARY_PATH`, and a name that both machines lack is the same on both.

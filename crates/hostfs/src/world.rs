@@ -4,6 +4,8 @@
 //! server, or if they are one kernel. Numbers of inodes prove nothing, since disks are cloned. Of the
 //! rest, only the operating system's own files may be used, and only to read them.
 
+mod token;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::{Component, Path, PathBuf};
@@ -12,6 +14,7 @@ use std::{fs, io};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+pub use token::Tokens;
 
 use crate::disk::{self, Mount};
 use crate::{MOST_LINKS, boot_id};
@@ -32,6 +35,8 @@ static VISITED: OnceLock<Visit> = OnceLock::new();
 pub struct World {
     /// A directory that holds a token, without links.
     proven: OsString,
+    /// On other file systems.
+    pub tokens: Tokens,
     volumes: Vec<Volume>,
     /// What some names lead to. Any other in a directory that is `listed` leads nowhere.
     names: BTreeMap<OsString, Entry>,
@@ -43,6 +48,7 @@ struct Volume {
     place: OsString,
     /// Two mounts that have the same one show the same directory.
     origin: Vec<u8>,
+    is_served: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -99,13 +105,47 @@ impl World {
         Ok(world)
     }
 
+    /// Leaves a token beside one of the job's `paths` on each file system that nothing else would prove.
+    /// A stand-in leaves its own only where it has found the launcher's.
+    pub fn leave_tokens(&mut self, value: u64, paths: &[PathBuf]) {
+        self.tokens = Tokens { value, places: Vec::new() };
+        if let Some(visit) = VISITED.get() {
+            return visit
+                .there
+                .tokens
+                .places
+                .iter()
+                .for_each(|it| self.tokens.leave_in(it.as_ref()));
+        }
+        for path in paths.iter().filter(|it| it.is_absolute()) {
+            let end = way_to(path).1;
+            let Some(place) = end.ancestors().find(|it| it.is_dir() && it.parent().is_some())
+            else {
+                continue;
+            };
+            let volume = volume_of(&self.volumes, place);
+            let is_needless = [OF_THE_KERNEL, OF_THE_SYSTEM].iter().any(|it| is_among(it, place))
+                || volume.is_none_or(|it| it.is_served)
+                || self.proofs().any(|it| volume_of(&self.volumes, it) == volume);
+            if !is_needless {
+                self.tokens.leave_in(place);
+            }
+        }
+    }
+
+    fn proofs(&self) -> impl Iterator<Item = &Path> {
+        self.tokens.places.iter().chain([&self.proven]).map(Path::new)
+    }
+
     /// From now on this process stands in for that machine. It has found the token in `proven`.
     pub fn visit(&self, proven: &Path) -> io::Result<()> {
         if proven.canonicalize()? != self.proven {
             return Err(io::Error::other(doubt(proven)));
         }
         let here = volumes()?.into();
-        VISITED.get_or_init(|| Visit { there: self.clone(), here });
+        let mut there = self.clone();
+        there.tokens.places = self.tokens.found().cloned().collect();
+        VISITED.get_or_init(|| Visit { there, here });
         Ok(())
     }
 
@@ -163,7 +203,9 @@ impl Visit {
     fn is_on_shared_volume(&self, name: &Path) -> bool {
         let here = self.here.read();
         let both = |name: &Path| volume_of(&self.there.volumes, name).zip(volume_of(&here, name));
-        both(name).is_some_and(|it| it.0 == it.1 || Some(it) == both(self.there.proven.as_ref()))
+        both(name).is_some_and(|it| {
+            it.0 == it.1 || self.there.proofs().any(|proof| both(proof) == Some(it))
+        })
     }
 }
 
@@ -181,11 +223,16 @@ fn volumes() -> io::Result<Vec<Volume>> {
     let describe = |mount: &Mount| {
         let is_own =
             [&b"localhost"[..], b"127.", b"[::1]"].iter().any(|it| mount.source.starts_with(it));
-        let server = match SERVED.split(' ').any(|it| it.as_bytes() == mount.kind) && !is_own {
+        let is_served = SERVED.split(' ').any(|it| it.as_bytes() == mount.kind) && !is_own;
+        let server = match is_served {
             true => mount.source.clone(),
             false => format!("{boot} {}", mount.device).into(),
         };
-        Volume { place: mount.place.clone().into(), origin: [server, mount.root.clone()].join(&0) }
+        Volume {
+            place: mount.place.clone().into(),
+            origin: [server, mount.root.clone()].join(&0),
+            is_served,
+        }
     };
     Ok(all.iter().filter(|it| !it.is_hidden_among(&all)).map(describe).collect())
 }
@@ -245,10 +292,15 @@ mod tests {
                 ("/odd", export),
             ];
             let origin = |it: &str| it.replace("own", &disk.repeat(2)).into();
-            Vec::from(all.map(|(place, it)| Volume { place: place.into(), origin: origin(it) }))
+            Vec::from(all.map(|(place, it)| Volume {
+                place: place.into(),
+                origin: origin(it),
+                is_served: it.starts_with("s:"),
+            }))
         };
         let there = World {
             proven: "/jobs/1".into(),
+            tokens: Tokens::default(),
             volumes: volumes("one", "s:/b"),
             names: [("/usr/bin/tool".into(), Entry::Other), ("/opt/bin/tool".into(), Entry::Other)]
                 .into(),

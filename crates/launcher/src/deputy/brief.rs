@@ -3,8 +3,9 @@
 //! Its file has a new name each time. So a deputy that finds it shares the job's directory, and has no mere copy.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::io::{self, ErrorKind, IsTerminal};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
@@ -18,7 +19,7 @@ use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::process::{Resource, Rlimit, getegid, getgroups, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::Location;
-use tessellate_hostfs::world::{self, Need, World};
+use tessellate_hostfs::world::{self, Need, Tokens, World};
 use tessellate_sys::child::Sweeper;
 use tessellate_sys::descriptor::duplicate_inherited;
 use tessellate_sys::{ours, revalidate_paths};
@@ -53,6 +54,13 @@ pub struct Brief {
 /// The brief is there for as long as this is, unless the whole machine is lost.
 pub struct Will {
     _sweeper: Sweeper,
+    tokens: Tokens,
+}
+
+impl Drop for Will {
+    fn drop(&mut self) {
+        self.tokens.remove();
+    }
 }
 
 impl Succession {
@@ -61,12 +69,19 @@ impl Succession {
         let job_dir = self.job_dir();
         // In a sticky directory, others could take these names.
         ours::make_directory(&notes(job_dir)).and_then(|()| office::log(job_dir))?;
-        let brief = match commission() {
+        let mut brief = match commission() {
             Some(commission) => commission.brief.clone(),
             None => Brief::of(job_dir, site, recipe, self.ranks)?,
         };
         let path = path_of(job_dir, Holder::this().token);
-        let will = Will { _sweeper: Sweeper::new(&path)? };
+        let _sweeper = Sweeper::new(&path)?;
+        let given = [&brief.working_directory]
+            .into_iter()
+            .chain(&brief.output)
+            .chain(brief.written.values());
+        let paths = Vec::from_iter(given.map(PathBuf::from).chain(paths_in(recipe)));
+        brief.world.leave_tokens(Holder::this().token, &paths);
+        let will = Will { _sweeper, tokens: brief.world.tokens.clone() };
         record::write_whole(&path, postcard::to_stdvec(&brief)?)?;
         Ok(will)
     }
@@ -94,7 +109,7 @@ impl Brief {
         let lists = recipe.env.iter().filter(|it| it.0 == "PATH" || it.0 == "LD_LIBRARY_PATH");
         let searched = Vec::from_iter(lists.flat_map(|it| env::split_paths(&it.1)));
         let homes = recipe.env.iter().filter(|it| it.0 == "HOME" || it.0 == "PWD").map(|it| &it.1);
-        let named = Vec::from_iter(recipe.args.iter().chain(homes).map(PathBuf::from));
+        let named = Vec::from_iter(paths_in(recipe).chain(homes.map(PathBuf::from)));
         let variable =
             |name: &str| Some((name.into(), path::absolute(env::var_os(name)?).ok()?.into()));
         Ok(Brief {
@@ -148,6 +163,13 @@ impl Brief {
         command.arg0("tessellate").envs(self.variables.clone());
         command
     }
+}
+
+/// The arguments, or their values if they are like `--input=PATH`.
+fn paths_in(recipe: &Recipe) -> impl Iterator<Item = PathBuf> {
+    let parts =
+        recipe.args.iter().skip(1).flat_map(|it| it.as_bytes().splitn(2, |&byte| byte == b'='));
+    parts.map(|it| OsStr::from_bytes(it).into())
 }
 
 fn path_of(job_dir: &Path, launcher: u64) -> PathBuf {
