@@ -9,6 +9,27 @@ use tessellate_rollback::{Record, peek_since};
 use crate::Origin;
 use crate::files::Rollback;
 use crate::image::OriginImage;
+use crate::prospect::Prospect;
+
+impl Prospect {
+    /// Fails if a launcher with these options, and none of the last one's streams, could not go on.
+    fn check(&self, reruns_children: bool, resets_connections: bool) -> Result<()> {
+        if let Some(what) = &self.irreversible {
+            bail!("since its last checkpoint the job {what}");
+        }
+        ensure!(
+            reruns_children || !self.needs_rerun_children,
+            "since its last checkpoint the job has run a command, and it lacks --rerun-children"
+        );
+        let streams = self.unfinished_inputs.join(", ");
+        ensure!(streams.is_empty(), "only the launcher has {streams}");
+        ensure!(
+            resets_connections || !self.needs_reset_connections,
+            "only the launcher has the job's connections"
+        );
+        Ok(())
+    }
+}
 
 impl OriginImage {
     /// Fails if the job could not go on from this on our machine, without its first launcher's streams.
@@ -27,19 +48,7 @@ impl OriginImage {
             }
             prospect.note(record);
         }
-        if let Some(what) = &prospect.irreversible {
-            bail!("since its last checkpoint the job {what}");
-        }
-        ensure!(
-            reruns_children || !prospect.needs_rerun_children,
-            "since its last checkpoint the job has run a command, and it lacks --rerun-children"
-        );
-        let streams = prospect.unfinished_inputs.join(", ");
-        ensure!(streams.is_empty(), "only the launcher has {streams}");
-        ensure!(
-            resets_connections || !prospect.needs_reset_connections,
-            "only the launcher has the job's connections"
-        );
+        prospect.check(reruns_children, resets_connections)?;
         let children = self.process.written_by_children.iter();
         Ok(self
             .files
@@ -63,11 +72,12 @@ impl Origin {
     /// Whether another launcher, with the same options, could go on from the last checkpoint.
     pub fn can_go_back(&self) -> bool {
         let Some(Rollback { host, tracker }) = &self.0.files.rollback else { return false };
-        let has_connections = host.prospect.lock().needs_reset_connections;
-        let ledger = tracker.ledger.lock();
-        // While a cut is being saved, the ledger tells only of what has happened since.
-        !(ledger.is_saving || ledger.is_irreversible || ledger.is_unrepeatable)
-            && (host.settings.rerun_children || !ledger.child_ran)
-            && (host.settings.reset_connections || !(ledger.has_traffic || has_connections))
+        // Not the ledger, which forgets at each cut, even if that is never committed.
+        let mut prospect = host.prospect.lock().clone();
+        let Ok(records) = peek_since(tracker.fence.directory(), prospect.mark) else {
+            return false;
+        };
+        records.into_iter().for_each(|record| prospect.note(record));
+        prospect.check(host.settings.rerun_children, host.settings.reset_connections).is_ok()
     }
 }
