@@ -57,6 +57,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [files-beside-others](failures/files-beside-others.md): knowing who wrote a file, and a rollback that undoes only what the job did
 - [same-command](failures/same-command.md): what a repeated command is held to
 - [failed-disks](failures/failed-disks.md): leaving out a dead, stuck or slow store
+- [sound-stores](failures/sound-stores.md): finding a drive that hangs or spoils, between checkpoints
 - [upgrades](failures/upgrades.md): reading old formats by their recorded schemas
 - [nobody there](failures/nobody-there.md): waiting, taking machines back, warnings, the default standby and slow nodes
 - [what a standby may use](failures/standby-world.md): proving that a path is shared, and giving a job back
@@ -172,6 +173,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [tests-on-a-starved-host](proof/tests-on-a-starved-host.md): telling a busy host from a bug
 - [reading-as-a-newcomer](proof/reading-as-a-newcomer.md): what was dead, repeated or untrue after much had been built side by side
 - [promise-check](proof/promise-check.md): each run of the check from outside, with its seeds
+- [promise-check-of-the-core](proof/promise-check-of-the-core.md): 319 faults at 10ef0cda, and which of 138 promises they tried
 - [a-steady-gate](proof/a-steady-gate.md): forcing states in place of waiting for a policy, three flaky tests, and where the time went
 - [without-root-on-two-cores](proof/without-root-on-two-cores.md): the tests on a small machine
 
@@ -179,4 +181,4 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 
 - What was tried against each group of fixes: [adoption](reviews/adoption.md), [capacity](reviews/capacity.md), [children](reviews/children.md), [commit](reviews/commit.md), [durability](reviews/durability.md), [files-and-stores](reviews/files-and-stores.md), [identity](reviews/identity.md), [mapped](reviews/mapped.md), [memory](reviews/memory.md), [outside](reviews/outside.md), [progress](reviews/progress.md), [restore](reviews/restore.md), [same-command-and-outside](reviews/same-command-and-outside.md), [strangers](reviews/strangers.md), [streams](reviews/streams.md), [tests](reviews/tests.md)
 - [suspicions](reviews/suspicions.md): what came of the doubts that reading the code had raised
-- [cost-of-the-fixes](bugs/cost-of-the-fixes.md): their times. The other pages in `bugs/` are of bugs that have a unit test and no case
+- [cost-of-the-fixes](bugs/cost-of-the-fixes.md): their times. Each other page in `bugs/` is of one bug
