@@ -64,6 +64,8 @@ pub enum Need {
     /// To ask about it, or read it.
     Look,
     List,
+    /// To make the name, unless it is taken.
+    Make,
     Change,
 }
 
@@ -196,7 +198,9 @@ impl Visit {
             && match need {
                 Need::Look => true,
                 Need::List => is_free(end) || is_among(OF_THE_SYSTEM, end),
-                Need::Change => is_free(end),
+                // As `mkdir -p` does on its way.
+                Need::Make if way.last().is_none_or(|it| it.1 == Entry::Directory) => true,
+                Need::Make | Need::Change => is_free(end),
             }
     }
 

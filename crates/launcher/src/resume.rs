@@ -175,8 +175,8 @@ pub(crate) fn answer_for_deputy(record: &JobRecord, now: &Recipe, site: &Site) -
         let others = parameters::that_differ(&record.recipe, now, site);
         others.iter().try_for_each(|name| Err(anyhow!("it had another ${}", name.display())))?;
         earlier::other_start(record, now, site)?.map_or(Ok(()), |it| Err(anyhow!("it {it}")))?;
-        let sources = deputy::sources(job_dir).filter(|it| !it.has_read_stream());
-        let sources = sources.context("its inputs cannot be checked")?;
+        let sources = deputy::sources(job_dir, site.output_is_log)?;
+        sources.files().check_used_up(|_| Ok(false))?;
         let host = outlets::host(
             &Site { is_rerun: true, ..site.clone() },
             record.clone(),

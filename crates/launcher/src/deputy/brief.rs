@@ -87,6 +87,11 @@ impl Succession {
     }
 }
 
+/// Where our standard output leads, or `None` for a terminal.
+pub fn own_output() -> io::Result<Option<OsString>> {
+    (!io::stdout().is_terminal()).then(|| fs::read_link(OUTPUT).map(Into::into)).transpose()
+}
+
 pub fn can_pass_output_on() -> bool {
     let has_name = fs::read_link(OUTPUT).is_ok_and(|it| it.is_absolute() && it.exists());
     io::stdout().is_terminal()
@@ -95,7 +100,7 @@ pub fn can_pass_output_on() -> bool {
 
 impl Brief {
     fn of(job_dir: &Path, site: &Site, recipe: &Recipe, ranks: u32) -> Result<Brief> {
-        let output = (!io::stdout().is_terminal()).then(|| fs::read_link(OUTPUT)).transpose()?;
+        let output = own_output()?;
         let mut written = BTreeMap::new();
         // Those of a standby of the user's may be only its logs.
         for (number, file) in duplicate_inherited()?.into_iter().filter(|_| !site.is_standby) {
@@ -119,7 +124,7 @@ impl Brief {
             largest_file: getrlimit(Resource::Fsize).current,
             working_directory: env::current_dir()?.into(),
             options: options(site, output.is_none()),
-            output: output.map(Into::into),
+            output,
             written,
             variables: VARIABLES.into_iter().filter_map(variable).collect(),
             ranks,

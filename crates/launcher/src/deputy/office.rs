@@ -16,7 +16,7 @@ use tessellate_origin::Sources;
 use tessellate_record::Version;
 use tessellate_sys::{ours, revalidate_paths};
 
-use super::brief::Brief;
+use super::brief::{Brief, own_output};
 use super::{DECLINES, end_allocation, leave_to_others};
 use crate::job_dir::{DEPUTY_LOG, DEPUTY_NOTES};
 use crate::record::{self, Deposed, Holder, JobRecord, Register};
@@ -111,7 +111,7 @@ impl Commission {
 
     /// For when the program has ended.
     pub fn note_sources(&self, sources: Option<Sources>) -> Result<()> {
-        let bytes = postcard::to_stdvec(&(VERSION, sources))?;
+        let bytes = postcard::to_stdvec(&(VERSION, &self.brief.output, sources))?;
         Ok(record::write_whole(&notes(&self.job_dir).join(SOURCES), bytes)?)
     }
 
@@ -185,11 +185,22 @@ pub fn has_ended(job_dir: &Path, record: &JobRecord) -> bool {
     record.exit_status.is_some() && record.holder.iter().any(|it| is_deputy(job_dir, it.token))
 }
 
-/// `None` unless this build has noted them.
-pub fn sources(job_dir: &Path) -> Option<Sources> {
-    let bytes = ours::read(&notes(job_dir).join(SOURCES)).ok()?;
-    let (build, rest) = postcard::take_from_bytes::<&str>(&bytes).ok()?;
-    (build == VERSION).then(|| postcard::from_bytes(rest).ok())??
+/// Fails if our standard output is not the one that has had the job's, unless it is only a log.
+pub fn sources(job_dir: &Path, output_is_log: bool) -> Result<Sources> {
+    let read = || {
+        let bytes = ours::read(&notes(job_dir).join(SOURCES)).ok()?;
+        let (build, rest) = postcard::take_from_bytes::<&str>(&bytes).ok()?;
+        let (output, sources): (Option<OsString>, Option<Sources>) =
+            (build == VERSION).then(|| postcard::from_bytes(rest).ok())??;
+        Some((output, sources.filter(|it| !it.has_read_stream())?))
+    };
+    let (output, sources) = read().context("its inputs cannot be checked")?;
+    ensure!(
+        output_is_log || output == own_output()?,
+        "its output went to {}",
+        output.unwrap_or("a terminal".into()).display()
+    );
+    Ok(sources)
 }
 
 pub fn is_deputy(job_dir: &Path, launcher: u64) -> bool {

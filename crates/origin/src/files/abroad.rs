@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, OFlags, fadvise};
 use tessellate_hostfs::world::{self, Need};
 use tessellate_hostfs::{Inode, Location, magic_link, reopen};
-use tessellate_linux::calls::{Fd, FileCall};
+use tessellate_linux::calls::{Change, Fd, FileCall};
 use tessellate_rollback::{Role, Tracker};
 use tessellate_sys::child::{Sighting, Use, kill};
 
@@ -31,6 +31,7 @@ const HEAD_BYTES: usize = 4096;
 pub fn need_of(call: &FileCall) -> Need {
     const WRITING: u32 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u32;
     match call {
+        FileCall::Change(Change::MakeDirectory { .. }) => Need::Make,
         FileCall::Change(_) => Need::Change,
         FileCall::Open { flags, .. } if flags & WRITING != 0 => Need::Change,
         _ => Need::Look,
@@ -65,10 +66,9 @@ impl Request<'_> {
 pub fn child_may(Sighting { thread, usage, path, .. }: &Sighting, tracker: &Tracker) -> bool {
     let need = match usage {
         Use::Seek | Use::Read | Use::Signal => Need::Look,
-        // As `mkdir -p` does on its way. It will fail.
-        Use::Make if world::is_visited() && Path::new(path).is_dir() => Need::Look,
+        Use::Make => Need::Make,
         Use::List => Need::List,
-        Use::Write | Use::Make | Use::Replace => Need::Change,
+        Use::Write | Use::Replace => Need::Change,
     };
     let Err(doubt) = world::check(path.as_ref(), need) else { return true };
     tracker.halt(format!("{doubt}: {GO_HOME}"));
