@@ -6,6 +6,8 @@
 
 **Cause.** crates/rollback/src/output/mod.rs:272. The listener for a device is the first directory that the job used there. After the sync it is asked for its device number, which NFS refuses once it is removed, and that error is taken for a lost write. Read, and the message fits only that line and the sync itself.
 
-**Open.** No fix has been tried yet.
+**Fix.** Only the sync's own error counts as a lost write. The device's number is known already.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/removed-scratch-directory-halts-a-job-on-nfs`.

@@ -6,6 +6,8 @@
 
 **Cause.** a checkpoint holds the whole of a `>` file, also what stood in front of the job's first byte. crates/rollback/src/restore/given.rs:98-103 restores it all, even if the script has just written that part anew. Confirmed by the warning.
 
-**Open.** No fix has been tried yet.
+**Fix.** If the script has written as many bytes in front of the job's output as it had at first, they stay. If it has written others, the command is refused, and names `resume`.
+
+**Cost.** A script whose header varies in length cannot go on by the same command.
 
 **Test.** `tests/bugs/cases/rerun-puts-back-an-earlier-steps-old-output`.

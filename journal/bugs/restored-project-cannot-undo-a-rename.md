@@ -6,6 +6,8 @@
 
 **Cause.** The log does not say where a file went. `by_looks` (crates/rollback/src/restore/survey.rs:134) seeks it by length and by time to the nanosecond, and tar keeps whole seconds. Read, and the control confirms it. A renamed directory was seen to halt so with exact times too, probably since two of its files had one length and time.
 
-**Open.** No fix has been tried yet.
+**Fix.** A moved file is also known by its time cut to whole seconds. Two moved files of one length and second still halt the job.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/restored-project-cannot-undo-a-rename`.

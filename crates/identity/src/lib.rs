@@ -293,6 +293,11 @@ impl Inputs {
         self.all_move_on(doings).map(|()| self)
     }
 
+    /// The names that have come or gone since the job listed their directories.
+    pub fn changed_entries(&self) -> impl Iterator<Item = Location> {
+        self.searches.changed_entries().map(|it| it.0)
+    }
+
     pub fn closed(&self) -> Vec<Location> {
         let files = self.files.iter().filter(|(_, input)| !input.is_open);
         files.map(|(location, _)| location).chain(self.links.keys()).cloned().collect()

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
-use tessellate_hostfs::{Inode, inode_of, reopen_as_owner};
+use tessellate_hostfs::{Inode, Location, inode_of, reopen_as_owner};
 
 use crate::saved::Mark;
 
@@ -26,31 +26,36 @@ pub struct LockedFile {
 
 /// A handle; clones share it.
 #[derive(Clone, Default)]
-pub struct Locks(Arc<Mutex<BTreeMap<Inode, LockedFile>>>);
+pub struct Locks {
+    kept: Arc<Mutex<BTreeMap<Inode, LockedFile>>>,
+    /// A directory or an empty file whose lock the checkpoint has, and others may have had since.
+    /// With no content of its own, it stands for other files, and nothing says which.
+    pub lost_guard: Arc<Mutex<Option<Location>>>,
+}
 
 impl Locks {
     pub fn keep(&self, inode: Inode, locked_in: Option<Mark>) {
-        let mut all = self.0.lock();
+        let mut all = self.kept.lock();
         let file = all.entry(inode).or_default();
         file.locked_in = file.locked_in.max(locked_in);
     }
 
     pub fn are_kept_on(&self, inode: Inode) -> bool {
-        self.0.lock().contains_key(&inode)
+        self.kept.lock().contains_key(&inode)
     }
 
     /// It stays open for as long as the file's locks are kept.
     pub fn close(&self, inode: Inode, file: Unclosed) {
-        self.0.lock().entry(inode).and_modify(|it| it.unclosed.push(file));
+        self.kept.lock().entry(inode).and_modify(|it| it.unclosed.push(file));
     }
 
     pub fn files(&self) -> BTreeMap<Inode, LockedFile> {
-        self.0.lock().clone()
+        self.kept.lock().clone()
     }
 
     /// Each file's locks go when it is dropped.
     pub fn let_go(&self) -> BTreeMap<Inode, LockedFile> {
-        std::mem::take(&mut self.0.lock())
+        std::mem::take(&mut self.kept.lock())
     }
 
     /// As [`reopen_as_owner`].

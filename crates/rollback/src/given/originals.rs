@@ -254,6 +254,14 @@ impl Given {
         pipe.is_some_and(|pipe| self.slots.lock().values().any(|slot| pipe.has_inode_of(slot)))
     }
 
+    /// How much a script had written there, by `>`, before the job began.
+    pub fn front_len(&self, number: i32) -> u64 {
+        let originals = self.originals.lock();
+        let original = originals.as_ref().and_then(|all| all.0.get(&number));
+        let is_plain = |it: &&Original| !it.can_be_read() && !it.flags().contains(OFlags::APPEND);
+        original.filter(is_plain).map_or(0, |it| it.offset)
+    }
+
     /// Whether the job's first launcher had it as from `<>`.
     pub fn was_for_update(&self, number: i32) -> bool {
         let originals = self.originals.lock();

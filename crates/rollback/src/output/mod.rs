@@ -223,8 +223,11 @@ impl Disks {
     /// Whether a child that we follow may have needed room there.
     pub fn may_be_childs(&self, directory: &File) -> bool {
         let Ok(disk) = Disk::of(directory) else { return true };
-        let is_unseen = self.names.lock().is_incomplete || self.has_strayed.load(Ordering::SeqCst);
-        is_unseen || self.childrens.lock().values().any(|it| it.may_share_room(&disk))
+        self.is_unseen() || self.childrens.lock().values().any(|it| it.may_share_room(&disk))
+    }
+
+    fn is_unseen(&self) -> bool {
+        self.names.lock().is_incomplete || self.has_strayed.load(Ordering::SeqCst)
     }
 
     /// A child may write files that we do not hear of.
@@ -249,7 +252,12 @@ impl Disks {
             return Ok(());
         }
         let synced = self.sync_used(&doubt).and_then(|used| match must_last {
-            true => other::sync_all(used, &doubt.outset, warn),
+            true => other::sync_all(
+                used,
+                &doubt.outset,
+                self.is_unseen() && doubt.may_have_dirtied,
+                warn,
+            ),
             false => Ok(()),
         });
         if let Err(error) = &synced {
@@ -269,8 +277,9 @@ impl Disks {
             let listener = doubt.listeners.get(&device).and_then(Option::as_ref);
             let opened = listener.is_none().then(|| open_place(&path)).flatten();
             let Some(directory) = listener.or(opened.as_ref()) else { continue };
-            let outcome = disk::sync_file_system(directory).and_then(|()| directory.metadata());
-            synced.insert(outcome.map_err(|error| LostWrite::at(&path, &error))?.dev());
+            disk::sync_file_system(directory).map_err(|error| LostWrite::at(&path, &error))?;
+            // A server tells nothing of a directory that has been removed.
+            synced.insert(directory.metadata().map_or(device, |it| it.dev()));
         }
         Ok(synced)
     }

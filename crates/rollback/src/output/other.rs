@@ -94,8 +94,13 @@ fn if_within_reach<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// All but those that are `synced` already.
-pub fn sync_all(synced: BTreeSet<u64>, outset: &Outset, warn: impl Fn(&str)) -> Result<()> {
+/// All but those that are `synced` already. `is_unseen` says that a child was not followed.
+pub fn sync_all(
+    synced: BTreeSet<u64>,
+    outset: &Outset,
+    is_unseen: bool,
+    warn: impl Fn(&str),
+) -> Result<()> {
     for (device, paths) in writable_disks()? {
         let is_synced = |path: &PathBuf| path.metadata().is_ok_and(|it| synced.contains(&it.dev()));
         // A file can be mounted too.
@@ -119,7 +124,7 @@ pub fn sync_all(synced: BTreeSet<u64>, outset: &Outset, warn: impl Fn(&str)) -> 
             let may_be_written = ask_disk((device, Errand::Search), search)?;
             if has_synced.is_some() && may_be_written != Some(false) {
                 bail!(LostWrite::at(&path, &io::Error::from_raw_os_error(libc::EIO)));
-            } else if may_be_written == Some(true) {
+            } else if may_be_written.unwrap_or(is_unseen) {
                 bail!(
                     "the disk of {} stands still, and a child may have written to it",
                     path.display()

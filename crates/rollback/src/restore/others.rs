@@ -82,8 +82,43 @@ impl Plan<'_> {
                 Verdict::IsGivenUp => self.give_up(key),
             }
         }
+        self.check_lost_guard()?;
         self.follow_directories()?;
         self.leave_names_to_others(observer)
+    }
+
+    /// The job would go on in the midst of its turn, with others' turns behind it.
+    fn check_lost_guard(&self) -> Result<()> {
+        let guard = self.launch.locks.lost_guard.lock().clone();
+        let Some((guard, image)) = guard
+            .zip(self.image)
+            .filter(|_| !self.launch.settings.keep_new_files || self.is_recovery)
+        else {
+            return Ok(());
+        };
+        let is_recent = |name: &Location| {
+            let directory = name.parent().and_then(|it| Location::from(it).examine().ok()?);
+            directory.is_some_and(|it| time(it.stx_ctime) >= image.cut_at)
+                && name.examine().ok().flatten().is_none_or(|it| time(it.stx_ctime) >= image.cut_at)
+        };
+        let is_the_jobs = |it: &Location| {
+            self.names.contains_key(it)
+                || self.changed_by_children.contains(it)
+                || self.launch.is_launchers(it)
+                || self.launch.given.slots().values().any(|slot| it.leads_to(slot.inode))
+        };
+        let listed = image.inputs.changed_entries().filter(|it| !is_the_jobs(it) && is_recent(it));
+        let written =
+            self.files.values().filter(|it| it.others_wrote() && it.stays && !it.is_appended);
+        match listed.chain(written.filter_map(|it| it.names.first().cloned())).next() {
+            None => Ok(()),
+            Some(name) => bail!(
+                "the job had {} locked at its checkpoint, but not ever since, and another process has \
+                 changed {}; if that lock does not guard it, add --keep-new-files to `tessellate resume`",
+                guard.display(),
+                name.display()
+            ),
+        }
     }
 
     /// For when the files are back. The job may return to the same cut once more.

@@ -183,10 +183,14 @@ impl Plan<'_> {
             self.bring_offsets_within(file)?;
         }
         aside.map(disk::sync).transpose()?;
+        let write = |index: u64, bytes: &[u8]| {
+            let kept = wanted.new_front.get().saturating_sub(index * BLOCK).min(bytes.len() as u64);
+            file.write_all_at(&bytes[kept as usize..], index * BLOCK + kept)
+        };
         for &index in &patch.surplus {
-            file.write_all_at(&vec![0; block_len(index, patch.len)], index * BLOCK)?;
+            write(index, &vec![0; block_len(index, patch.len)])?;
         }
-        self.fetch(patch, (key, wanted), source, |at, bytes| file.write_all_at(bytes, at * BLOCK))?;
+        self.fetch(patch, (key, wanted), source, write)?;
         Ok(sync_restored(file)?)
     }
 
@@ -265,8 +269,9 @@ impl Plan<'_> {
             blocks.extend(patch.len / BLOCK..len.div_ceil(BLOCK));
         }
         blocks.retain(|index| index * BLOCK < len);
-        let is_needed =
-            wanted.may_hold_others_writes() && !blocks.is_empty() && !has_only_messages(file, 0)?;
+        let is_needed = wanted.may_hold_others_writes()
+            && !blocks.is_empty()
+            && !has_only_messages(file, wanted.new_front.get())?;
         let Some(name) = Location::of(file).filter(|_| is_needed) else { return Ok(()) };
         let copy_blocks = |copy: &File| {
             each_block_with_data(file, len, |index, bytes| match blocks.contains(&index) {

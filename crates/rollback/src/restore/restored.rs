@@ -63,6 +63,7 @@ impl Plan<'_> {
             if stays && (saved.takes_turns || FileIdentity::of(&status) != saved.attributes.real) {
                 state.mark_dirty(EVERYTHING);
             }
+            state.mark_dirty(0..wanted.new_front.get());
             state.watch.others_wrote_in =
                 (wanted.stays && wanted.others_wrote()).then_some(ledger.log.mark);
             let file = ledger.insert(key, inode, state);

@@ -34,7 +34,8 @@ impl Survivor {
 #[derive(Default)]
 struct Index<'a> {
     by_number: BTreeMap<u64, Vec<&'a Location>>,
-    by_stamp: BTreeMap<(u64, (i64, i64)), Vec<&'a Location>>,
+    /// By length and second, since an archive may keep no more of the time.
+    by_stamp: BTreeMap<(u64, i64), Vec<&'a Location>>,
 }
 
 struct Survey<'a> {
@@ -136,10 +137,12 @@ impl<'a> Survey<'a> {
         if !wanted.deeds.contains(&Deed::Moved) {
             return Ok(self.free(own_name)?.map(|it| Survivor::new(Some(own_name), &it)));
         }
-        let stamp = (wanted.saved.len, wanted.saved.attributes.modified);
-        let mut alike = BTreeMap::new();
-        for name in self.index()?.by_stamp.get(&stamp).cloned().unwrap_or_default() {
-            let file = self.free(name)?.map(|it| Survivor::new(Some(name), &it));
+        let (modified, mut alike) = (wanted.saved.attributes.modified, BTreeMap::new());
+        for name in
+            self.index()?.by_stamp.get(&(wanted.saved.len, modified.0)).cloned().unwrap_or_default()
+        {
+            let is_as_old = |it: &Statx| [modified, (modified.0, 0)].contains(&time(it.stx_mtime));
+            let file = self.free(name)?.filter(is_as_old).map(|it| Survivor::new(Some(name), &it));
             alike.extend(file.map(|file| (file.inode, file)));
         }
         Ok(alike.pop_first().filter(|_| alike.is_empty()).map(|(_, file)| file))
@@ -151,7 +154,7 @@ impl<'a> Survey<'a> {
             for name in self.plan.names.keys() {
                 let Some(status) = regular(name)? else { continue };
                 index.by_number.entry(status.stx_ino).or_default().push(name);
-                let stamp = (status.stx_size, time(status.stx_mtime));
+                let stamp = (status.stx_size, status.stx_mtime.tv_sec);
                 index.by_stamp.entry(stamp).or_default().push(name);
             }
             self.index = Some(index);

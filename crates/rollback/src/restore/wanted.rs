@@ -1,5 +1,7 @@
 //! One regular file as it was at the cut, and what the job has done to it since.
 
+use std::cell::Cell;
+
 use tessellate_hostfs::{Attributes, Location};
 
 use crate::log::Deed;
@@ -34,6 +36,8 @@ pub struct Wanted {
     pub last_writer: Option<Writer>,
     /// Whether its content stays as it is, since only others can have changed that since the cut.
     pub stays: bool,
+    /// So many of its first bytes stay, since the script's earlier steps have written them anew.
+    pub new_front: Cell<u64>,
     /// Whether another step of a script may be writing through the description that the job was given.
     pub has_live_sharer: bool,
 }
@@ -54,6 +58,7 @@ impl Wanted {
             later,
             last_writer: None,
             stays: false,
+            new_front: Cell::new(0),
             has_live_sharer: false,
         }
     }

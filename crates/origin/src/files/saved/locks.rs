@@ -60,24 +60,36 @@ impl SavedDescriptors {
     pub fn hold_locks(&self, host: &Host, cut: Mark) -> Result<HeldLocks> {
         let (mut held, mut kept) = (HeldLocks::default(), host.locks.files());
         let locked = self.descriptions.iter().enumerate().filter(|it| !it.1.locks.is_empty());
-        let mut lacking = Vec::new();
+        let (mut lacking, mut lost) = (Vec::new(), Vec::new());
         for (index, saved) in locked {
             match saved.take_holder(&mut kept) {
                 Some((holder, locked_in)) => {
-                    held.lost.extend(saved.key().filter(|_| locked_in >= Some(cut)));
+                    lost.extend((locked_in >= Some(cut)).then_some(saved));
                     held.holders.insert(index, holder);
                 }
                 None => lacking.push((index, saved)),
             }
         }
         for (index, saved) in lacking {
-            held.lost.extend(saved.key());
+            lost.push(saved);
             // The program may have locked the file anew, by a description that would be in the way.
             let rivals =
                 kept.values().flat_map(|it| &it.unclosed).filter(|it| saved.is_of(it.as_fd()));
             rivals.for_each(|it| release_own_locks(it.as_fd()));
             held.holders.extend(saved.lock_again(host)?.map(|it| (index, it)));
         }
+        lost.retain(|it| {
+            !host.given.slots().values().any(|slot| {
+                host.given.came_locked(slot.inode)
+                    && slot.is_attached
+                    && it.is_of(slot.file.as_fd())
+            })
+        });
+        held.lost = lost.iter().filter_map(|it| it.key()).collect();
+        let is_guard =
+            |name: &&Location| name.metadata().is_ok_and(|it| it.is_dir() || it.len() == 0);
+        let mut unwritten = lost.iter().filter(|it| it.key().is_none()).filter_map(|it| it.name());
+        *host.locks.lost_guard.lock() = unwritten.find(is_guard).cloned();
         Ok(held)
     }
 
