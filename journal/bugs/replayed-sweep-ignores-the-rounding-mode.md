@@ -6,6 +6,8 @@
 
 **Cause.** crates/visit/src/replay.rs:82 and :119. A stretch of a sweep is replayed if its general registers and bytes are as before, and it used no vector register. MXCSR is no part of that: it is neither compared nor brought up to date. But `cvtsd2si mem, reg` and `cvttsd2si mem, reg` use MXCSR and name no vector register (crates/interpreter/src/op.rs:168). So a replay gives the result of the old rounding mode, and raises no flag. Read, and confirmed by the control and by `--visits never`.
 
-**Open.** No fix has been tried yet.
+**Fix.** A stretch is kept for replay only if each of its instructions is known to use nothing but general registers, flags and memory (`Op::is_general`). That is a list of what is allowed, where the old test looked for vector registers.
+
+**Cost.** A stretch with any other instruction is interpreted each time.
 
 **Test.** `tests/bugs/cases/replayed-sweep-ignores-the-rounding-mode`.

@@ -84,7 +84,7 @@ impl Exact {
     }
 }
 
-fn is_integer(instruction: &Instruction) -> bool {
+pub(crate) fn is_integer(instruction: &Instruction) -> bool {
     use CpuidFeature::*;
     const BASE: [CpuidFeature; 8] =
         [INTEL8086, INTEL186, INTEL386, INTEL486, X64, CMOV, PAUSE, MULTIBYTENOP];

@@ -8,6 +8,7 @@ use tessellate_sys::stubs::{Stub, Stubs, flags_modified};
 use tessellate_types::{Access, LONGEST_INSTRUCTION};
 
 use crate::Parts;
+use crate::exact::is_integer;
 
 pub struct Op {
     pub instruction: Instruction,
@@ -167,6 +168,18 @@ impl Op {
     /// All that it reads or writes, for its address too.
     pub fn uses(&self) -> Parts {
         self.reads | self.writes | self.address.needs
+    }
+
+    /// Whether it is known to use nothing but general registers, flags and memory. [`Op::uses`]
+    /// cannot say so: `cvtsd2si` from memory names no vector register, and yet uses MXCSR.
+    pub fn is_general(&self) -> bool {
+        use Kind::*;
+        match self.kind {
+            Compute(_) | Access(_) | Select(_) | BitString(_) => is_integer(&self.instruction),
+            Lea(_) | Move(..) | Nothing | Fence | SetDirection(_) | String(_) => true,
+            Push(_) | Pop(_) | Leave | Branch | BranchOnCount | Jump(_) | Call(_) | Return => true,
+            ClearVectors | Gather | SystemCall | Opaque | Unsupported => false,
+        }
     }
 
     /// With zeroes after them.

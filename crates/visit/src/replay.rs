@@ -37,6 +37,8 @@ pub struct Draft {
     after: Addr,
     start: Registers,
     used: Parts,
+    /// It has used no state that a replay would not compare.
+    is_general: bool,
     /// A bit for each index.
     instructions: Vec<u64>,
 }
@@ -55,12 +57,13 @@ struct Stretch {
 
 impl Draft {
     pub fn new(after: Addr, start: Registers) -> Draft {
-        Draft { after, start, used: Parts::NONE, instructions: Vec::new() }
+        Draft { after, start, used: Parts::NONE, is_general: true, instructions: Vec::new() }
     }
 
     #[inline]
     pub fn on_instruction(&mut self, index: usize, op: &Op) {
         self.used |= op.uses();
+        self.is_general &= op.is_general();
         if self.instructions.len() <= index / 64 {
             self.instructions.resize(index / 64 + 1, 0);
         }
@@ -78,8 +81,8 @@ impl Stretches {
     }
 
     pub fn add(&mut self, draft: Draft, footprint: Footprint, end: Registers, sweep: Sweep) {
-        let Draft { after, start, used, instructions } = draft;
-        let Some(words) = footprint.finish().filter(|_| !used.meets(Parts::VECTORS)) else {
+        let Draft { after, start, used, is_general, instructions } = draft;
+        let Some(words) = footprint.finish().filter(|_| is_general) else {
             return;
         };
         let stretch = Stretch {
