@@ -6,6 +6,8 @@
 
 **Cause.** the child is played in its parent's memory. Our allocator gives freed pages back by `prctl(PR_ADVISE_SPANS)`, and crates/linux/src/process/stand_in.rs:144-151 separates a child at `madvise`, but not at that call. So crates/worker/src/guest/machine.rs:104 discards the parent's pages, which the undo log does not have. The only guard is in the guest (crates/allocator/src/heap.rs:68), and it is set by an atfork handler (crates/allocator/src/thread.rs:182). By reading; `fork` and `--no-allocator` both cure it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A played child is made separate before our allocator's call to discard, as it is before `madvise`. The allocator's own guard now only saves time.
+
+**Cost.** A child of a bare fork that frees much memory pays for a separation.
 
 **Test.** `tests/bugs/cases/free-in-a-bare-forks-child-zeroes-parents-heap`.

@@ -9,6 +9,7 @@
 //! [`separate`](mod@separate) instead.
 
 use serde::{Deserialize, Serialize};
+use tessellate_allocator::{Advice, PR_ADVISE_SPANS};
 use tessellate_types::{Addr, Prot, Region, Sharing, Span, Tid, VectorState};
 
 use super::clone::Request;
@@ -142,6 +143,10 @@ pub(crate) fn dispatch(cx: &mut Context) -> SysResult {
             change_inherited(cx, pages(start, len), call == Sysno::munmap)
         }
         Sysno::madvise | Sysno::pkey_mprotect if !is_own => separate::and_call_again(cx),
+        // Our allocator's `madvise`.
+        Sysno::prctl if start as i32 == PR_ADVISE_SPANS && len == Advice::Discard as u64 => {
+            separate::and_call_again(cx)
+        }
         // Those who wait there are the parent's threads, which the child does not have.
         Sysno::futex if len as i32 == libc::FUTEX_WAKE | libc::FUTEX_PRIVATE_FLAG => Ok(0),
         // A time limit for the program that it is about to start, perhaps.
