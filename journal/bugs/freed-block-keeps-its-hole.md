@@ -6,6 +6,6 @@
 
 **Cause.** As for freed-block-keeps-its-mapped-file: crates/allocator/src/runs.rs:164 gives a freed run out again without mapping it afresh. Confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** As for [freed-block-keeps-its-mapped-file](freed-block-keeps-its-mapped-file.md): a run whose mapping the program has changed is mapped afresh when it is freed.
 
 **Test.** `tests/bugs/cases/freed-block-keeps-its-hole`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/linux/src/memory/heaps.rs:9 lets a program map over a block that it has been given. Nothing notes that. crates/allocator/src/blocks.rs:62 makes every block below 32 MiB a run of the heap, where glibc maps one from 128 KiB. crates/allocator/src/runs.rs:164 only discards a freed run, and then takes it for zeroes. Confirmed: a block of 40 MB is right.
 
-**Open.** No fix has been tried yet.
+**Fix.** Before `mmap`, `munmap`, `mremap` or `mprotect` changes any page of a run that is in use, the runtime sets a flag in the run's descriptor (crates/linux/src/memory/heaps.rs). `Runs::give_back`, through which every freed page passes, maps such a run afresh. If that fails, the run is never given out again.
+
+**Cost.** `mprotect` and `mremap` in the heaps now read their segment's descriptors. A job that an earlier release began keeps that release's allocator, which ignores the flag.
 
 **Test.** `tests/bugs/cases/freed-block-keeps-its-mapped-file`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/allocator/src/blocks.rs:62 makes every block below 32 MiB a run of the heap, where glibc maps one from 128 KiB. A freed run is reused or discarded (crates/allocator/src/runs.rs:164), and its protection is never restored. crates/linux/src/memory/protect.rs:13 does not look whether the span is in the heaps. Confirmed: a block of 40 MB is right.
 
-**Open.** No fix has been tried yet.
+**Fix.** As for [freed-block-keeps-its-mapped-file](freed-block-keeps-its-mapped-file.md): a run whose mapping the program has changed is mapped afresh when it is freed.
 
 **Test.** `tests/bugs/cases/freed-block-keeps-its-protection`.

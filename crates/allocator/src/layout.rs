@@ -14,7 +14,7 @@
 use core::cell::Cell;
 use core::mem::offset_of;
 use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
-use core::sync::atomic::{AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
+use core::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
 use crate::PAGE;
 use crate::classes::{CLASSES, Class, LARGEST_SMALL, MOST_IN_SLAB, UNIT};
@@ -45,20 +45,40 @@ const MARKS: usize = SEGMENT / UNIT / 64;
 pub const FIRST_PAGE: usize =
     (MARKS_AT + MARKS * size_of::<Marks>()).next_multiple_of(EXTENT) / PAGE;
 
-/// Whether `start..end` lies in one run that is in use, going by the two bytes that `read` finds at
-/// an address. It needs no lock, since a run's descriptor stays as it is while it has a block out.
-pub fn is_given_out(start: u64, end: u64, mut read: impl FnMut(u64) -> u16) -> bool {
-    let segment = start - start % SEGMENT as u64;
-    let mut field = |index: usize, at: usize| {
-        read(segment + (DESCRIPTORS_AT + index * size_of::<Run>() + at) as u64)
-    };
-    let ever_used = usize::from(field(0, offset_of!(Run, given))).min(SEGMENT_PAGES - 1);
-    (1..=ever_used).any(|index| {
-        let from = segment + u64::from(field(index, offset_of!(Run, first))) * PAGE as u64;
-        from <= start
-            && end <= from + u64::from(field(index, offset_of!(Run, pages))) * PAGE as u64
-            && field(index, offset_of!(Run, usage)) as u8 >= Use::Block as u8
-    })
+/// A run that has a block out, as the runtime sees it.
+pub struct RunInUse {
+    pub start: u64,
+    pub end: u64,
+    /// The byte to set to 1 when the program changes the mapping of any of its pages.
+    pub altered_flag: u64,
+}
+
+/// Those that overlap `start..end`, which is in the heaps, going by the two bytes that `read` finds
+/// at an address. It needs no lock, since a run's descriptor stays as it is while it has a block out.
+pub fn for_runs_in_use(
+    start: u64,
+    end: u64,
+    mut read: impl FnMut(u64) -> u16,
+    mut found: impl FnMut(RunInUse),
+) {
+    for segment in (start - start % SEGMENT as u64..end).step_by(SEGMENT) {
+        let field = |index: usize, at: usize| {
+            segment + (DESCRIPTORS_AT + index * size_of::<Run>() + at) as u64
+        };
+        let ever_used = usize::from(read(field(0, offset_of!(Run, given)))).min(SEGMENT_PAGES - 1);
+        for index in 1..=ever_used {
+            let mut bytes = |at| u64::from(read(field(index, at))) * PAGE as u64;
+            let from = segment + bytes(offset_of!(Run, first));
+            let to = from + bytes(offset_of!(Run, pages));
+            if from < end
+                && start < to
+                && read(field(index, offset_of!(Run, usage))) as u8 >= Use::Block as u8
+            {
+                let altered_flag = field(index, offset_of!(Run, is_altered));
+                found(RunInUse { start: from, end: to, altered_flag });
+            }
+        }
+    }
 }
 
 /// The largest that a block at `addr` can be, if those there are known to be small.
@@ -338,10 +358,15 @@ pub struct Run {
     pub first: Cell<u16>,
     pub pages: Cell<u16>,
     pub usage: Cell<Use>,
+    /// The program has protected, unmapped, moved or mapped over some of it. The runtime sets this.
+    pub is_altered: AtomicBool,
     /// Of a slab: how many of its blocks are given out, and which are not.
     pub given: Cell<u16>,
     pub vacant: [Cell<u64>; MOST_IN_SLAB / 64],
 }
+
+// A job keeps the allocator that it began with, and the runtime finds these fields in any of them.
+const _: () = assert!(offset_of!(Run, is_altered) == 21 && offset_of!(Run, given) == 22);
 
 impl Run {
     pub fn segment(&self) -> Segment {

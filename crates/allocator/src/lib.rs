@@ -80,6 +80,6 @@ pub const FEW_THREADS: usize = 4;
 
 /// The size of the mapping that holds the heaps.
 pub const HEAPS_BYTES: u64 = 8 << 40;
-pub use layout::{HEAPS_START, is_given_out, small_block_len, small_block_limit};
+pub use layout::{HEAPS_START, RunInUse, for_runs_in_use, small_block_len, small_block_limit};
 
 const PAGE: usize = 4096;

@@ -5,6 +5,7 @@
 
 use core::cell::Cell;
 use core::iter::{from_fn, once, successors};
+use core::sync::atomic::Ordering::Relaxed;
 
 use crate::classes::Class;
 use crate::layout::{
@@ -133,6 +134,15 @@ impl Runs {
     }
 
     pub fn give_back(&'static self, run: &'static Run, usage: Use) {
+        // With glibc a large block is a mapping, and whatever was done to it goes when it is freed.
+        if run.is_altered.load(Relaxed) {
+            // SAFETY: the run has no block out.
+            if !unsafe { system::map_afresh(run.start(), run.pages() * PAGE) } {
+                // It is never given out again.
+                return;
+            }
+            run.is_altered.store(false, Relaxed);
+        }
         self.used_pages.update(|pages| pages - run.pages());
         self.insert(run.segment().label().tier, run, usage);
     }
@@ -302,6 +312,7 @@ fn resize(run: &Run, pages: usize) {
 fn split(run: &'static Run, pages: usize) -> &'static Run {
     let rest = describe(run.segment(), run.first() + pages, run.pages() - pages);
     rest.usage.set(run.usage.get());
+    rest.is_altered.store(run.is_altered.load(Relaxed), Relaxed);
     resize(run, pages);
     rest
 }

@@ -43,10 +43,23 @@ pub enum Commit {
     Unchecked = 0x4000,
 }
 
+const READ_WRITE: usize = 3;
+const PRIVATE_ANONYMOUS: usize = 0x22;
+
+/// Whether the pages are now plain memory, whatever they were.
+///
+/// # Safety
+/// They must hold nothing that is in use.
+#[cold]
+pub unsafe fn map_afresh(start: usize, len: usize) -> bool {
+    const FIXED: usize = 0x10;
+    let flags = PRIVATE_ANONYMOUS | FIXED | Commit::Unchecked as usize;
+    // SAFETY: the caller's promise.
+    unsafe { call(number::MMAP, [start, len, READ_WRITE, flags]).is_some() }
+}
+
 /// At `hint` if that is free.
 pub fn map(hint: usize, len: usize, commit: Commit) -> Option<usize> {
-    const READ_WRITE: usize = 3;
-    const PRIVATE_ANONYMOUS: usize = 0x22;
     // SAFETY: it replaces nothing.
     unsafe { call(number::MMAP, [hint, len, READ_WRITE, PRIVATE_ANONYMOUS | commit as usize]) }
 }

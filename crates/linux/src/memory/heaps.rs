@@ -1,6 +1,8 @@
 //! Our allocator has reserved addresses that natively are free, and a program may insist on those.
 
-use tessellate_allocator::{Advice, HEAPS_BYTES, HEAPS_START, MOST_SPANS, is_given_out};
+use tessellate_allocator::{
+    Advice, HEAPS_BYTES, HEAPS_START, MOST_SPANS, RunInUse, for_runs_in_use,
+};
 use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Span};
 
 use crate::{Errno, Machine};
@@ -8,16 +10,40 @@ use crate::{Errno, Machine};
 /// Halts if `span`, which the program is about to replace or unmap, is the allocator's. Otherwise
 /// `malloc` might give out the same memory. What it has given out is the program's to map over.
 pub fn guard(machine: &mut dyn Machine, span: Span) {
-    if !span.overlaps(Span::at(Addr(HEAPS_START), HEAPS_BYTES)) || !are_mapped(machine) {
-        return;
-    }
-    if !is_given_out(span.start.0, span.end.0, |at| machine.read_value(Addr(at)).unwrap_or(0)) {
+    let Some(runs) = runs_in_use(machine, span) else { return };
+    if !runs.iter().any(|run| run.start <= span.start.0 && span.end.0 <= run.end) {
         machine.halt(&format!(
             "the program wants the address {:#x}, where our allocator has its heaps; run it with \
              --no-allocator",
             span.start.0
         ));
     }
+    mark(machine, &runs);
+}
+
+/// The program is about to change the mapping of `span`. The allocator must map any of its blocks
+/// there afresh before it gives them out again.
+pub fn note_change(machine: &mut dyn Machine, span: Span) {
+    let runs = runs_in_use(machine, span).unwrap_or_default();
+    mark(machine, &runs);
+}
+
+fn mark(machine: &mut dyn Machine, runs: &[RunInUse]) {
+    for run in runs {
+        // If the program has made the records read-only, it can free nothing.
+        let _ = machine.write(Addr(run.altered_flag), &[1]);
+    }
+}
+
+/// None, if `span` has nothing to do with the heaps.
+fn runs_in_use(machine: &mut dyn Machine, span: Span) -> Option<Vec<RunInUse>> {
+    let heaps = Span::at(Addr(HEAPS_START), HEAPS_BYTES);
+    (span.overlaps(heaps) && are_mapped(machine)).then(|| {
+        let (Span { start, end }, mut runs) = (span.intersect(heaps), Vec::new());
+        let read = |at| machine.read_value(Addr(at)).unwrap_or(0);
+        for_runs_in_use(start.0, end.0, read, |run| runs.push(run));
+        runs
+    })
 }
 
 /// See [`tessellate_allocator::PR_ADVISE_SPANS`].

@@ -3,7 +3,7 @@
 use tessellate_types::{Addr, Mapping, Prot, Region, Sharing, Span};
 
 use super::layout::STACK_AREA;
-use super::{Contents, children, pages, shared_files};
+use super::{Contents, children, heaps, pages, shared_files};
 use crate::context::{Context, SysResult};
 use crate::{Errno, Place, files};
 
@@ -22,6 +22,9 @@ pub fn mprotect(cx: &mut Context, start: Addr, len: u64, flags: u64) -> SysResul
         _ => return Err(Errno::EINVAL.into()),
     }
 
+    if prot != Prot::READ_WRITE {
+        heaps::note_change(cx.machine, span);
+    }
     let contents = Contents::of(cx.machine, span);
     if contents.mappings().all(|it| it.file().is_none()) {
         return change(cx, &contents, prot);

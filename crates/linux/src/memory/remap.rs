@@ -5,7 +5,7 @@ use tessellate_types::{
     Addr, Backing, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE,
 };
 
-use super::{Contents, alone_if, children, commit, map, note_unmapped, pages, shared_files};
+use super::{Contents, alone_if, children, commit, heaps, map, note_unmapped, pages, shared_files};
 use crate::context::{Context, SysResult};
 use crate::{Errno, Place};
 
@@ -35,6 +35,7 @@ pub fn mremap(
     let kept = Span::at(start, old.len().min(new_len));
     let source =
         one_mapping(cx, if is_shrinking_in_place { Span::at(start, PAGE_SIZE) } else { kept })?;
+    heaps::note_change(cx.machine, old);
     let moved = if is_shrinking_in_place {
         start
     } else {
