@@ -6,6 +6,8 @@
 
 **Cause.** A visit that is called back leaves its errand queued (crates/worker/src/visits/host.rs:97), and a freeze counts only guest threads (crates/worker/src/threads/mod.rs:226). So the errand reads the shared file (crates/worker/src/visits/errand.rs:59) after its pages have been discarded and before it is made direct (crates/linux/src/memory/shared_files.rs:155). Nothing looks for copies of a direct file, so that one stays. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** A node confirms a freeze only when no errand is running there, and begins none until it is thawed (`ThreadTable::unless_frozen`). Waiting alone would not do, since a visitor from a node that has yet to stop may still arrive.
+
+**Cost.** A freeze, and so a fork, waits for an errand's read of a file, as it does for a thread's.
 
 **Test.** `tests/bugs/cases/late-errand-keeps-a-stale-page-of-a-shared-file`.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 pub use fork::Forks;
 pub use handle::ThreadHandle;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{NodeId, Tid};
@@ -49,6 +49,8 @@ struct State {
     parked: FxHashMap<Tid, ThreadImage>,
     /// Those that were too late for a checkpoint, and have not stopped since.
     late: FxHashSet<Tid>,
+    /// The runtime's threads that are fetching pages for visitors.
+    errands: usize,
 }
 
 struct Fork {
@@ -161,6 +163,18 @@ impl ThreadTable {
         self.note_fewer_running(&mut state);
     }
 
+    /// Has a freeze wait for `errand` as for a guest thread. During one, it is not done at all.
+    pub fn unless_frozen<T>(&self, errand: impl FnOnce() -> T) -> Option<T> {
+        let mut state = self.state.lock();
+        state.fork.is_none().then(|| {
+            state.errands += 1;
+            let result = MutexGuard::unlocked(&mut state, errand);
+            state.errands -= 1;
+            self.note_fewer_running(&mut state);
+            result
+        })
+    }
+
     pub fn thaw(&self) {
         self.state.lock().fork = None;
         self.may_run.notify_all();
@@ -220,10 +234,13 @@ impl ThreadTable {
         if state.all_parked() {
             self.fewer_running.notify_all();
         }
-        let State { fork: Some(fork), threads, parked, in_children, .. } = state else { return };
+        let State { fork: Some(fork), threads, parked, in_children, errands, .. } = state else {
+            return;
+        };
         let spared = in_children.iter().chain([&fork.forker]);
         let running = spared.filter(|tid| threads.contains_key(tid) && !parked.contains_key(tid));
         if parked.len() + running.count() == threads.len()
+            && *errands == 0
             && let Some(asker) = fork.confirm_to.take()
         {
             self.link.reply(asker, PeerReply::Ack);

@@ -54,7 +54,7 @@ fn serve(visits: &'static Visits, process: Tid, orders: &Mutex<Receiver<Order>>)
     loop {
         let (errand, repeats) = orders.lock().recv().expect("the sender lasts for ever");
         thread::sleep(LONGEST_PAUSE.min(PAUSE * repeats));
-        let is_possible = match errand {
+        let attempt = || match errand {
             Errand::Fetch(span, Access::Read) => {
                 fetch_bare(&mut faults, span, Access::Read, |_| true)
             }
@@ -69,6 +69,8 @@ fn serve(visits: &'static Visits, process: Tid, orders: &Mutex<Receiver<Order>>)
             Errand::FetchCode(span) => fetch_bare(&mut faults, span, Access::Read, is_fixed_code),
             Errand::AwaitLock(_) | Errand::AwaitFile => true,
         };
+        // Its visitors may have been called back, and have stopped already.
+        let is_possible = visits.parts.origin.threads.unless_frozen(attempt).unwrap_or(false);
         visits.inbox.push(Work::FinishErrand(errand, is_possible));
         visits.work();
     }
