@@ -6,6 +6,6 @@
 
 **Cause.** crates/worker/src/placement/reclaim.rs:87. After a gathering, the reclaimer fetches for writing a list of pages, which takes as long as the heap needs to cross the link. Files' pages are left out only when the list is made (:33), and munmap does not change it. So the new mapping's clean pages become Modified, and count as private stores. Confirmed by the control. It also shows with --no-read-ahead, so a cure of migration-makes-a-private-mapping-stale in the prefetcher would leave it.
 
-**Open.** No fix has been tried yet.
+**Fix.** As for [migration-makes-a-private-mapping-stale](migration-makes-a-private-mapping-stale.md): no prefetch makes a clean page of a file dirty.
 
 **Test.** `tests/bugs/cases/gathering-makes-a-file-mapping-stale`.

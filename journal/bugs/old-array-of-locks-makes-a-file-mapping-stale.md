@@ -6,6 +6,8 @@
 
 **Cause.** crates/worker/src/faults/stripes.rs:48-56 and :90. An array of locks, and a thread's last lock, are remembered after their mapping has gone. A plain load near that lock is then served by fetching the page for writing, and `suits` lets a private file through. The page is no longer clean, so it counts as a private store. Read, and confirmed by the control. The case has --no-read-ahead only to keep the prefetcher's like mistakes out. It shows without that too.
 
-**Open.** No fix has been tried yet.
+**Fix.** A record is taken with its lock only in anonymous memory.
+
+**Cost.** An array of locks in a mapped file, or in a program's initialized data, is served by ordinary faults.
 
 **Test.** `tests/bugs/cases/old-array-of-locks-makes-a-file-mapping-stale`.

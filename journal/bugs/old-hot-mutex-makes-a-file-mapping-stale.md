@@ -6,6 +6,6 @@
 
 **Cause.** crates/worker/src/prefetch/mod.rs:148 and :191-192. A load from a page that has a hot mutex, or that bounces, is served as a store, even if its mapping `copies_on_write`. Those marks outlive munmap. So the file's page is fetched for writing, and counts as a private store. Read, and confirmed by the control and by --no-read-ahead.
 
-**Open.** No fix has been tried yet.
+**Fix.** A load from a private mapping of a file is never pinned for writing (`Faults::fault_in`). The guess of a store becomes a prefetch, which makes a dirty page writable as before, and leaves a clean one clean: see [migration-makes-a-private-mapping-stale](migration-makes-a-private-mapping-stale.md).
 
 **Test.** `tests/bugs/cases/old-hot-mutex-makes-a-file-mapping-stale`.

@@ -209,6 +209,10 @@ impl<M: Machine, P: Policy<M>> Host for Driver<'_, M, P> {
         self.machine.preserve(extent, pages);
     }
 
+    fn anonymous(&self, extent: Extent) -> PageSet {
+        self.machine.anonymous(extent)
+    }
+
     fn doubts_copies(&self) -> bool {
         self.machine.doubts_copies()
     }

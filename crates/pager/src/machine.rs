@@ -41,6 +41,9 @@ pub trait Machine {
     fn word_in(content: &Self::Content, word: Addr) -> u32;
     fn preserve(&mut self, extent: Extent, pages: PageSet);
     fn doubts_copies(&self) -> bool;
+    fn anonymous(&self, _: Extent) -> PageSet {
+        PageSet::EMPTY
+    }
     fn note_kept(&mut self, _: Extent, _: PageSet, _are_kept: bool) {}
 
     fn mark_split(&mut self, extent: Extent, pages: PageSet, is_marked: bool);

@@ -160,6 +160,10 @@ impl tessellate_pager::Machine for Machine<'_> {
         self.memory.copies.add(self.memory, extent, pages, self.stepper);
     }
 
+    fn anonymous(&self, extent: Extent) -> PageSet {
+        self.memory.cached_mappings.pages(extent, |it| it.mapping.file().is_none())
+    }
+
     fn doubts_copies(&self) -> bool {
         self.memory.doubts.load(SeqCst) > 0
     }

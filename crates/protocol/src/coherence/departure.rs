@@ -62,6 +62,9 @@ impl<C> ExtentState<C> {
             return self.answer(cx, departure.response);
         }
 
+        if grant.goal == Goal::Write {
+            response.unwritten = (pages & self.has.owned) - self.has.dirty();
+        }
         let mapped = self.give_up(cx, pages);
         let queue = self.queue.take_pages(pages);
         match grant.goal {

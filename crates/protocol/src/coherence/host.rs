@@ -48,6 +48,11 @@ pub trait Host {
     /// Saves these pages for the checkpoint that is being written. They are write-protected.
     fn preserve(&mut self, extent: Extent, pages: PageSet);
 
+    /// Pages that are known to have no file, so that a guess may make them Modified.
+    fn anonymous(&self, _: Extent) -> PageSet {
+        PageSet::EMPTY
+    }
+
     /// Whether this node's copies may be older than their files, so that only owners may supply them.
     fn doubts_copies(&self) -> bool {
         false

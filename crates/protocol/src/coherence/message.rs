@@ -159,6 +159,8 @@ pub struct Response<C> {
     pub still_shared: PageSet,
     /// Pages that were to be sent and are neither in here nor split are unpopulated.
     pub content: Option<(PageSet, C)>,
+    /// Of the pages that their owner gave up for writing, those that held no store.
+    pub unwritten: PageSet,
     /// The markers that were sent, or that a discard destroyed.
     pub split: PageSet,
     /// The futex waiters on pages whose owner changes.
@@ -172,6 +174,7 @@ impl<C> Response<C> {
             grant,
             refused: none,
             still_shared: none,
+            unwritten: none,
             content: None,
             split: none,
             queue: Queue::default(),

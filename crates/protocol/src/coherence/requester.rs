@@ -20,6 +20,7 @@ pub(super) struct Transfer<C> {
     responses: u16,
     refused: PageSet,
     still_shared: PageSet,
+    unwritten: PageSet,
     content: SmallVec<[(PageSet, C); 1]>,
     split: PageSet,
     /// For a discard of split pages: its grant, and how many extents of parts are left.
@@ -122,6 +123,7 @@ impl<C> ExtentState<C> {
             responses: 0,
             refused: PageSet::EMPTY,
             still_shared: PageSet::EMPTY,
+            unwritten: PageSet::EMPTY,
             content: SmallVec::new(),
             split: PageSet::EMPTY,
             discarding_parts: None,
@@ -146,6 +148,7 @@ impl<C> ExtentState<C> {
         transfer.responses += 1;
         transfer.refused |= response.refused;
         transfer.still_shared |= response.still_shared;
+        transfer.unwritten |= response.unwritten;
         transfer.content.extend(response.content);
         transfer.split |= response.split;
         transfer.queue.append(response.queue);
@@ -178,6 +181,15 @@ impl<C> ExtentState<C> {
         }
     }
 
+    /// The pages with content that hold no store, and that only a guess has fetched for writing.
+    fn staying_clean<H: Host>(&self, cx: &mut Context<H>, transfer: &Transfer<C>) -> PageSet {
+        let framed = self.has.framed() | transfer.content.iter().map(|it| it.0).collect();
+        let writers = self.waiting.iter().filter(|(_, need)| need.goal == Goal::Write);
+        let guessed = transfer.asked - writers.map(|(_, need)| need.pages).collect();
+        let pages = guessed & framed & (transfer.unwritten | self.has.clean);
+        if pages.is_empty() { pages } else { pages - cx.host.anonymous(cx.extent) }
+    }
+
     fn complete<H: Host<Content = C>>(
         &mut self,
         cx: &mut Context<H>,
@@ -197,13 +209,14 @@ impl<C> ExtentState<C> {
             }
         } else {
             let mut spare_frames = transfer.asked;
+            let clean = gained & self.staying_clean(cx, &transfer);
             let had = self.has.held;
             self.has.held |= gained;
             if grant.goal != Goal::Read {
                 self.has.owned |= gained;
                 self.queue.append(transfer.queue);
             }
-            self.allow_writes(cx, sole);
+            self.allow_writes(cx, sole - clean);
             for (pages, content) in &transfer.content {
                 assert!(!pages.overlaps(had) && spare_frames.covers(*pages));
                 self.install(cx, *pages, content);
@@ -211,6 +224,11 @@ impl<C> ExtentState<C> {
             }
             self.install_markers(cx, transfer.split);
             cx.unreserve(spare_frames - transfer.split);
+            self.has.clean |= clean;
+            // Or this node, as their owner, might supply a file's old content.
+            if grant.goal == Goal::Write && !clean.is_empty() && cx.host.doubts_copies() {
+                self.drop_spares(cx, clean);
+            }
         }
         // The waiters go first: they can run while `Done` is being sent.
         self.serve_waiters(cx);

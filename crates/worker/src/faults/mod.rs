@@ -90,6 +90,10 @@ fn access_of(plan: &FaultPlan) -> Access {
     if plan.need.goal == Goal::Read { Access::Read } else { Access::Write }
 }
 
+fn is_load_from_private_file(fault: PageFault, region: Region) -> bool {
+    fault.access == Access::Read && region.mapping.is_private_file()
+}
+
 /// Serves one thread's faults.
 pub struct Faults {
     parts: &'static Parts,
@@ -190,6 +194,9 @@ impl Faults {
             leaps::fetch(self.parts.memory, targets, plan.need.goal);
         }
         if has_waited {
+            // A split counts as a store too.
+            let access =
+                if is_load_from_private_file(fault, region) { fault.access } else { access };
             split::after_page_wait(
                 self,
                 registers,
@@ -210,11 +217,17 @@ impl Faults {
         wait: Wait,
     ) -> Result<Pins, Miss> {
         let (Parts { memory, splitter, .. }, page) = (self.parts, fault.addr.page());
+        let mut need = plan.need;
+        // A pin for writing would end a clean page's following its file, and a prefetch does not.
+        if need.goal == Goal::Write && is_load_from_private_file(fault, region) {
+            memory.prefetch(need.extent, Goal::Write, need.pages);
+            need.goal = Goal::Read;
+        }
         let pins = match self.needs_whole_page(fault) {
-            true => self.pinner.pin_while(&[plan.need], Form::Whole, wait, &|| ())?,
-            false => self.pinner.pin_while(&[plan.need], Form::Filled, wait, &|| {
-                self.prefetcher.while_waiting(plan)
-            })?,
+            true => self.pinner.pin_while(&[need], Form::Whole, wait, &|| ())?,
+            false => self
+                .pinner
+                .pin_while(&[need], Form::Filled, wait, &|| self.prefetcher.while_waiting(plan))?,
         };
         if !pins.waited.is_zero() && !memory.window.split().contains(page) {
             let purpose = match pins.are_fought {

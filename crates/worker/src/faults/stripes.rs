@@ -6,7 +6,7 @@ use tessellate_policy::visits::approaches_lock;
 use tessellate_protocol::coherence::{Goal, Need, PinSet};
 use tessellate_sys::{Cause, PageFault};
 use tessellate_types::{
-    Access, Addr, PAGE_SIZE, Page, PageSet, Prot, Region, Registers, Sharing, Span,
+    Access, Addr, Mapping, PAGE_SIZE, Page, PageSet, Prot, Region, Registers, Span,
 };
 
 use super::{Faults, Miss, Parts};
@@ -50,8 +50,8 @@ pub fn take_stripe(faults: &mut Faults, registers: &Registers, fault: PageFault)
     let record = splitter.stripes.lock().record(fault.addr).filter(|it| {
         it.covers(missed) && it.start.0.wrapping_sub(faults.last_lock.0) < LONGEST_STEP
     });
-    let suits =
-        |it: Region| it.mapping.prot == Prot::READ_WRITE && it.mapping.sharing == Sharing::Private;
+    // The record is a guess, and a file's page that is pinned for writing no longer follows its file.
+    let suits = |it: Region| it.mapping == Mapping::anonymous(Prot::READ_WRITE);
     let region = || memory.cached_mappings.region(fault.addr);
     let record =
         record.filter(|&record| region().is_some_and(|it| suits(it) && it.span.covers(record)));
