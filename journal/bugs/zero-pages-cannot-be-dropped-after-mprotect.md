@@ -6,6 +6,6 @@
 
 **Cause.** crates/paging/src/eviction/victims.rs:93 drops zeroes only where this node has cached rights to the mapping. mprotect takes those from every node, and only a thread's fault gets them back. So the nodes stay full of zeroes that count as data. Read, and confirmed by the control. The mend of unwritten-pages-fill-the-cluster left this.
 
-**Open.** No fix has been tried yet.
+**Fix.** When the evictor finds a page of zeroes to which it has no rights, it sends for them without waiting, and drops the page in a later round. Zeroes under `PROT_NONE` still stay, since no rights to such a region are cached.
 
 **Test.** `tests/bugs/cases/zero-pages-cannot-be-dropped-after-mprotect`.

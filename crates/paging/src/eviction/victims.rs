@@ -90,6 +90,7 @@ impl Iterator for Victims<'_> {
 /// all zeroes, its mapping can supply it again. Returns those that went.
 fn drop_zeroes(memory: &'static Memory, extent: Extent, mut pages: PageSet) -> PageSet {
     let (rights, mut dropped) = (&memory.cached_mappings, PageSet::EMPTY);
+    send_for_rights(memory, extent, pages - rights.pages(extent, |_| true));
     pages &= rights.pages(extent, |region| region.mapping.backing == Backing::Zeroes);
     while let Some(slot) = pages.slots().next()
         && let Some(region) = rights.region(extent.page(slot).addr())
@@ -112,6 +113,20 @@ fn drop_zeroes(memory: &'static Memory, extent: Extent, mut pages: PageSet) -> P
         }
     }
     dropped
+}
+
+/// Rights go with any change to a mapping, and no thread here may ever ask for them again. If some
+/// of these pages are zeroes, a later round must know whether they have a file.
+fn send_for_rights(memory: &'static Memory, extent: Extent, unknown: PageSet) {
+    if unknown.is_empty() || extent.is_parts() {
+        return;
+    }
+    let shard = memory.shard(extent);
+    let mapped = shard.holdings(extent).framed() - shard.protocol.withdrawn(extent);
+    let mut here = (unknown & mapped).slots().map(|slot| extent.page(slot));
+    let zeroes = here.find(|&page| is_zeroes(memory, page));
+    drop(shard);
+    zeroes.inspect(|page| memory.cached_mappings.send_for(page.addr(), memory.link.id));
 }
 
 /// A full node asks this of all its pages in every round, and most give themselves away at once.

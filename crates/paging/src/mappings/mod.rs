@@ -14,17 +14,14 @@ use parking_lot::Mutex;
 pub use reliance::Reliance;
 use reliance::Reliances;
 use tessellate_protocol::Ticket;
-use tessellate_protocol::mapping::{Asker, Authority, Effect, Reply, Request, authorities};
+use tessellate_protocol::mapping::{Asker, Authority, Effect, Reply};
 use tessellate_types::{Addr, NodeId, Span};
 
 use crate::discard::Discarder;
 use crate::link::{Link, Queries};
 use crate::mailbox::{Mail, Mailboxes};
-use crate::memory::Memory;
+use crate::memory::{CachedMappings, Memory};
 use crate::messages::{Peer, PeerReply};
-
-/// No mailbox issues this ticket.
-const NOBODY: Ticket = Ticket(0);
 
 pub struct Mappings {
     link: &'static Link,
@@ -48,10 +45,7 @@ impl Mappings {
 
     /// Has `node` cache its rights to the region at `addr`. Nobody waits for that.
     pub fn send_rights(&self, addr: Addr, node: NodeId) {
-        let asker = Asker { node, ticket: NOBODY };
-        for authority in authorities(Span::at(addr, 1), self.link.plan.nodes) {
-            self.link.tell(authority, Peer::Mapping(asker, Request::Rights(addr)));
-        }
+        self.memory.cached_mappings.send_for(addr, node);
     }
 
     pub fn on_revoke(&self, asker: Asker, span: Span, revoke_lines: impl FnOnce()) {
@@ -65,7 +59,7 @@ impl Mappings {
         if let Reply::Rights(Some(region)) = reply {
             self.memory.cached_mappings.grant(region);
         }
-        if ticket != NOBODY {
+        if ticket != CachedMappings::NOBODY {
             self.mailboxes.deliver(ticket, Mail::Peer(PeerReply::Mapping(reply)));
         }
     }

@@ -2,14 +2,16 @@
 
 use antidote::RwLock;
 use rustc_hash::FxHashSet;
-use tessellate_protocol::mapping::Regions;
+use tessellate_protocol::Ticket;
+use tessellate_protocol::mapping::{Asker, Regions, Request, authorities};
 use tessellate_sys::{Window, limits};
 use tessellate_types::{
-    Access, Addr, Extent, Page, PageSet, Prot, Region, Sharing, Span, USER_SPACE,
+    Access, Addr, Extent, NodeId, Page, PageSet, Prot, Region, Sharing, Span, USER_SPACE,
 };
 
 use super::block_of;
 use crate::link::Link;
+use crate::messages::Peer;
 
 /// The rights that this node has cached, and the host protections that enforce them.
 ///
@@ -36,12 +38,23 @@ struct State {
 }
 
 impl CachedMappings {
+    /// No mailbox issues this ticket.
+    pub(crate) const NOBODY: Ticket = Ticket(0);
+
     pub fn new(link: &'static Link, window: &'static Window) -> CachedMappings {
         CachedMappings {
             link,
             window,
             revocations: RwLock::new(()),
             state: RwLock::new(State::default()),
+        }
+    }
+
+    /// Has `node` cache its rights to the region at `addr`. Nobody waits for that.
+    pub(crate) fn send_for(&self, addr: Addr, node: NodeId) {
+        let asker = Asker { node, ticket: Self::NOBODY };
+        for authority in authorities(Span::at(addr, 1), self.link.plan.nodes) {
+            self.link.tell(authority, Peer::Mapping(asker, Request::Rights(addr)));
         }
     }
 

@@ -29,7 +29,7 @@ pub use actions::Actions;
 use antidote::Mutex;
 use arrivals::Arrivals;
 use bulk::BulkQueue;
-use cached_mappings::CachedMappings;
+pub(crate) use cached_mappings::CachedMappings;
 use copies::{Copies, Stepper};
 use frames::Frames;
 use kept::KeptPages;
@@ -71,7 +71,7 @@ pub struct Memory {
     pub copies: Copies,
     /// How many droppings of old copies are under way.
     pub doubts: AtomicU32,
-    link: &'static Link,
+    pub(crate) link: &'static Link,
     mailboxes: &'static Mailboxes,
     stats: &'static Stats,
     protection: Protection,
