@@ -6,6 +6,6 @@
 
 **Cause.** crates/worker/src/checkpoint/load.rs:47 gives every page of zeroes a frame again, as dirty. A fresh worker has no cached rights, and crates/paging/src/eviction/victims.rs:93 drops zeroes only where it has. So unless a thread on each node touches the table again, they stay for good. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** As for [zero-pages-keep-a-job-from-recovering](zero-pages-keep-a-job-from-recovering.md): pages of zeroes in anonymous memory are not loaded.
 
 **Test.** `tests/bugs/cases/zero-pages-fill-the-cluster-after-a-recovery`.

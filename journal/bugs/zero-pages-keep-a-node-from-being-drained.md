@@ -6,6 +6,6 @@
 
 **Cause.** crates/launcher/src/epoch/rounds/take.rs:208 counts pages of zeroes, which a node drops only when it is full. Confirmed by the message and the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** As for [zero-pages-keep-a-job-from-recovering](zero-pages-keep-a-job-from-recovering.md): the room that a checkpoint needs no longer counts pages of zeroes.
 
 **Test.** `tests/bugs/cases/zero-pages-keep-a-node-from-being-drained`.

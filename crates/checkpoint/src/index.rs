@@ -45,7 +45,8 @@ impl SavedBlock {
         self.chunks.iter().filter(|chunk| !chunk.pages.is_empty())
     }
 
-    pub(crate) fn resident_bytes(&self) -> u64 {
+    /// With the pages of zeroes.
+    pub(crate) fn covered_bytes(&self) -> u64 {
         self.chunks.iter().map(|chunk| bytes_of(chunk.pages)).sum()
     }
 }
@@ -55,7 +56,8 @@ impl Index {
         self.blocks.iter().map(|it| it.block.segment).collect()
     }
 
+    /// The memory that it takes when loaded. Pages of zeroes take none, but for any over a file.
     pub fn resident_bytes(&self) -> u64 {
-        self.blocks.iter().map(SavedBlock::resident_bytes).sum()
+        self.blocks.iter().flat_map(SavedBlock::live_chunks).map(|it| bytes_of(it.stored)).sum()
     }
 }

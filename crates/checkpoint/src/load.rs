@@ -55,11 +55,12 @@ pub fn load(
 
 /// Neighbours stay together, since one thread probably uses them all. Each block is in exactly one share.
 fn blocks_in(mut index: Index, share: Share) -> impl Iterator<Item = SavedBlock> {
-    let (all, mut before) = (index.resident_bytes().max(1), 0);
+    let all = index.blocks.iter().map(SavedBlock::covered_bytes).sum::<u64>().max(1);
+    let mut before = 0;
     index.blocks.sort_by_key(|saved| saved.chunks.first().map(|chunk| chunk.extent));
     index.blocks.into_iter().filter(move |saved| {
         let number = before * u64::from(share.of) / all;
-        before += saved.resident_bytes();
+        before += saved.covered_bytes();
         number == u64::from(share.number)
     })
 }

@@ -281,7 +281,7 @@ impl Saving {
             }
             self.has_advanced.store(true, Relaxed);
             self.backlog.give_back(batch);
-            bytes += block.resident_bytes();
+            bytes += block.covered_bytes();
             blocks.push(block);
         }
         Ok(blocks)

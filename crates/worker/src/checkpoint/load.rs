@@ -8,8 +8,9 @@ use std::thread;
 
 use tessellate_checkpoint::Chunk;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
+use tessellate_protocol::mapping::Regions;
 use tessellate_store::Home;
-use tessellate_types::{Extent, NodeId, PageSet, Segment};
+use tessellate_types::{Extent, NodeId, PageSet, Segment, Sharing};
 use tessellate_wire::{Load, Share};
 
 use super::Parts;
@@ -33,21 +34,33 @@ pub fn load(
         parts.directory.keep_here(false);
     }
     let reader = store.reader(load.catalog);
+    let mut regions = Regions::default();
+    load.regions.iter().for_each(|&region| regions.insert(region));
     // The homes answer while the block is being read.
     let foresee = |chunks: &[Chunk]| {
         memory.with_actions(|actions| {
-            for chunk in chunks.iter().filter(|chunk| !chunk.pages.is_empty()) {
-                memory.prefetch_with(actions, chunk.extent, Goal::Write, chunk.pages);
+            let wanted = chunks.iter().map(|&chunk| (chunk.extent, to_install(chunk, &regions)));
+            for (extent, pages) in wanted.filter(|(_, pages)| !pages.is_empty()) {
+                memory.prefetch_with(actions, extent, Goal::Write, pages);
             }
         });
     };
     tessellate_checkpoint::load(&reader, shares, link.cores.allowed().len(), foresee, |chunks| {
-        for &(Chunk { extent, pages, stored }, bytes) in chunks {
-            let content = Content::from_parts(stored, bytes.into());
-            install(memory, mailboxes.open(), extent, pages, &content);
+        for &(chunk, bytes) in chunks {
+            let content = Content::from_parts(chunk.stored, bytes.into());
+            install(memory, mailboxes.open(), chunk.extent, to_install(chunk, &regions), &content);
         }
     })?;
     Ok(reader.damaged())
+}
+
+/// Zeroes are left out where their mapping supplies them again. A child's snapshot is the exception:
+/// there a page of zeroes differs from one that was never touched.
+fn to_install(Chunk { extent, pages, stored }: Chunk, regions: &Regions) -> PageSet {
+    let anonymous = regions
+        .within(extent.span())
+        .filter(|it| it.mapping.file().is_none() && it.mapping.sharing != Sharing::Forked);
+    pages - (anonymous.map(|it| extent.pages_in(it.span)).collect::<PageSet>() - stored)
 }
 
 fn install(
