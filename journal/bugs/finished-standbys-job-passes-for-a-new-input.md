@@ -1,13 +1,11 @@
 # `finished-standbys-job-passes-for-a-new-input`
 
-**Found by** a model that tested the fixes of the standby and wrote none of them. No release had it.
+**Found by** a model that tested the fixes to reruns and the standby, and wrote none of them.
 
-**Showed.** A node finished a job that removes its input, as gzip does. The same command, given for a new input of that name, exited with 0 and the old result.
+**Showed.** A program reads a file, writes its result and removes its input. A node finishes it after the launching machine is lost. The command is given for a new input of that name, and exits with 0 and the old result. No release had this.
 
-**Cause.** The fix of `same-command-repeats-what-the-standby-finished` did not check the inputs that the job had used up.
+**Cause.** The comparison for a job that has ended left out the inputs that it had used up.
 
-**Fix.** It does, and refuses the command.
-
-**Cost.** None.
+**Fix.** `check_final_inputs` compares those too.
 
 **Test.** `tests/bugs/cases/finished-standbys-job-passes-for-a-new-input`.

@@ -239,7 +239,12 @@ impl Streams {
                 _ if launch.settings.is_standby => None,
                 None => launch.given.input(number),
                 Some(_) if !is_rerun && (!is_open || saved.is_exhausted) => None,
-                Some(name) => Some(named::open_again(name, is_rerun)?),
+                Some(name) => {
+                    if saved.position == 0 {
+                        named::refuse_old_writer(fence, number)?;
+                    }
+                    Some(named::open_again(name, is_rerun)?)
+                }
             };
             let input = ReplayedInput::new(number, real, fence, saved, is_open, is_rerun)?;
             if saved.name.is_some() && !is_open {

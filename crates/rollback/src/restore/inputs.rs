@@ -6,13 +6,15 @@ use std::io;
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
-use tessellate_hostfs::Location;
+use tessellate_hostfs::{Inode, Location};
 use tessellate_identity::{Circumstances, Comparer, Inputs, Occasion, PUT_BACK};
 
+use super::Plan;
+use super::removal::Owners;
 use super::survey::regular;
-use super::{Plan, Wanted};
 use crate::launch::Launch;
-use crate::saved::{Entry, SavedFiles};
+use crate::log::kept::{self, Form};
+use crate::saved::{Entry, Key, SavedFiles};
 use crate::tracker::Tracker;
 
 impl Launch {
@@ -23,6 +25,7 @@ impl Launch {
         let is_the_jobs = &|it: &Location| given.values().any(|slot| it.leads_to(slot.inode));
         let (comparer, is_launchers) =
             (Comparer::new(false, is_the_jobs), &|it: &Location| self.is_launchers(it));
+        inputs.check_used_up(|_| Ok(false))?;
         let usual = self.circumstances(inputs, &comparer);
         inputs.check(&Circumstances { is_the_jobs, is_launchers, ..usual }).map(drop)
     }
@@ -100,36 +103,74 @@ impl Plan<'_> {
     }
 
     /// The job has rewritten or removed an input, and the command now has another there.
-    fn refuse_new_input(&self) -> Result<()> {
+    pub(super) fn refuse_new_input(&self) -> Result<()> {
         let is_command = self.launch.settings.is_rerun && !self.is_recovery;
         let Some(image) = self.image.filter(|_| is_command) else { return Ok(()) };
-        image.inputs.check_used_up(|name| {
-            let Some(entry) = self.names.get(name) else {
-                return Ok(name
-                    .ancestors()
-                    .any(|it| self.changed_by_children.contains(&it.into())));
-            };
-            let Entry::File(key) = entry else { return Ok(true) };
-            let (wanted, Some(status)) = (&self.files[key], name.examine()?) else {
-                return Ok(false);
-            };
-            let is_among = |it: &Wanted| it.sightings().any(|it| it.are_of(&status, false));
-            let is_as_at_cut = || -> Result<bool> {
-                Ok(status.stx_size == wanted.saved.len
-                    && wanted.saved.content.is_some()
-                    && self.compare(&*self.open_named(name)?, *key, wanted)?.is_empty())
-            };
-            let may_have_changed = wanted.is_logged || self.child_ran || wanted.is_only_copy();
-            // If it has moved the file since the cut, what it has put in its place may be new.
-            let may_have_replaced = self.kept_link(*key)?.is_some() || self.child_ran;
-            Ok(may_have_changed && (is_among(wanted) || may_have_replaced) || is_as_at_cut()?)
+        let owners = self.owners();
+        image.inputs.check_used_up(|name| self.is_as_left(name, &owners))?;
+        // Nothing shows whether it has read those that it first changed after the cut.
+        for (name, entry) in &self.names {
+            let Entry::File(key) = *entry else { continue };
+            let file = &self.files[&key];
+            let may_be_input = !file.saved.is_written
+                && file.saved.given.is_none()
+                && !file.is_appended
+                && !file.is_shared();
+            if may_be_input && file.is_logged && regular(name)?.is_some() {
+                ensure!(
+                    self.is_as_left(name, &owners)? || self.is_staged_again(name, key)?,
+                    "the job's inputs may not be as they were: {} has changed since the job left it; \
+                     move it away, and the job goes on with what it first found there",
+                    name.display()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// For a file that the job had not written by the cut. Whether its name has the same bytes again.
+    fn is_staged_again(&self, name: &Location, key: Key) -> Result<bool> {
+        let file = &self.files[&key];
+        Ok(match file.has_copy() {
+            _ if name.metadata()?.len() != file.saved.len => false,
+            true => self.compare(&*self.open_named(name)?, key, file)?.is_empty(),
+            false => {
+                self.kept_link(key)?.is_some()
+                    && have_same_content(name, &kept::path(self.fence, key, Form::Link).into())?
+            }
         })
+    }
+
+    /// Whether what has that name is as the job had it at the cut, or has made it since.
+    fn is_as_left(&self, name: &Location, owners: &Owners) -> Result<bool> {
+        let Some(status) = name.examine()? else { return Ok(false) };
+        let inode = Inode::of_statx(&status);
+        let key = self.made.get(&inode).map(|it| &it.0).or(owners.get(&inode));
+        let is_its_doing = match key.and_then(|it| self.files.get(it).or(self.new_files.get(it))) {
+            Some(file) if file.is_only_copy() => true,
+            Some(file) => {
+                (file.is_new() || file.last_writer.is_some() || self.child_ran)
+                    && !file.others_wrote()
+            }
+            None => {
+                self.child_ran && self.touched.contains(name)
+                    || name.is_symlink() && !self.has_anothers_file(name, owners)?
+            }
+        };
+        if is_its_doing || name.ancestors().any(|it| self.changed_by_children.contains(&it.into()))
+        {
+            return Ok(true);
+        }
+        let Some(Entry::File(key)) = self.names.get(name) else { return Ok(false) };
+        let at_cut = &self.files[key];
+        Ok(status.stx_size == at_cut.saved.len
+            && at_cut.saved.content.is_some()
+            && self.compare(&*self.open_named(name)?, *key, at_cut)?.is_empty())
     }
 
     /// The job has linked an input to a name of its own, and the user has since put another file at
     /// one of the two. To join them again would delete that.
     pub(super) fn refuse_replaced_links(&self) -> Result<()> {
-        self.refuse_new_input()?;
         for (key, wanted) in self.files.iter().filter(|_| self.has_log && !self.child_ran) {
             let is_untouched = wanted.is_only_copy() && !wanted.is_logged;
             let kept = self.survivors.get(key).filter(|_| is_untouched && wanted.names.len() > 1);

@@ -221,6 +221,7 @@ impl<'a> Plan<'a> {
         self.survivors = self.survey(last)?;
         self.refuse_replaced_links()?;
         self.regard_others(observer)?;
+        self.refuse_new_input()?;
         let sight = self.foresee()?;
         self.check_inputs(comparer, |it| sight.may_change(it))?;
         self.files.iter().try_for_each(|(&key, wanted)| {
