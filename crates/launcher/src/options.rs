@@ -1,4 +1,4 @@
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::net::Ipv6Addr;
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -101,8 +101,10 @@ impl Recipe {
         let nearest = first.ancestors().find(|it| it.exists())?;
         let is_lost =
             nearest != first && rustix::fs::access(nearest, rustix::fs::Access::WRITE_OK).is_err();
-        (is_named || is_lost || is_rerun && own.is_some())
-            .then(|| Move::between(first, std::env::var_os("TMPDIR")?.as_ref()))?
+        let present = PathBuf::from(std::env::var_os("TMPDIR")?);
+        let mut parts = first.iter().zip(&present);
+        let is_next = parts.any(|(old, new)| old != new && has_job_id(&self.env, old));
+        (is_named || is_lost || is_rerun && is_next).then(|| Move::between(first, &present))?
     }
 }
 
@@ -112,11 +114,15 @@ fn variable<'a>(env: &'a [(OsString, OsString)], name: &str) -> Option<&'a OsStr
 
 /// `$TMPDIR`, if it is named after the scheduler's job.
 fn own_scratch(env: &[(OsString, OsString)]) -> Option<PathBuf> {
+    variable(env, "TMPDIR").filter(|it| has_job_id(env, it)).map(Into::into)
+}
+
+fn has_job_id(env: &[(OsString, OsString)], name: &OsStr) -> bool {
     let ids = ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"];
-    let (id, scratch) = (ids.iter().find_map(|it| variable(env, it))?, variable(env, "TMPDIR")?);
     let is_other = |it: char| !it.is_ascii_digit();
-    let number = id.to_str()?.split(is_other).find(|it| !it.is_empty())?;
-    scratch.to_str()?.split(is_other).any(|it| it == number).then(|| scratch.into())
+    let id = ids.iter().find_map(|it| variable(env, it)).and_then(|it| it.to_str());
+    let number = id.and_then(|it| it.split(is_other).find(|it| !it.is_empty()));
+    name.to_string_lossy().split(is_other).any(|it| Some(it) == number)
 }
 
 /// The text as it is in every submission, whatever `$TMPDIR` the scheduler gives that.
