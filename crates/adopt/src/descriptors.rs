@@ -47,6 +47,9 @@ pub fn take(process: &Process, obstacles: &mut Obstacles) -> Result<Descriptors>
         if fcntl_getfl(&file)?.contains(OFlags::NONBLOCK) {
             descriptors.non_blocking.push(Fd(number));
         }
+        if fcntl_getfl(&file)?.contains(OFlags::ASYNC) {
+            obstacles.add(format!("its descriptor {number} sends it signals, by O_ASYNC"));
+        }
         all.push(Open { number, file, target, inode });
         descriptors.note(process.pid, number, obstacles)?;
     }

@@ -1,13 +1,14 @@
 //! The process's mappings, and the files behind them.
 
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use elf::ElfStream;
 use elf::endian::LittleEndian;
 use procfs::process::{MMPermissions, MMapPath, MemoryMap, Process, VmFlags};
+use rustix::fs::{MemfdFlags, memfd_create};
 use tessellate_origin::AdoptedMapping;
 use tessellate_sys::HUGE_PAGE_SIZE;
 use tessellate_sys::vdso::GATE;
@@ -38,6 +39,8 @@ pub struct Area {
     pub region: Region,
     pub changed: Changed,
     is_stack: bool,
+    /// It maps data from a file that cannot be opened any more.
+    has_lost_file: bool,
 }
 
 #[derive(Default)]
@@ -47,10 +50,16 @@ pub struct Layout {
     /// By their ids.
     pub files: Vec<AdoptedMapping>,
     inodes: Vec<(u64, u64)>,
+    /// What each of its descriptors is shown as, and the link that leads there.
+    open_files: Vec<(PathBuf, PathBuf)>,
 }
 
 pub fn read(process: &Process, obstacles: &mut Obstacles) -> Result<Layout> {
     let mut layout = Layout::default();
+    for link in fs::read_dir(format!("/proc/{}/fd", process.pid))? {
+        let link = link?.path();
+        layout.open_files.extend(fs::read_link(&link).map(|shown| (shown, link)));
+    }
     for map in process.smaps()? {
         if let Err(what) = layout.add(&map) {
             obstacles.add(what);
@@ -89,7 +98,12 @@ impl Layout {
                 (false, true) => Sharing::Shared,
                 (false, false) => Sharing::SharedReadOnly,
             };
-        let file = path.and_then(|path| self.open(path, map.inode, sharing));
+        let file = path.and_then(|path| self.open(path, map.inode, sharing)).or_else(|| {
+            let links = self.open_files.iter().filter(|it| Some(&*it.0) == path);
+            let links = Vec::from_iter(links.map(|it| it.1.clone()));
+            let mut usable = links.iter().filter(|_| sharing == Sharing::Private);
+            usable.find_map(|link| self.open(link, map.inode, sharing))
+        });
         let has_own_pages = ["Anonymous", "Swap"].iter().any(|it| sizes.get(*it) != Some(&0));
         let changed = match (file, sharing) {
             (None, Sharing::Private) if path.is_some() || map.pathname == MMapPath::Vdso => {
@@ -103,11 +117,38 @@ impl Layout {
             file.map_or(Backing::Zeroes, |file| Backing::File { file, offset: map.offset });
         let prot = Prot(map.perms.bits() & 0b111);
         let region = Region { span, mapping: Mapping { prot, backing, sharing } };
-        self.areas.push(Area { region, changed, is_stack: map.pathname == MMapPath::Stack });
+        let is_stack = map.pathname == MMapPath::Stack;
+        let has_lost_file = path.is_some() && file.is_none() && !prot.covers(Prot::EXEC);
+        self.areas.push(Area { region, changed, is_stack, has_lost_file });
         match path.is_some_and(|path| prot.covers(Prot::EXEC) && has_restartable_sequences(path)) {
             true => Err(format!("{} has restartable sequences", name())),
             false => Ok(()),
         }
+    }
+
+    /// Puts a copy behind each mapping whose file has gone. Or a page that is given back would
+    /// return as zeroes.
+    pub fn copy_lost_files(&mut self, memory: &File) -> Result<()> {
+        let mut buffer = vec![0; 1 << 20];
+        for area in self.areas.iter_mut().filter(|area| area.has_lost_file) {
+            let copy = File::from(memfd_create("adopted", MemfdFlags::CLOEXEC)?);
+            let (span, mut done) = (area.region.span, 0);
+            loop {
+                let wanted = buffer.len().min((span.len() - done) as usize);
+                // It fails beyond the file's end.
+                let Ok(len @ 1..) = memory.read_at(&mut buffer[..wanted], span.start.0 + done)
+                else {
+                    break;
+                };
+                copy.write_all_at(&buffer[..len], done)?;
+                done += len as u64;
+            }
+            let file = FileId(self.files.len() as u32);
+            self.files.push(AdoptedMapping { reader: copy.into(), writer: None, is_shared: false });
+            area.region.mapping.backing = Backing::File { file, offset: 0 };
+            area.changed = Changed::Some;
+        }
+        Ok(())
     }
 
     /// `None` if the path no longer leads to that file.
@@ -155,7 +196,7 @@ impl Layout {
         let region =
             Region { span, mapping: Mapping::anonymous(Prot(Prot::READ.0 | Prot::EXEC.0)) };
         is_vacant.then(|| {
-            self.areas.insert(index, Area { region, changed: Changed::None, is_stack: false })
+            self.areas.insert(index, Area { region, changed: Changed::None, is_stack: false, has_lost_file: false })
         })
     }
 

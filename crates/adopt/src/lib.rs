@@ -3,7 +3,7 @@
 //! The [`Original`] is only read, and runs on when it is dropped or this process dies. Once a job
 //! has a checkpoint of it, it is turned into a [`Proxy`] for that job.
 //!
-//! - `process` checks and reads what belongs to the process as a whole, and `threads` the rest.
+//! - `process` checks and reads what belongs to the process as a whole, and `threads` and `affinity` the rest.
 //! - `layout` has its mappings, `pages` their content, and `vdso` what must change in that.
 //! - `descriptors` has its open files, and `transfers` the reads and writes that our stop cut short.
 //! - `planting` finds room in the original for the little code that we have it run.
@@ -11,6 +11,7 @@
 //! - `leftover` ends an original that never became the proxy.
 //! - `semaphores` looks for System V's, and for its message queues, which cannot come along.
 
+mod affinity;
 mod descriptors;
 mod layout;
 mod leftover;
@@ -111,6 +112,7 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
 
     let (adopted, heap) = process::read(&process, &mut original, left_behind, &mut obstacles)?;
     layout.extend_stack(adopted.limits[libc::RLIMIT_STACK as usize][0]);
+    layout.copy_lost_files(&original.memory)?;
     let mut pages = Pages::find(&process, File::try_clone(&original.memory)?, &layout)?;
     vdso::replace(&original, &mut layout, &mut pages)?;
     let threads = threads::read(&process, &mut original, &mut pages)?;

@@ -87,6 +87,13 @@ pub fn check(process: &Process, obstacles: &mut Obstacles) -> Result<()> {
     {
         obstacles.add(format!("it has another {what} than this command"));
     }
+    // The launcher makes the job's writes.
+    let [its_size, our_size] = [process.pid, 0].map(|pid| {
+        tessellate_sys::limits::of_process(pid).get(libc::RLIMIT_FSIZE as usize).map(|it| it[0])
+    });
+    if its_size.is_some() && its_size != our_size {
+        obstacles.add("it has another limit on file size than this command: use the same `ulimit -f`");
+    }
     if fs::read(format!("{its}/timers")).is_ok_and(|timers| !timers.is_empty()) {
         obstacles.add("it has a timer from timer_create");
     }
@@ -141,6 +148,7 @@ pub fn read(
         group: Tid(stat.pgrp),
         session: Tid(stat.session),
         threads: original.threads.iter().map(|thread| name(thread.id)).collect::<Result<_>>()?,
+        affinities: crate::affinity::read(original, stat.ppid)?,
         actions,
         alarm,
         pending,

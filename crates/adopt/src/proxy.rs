@@ -6,10 +6,15 @@
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::{process, thread};
 
 use anyhow::{Result, ensure};
 use procfs::process::Process;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
 use rustix::process::{Signal, kill_process};
 use tessellate_sys::inbox::Inbox;
 use tessellate_sys::process::first_thread;
@@ -21,12 +26,28 @@ use crate::signals::Relay;
 
 const ROBUST_LIST_HEAD_LEN: u64 = 24;
 
-pub struct Proxy(PipeWriter);
+pub struct Proxy {
+    status: PipeWriter,
+    is_finished: Arc<AtomicBool>,
+}
 
 impl Proxy {
+    /// Calls `act`, on a thread of its own, if it ends before it is told to.
+    pub fn when_killed(&self, act: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        let (pipe, is_finished) = (self.status.try_clone()?, self.is_finished.clone());
+        let watch = move || {
+            let has_no_reader = || poll(&mut [PollFd::new(&pipe, PollFlags::empty())], None);
+            if retry_on_intr(has_no_reader).is_ok() && !is_finished.load(SeqCst) {
+                act();
+            }
+        };
+        thread::Builder::new().name("proxy".into()).spawn(watch).map(drop)
+    }
+
     pub fn finish(mut self, status: u8) {
+        self.is_finished.store(true, SeqCst);
         // It may have been killed.
-        let _ = self.0.write_all(&[status]);
+        let _ = self.status.write_all(&[status]);
     }
 }
 
@@ -35,7 +56,7 @@ impl Original {
     pub fn become_proxy(mut self) -> Result<Proxy> {
         let proxy = io::pipe()
             .map_err(Into::into)
-            .and_then(|(reader, writer)| self.run_proxy(&reader).map(|()| Proxy(writer)));
+            .and_then(|(reader, writer)| self.run_proxy(&reader).map(|()| Proxy { status: writer, is_finished: Arc::default() }));
         proxy.inspect_err(|_| _ = kill_process(self.pid, Signal::KILL))
     }
 

@@ -1,14 +1,16 @@
 //! A native process that is becoming a job.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use tessellate_adopt::{Image, Original, Proxy, Snapshot};
 use tessellate_origin::{AdoptedFiles, Host};
 use tessellate_rollback::Settings;
 use tessellate_tasks::AdoptedProcess;
 
+use crate::board::Board;
 use crate::warn_user;
 
 /// A handle. Each part is taken by the step that needs it, all on the thread that froze the process.
@@ -52,6 +54,19 @@ impl Adoptee {
                 "the process could not wait for the job, and was killed: {error:#}"
             )),
         }
+        Ok(())
+    }
+
+    /// Whoever has killed the process takes the program for dead, and may start it again.
+    pub(crate) fn halt_when_killed(&self, board: Arc<Board>) -> Result<()> {
+        let halt = move || {
+            // An epoch may be failing already, and then the next must hear.
+            loop {
+                board.job().inspect(|job| job.halt(anyhow!("the adopted process has been killed")));
+                std::thread::sleep(Duration::from_millis(100));
+            }
+        };
+        self.0.lock().proxy.as_ref().map(|it| it.when_killed(halt)).transpose()?;
         Ok(())
     }
 

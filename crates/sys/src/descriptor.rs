@@ -106,16 +106,6 @@ pub fn plain_ioctl(fd: BorrowedFd, request: u32, bytes: &mut [u8; IOCTL_ROOM]) -
     checked(unsafe { ioctl(fd.as_raw_fd(), request as Ioctl, bytes.as_mut_ptr()) }).map(drop)
 }
 
-/// Gives the calling thread a umask and a working directory of its own, for the rest of its life.
-pub fn set_thread_umask(mask: u32) -> io::Result<()> {
-    // SAFETY: neither call touches memory, and `CLONE_FS` leaves descriptors shared.
-    unsafe {
-        checked(unshare(CLONE_FS))?;
-        umask(mask);
-    }
-    Ok(())
-}
-
 /// It opens nothing, so it releases none of this process's `fcntl` locks.
 pub fn truncate_by_path(path: &str, len: u64) -> rustix::io::Result<()> {
     let path = std::ffi::CString::new(path).map_err(|_| rustix::io::Errno::INVAL)?;

@@ -10,6 +10,8 @@ pub struct AdoptedProcess {
     pub session: Tid,
     /// Each with its name.
     pub threads: Vec<(Tid, Vec<u8>)>,
+    /// The cores that it has confined threads to.
+    pub affinities: Vec<(Tid, Vec<u8>)>,
     /// By signal, from the first.
     pub actions: Vec<SigAction>,
     /// On `CLOCK_MONOTONIC`, which the job clock starts from.

@@ -31,6 +31,7 @@ pub fn adopted_table(adopted: AdoptedProcess) -> Table {
     table.semaphores.left_behind = adopted.semaphores;
     let process = table.process(adopted.pid);
     process.children_cpu = adopted.children_cpu;
+    process.affinities.extend(adopted.affinities);
     for (thread, name) in adopted.threads {
         process.threads.insert(thread, Default::default());
         process.swap_name(thread, Some(&name));

@@ -9,7 +9,7 @@ use rustix::io::{self, pwrite};
 use tessellate_hostfs::{Inode, Kind, MOST_LINKS, set_mode};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Change, Path, Position, Subject, Timestamp};
-use tessellate_sys::descriptor::set_thread_umask;
+use tessellate_sys::apart::with_umask;
 use tessellate_sys::lease::between_probes;
 use tessellate_types::PAGE_SIZE;
 
@@ -272,13 +272,7 @@ impl Request<'_> {
         if mask == self.files.launcher_umask {
             return create();
         }
-        std::thread::scope(|scope| {
-            let creator = scope.spawn(|| {
-                set_thread_umask(mask)?;
-                create()
-            });
-            creator.join().expect("a panic aborts")
-        })
+        with_umask(mask, create)?
     }
 }
 

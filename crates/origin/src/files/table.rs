@@ -63,7 +63,7 @@ impl Table {
 
     pub fn enter(&mut self, directory: Arc<Description>) -> Arc<Description> {
         if self.is_shown {
-            // A container's filter may forbid it, which must not stop every job there.
+            // A program may have been started in a directory that it could not enter.
             let _ = first_thread::show_directory(directory.as_fd());
         }
         std::mem::replace(&mut self.cwd, directory)

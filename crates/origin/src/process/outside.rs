@@ -58,6 +58,40 @@ impl Origin {
 }
 
 impl OriginState {
+    /// What the program calls a real process.
+    pub(crate) fn id_of(&self, pid: i32) -> Tid {
+        let own = (pid == std::process::id() as i32).then_some(self.pid);
+        own.or_else(|| self.running_sender(pid)).unwrap_or(Tid(pid))
+    }
+
+    /// Takes a command's signal for the program or a forked child, if that has lost its real process,
+    /// and with it that pid.
+    pub(crate) fn signal_by_old_pid(&self, pid: i32, sent: Sent) -> bool {
+        let id = Tid(pid);
+        let is_held = pid == std::process::id() as i32
+            || self.reserved.lock().values().any(|it| it.pid == pid);
+        if is_held || !self.table.lock().is_guest(id) || has_other_pids(sent.sender) {
+            return false;
+        }
+        let child = (id != self.pid).then_some(id);
+        if child.is_none() && self.has_program_gone() {
+            return false;
+        }
+        if self.family.mark.is_on(pid) {
+            self.halt_over_signal(format!(
+                "a command signals process {pid}, and since a resume two of the job's have that \
+                 pid: resume it again, which gives out other pids"
+            ));
+            return true;
+        }
+        sent.signal == 0 || self.claim_signal(child, sent)
+    }
+
+    /// Only a job that has gone back has cause to.
+    pub(super) fn halt_over_signal(&self, why: String) {
+        self.files.tracker().map(|it| it.halt(why));
+    }
+
     pub(super) fn note_sender(&self, sender: Sender) {
         let mut senders = self.senders.lock();
         senders.retain(|it| it.pid != sender.pid && it.is_recent());
@@ -95,6 +129,11 @@ impl OriginState {
         });
         true
     }
+}
+
+fn has_other_pids(thread: i32) -> bool {
+    let namespace = |of: &str| std::fs::read_link(format!("/proc/{of}/ns/pid")).ok();
+    namespace(&thread.to_string()).zip(namespace("self")).is_some_and(|(its, ours)| its != ours)
 }
 
 /// A signal for a process outside the job cannot be unsent, any more than a socket's traffic.

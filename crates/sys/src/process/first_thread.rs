@@ -13,6 +13,7 @@ use std::{fs, io, process, thread};
 use rustix::fs::{Mode, OFlags};
 use rustix::stdio::{stderr, stdin, stdout};
 
+use crate::apart::apart;
 use crate::checked;
 use crate::descriptor::blank;
 use crate::inbox::rare;
@@ -30,10 +31,11 @@ static SUCCESSOR: OnceLock<OsString> = OnceLock::new();
 pub fn retire(work: impl FnOnce() -> u8 + Send + 'static) -> io::Result<Infallible> {
     let (sender, errands) = mpsc::channel::<Errand>();
     ERRANDS.set(sender).expect("it retires once");
-    thread::Builder::new().stack_size(STACK_BYTES).spawn(|| {
+    let successor = || {
         let _ = own_number().map(|number| SUCCESSOR.set(number));
         process::exit(work().into())
-    })?;
+    };
+    apart(|| thread::Builder::new().stack_size(STACK_BYTES).spawn(successor))?;
     // The kernel offers a signal to this thread first, and drops an ignored one unless it is blocked here.
     replace_mask(!rare::ALL);
     loop {
@@ -90,11 +92,7 @@ pub fn show_own_descriptors() -> io::Result<()> {
 /// Has `/proc/PID/cwd` lead to `directory`. The other threads stay where they are.
 pub fn show_directory(directory: BorrowedFd) -> io::Result<()> {
     let link = link_to(directory)?;
-    run(|| {
-        // SAFETY: it takes no pointers, and this thread uses no relative path.
-        checked(unsafe { libc::unshare(libc::CLONE_FS) })?;
-        std::env::set_current_dir(link)
-    })
+    run(|| std::env::set_current_dir(link))
 }
 
 /// A path by which the first thread reaches one of the others' descriptors.

@@ -59,6 +59,7 @@ pub fn adopt(
     course.board.tally.lock().note_commit(&manifest);
     origin.committed(&manifest.origin);
     course.on_commit();
+    adoptee.halt_when_killed(course.board.clone())?;
     let threads: usize = hands.iter().map(|hand| hand.threads.len()).sum();
     let (pid, size) = (origin.pid().0, Size(manifest.resident_bytes()));
     tell_user(format_args!("adopted process {pid}, with {threads} thread(s) and {size}"));

@@ -62,6 +62,12 @@ impl Address {
         self.internet().is_some_and(|it| it.port() == 0)
     }
 
+    /// Zero for a socket that has not been bound.
+    pub fn netlink_port(&self) -> Option<u32> {
+        let port = u32::from_ne_bytes(*self.get(4..)?.first_chunk()?);
+        (self.family() == libc::AF_NETLINK).then_some(port)
+    }
+
     /// The same port, on every interface.
     pub fn on_any_host(&self) -> Address {
         let mut any = self.clone();

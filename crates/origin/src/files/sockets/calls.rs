@@ -15,10 +15,11 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::{
     Accepted, Fd, FileReply, MOST_SIDE_DATA, Outgoing, Path, SocketCall, SocketOption,
 };
-use tessellate_sys::descriptor::set_thread_umask;
+use tessellate_sys::apart::with_umask;
 use tessellate_sys::socket as sys;
 
 use super::{Address, Endpoint, Stage};
+use crate::OriginState;
 use crate::files::Description;
 use crate::files::description::Made;
 use crate::files::guard::Intent;
@@ -56,7 +57,7 @@ impl Request<'_> {
             Shutdown { how } => self.shutdown(file, how),
             Address { of_peer } => bytes(file.socket_address(of_peer)?),
             SetOption(ref option) => set_option(file, option),
-            GetOption(ref option) => bytes(get_option(file, option)?),
+            GetOption(ref option) => bytes(get_option(self.job, file, option)?),
             Interfaces => bytes(sys::interfaces(file.as_fd(), MOST_SIDE_DATA)?),
             Send(Outgoing { ref bytes, is_whole, ref to, ref control, flags }) => {
                 let to = (!to.is_empty()).then(|| to.into());
@@ -240,11 +241,10 @@ pub(super) fn bind_from(
     address: &Address,
 ) -> std::io::Result<()> {
     let bind = move || {
-        set_thread_umask(umask)?;
         rustix::process::fchdir(directory)?;
         sys::bind(socket.as_fd(), address)
     };
-    std::thread::scope(|scope| scope.spawn(bind).join().expect("a panic aborts"))
+    with_umask(umask, bind)?
 }
 
 fn allow(&SocketOption { level, name, .. }: &SocketOption) -> Outcome<()> {
@@ -264,10 +264,15 @@ fn set_option(file: &Description, option: &SocketOption) -> Outcome {
     Ok(DONE)
 }
 
-fn get_option(file: &Description, option: &SocketOption) -> Outcome<Vec<u8>> {
+fn get_option(job: &OriginState, file: &Description, option: &SocketOption) -> Outcome<Vec<u8>> {
     allow(option)?;
     let mut value = option.value.to_vec();
     sys::get_option(file.as_fd(), option.level, option.name, &mut value)?;
+    if (option.level, option.name) == (libc::SOL_SOCKET, libc::SO_PEERCRED)
+        && let Some(pid) = value.first_chunk_mut()
+    {
+        *pid = job.id_of(i32::from_ne_bytes(*pid)).0.to_ne_bytes();
+    }
     // An error is told only once.
     let is_error = (option.level, option.name) == (libc::SOL_SOCKET, libc::SO_ERROR);
     if is_error && let Some(Errno(late)) = file.take_late_error() {

@@ -97,6 +97,9 @@ impl SavedEndpoint {
             }
             // The kernel makes up a name, which nobody knows.
             (Some(_), _) => sys::bind(real.as_fd(), &Address::of_path(b""))?,
+            (None, _) if self.own.netlink_port() == Some(0) => {}
+            // The C library ignores answers to any port but the one that it has noted.
+            (None, _) if new.family == libc::AF_NETLINK => sys::bind(real.as_fd(), &self.own)?,
             (None, Some(_)) if new.is_known_outside => sys::bind(real.as_fd(), &self.own)?,
             (None, None) if new.family == libc::AF_UNIX || self.own.is_any_port() => {}
             (None, None) if matches!(new.stage, Stage::Listening { .. }) => {

@@ -76,17 +76,6 @@ impl OriginState {
         }
     }
 
-    /// Takes a command's signal for a forked child that has lost its process, and with it that pid.
-    /// If the launcher or another of the job's processes has the pid now, the signal is left to that one.
-    pub(crate) fn signal_by_old_pid(&self, pid: i32, sent: Sent) -> bool {
-        let id = Tid(pid);
-        let is_real =
-            || self.reserved.lock().values().any(|it| it.pid == pid) || self.family.mark.is_on(pid);
-        let is_program = id == self.pid || pid == std::process::id() as i32;
-        let is_child = !is_program && self.table.lock().is_guest(id);
-        is_child && !is_real() && (sent.signal == 0 || self.claim_signal(Some(id), sent))
-    }
-
     /// Puts a child's process in the group that the child is in, so that it gets that group's signals.
     pub(crate) fn mirror_group(&self, id: Tid) {
         let table = self.table.lock();
