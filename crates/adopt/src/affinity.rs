@@ -16,7 +16,8 @@ pub fn read(original: &Original, parent: i32) -> Result<Vec<(Tid, Vec<u8>)>> {
     all.sort_unstable();
     all.dedup();
     let inherited = cores_of(parent).ok();
-    let is_given = |cores: &Vec<_>| *cores == all && (all.len() > 1 || inherited.as_ref() == Some(cores));
+    let is_given =
+        |cores: &Vec<_>| *cores == all && (all.len() > 1 || inherited.as_ref() == Some(cores));
     let bits = all.last().map_or(0, |it| it + 1).max(crate::process::cpus()? as usize);
     let encode = |(thread, cores): (Tid, Vec<usize>)| {
         let mut mask = vec![0; bits.next_multiple_of(64) / 8];

@@ -196,7 +196,10 @@ impl Layout {
         let region =
             Region { span, mapping: Mapping::anonymous(Prot(Prot::READ.0 | Prot::EXEC.0)) };
         is_vacant.then(|| {
-            self.areas.insert(index, Area { region, changed: Changed::None, is_stack: false, has_lost_file: false })
+            self.areas.insert(
+                index,
+                Area { region, changed: Changed::None, is_stack: false, has_lost_file: false },
+            )
         })
     }
 

@@ -56,6 +56,7 @@ pub struct Snapshot {
 pub struct Image {
     pub threads: Vec<ThreadImage>,
     pub cpu_time: Duration,
+    pub peak_bytes: u64,
     pub regions: Vec<Region>,
     pub heap: Span,
     /// What every worker must reserve above its window.
@@ -134,6 +135,7 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
     let image = Image {
         threads,
         cpu_time: process::cpu_time(&stat),
+        peak_bytes: process.status()?.vmhwm.unwrap_or_default() << 10,
         regions: Vec::from_iter(layout.areas.iter().map(|area| area.region)),
         heap,
         high_spans,

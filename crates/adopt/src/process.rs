@@ -92,7 +92,8 @@ pub fn check(process: &Process, obstacles: &mut Obstacles) -> Result<()> {
         tessellate_sys::limits::of_process(pid).get(libc::RLIMIT_FSIZE as usize).map(|it| it[0])
     });
     if its_size.is_some() && its_size != our_size {
-        obstacles.add("it has another limit on file size than this command: use the same `ulimit -f`");
+        obstacles
+            .add("it has another limit on file size than this command: use the same `ulimit -f`");
     }
     if fs::read(format!("{its}/timers")).is_ok_and(|timers| !timers.is_empty()) {
         obstacles.add("it has a timer from timer_create");

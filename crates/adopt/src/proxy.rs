@@ -54,9 +54,9 @@ impl Proxy {
 impl Original {
     /// Frees its memory and closes its files. If this fails, it has been killed instead.
     pub fn become_proxy(mut self) -> Result<Proxy> {
-        let proxy = io::pipe()
-            .map_err(Into::into)
-            .and_then(|(reader, writer)| self.run_proxy(&reader).map(|()| Proxy { status: writer, is_finished: Arc::default() }));
+        let proxy = io::pipe().map_err(Into::into).and_then(|(reader, writer)| {
+            self.run_proxy(&reader).map(|()| Proxy { status: writer, is_finished: Arc::default() })
+        });
         proxy.inspect_err(|_| _ = kill_process(self.pid, Signal::KILL))
     }
 

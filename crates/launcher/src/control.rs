@@ -186,6 +186,10 @@ impl Control {
             if place == to {
                 return Ok(());
             }
+            ensure!(
+                !job.origin().is_childs(thread),
+                "{thread} is a forked child's, which stays on its node"
+            );
             job.tell(place, ToWorker::Migrate(thread, to));
             thread::sleep(Duration::from_millis(1));
         }

@@ -4,9 +4,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use tessellate_linux::calls::FIRST_REALTIME_SIGNAL;
 use tessellate_origin::Origin;
 use tessellate_sys::child::Sent;
-use tessellate_tasks::{Repeat, Stance};
+use tessellate_tasks::{Repeat, Stance, Welcome};
 use tessellate_types::{Checkpoint, Tid};
 
 /// Repeats are as far apart as they first were, up to this.
@@ -30,15 +31,22 @@ struct Entry {
 impl SignalLog {
     /// Between epochs there is no origin.
     pub fn add(&mut self, origin: Option<&Origin>, child: Option<Tid>, sent: Sent) {
-        if origin.is_some_and(|origin| !origin.signal(child, sent)) {
-            return;
-        }
-        let before = self.last_came.replace(Instant::now()).filter(|_| !self.entries.is_empty());
+        // Those of one number that are queued cannot merge, nor change places.
+        let is_apart = |last: &Entry| {
+            sent.signal < FIRST_REALTIME_SIGNAL || sent.signal != last.repeat.sent.signal
+        };
+        let before = self.last_came.filter(|_| self.entries.back().is_some_and(is_apart));
         let gap = before.map_or(Duration::ZERO, |it| it.elapsed().min(LONGEST_GAP));
-        let stance = self.stances.get(&child).filter(|_| origin.is_none());
+        let is_behind = origin.is_none_or(|it| it.is_repeating(child));
+        let stance = self.stances.get(&child).filter(|_| is_behind);
         let is_withstood = stance.is_some_and(|it| it.withstands(sent.signal, false));
-        let repeat = Repeat { sent, gap, is_withstood };
-        self.entries.push_back(Entry { child, repeat, held_by: None });
+        let is_ignored = stance.is_some_and(|it| it.ignored.contains(sent.signal));
+        let welcome = if is_ignored { Welcome::Ignored } else { Welcome::Unknown };
+        let new = Repeat { sent, gap, is_withstood, welcome };
+        if let Some(repeat) = origin.map_or(Some(new), |origin| origin.signal(child, new)) {
+            self.last_came = Some(Instant::now());
+            self.entries.push_back(Entry { child, repeat, held_by: None });
+        }
     }
 
     /// Those that the program itself has been sent.

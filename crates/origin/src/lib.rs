@@ -241,7 +241,10 @@ impl Origin {
     }
 
     pub fn set_usage(&self, usage: Usage) {
-        *self.0.usage.lock() = usage;
+        // Each epoch's nodes count their peak from nothing.
+        let mut known = self.0.usage.lock();
+        let peak_resident_bytes = known.peak_resident_bytes.max(usage.peak_resident_bytes);
+        *known = Usage { peak_resident_bytes, ..usage };
     }
 }
 

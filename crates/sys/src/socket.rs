@@ -209,3 +209,9 @@ pub fn receive(
     }
     Ok(Received { bytes, len: len as usize, sender, control, flags, had_descriptors })
 }
+
+/// Whether a TCP port is in use, but only by connections that have been closed.
+pub fn is_lingering(port: u16) -> bool {
+    let all = [procfs::net::tcp(), procfs::net::tcp6()].into_iter().flatten().flatten();
+    all.filter(|it| it.local_address.port() == port).map(|it| it.inode).max() == Some(0)
+}

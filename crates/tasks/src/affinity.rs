@@ -29,6 +29,7 @@ impl Table {
             thread == caller.thread
                 || !errands.contains_key(&thread)
                 || stopped_threads.contains(&thread)
+                || self.is_away(id, thread)
         })
     }
 

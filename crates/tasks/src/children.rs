@@ -214,7 +214,7 @@ impl Table {
     pub fn report(&mut self, id: Tid, event: ChildEvent) {
         let Some(child) = self.children.get_mut(&id) else { return };
         child.event = Some(event);
-        let (parent, has_ended) = (child.parent, child.has_ended());
+        let (parent, maker, has_ended) = (child.parent, child.maker, child.has_ended());
         let action = parent.map(|parent| self.process(parent).actions.get(libc::SIGCHLD));
         let action = action.filter(|action| !action.is_sig_ign());
         if has_ended && action.is_none_or(|action| action.has_flag(libc::SA_NOCLDWAIT)) {
@@ -223,7 +223,8 @@ impl Table {
         if let Some((parent, action)) = parent.zip(action)
             && (has_ended || !action.has_flag(libc::SA_NOCLDSTOP))
         {
-            let signal = Pending::new(SigInfo::from_child(id, self.uid, event), None);
+            let signal =
+                Pending::new(SigInfo::from_child(id, self.uid, event), None).aimed_at(maker);
             self.post(parent, None, signal).expect("a standard signal always finds room");
         }
     }

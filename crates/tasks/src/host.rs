@@ -37,7 +37,7 @@ pub fn adopted_table(adopted: AdoptedProcess) -> Table {
         process.swap_name(thread, Some(&name));
     }
     for (signal, action) in (1..).zip(adopted.actions) {
-        process.swap_action(signal, Some(action), SigSet::EMPTY);
+        process.set_action(signal, action);
     }
     process.timers.insert(TimerId::Alarm, Timer::alarm_at(adopted.alarm));
     for (thread, info) in adopted.pending {

@@ -30,7 +30,7 @@ pub use host::{
     adopted_table, describe, effective_ids, first_table, ignored_signals, process_group, random,
 };
 pub use orphans::Descendants;
-pub use outside::{Repeat, Stance};
+pub use outside::{Repeat, Stance, Welcome, is_ending};
 pub use patience::{LOOK, Patience, Verdict, WAITING};
 pub use send::{is_known, send};
 pub use separate::longest_play;

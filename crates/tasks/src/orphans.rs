@@ -28,7 +28,7 @@ pub trait Descendants {
 impl Process {
     /// It may be slow to go.
     fn is_dying(&self) -> bool {
-        self.fate.is_some() || self.pending.signals(true).contains(libc::SIGKILL)
+        self.fate.is_some() || self.pending.signals().contains(libc::SIGKILL)
     }
 
     /// Only a signal that nobody has sent yet could make it go on.

@@ -3,6 +3,7 @@
 //! A rollback undoes what the program did about one that came from outside the job, so that is
 //! repeated. But the program is then at an earlier point, where it may have no handler yet, and two
 //! that are posted together would merge. So a repeat waits until it can be taken as it was before.
+//! Later signals wait behind it, and a process that ends without it halts the job.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use tessellate_sys::child::Sent;
 use tessellate_types::{JobTime, Tid};
 
 use crate::signals::Pending;
-use crate::table::{Fate, Process, Table};
+use crate::table::{Fate, Notice, Process, Table};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Repeat {
@@ -22,12 +23,30 @@ pub struct Repeat {
     pub gap: Duration,
     /// The process had got to where this signal does not kill it.
     pub is_withstood: bool,
+    pub welcome: Welcome,
+}
+
+impl From<Sent> for Repeat {
+    fn from(sent: Sent) -> Repeat {
+        Repeat { sent, gap: Duration::ZERO, is_withstood: false, welcome: Welcome::Unknown }
+    }
+}
+
+/// How a process stood to a signal when that first came.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Welcome {
+    Unknown,
+    Ignored,
+    /// It had a handler or had waited for it, and had none to merge it with. So it gets there again
+    /// without any later signal.
+    Ready,
 }
 
 /// How a process stood to signals when its epoch ended.
 #[derive(Clone, Copy, Default)]
 pub struct Stance {
     withstood: SigSet,
+    pub ignored: SigSet,
     /// Posted, but not yet looked at.
     unseen: SigSet,
 }
@@ -36,6 +55,11 @@ impl Stance {
     pub fn withstands(self, signal: i32, was_posted: bool) -> bool {
         self.withstood.contains(signal) || was_posted && !self.unseen.contains(signal)
     }
+}
+
+/// Whether it asks a process to end.
+pub fn is_ending(signal: i32) -> bool {
+    [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM].contains(&signal)
 }
 
 fn pending(Sent { signal, code, sender, uid, value }: Sent) -> Pending {
@@ -47,25 +71,72 @@ impl Process {
         self.awaited.contains(signal) || !self.actions.get(signal).is_fatal(signal)
     }
 
+    fn ignores(&self, signal: i32) -> bool {
+        !self.awaited.contains(signal) && self.actions.get(signal).ignores(signal)
+    }
+
     fn would_merge(&self, signal: i32) -> bool {
-        signal < FIRST_REALTIME_SIGNAL && self.pending.signals(true).contains(signal)
+        signal < FIRST_REALTIME_SIGNAL && self.pending.signals().contains(signal)
+    }
+
+    /// Whether it waits for no signal of another number. The process might never get to that one.
+    fn is_urgent(&self, repeat: &Repeat) -> bool {
+        let signal = repeat.sent.signal;
+        signal == libc::SIGCONT || !repeat.is_withstood && !self.withstands(signal)
     }
 
     /// The first that waits for nothing but its time.
     fn next_repeat(&self) -> Option<usize> {
-        let mut held = SigSet::EMPTY;
-        self.repeats.iter().position(
-            |&Repeat { sent: Sent { signal, .. }, is_withstood, .. }| {
-                if self.would_merge(signal) || is_withstood && !self.withstands(signal) {
-                    held |= SigSet::of(&[signal]);
-                }
-                !held.contains(signal)
-            },
-        )
+        let (mut held, mut is_barred) = (SigSet::EMPTY, false);
+        self.repeats.iter().position(|repeat| {
+            let signal = repeat.sent.signal;
+            if self.would_merge(signal) || repeat.is_withstood && !self.withstands(signal) {
+                held |= SigSet::of(&[signal]);
+                is_barred |= repeat.welcome == Welcome::Ready;
+            }
+            !held.contains(signal) && (!is_barred || self.is_urgent(repeat))
+        })
     }
 }
 
 impl Table {
+    /// For a signal that is about to be posted. `None` if it will merge with one that is pending.
+    pub fn welcome(&self, id: Tid, signal: i32) -> Option<Welcome> {
+        let Some(process) = self.processes.get(&id).filter(|it| it.fate.is_none()) else {
+            return Some(Welcome::Unknown);
+        };
+        let action = process.actions.get(signal);
+        let may_merge = signal < FIRST_REALTIME_SIGNAL
+            && process.repeats.iter().any(|it| it.sent.signal == signal);
+        if process.would_merge(signal) && !may_merge {
+            return None;
+        }
+        Some(match action.is_handler() || process.awaited.contains(signal) {
+            true if !may_merge => Welcome::Ready,
+            false if process.ignores(signal) => Welcome::Ignored,
+            _ => Welcome::Unknown,
+        })
+    }
+
+    /// Posts a new signal from outside the job, behind any that are being repeated. Returns whether
+    /// it made a difference.
+    pub fn post_in_turn(&mut self, id: Tid, new: Repeat) -> bool {
+        if let Some(process) = self.processes.get_mut(&id).filter(|it| it.fate.is_none()) {
+            let kills = process.is_urgent(&new) && new.sent.signal != libc::SIGCONT;
+            if process.repeats.iter().any(|it| !kills || it.sent.signal == new.sent.signal) {
+                process.repeats.push_back(new);
+                return true;
+            }
+        }
+        self.post_from_outside(id, new.sent)
+    }
+
+    /// For a process that ends of its own accord.
+    pub(crate) fn check_nothing_owed(&mut self, id: Tid) {
+        let owed = self.processes[&id].repeats.iter().find(|it| it.welcome == Welcome::Ready);
+        self.outbox.extend(owed.map(|it| Notice::Missed(it.sent.signal)));
+    }
+
     /// Returns whether it made a difference.
     pub fn post_from_outside(&mut self, id: Tid, sent: Sent) -> bool {
         if !self.is_guest(id) {
@@ -73,9 +144,7 @@ impl Table {
         }
         // Whoever wants the job to end need not know that only orphans are left of it.
         if id == self.job && self.grace.is_some() {
-            let is_ending =
-                [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM].contains(&sent.signal);
-            if is_ending && !self.process(id).actions.get(sent.signal).is_sig_ign() {
+            if is_ending(sent.signal) && !self.process(id).actions.get(sent.signal).is_sig_ign() {
                 self.process(id).fate = Some(Fate::Ends(Ending::Killed(sent.signal)));
                 self.finish_saved();
                 return true;
@@ -84,7 +153,7 @@ impl Table {
         }
         let process = self.process(id);
         if let Some(&earlier) = process.repeats.iter().rfind(|it| it.sent.signal == sent.signal) {
-            process.repeats.push_back(Repeat { sent, ..earlier });
+            process.repeats.push_back(Repeat { is_withstood: earlier.is_withstood, ..sent.into() });
             return true;
         }
         let is_new = !process.would_merge(sent.signal);
@@ -96,6 +165,7 @@ impl Table {
     pub fn stances(&self) -> BTreeMap<Option<Tid>, Stance> {
         let stance = |process: &Process| Stance {
             withstood: (1..=LAST_SIGNAL).filter(|&signal| process.withstands(signal)).collect(),
+            ignored: (1..=LAST_SIGNAL).filter(|&signal| process.ignores(signal)).collect(),
             unseen: process.repeats.iter().map(|it| it.sent.signal).collect::<SigSet>()
                 | process.pending.unseen(),
         };

@@ -9,7 +9,27 @@ use crate::children::Child;
 use crate::signals::Pending;
 use crate::table::{Fate, Notice, Table};
 
-pub fn send(table: &mut Table, from: Caller, to: Target, message: Message) -> Result<(), Errno> {
+/// Returns whether it was for the sender's own process as a whole.
+pub fn send(
+    table: &mut Table,
+    from: Caller,
+    mut to: Target,
+    message: Message,
+) -> Result<bool, Errno> {
+    if let Target::Process(id) = &mut to {
+        *id = process_named(table, *id);
+    }
+    send_to(table, from, to, message)?;
+    Ok(matches!(to, Target::Process(id) if id == from.process))
+}
+
+/// `kill` takes the id of any thread for its process.
+fn process_named(table: &Table, id: Tid) -> Tid {
+    let mut all = table.processes.iter().filter(|_| !table.children.contains_key(&id));
+    all.find(|&(&own, it)| it.find_thread(own, id).is_some()).map_or(id, |(&own, _)| own)
+}
+
+fn send_to(table: &mut Table, from: Caller, to: Target, message: Message) -> Result<(), Errno> {
     let (process, thread) = match to {
         Target::Process(Tid(id @ ..=0)) => return send_to_group(table, from, id, message),
         Target::Process(id) if id == table.job && table.grace.is_some() => {
@@ -33,6 +53,7 @@ pub fn send(table: &mut Table, from: Caller, to: Target, message: Message) -> Re
 
 /// Whether `send` deals with that target by itself, and passes nothing to a stranger.
 pub fn is_known(table: &Table, from: Caller, id: Tid) -> bool {
+    let id = process_named(table, id);
     match id.0 {
         1.. => id == table.job || table.is_guest(id) || table.children.contains_key(&id),
         _ => {

@@ -1,9 +1,10 @@
 //! Signal actions, and signals that wait to be taken.
 //!
-//! Masks are not known here. A signal for a process is therefore kept for its main thread, which
-//! Linux also prefers, until that thread shows that it blocks it. Then it is open to all.
+//! Masks are not known here. A signal for a process is therefore kept for the thread that Linux would
+//! try first, until that shows that it blocks it. Then it is open to all. As on Linux, another
+//! thread that asks for it meanwhile gets it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
@@ -54,14 +55,36 @@ impl Actions {
 pub struct Pending {
     info: SigInfo,
     timer: Option<TimerId>,
-    is_for_main: bool,
+    /// It is a process's, and is kept for one thread so far.
+    #[serde(rename = "is_for_main")]
+    is_kept: bool,
+    /// That thread, if it is not the main one.
+    aim: Option<Tid>,
+    /// Those that block it, and have been told that it is pending.
+    shown_to: BTreeSet<Tid>,
+    /// Its action was to ignore it when it was sent, and has changed since.
+    was_ignored: bool,
     /// The thread that was poked for it has yet to look at its signals.
     is_news: bool,
 }
 
 impl Pending {
     pub fn new(info: SigInfo, timer: Option<TimerId>) -> Pending {
-        Pending { info, timer, is_for_main: false, is_news: true }
+        let (is_kept, aim, shown_to, was_ignored) = Default::default();
+        Pending { info, timer, is_kept, aim, shown_to, was_ignored, is_news: true }
+    }
+
+    /// For a process, with first refusal for this thread of it.
+    pub fn aimed_at(self, thread: Tid) -> Pending {
+        Pending { aim: Some(thread), ..self }
+    }
+
+    fn is_kept_for(&self, thread: Tid, main: Tid) -> bool {
+        self.is_kept && self.aim.unwrap_or(main) == thread
+    }
+
+    fn is_open_to(&self, thread: Tid, main: Tid) -> bool {
+        !self.is_kept || self.is_kept_for(thread, main) || self.shown_to.contains(&thread)
     }
 }
 
@@ -79,7 +102,7 @@ impl Queue {
         let signal = new.info.signal;
         // Each of a program's own timers has a signal to itself, even a standard one.
         if signal < FIRST_REALTIME_SIGNAL && !matches!(new.timer, Some(TimerId::Posix(_))) {
-            if self.signals(true).contains(signal) {
+            if self.signals().contains(signal) {
                 return Ok(false);
             }
         } else if self.0.len() >= MAX_QUEUED {
@@ -89,24 +112,25 @@ impl Queue {
         Ok(true)
     }
 
-    fn offered(&self, to_main: bool) -> impl Iterator<Item = (usize, i32)> {
-        let offered = self.0.iter().enumerate().filter(move |(_, it)| to_main || !it.is_for_main);
-        offered.map(|(index, pending)| (index, pending.info.signal))
-    }
-
     /// Those that no thread has yet looked at.
     pub fn unseen(&self) -> SigSet {
         self.0.iter().filter(|it| it.is_news).map(|it| it.info.signal).collect()
     }
 
-    pub fn signals(&self, to_main: bool) -> SigSet {
-        self.offered(to_main).map(|(_, signal)| signal).collect()
+    pub fn signals(&self) -> SigSet {
+        self.signals_that(|_| true)
+    }
+
+    fn signals_that(&self, is_meant: impl Fn(&Pending) -> bool) -> SigSet {
+        self.0.iter().filter(|it| is_meant(it)).map(|it| it.info.signal).collect()
     }
 
     /// The oldest instance of the lowest signal.
-    fn take(&mut self, allowed: SigSet, to_main: bool) -> Option<Pending> {
-        let candidates = self.offered(to_main).filter(|&(_, signal)| allowed.contains(signal));
-        let (index, _) = candidates.min_by_key(|&(_, signal)| signal)?;
+    fn take(&mut self, allowed: SigSet, is_open: impl Fn(&Pending) -> bool) -> Option<Pending> {
+        let candidates = self.0.iter().enumerate();
+        let candidates =
+            candidates.filter(|(_, it)| allowed.contains(it.info.signal) && is_open(it));
+        let (index, _) = candidates.min_by_key(|(_, it)| it.info.signal)?;
         self.0.remove(index)
     }
 }
@@ -132,7 +156,7 @@ impl Process {
         if self.is_doomed(thread) || self.is_out_of_step(thread) || has_errand {
             return SigSet::ALL;
         }
-        let signals = own.signals(true) | self.pending.signals(thread == self.main);
+        let signals = own.signals() | self.open_to(thread);
         if is_stopped { SigSet::EMPTY } else { signals }
     }
 
@@ -144,19 +168,24 @@ impl Process {
         self.queues().for_each(|queue| queue.0.retain(|it| !signals.contains(it.info.signal)));
     }
 
-    pub fn pending_for(&mut self, thread: Tid) -> SigSet {
-        self.note_seen_by(thread);
-        self.threads[&thread].signals(true) | self.pending.signals(true)
+    fn open_to(&self, thread: Tid) -> SigSet {
+        self.pending.signals_that(|it| it.is_open_to(thread, self.main))
     }
 
-    fn note_seen_by(&mut self, thread: Tid) {
-        let shared = (thread == self.main).then_some(&mut self.pending);
-        let queues = self.threads.get_mut(&thread).into_iter().chain(shared);
-        queues.flat_map(|queue| &mut queue.0).for_each(|it| it.is_news = false);
+    /// Those that it has `blocked` are there for it when it unblocks them.
+    pub fn pending_for(&mut self, thread: Tid, blocked: SigSet) -> SigSet {
+        self.note_seen_by(thread, blocked);
+        let shown =
+            self.pending.0.iter_mut().filter(|it| it.is_kept && blocked.contains(it.info.signal));
+        shown.for_each(|it| _ = it.shown_to.insert(thread));
+        self.threads[&thread].signals() | self.pending.signals()
     }
 
-    pub fn awaits_main(&self, signal: i32) -> bool {
-        self.pending.0.iter().any(|pending| pending.is_for_main && pending.info.signal == signal)
+    fn note_seen_by(&mut self, thread: Tid, signals: SigSet) {
+        let shared = self.pending.0.iter_mut().filter(|it| it.is_kept_for(thread, self.main));
+        let own = self.threads.get_mut(&thread).into_iter().flat_map(|queue| &mut queue.0);
+        let seen = own.chain(shared).filter(|it| signals.contains(it.info.signal));
+        seen.for_each(|it| (it.is_news, it.was_ignored) = (false, false));
     }
 
     pub fn has_signal_from(&self, timer: TimerId, thread: Option<Tid>) -> bool {
@@ -168,27 +197,44 @@ impl Process {
         self.queues().for_each(|queue| queue.0.retain(|pending| pending.timer != Some(timer)));
     }
 
+    pub fn set_action(&mut self, signal: i32, new: SigAction) {
+        self.actions.set(signal, new);
+        if new.ignores(signal) {
+            self.withdraw(SigSet::of(&[signal]));
+        }
+    }
+
     pub fn swap_action(
         &mut self,
+        (thread, blocked): (Tid, SigSet),
         signal: i32,
         new: Option<SigAction>,
-        blocked: SigSet,
     ) -> SigAction {
         let old = self.actions.get(signal);
-        if let Some(new) = new {
-            self.actions.set(signal, new);
-            // Linux drops an ignored signal as it is sent, unless it is blocked. Here one may
-            // still be on its way to being dropped, and must not reach the new handler.
-            if new.ignores(signal) || old.ignores(signal) && !blocked.contains(signal) {
-                self.withdraw(SigSet::of(&[signal]));
-            }
+        let Some(new) = new else { return old };
+        self.set_action(signal, new);
+        if !old.ignores(signal) {
+            return old;
+        }
+        // Linux drops an ignored signal as it is sent, unless it is blocked. Here one may still be
+        // on its way to being dropped, and must not reach the new handler. Its thread knows its mask.
+        let own = self.threads.iter_mut().map(|(&owner, queue)| (Some(owner), queue));
+        for (owner, queue) in own.chain([(None, &mut self.pending)]) {
+            queue.0.retain_mut(|it| {
+                let is_callers = owner.map_or(it.is_open_to(thread, self.main), |it| it == thread);
+                let is_meant = it.info.signal == signal;
+                it.was_ignored |= is_meant && !is_callers && it.is_news;
+                !is_meant || !is_callers || blocked.contains(signal)
+            });
         }
         old
     }
 
-    fn dequeue(&mut self, thread: Tid, allowed: SigSet) -> Option<Pending> {
+    /// One that `asks` for a signal gets it even if that is kept for another.
+    fn dequeue(&mut self, thread: Tid, allowed: SigSet, asks: bool) -> Option<Pending> {
         let own = self.threads.get_mut(&thread).expect("a caller's thread exists");
-        own.take(allowed, true).or_else(|| self.pending.take(allowed, thread == self.main))
+        let is_open = |it: &Pending| asks || it.is_open_to(thread, self.main);
+        own.take(allowed, is_open).or_else(|| self.pending.take(allowed, is_open))
     }
 
     fn complete(&mut self, Pending { info, timer, .. }: Pending) -> SigInfo {
@@ -215,8 +261,9 @@ impl Table {
             _ => {}
         }
         let process = self.process(id);
-        let receiver = thread.unwrap_or(process.main);
-        new.is_for_main = thread.is_none();
+        new.aim.take_if(|it| *it == process.main || !process.threads.contains_key(it));
+        let receiver = thread.or(new.aim).unwrap_or(process.main);
+        new.is_kept = thread.is_none();
         let queue = match thread {
             Some(thread) => process.threads.get_mut(&thread).ok_or(Errno::ESRCH)?,
             None => &mut process.pending,
@@ -225,7 +272,7 @@ impl Table {
             if process.threads.contains_key(&receiver) {
                 self.outbox.push(Notice::Poke(receiver));
             } else {
-                self.offer_to_all(id);
+                self.offer_to_all(id, receiver, SigSet::ALL);
             }
             self.heed_fatal_signal(id);
         }
@@ -233,29 +280,30 @@ impl Table {
     }
 
     /// A thread that is playing a child takes no signal of its own, perhaps for ever. But one that
-    /// kills does not wait for that.
+    /// kills does not wait for that, nor one that it blocks.
     pub fn heed_fatal_signal(&mut self, id: Tid) {
         let process = &self.processes[&id];
         if process.is_played() || process.stopped_by.is_some() {
             return;
         }
         let kills = |&signal: &i32| process.actions.get(signal).is_fatal(signal);
-        let mut is_main_away = false;
+        let mut away = Vec::new();
         for (child, played) in &self.processes {
             let Role::Played { deadline: None, parent_blocks, .. } = played.role else { continue };
             if self.children[child].parent != Some(id) {
                 continue;
             }
-            is_main_away |= played.main == process.main;
+            away.push((played.main, parent_blocks));
             let Some(own) = process.threads.get(&played.main) else { continue };
-            let offered = own.signals(true) | process.pending.signals(played.main == process.main);
+            let offered = own.signals() | process.open_to(played.main);
             let allowed = offered - parent_blocks;
             if let Some(signal) = (1..=LAST_SIGNAL).filter(|&it| allowed.contains(it)).find(kills) {
                 return self.doom(id, Fate::Ends(Ending::Killed(signal)));
             }
         }
-        if is_main_away && process.has_fatal_signal() {
-            self.offer_to_all(id);
+        let is_urgent = process.has_fatal_signal();
+        for (thread, blocked) in away {
+            self.offer_to_all(id, thread, if is_urgent { SigSet::ALL } else { blocked });
         }
     }
 
@@ -264,22 +312,21 @@ impl Table {
         let process = self.processes.get_mut(&caller.process).expect("a caller's process exists");
         let own = process.threads.get_mut(&caller.thread);
         for queue in own.into_iter().chain([&mut process.pending]) {
-            while let Some(pending) = queue.take(signals, true) {
+            while let Some(pending) = queue.take(signals, |_| true) {
                 self.outbox.push(Notice::Signal(pid, pending.info.signal));
             }
         }
     }
 
-    /// Opens the signals that were kept for the main thread to every thread.
-    pub fn offer_to_all(&mut self, id: Tid) {
+    /// Opens to every thread those of `signals` that were kept for this one.
+    pub fn offer_to_all(&mut self, id: Tid, thread: Tid, signals: SigSet) {
         let process = self.processes.get_mut(&id).expect("the process exists");
-        if process.pending.0.iter().any(|pending| pending.is_for_main) {
-            process
-                .pending
-                .0
-                .iter_mut()
-                .for_each(|it| (it.is_for_main, it.is_news) = (false, false));
-            let others = process.threads.keys().filter(|&&thread| thread != process.main);
+        let is_meant =
+            |it: &Pending| it.is_kept_for(thread, process.main) && signals.contains(it.info.signal);
+        let mut kept = process.pending.0.iter_mut().filter(|it| is_meant(it)).peekable();
+        if kept.peek().is_some() {
+            kept.for_each(|it| (it.is_kept, it.is_news, it.was_ignored) = (false, false, false));
+            let others = process.threads.keys().filter(|&&other| other != thread);
             self.outbox.extend(others.copied().map(Notice::Poke));
         }
     }
@@ -287,15 +334,28 @@ impl Table {
     /// Whether the thread that was poked for a signal of process `id` has yet to react.
     pub fn awaits_receiver(&self, id: Tid, target: Target, signal: i32) -> bool {
         let process = &self.processes[&id];
-        let Target::Thread { thread, .. } = target else { return process.awaits_main(signal) };
-        let Some(thread) = process.find_thread(id, thread) else { return false };
+        let main = process.main;
+        let late = match target {
+            Target::Thread { thread, .. } => process
+                .find_thread(id, thread)
+                .filter(|it| !process.threads[it].unseen().is_empty()),
+            Target::Process(_) => {
+                let kept = process.pending.signals_that(|it| it.is_kept_for(main, main));
+                kept.contains(signal).then_some(main)
+            }
+        };
         // One that is playing a child looks before it is itself again, and may need the sender first.
-        !self.is_away(id, thread)
-            && process.threads[&thread].0.iter().any(|pending| pending.is_news)
+        late.is_some_and(|thread| !self.is_away(id, thread))
     }
 
-    /// Takes a signal for delivery, dropping any ignored ones that come before it.
-    pub fn take(&mut self, caller: Caller, allowed: SigSet) -> Result<Taken, Errno> {
+    /// Takes a signal for delivery, dropping any ignored ones that come before it. If there is none,
+    /// the caller goes back to its wait for those that are `awaited`.
+    pub fn take(
+        &mut self,
+        caller: Caller,
+        allowed: SigSet,
+        awaited: SigSet,
+    ) -> Result<Taken, Errno> {
         if self.is_finished {
             return Err(Errno::ESRCH);
         }
@@ -310,9 +370,9 @@ impl Table {
         }
         let process = self.process(caller.process);
         let signal = loop {
-            let Some(pending) = process.dequeue(caller.thread, allowed) else { break None };
+            let Some(pending) = process.dequeue(caller.thread, allowed, false) else { break None };
             let signal = pending.info.signal;
-            if !process.actions.get(signal).ignores(signal) {
+            if !pending.was_ignored && !process.actions.get(signal).ignores(signal) {
                 break Some((process.complete(pending), process.actions.consume(signal)));
             }
             // Linux queues an ignored signal only if it is blocked. Only then does it set an overrun.
@@ -327,30 +387,37 @@ impl Table {
             }
             Some((signal, action)) if !action.is_handler() && !action.is_fatal(signal) => {
                 self.stop(caller.process, signal);
-                return self.take(caller, allowed);
+                return self.take(caller, allowed, awaited);
             }
             _ => {}
         }
-        Ok(self.conclude_take(caller, signal))
+        Ok(self.conclude_take(
+            caller,
+            signal,
+            if signal.is_none() { awaited } else { SigSet::EMPTY },
+        ))
     }
 
     /// Takes a signal for `sigtimedwait`, which leaves its action alone.
     pub fn accept(&mut self, caller: Caller, wanted: SigSet) -> Taken {
         let process = self.process(caller.process);
         process.awaited |= wanted;
-        let info = process.dequeue(caller.thread, wanted).map(|it| process.complete(it));
-        self.conclude_take(caller, info.map(|info| (info, SigAction::DEFAULT)))
+        let info = process.dequeue(caller.thread, wanted, true).map(|it| process.complete(it));
+        self.conclude_take(caller, info.map(|info| (info, SigAction::DEFAULT)), SigSet::EMPTY)
     }
 
-    fn conclude_take(&mut self, caller: Caller, signal: Option<(SigInfo, SigAction)>) -> Taken {
+    fn conclude_take(
+        &mut self,
+        caller: Caller,
+        signal: Option<(SigInfo, SigAction)>,
+        awaited: SigSet,
+    ) -> Taken {
         if signal.is_some() {
             self.process(caller.process).paused.remove(&caller.thread);
         }
-        self.process(caller.process).note_seen_by(caller.thread);
-        // The main thread has had its pick. It may not come back for the rest, if it blocks them.
-        if caller.thread == self.process(caller.process).main {
-            self.offer_to_all(caller.process);
-        }
+        self.process(caller.process).note_seen_by(caller.thread, SigSet::ALL - awaited);
+        // It has had its pick. It may not come back for the rest, if it blocks them.
+        self.offer_to_all(caller.process, caller.thread, SigSet::ALL - awaited);
         Taken { signal, left: self.process(caller.process).offered_to(caller.thread), errand: None }
     }
 

@@ -34,6 +34,8 @@ pub enum Notice {
     Reap(Tid),
     /// For a real process.
     Signal(i32, i32),
+    /// A process has ended before this signal could be repeated.
+    Missed(i32),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -261,6 +263,7 @@ impl Table {
         let affinity = process.affinities.get(&creator.thread).cloned();
         process.affinities.extend(affinity.clone().map(|it| (tid, it)));
         let threads = process.threads.len();
+        process.timers.values_mut().for_each(Timer::note_new_thread);
         // A child's threads are not dealt round the nodes.
         self.threads_made += u64::from(creator.process == self.job);
         Ok(NewThread { tid, ordinal: self.threads_made, threads, affinity })
@@ -310,9 +313,7 @@ impl Table {
         if self.process(id).fate.is_none() {
             self.send_death_signals(id, Some(thread));
         }
-        if was_main {
-            self.offer_to_all(id);
-        }
+        self.offer_to_all(id, thread, SigSet::ALL);
         self.report_if_all_stopped(id);
     }
 
@@ -332,6 +333,9 @@ impl Table {
     pub fn doom(&mut self, id: Tid, fate: Fate) {
         if self.process(id).fate.is_some() {
             return;
+        }
+        if let (false, Fate::Ends(Ending::Exited(_))) = (self.is_finished, fate) {
+            self.check_nothing_owed(id);
         }
         if let (true, Fate::Ends(ending)) = (id == self.job, fate) {
             match (self.awaits_orphans(ending), self.saves_at_end) {
@@ -416,13 +420,19 @@ impl Table {
         resource: u32,
         new: Option<Limit>,
     ) -> Result<Limit, Errno> {
-        let limits = &mut self.process(caller.process).limits;
-        let limit = limits.get_mut(resource as usize).ok_or(Errno::EINVAL)?;
+        let process = self.process(caller.process);
+        let limit = process.limits.get_mut(resource as usize).ok_or(Errno::EINVAL)?;
         match new {
             None => Ok(*limit),
             Some([soft, hard]) if soft > hard => Err(Errno::EINVAL),
             Some([_, hard]) if hard > limit[1] => Err(Errno::EPERM),
-            Some(new) => Ok(std::mem::replace(limit, new)),
+            Some(new) => {
+                let old = std::mem::replace(limit, new);
+                if resource == libc::RLIMIT_CPU && matches!(process.role, Role::Job) {
+                    process.limit_cpu(old, new);
+                }
+                Ok(old)
+            }
         }
     }
 }

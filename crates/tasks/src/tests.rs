@@ -21,7 +21,7 @@ const SECOND: Duration = Duration::from_secs(1);
 /// A job with a main thread and one other, which handles `SIGUSR1`.
 fn two_threads() -> (Table, Caller) {
     let mut table = Table::new(JOB, 0, SigSet::EMPTY, Vec::new());
-    table.process(JOB).swap_action(USR1, Some(HANDLED), SigSet::EMPTY);
+    table.process(JOB).swap_action((JOB, SigSet::EMPTY), USR1, Some(HANDLED));
     let thread = table.new_thread(MAIN, u32::MAX).unwrap().tid;
     (table, Caller { process: JOB, thread })
 }
@@ -31,7 +31,7 @@ fn post(table: &mut Table, signal: i32) {
 }
 
 fn take(table: &mut Table, caller: Caller, allowed: SigSet) -> Option<i32> {
-    table.take(caller, allowed).unwrap().signal.map(|(info, _)| info.signal)
+    table.take(caller, allowed, SigSet::EMPTY).unwrap().signal.map(|(info, _)| info.signal)
 }
 
 fn pokes(table: &mut Table) -> Vec<Tid> {
@@ -73,7 +73,7 @@ fn a_main_thread_that_exits_passes_its_signals_on() {
 fn a_signal_sent_while_ignored_never_reaches_a_later_handler() {
     let (mut table, _) = two_threads();
     post(&mut table, libc::SIGCHLD);
-    table.process(JOB).swap_action(libc::SIGCHLD, Some(HANDLED), SigSet::EMPTY);
+    table.process(JOB).swap_action((JOB, SigSet::EMPTY), libc::SIGCHLD, Some(HANDLED));
     assert_eq!(take(&mut table, MAIN, SigSet::ALL), None);
 }
 
@@ -93,7 +93,7 @@ fn execve_also_waits_for_a_thread_that_is_made_meanwhile() {
     let late = Caller { process: JOB, thread: table.new_thread(MAIN, u32::MAX).unwrap().tid };
     for doomed in [MAIN, late] {
         assert!(table.complete_exec(other.thread).is_none() && table.has_pending(doomed.thread));
-        assert_eq!(table.take(doomed, SigSet::EMPTY).unwrap_err(), Errno::ESRCH);
+        assert_eq!(table.take(doomed, SigSet::EMPTY, SigSet::EMPTY).unwrap_err(), Errno::ESRCH);
         assert!(table.complete_exec(other.thread).is_none(), "it has yet to leave its locks");
         table.end_exit(JOB);
     }
@@ -134,7 +134,7 @@ fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
     assert!(!table.has_pending(JOB));
     table.run_timers(JobTime(0) + 2 * SECOND);
     assert_eq!(table.run_timers(JobTime(1) + 5 * SECOND), Some(JobTime(0) + 6 * SECOND));
-    let (info, _) = table.take(MAIN, SigSet::ALL).unwrap().signal.unwrap();
+    let (info, _) = table.take(MAIN, SigSet::ALL, SigSet::EMPTY).unwrap().signal.unwrap();
     assert_eq!(info, SigInfo::from_timer(USR1, id, 4, 9));
     assert!(!table.has_pending(JOB));
 }
@@ -162,7 +162,10 @@ fn a_child_that_keeps_the_job_stopped_is_told_to_separate() {
     assert!(table.outbox.is_empty());
     table.watch_stand_ins(deadline, true);
     assert_eq!(pokes(&mut table), [other.thread]);
-    assert_eq!(table.take(child, SigSet::EMPTY).unwrap().errand, Some(Errand::Separate));
+    assert_eq!(
+        table.take(child, SigSet::EMPTY, SigSet::EMPTY).unwrap().errand,
+        Some(Errand::Separate)
+    );
 }
 
 #[test]
@@ -170,11 +173,14 @@ fn a_stopped_thread_that_missed_its_poke_still_goes_on() {
     let (mut table, other) = two_threads();
     post(&mut table, libc::SIGSTOP);
     for thread in [MAIN, other] {
-        assert_eq!(table.take(thread, SigSet::ALL).unwrap().errand, Some(Errand::Stop));
+        assert_eq!(
+            table.take(thread, SigSet::ALL, SigSet::EMPTY).unwrap().errand,
+            Some(Errand::Stop)
+        );
     }
     post(&mut table, USR1);
     assert!(!table.has_pending(JOB) && !table.has_pending(other.thread));
     post(&mut table, libc::SIGCONT);
     assert!(table.has_pending(other.thread));
-    assert_eq!(table.take(other, SigSet::ALL).unwrap().errand, None);
+    assert_eq!(table.take(other, SigSet::ALL, SigSet::EMPTY).unwrap().errand, None);
 }

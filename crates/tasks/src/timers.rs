@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_linux::calls::{
-    Caller, CpuClocks, Errand, SigInfo, TimerClock, TimerId, TimerNotice, TimerReading,
+    Caller, CpuClocks, Errand, Limit, SigInfo, TimerClock, TimerId, TimerNotice, TimerReading,
     TimerSetting,
 };
 use tessellate_linux::{Cluster, Errno};
 use tessellate_types::{JobTime, Tid};
 
 use crate::signals::Pending;
-use crate::table::{Notice, Table};
+use crate::table::{Notice, Process, Table};
 
 /// CPU clocks are read no more often than Linux's usual tick.
 const CPU_TICK: Duration = Duration::from_millis(4);
@@ -57,12 +57,14 @@ impl Timer {
         }
     }
 
-    /// One of the three that every process has.
+    /// One of those that every process has.
     fn interval_timer(id: TimerId) -> Option<Timer> {
         let (clock, signal) = match id {
             TimerId::Alarm => (TimerClock::Monotonic, libc::SIGALRM),
             TimerId::Virtual => (TimerClock::ProcessCpu, libc::SIGVTALRM),
             TimerId::Profile => (TimerClock::ProcessCpu, libc::SIGPROF),
+            TimerId::SoftLimit => (TimerClock::ProcessCpu, libc::SIGXCPU),
+            TimerId::HardLimit => (TimerClock::ProcessCpu, libc::SIGKILL),
             TimerId::Posix(_) => return None,
         };
         Some(Timer::new(id, clock, TimerNotice::Signal { signal, value: None, thread: None }))
@@ -77,6 +79,13 @@ impl Timer {
     /// Starts it again, as if it had only now been set.
     pub fn restart(&mut self, now: JobTime) {
         self.expiry = self.expiry.map(|expiry| now + expiry.since(self.set_at));
+    }
+
+    /// Its next reading was planned for a clock that ran slower.
+    pub fn note_new_thread(&mut self) {
+        if self.clock == TimerClock::ProcessCpu {
+            self.next_reading = self.next_reading.and(Some(JobTime(0)));
+        }
     }
 
     fn is_on_cpu(&self) -> bool {
@@ -142,6 +151,23 @@ impl Timer {
                 SigInfo::from_timer(signal, id, self.overrun, value.unwrap_or(id as u64))
             }
             _ => info,
+        }
+    }
+}
+
+impl Process {
+    /// Enforces an `RLIMIT_CPU` that it has lowered. One that it was started with is each node's.
+    pub fn limit_cpu(&mut self, old: Limit, new: Limit) {
+        for ((id, old), new) in
+            [TimerId::SoftLimit, TimerId::HardLimit].into_iter().zip(old).zip(new)
+        {
+            if self.timers.remove(&id).is_some() || new < old {
+                let seconds = u32::try_from(new).ok().map(|it| Duration::from_secs(it.into()));
+                let (expiry, interval) =
+                    (seconds.map(|it| JobTime(0) + it), Duration::from_secs(1));
+                let timer = Timer::interval_timer(id).expect("it is one");
+                self.timers.insert(id, Timer { expiry, interval, ..timer });
+            }
         }
     }
 }

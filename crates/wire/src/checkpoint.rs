@@ -112,6 +112,9 @@ pub struct NodeImage {
     pub heap: Span,
     /// Its share of what the process has used since the job began.
     pub cpu_time: Duration,
+    /// Its share of the most memory in this epoch, and the whole job's most before that.
+    pub peak_bytes: u64,
+    pub earlier_peak_bytes: u64,
 }
 
 /// The pages that one node owned at a cut.
@@ -137,6 +140,7 @@ pub struct Load {
     pub heap: Span,
     /// What the process had used. Node 0 carries it on.
     pub cpu_time: Duration,
+    pub peak_bytes: u64,
     pub catalog: Catalog,
 }
 

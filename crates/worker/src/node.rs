@@ -130,6 +130,7 @@ impl Node {
             children: Default::default(),
             placer,
             lease,
+            accounting,
             recent_usage: Default::default(),
             faults,
             visits,

@@ -49,13 +49,14 @@ pub struct Accounting {
     threads: &'static ThreadTable,
     /// What the process used in the epochs before this one.
     pub earlier_cpu_time: Mutex<Duration>,
+    pub earlier_peak_bytes: Mutex<u64>,
     peak_overhead: Mutex<Overhead>,
 }
 
 impl Accounting {
     pub fn new(memory: &'static Memory, threads: &'static ThreadTable) -> Accounting {
-        let (earlier_cpu_time, peak_overhead) = Default::default();
-        Accounting { memory, threads, earlier_cpu_time, peak_overhead }
+        let (earlier_cpu_time, earlier_peak_bytes, peak_overhead) = Default::default();
+        Accounting { memory, threads, earlier_cpu_time, earlier_peak_bytes, peak_overhead }
     }
 
     /// For the guest, whose CPU clock must not go back when it is restored.

@@ -61,18 +61,25 @@ pub enum ProcessCall {
     },
     /// Answers the [`SigAction`] for a fault that is being delivered.
     UseAction(i32),
-    /// The caller is not poked: if it may be a receiver, it must look for itself.
+    /// The caller is not poked: if it may be a receiver, it must look for itself. Answers whether the
+    /// target was its own process.
     Send(Target, Message),
     /// Blocks until this thread of the caller's process knows of the signals sent to it. For a
     /// process, until its main thread has taken this signal or passed it on.
     AwaitReceiver(Target, i32),
     /// Takes one of these signals for delivery, dropping any that are ignored. Answers [`Taken`],
     /// or `ESRCH` if the thread must go: the job has ended, or another thread is in `execve`.
-    Take(SigSet),
+    Take {
+        allowed: SigSet,
+        /// Those that it is in `sigtimedwait` for, and does not pass on.
+        awaited: SigSet,
+    },
     /// Takes one of these signals whatever its action, for `sigtimedwait`. Answers [`Taken`].
     Accept(SigSet),
     /// Answers the [`SigSet`] that is pending for the thread or its process.
-    Pending,
+    Pending {
+        blocked: SigSet,
+    },
     /// Says that a forked child's thread will do nothing until it takes a signal.
     Pause,
 
@@ -313,6 +320,9 @@ pub enum TimerId {
     /// `ITIMER_PROF`.
     Profile,
     Posix(i32),
+    /// The two of `RLIMIT_CPU`.
+    SoftLimit,
+    HardLimit,
 }
 
 /// What a timer does when it expires.

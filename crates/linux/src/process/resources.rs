@@ -74,6 +74,7 @@ pub fn prlimit(
         crate::memory::layout::extend_stack(cx.machine, limit);
     }
     if new.is_some_and(|[limit, _]| limit < previous[0])
+        && (resource != libc::RLIMIT_CPU || cx.thread.is_in_child())
         && let Some(name) = unenforced(resource)
     {
         let warning = format!("setrlimit: {name} is not enforced, except on other programs");

@@ -28,8 +28,9 @@ pub fn deliver_pending(cx: &mut Context) -> SysResult<()> {
             return Ok(());
         }
         let allowed = SigSet::ALL - cx.thread.signals.mask;
-        let Taken { signal, left, errand } =
-            cx.query(ProcessCall::Take(allowed)).map_err(|_| Stop::Exit)?;
+        let Taken { signal, left, errand } = cx
+            .query(ProcessCall::Take { allowed, awaited: cx.thread.signals.awaited })
+            .map_err(|_| Stop::Exit)?;
         cx.thread.signals.maybe_pending = left;
         cx.thread.is_stopped = errand == Some(Errand::Stop);
         cx.thread.affinity.take_if(|_| errand.is_some());

@@ -60,7 +60,7 @@ pub fn sigprocmask(
 }
 
 fn look_for_pending(cx: &mut Context) -> SysResult<SigSet> {
-    let pending: SigSet = cx.query(ProcessCall::Pending)?;
+    let pending: SigSet = cx.query(ProcessCall::Pending { blocked: cx.thread.signals.mask })?;
     // The poke for one of these may still be on its way.
     cx.thread.signals.maybe_pending |= pending;
     Ok(pending)
@@ -103,6 +103,7 @@ pub fn sigtimedwait(
     let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
     // A wanted signal is then not delivered when it interrupts the sleep, but found by the restart.
     cx.thread.signals.set_temporary_mask(cx.thread.signals.mask | wanted);
+    cx.thread.signals.awaited = wanted;
 
     let Taken { signal, left, .. } = cx.query(ProcessCall::Accept(wanted))?;
     cx.thread.signals.maybe_pending = left;

@@ -42,6 +42,8 @@ pub(crate) struct ThreadSignals {
     pub mask: SigSet,
     /// The mask to go back to, while a call such as `ppoll` has a temporary one in force.
     lasting_mask: Option<SigSet>,
+    /// Those that it is in `sigtimedwait` for.
+    awaited: SigSet,
     /// Includes every signal that the origin is holding for this thread and has poked it about.
     maybe_pending: SigSet,
     stack: AltStack,
@@ -66,6 +68,7 @@ impl ThreadSignals {
     }
 
     pub fn take_lasting_mask(&mut self) -> SigSet {
+        self.awaited = SigSet::EMPTY;
         self.lasting_mask.take().unwrap_or(self.mask)
     }
 

@@ -65,7 +65,7 @@ fn send(cx: &mut Context, target: Target, message: Message) -> SysResult {
     if !(0..=LAST_SIGNAL).contains(&signal) {
         return Err(Errno::EINVAL.into());
     }
-    let (to_own_process, to_self) = match target {
+    let (mut to_own_process, to_self) = match target {
         Target::Process(process) => (process == cx.thread.pid, false),
         Target::Thread { thread, .. } => (false, thread == cx.thread.guest_tid()),
     };
@@ -73,15 +73,15 @@ fn send(cx: &mut Context, target: Target, message: Message) -> SysResult {
     if to_own_process && signal == 0 {
         return Ok(0);
     }
+    let was_sent = cx.progress.done > 0 && !to_self;
+    if !was_sent {
+        to_own_process = cx.query(ProcessCall::Send(target, message))?;
+    }
     let is_for_another = match target {
-        Target::Process(_) => to_own_process && !cx.thread.is_main,
+        Target::Process(_) => was_sent || to_own_process && !cx.thread.is_main,
         // A child's other threads are its parent's, which may all be stopped.
         Target::Thread { .. } => !to_self && signal != 0 && cx.thread.child.is_none(),
     };
-    let was_sent = is_for_another && cx.progress.done > 0;
-    if !was_sent {
-        cx.query::<()>(ProcessCall::Send(target, message))?;
-    }
     // When Linux returns from this call, the signal is delivered or there for whoever unblocks it.
     // Here a poke can be overtaken, and a process's main thread has first refusal, so wait.
     if is_for_another {

@@ -144,7 +144,7 @@ impl Machine for Fake {
 
     fn call(&mut self, _: Caller, call: Call) -> Reply {
         Reply::Process(match call {
-            Call::Process(ProcessCall::Take(allowed)) => {
+            Call::Process(ProcessCall::Take { allowed, .. }) => {
                 let signal = self.pending.take_if(|(info, _)| allowed.contains(info.signal));
                 let left = self.pending.iter().map(|(info, _)| info.signal).collect();
                 Taken { signal, left, errand: None }.into()

@@ -4,7 +4,7 @@
 //! their entries. So a checkpoint holds a copy of each listing that is under way, and `seekdir` finds
 //! its place in that.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ffi::OsStr;
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
@@ -31,6 +31,8 @@ pub struct RestoredListing {
     rest: Option<VecDeque<Entry>>,
     /// What comes before that.
     passed: Vec<Entry>,
+    /// The offsets that it has had from the directory itself, since the restore.
+    sound: BTreeSet<u64>,
 }
 
 impl RestoredListing {
@@ -40,7 +42,7 @@ impl RestoredListing {
             (self.rest, self.passed) = (None, Vec::new());
             return true;
         }
-        let Some(rest) = &mut self.rest else { return false };
+        let Some(rest) = &mut self.rest else { return self.sound.contains(&offset) };
         let mut all = self.passed.iter().chain(&*rest);
         let Some(last) = all.position(|it| it.next == offset) else { return false };
         self.passed.extend(rest.drain(..));
@@ -57,14 +59,19 @@ impl Request<'_> {
             return self.list_made_up(&directory, room);
         }
         self.files.will_list(&directory);
-        let RestoredListing { has_begun, rest, passed, .. } =
+        let RestoredListing { has_begun, is_restored, rest, passed, sound } =
             &mut *directory.restored_listing.lock();
         *has_begun = true;
         Ok(FileReply::Entries(match rest {
             Some(rest) => {
                 take(&directory, rest, room).inspect(|it| passed.extend_from_slice(it))?
             }
-            None => directory.list_shown(&directory, room, self.files.rollback.as_ref())?,
+            None => {
+                let entries =
+                    directory.list_shown(&directory, room, self.files.rollback.as_ref())?;
+                sound.extend(entries.iter().filter(|_| *is_restored).map(|it| it.next));
+                entries
+            }
         }))
     }
 
@@ -88,7 +95,8 @@ impl Description {
         let offset = is_listable.then(|| tell(self).ok()).flatten().filter(|&it| it != 0);
         let listing = self.restored_listing.lock();
         let (None, Some(offset)) = (&listing.rest, offset) else {
-            return Ok(RestoredListing { is_restored: listing.has_begun, ..listing.clone() });
+            let (is_restored, sound) = (listing.has_begun, BTreeSet::new());
+            return Ok(RestoredListing { is_restored, sound, ..listing.clone() });
         };
         let own = reopen_as_owner(self, OFlags::RDONLY)?;
         let entries_from = |offset| -> rustix::io::Result<Vec<Entry>> {
@@ -104,9 +112,16 @@ impl Description {
         let rest = entries_from(offset)?;
         let names = HashSet::<_>::from_iter(rest.iter().map(|it| &it.name));
         // Offsets from before an earlier restore could be mistaken for these.
-        let mut passed = if listing.is_restored { Vec::new() } else { entries_from(0)? };
-        passed.retain(|it| !names.contains(&it.name));
-        Ok(RestoredListing { has_begun: true, is_restored: true, rest: Some(rest.into()), passed })
+        let is_sound = |it: &Entry| !listing.is_restored || listing.sound.contains(&it.next);
+        let mut passed = entries_from(0)?;
+        passed.retain(|it| is_sound(it) && !names.contains(&it.name));
+        Ok(RestoredListing {
+            has_begun: true,
+            is_restored: true,
+            rest: Some(rest.into()),
+            passed,
+            sound: BTreeSet::new(),
+        })
     }
 
     /// The next entries that the guest is to see, through a descriptor of this directory.

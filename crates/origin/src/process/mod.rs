@@ -143,7 +143,7 @@ fn serve_from_table(
     use ProcessCall::*;
     let own = caller.process;
     // The timekeeper may be late, and the caller may already have seen the clock pass a timer.
-    if matches!(call, Pending | Take(_) | Accept(_) | SwapAction { .. }) {
+    if matches!(call, Pending { .. } | Take { .. } | Accept(_) | SwapAction { .. }) {
         table.run_timers(job.events.now());
     }
     match call {
@@ -167,12 +167,12 @@ fn serve_from_table(
         SwapAffinity(target, new) => table.swap_affinity(caller, target, new).into(),
         SwapSetting(setting, new) => table.process(own).swap_setting(setting, new).into(),
         SwapAction { signal, new, blocked } => {
-            table.process(own).swap_action(signal, new, blocked).into()
+            table.process(own).swap_action((caller.thread, blocked), signal, new).into()
         }
         UseAction(signal) => table.process(own).actions.consume(signal).into(),
-        Take(allowed) => reply(table.take(caller, allowed)),
+        Take { allowed, awaited } => reply(table.take(caller, allowed, awaited)),
         Accept(wanted) => table.accept(caller, wanted).into(),
-        Pending => table.process(own).pending_for(caller.thread).into(),
+        Pending { blocked } => table.process(own).pending_for(caller.thread, blocked).into(),
         Pause => {
             table.process(own).paused.insert(caller.thread);
             DONE
@@ -304,6 +304,10 @@ impl OriginState {
                     let events = self.events.clone();
                     self.files.loans.wind_up(move || events.finished(status));
                 }
+                Notice::Missed(signal) => self.halt_over_signal(format!(
+                    "since the job went back to its checkpoint, a process has ended before it could \
+                     be given signal {signal} again: resume it, and let it end only after that"
+                )),
                 Notice::Reap(child) => drop(self.zombies.lock().remove(&child)),
                 Notice::Signal(pid, signal) => drop(tessellate_sys::child::kill(pid, signal)),
             }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Caller, Message, Target};
 use tessellate_sys::child::{Sent, kill};
-use tessellate_tasks::{Repeat, Stance, is_known};
+use tessellate_tasks::{Repeat, Stance, Welcome, is_known};
 use tessellate_types::Tid;
 
 use crate::{Origin, OriginState};
@@ -30,19 +30,37 @@ impl Sender {
 }
 
 impl Origin {
-    /// Sends a signal from outside to the program, or to a forked child. Returns false if it has made
-    /// no difference, and so need never be repeated.
-    pub fn signal(&self, child: Option<Tid>, sent: Sent) -> bool {
-        self.0.update(|table| table.post_from_outside(child.unwrap_or(table.job), sent))
+    /// Sends a signal from outside to the program, or to a forked child. Returns it as it is to be
+    /// repeated, unless it has made no difference.
+    pub fn signal(&self, child: Option<Tid>, mut new: Repeat) -> Option<Repeat> {
+        let id = child.unwrap_or(self.0.pid);
+        new.welcome = self.0.table.lock().welcome(id, new.sent.signal)?;
+        new.is_withstood |= new.welcome != Welcome::Unknown;
+        self.0.update(|table| table.post_in_turn(id, new)).then_some(new)
     }
 
     /// For one that the checkpoint does not hold.
     pub fn repeat_signal(&self, child: Option<Tid>, repeat: Repeat) {
-        self.0.update(|table| {
-            let process = table.processes.get_mut(&child.unwrap_or(table.job));
-            process.into_iter().for_each(|process| process.repeats.push_back(repeat));
+        let id = child.unwrap_or(self.0.pid);
+        let is_found = self.0.update(|table| {
+            let found = table.processes.get_mut(&id).map(|it| it.repeats.push_back(repeat));
             table.post_repeats(self.0.events.now());
+            found.is_some()
         });
+        let may_lose = self.0.files.rollback.iter().any(|it| it.host.settings.reset_connections);
+        if !is_found && !may_lose && repeat.welcome != Welcome::Ignored {
+            self.0.halt_over_signal(format!(
+                "a child that the job has forked since its last checkpoint has had signal {} from \
+                 outside, which cannot be repeated; if it can do without, or will be sent it \
+                 again, say so with --reset-connections",
+                repeat.sent.signal
+            ));
+        }
+    }
+
+    pub fn is_repeating(&self, child: Option<Tid>) -> bool {
+        let table = self.0.table.lock();
+        table.processes.get(&child.unwrap_or(table.job)).is_some_and(|it| !it.repeats.is_empty())
     }
 
     /// Of each forked child that lives, and as `None` of the program.

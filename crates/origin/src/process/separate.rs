@@ -6,10 +6,20 @@ use tessellate_linux::calls::Fd;
 use tessellate_tasks::Role;
 use tessellate_types::Tid;
 
-use crate::OriginState;
+use crate::{Origin, OriginState};
 
 /// After each step of a loop that closes every descriptor, which is a sure sign of `execve`.
 const SWEEP_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Origin {
+    /// Whether a thread is of a child that has memory of its own.
+    pub fn is_childs(&self, thread: Tid) -> bool {
+        let table = self.0.table.lock();
+        let mut children =
+            table.processes.values().filter(|it| matches!(it.role, Role::Separate(_)));
+        children.any(|it| it.threads.contains_key(&thread))
+    }
+}
 
 impl OriginState {
     pub(super) fn has_room_for_copy(&self) -> bool {

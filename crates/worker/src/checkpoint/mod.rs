@@ -169,8 +169,16 @@ impl Checkpointer {
         let (regions, heap) = mappings.authority.lock().save();
         let huge = self.parts.huge.advice.spans();
         let threads = threads.parked_threads();
-        let cpu_time = accounting.lifetime_usage().cpu;
-        let image = NodeImage { threads, regions, huge, heap, cpu_time };
+        let usage = accounting.lifetime_usage();
+        let image = NodeImage {
+            threads,
+            regions,
+            huge,
+            heap,
+            cpu_time: usage.cpu,
+            peak_bytes: usage.peak_resident_bytes,
+            earlier_peak_bytes: *accounting.earlier_peak_bytes.lock(),
+        };
         report(relay, Progress::Cut(image, changes.bytes()));
         self.cut = Some((saving, changes));
     }

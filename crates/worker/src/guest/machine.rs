@@ -198,7 +198,9 @@ impl Machine for Guest {
         let asked = self.now();
         self.services.queries.ask(self.mailbox.asker(), Question::Usage, self.link.all().collect());
         let sum = unpack!(self.mailbox.peer_reply(), PeerReply::Usage(sum) => sum);
-        let sum = self.with_best_cpu_time(sum);
+        let mut sum = self.with_best_cpu_time(sum);
+        let earlier_peak = *self.services.accounting.earlier_peak_bytes.lock();
+        sum.peak_resident_bytes = sum.peak_resident_bytes.max(earlier_peak);
         self.services.recent_usage.set(sum, asked, self.now());
         sum
     }

@@ -44,7 +44,7 @@ use crate::messages::Peer;
 use crate::origin::OriginClient;
 use crate::placement::{Placer, Profile};
 use crate::threads::{Forks, ThreadHandle, ThreadTable};
-use crate::usage::RecentUsage;
+use crate::usage::{Accounting, RecentUsage};
 use crate::visits::{Traveller, Visits};
 
 /// The parts of the node that a guest thread calls on.
@@ -57,6 +57,7 @@ pub struct Services {
     pub children: Children,
     pub placer: &'static Placer,
     pub lease: Arc<Lease>,
+    pub accounting: &'static Accounting,
     pub recent_usage: RecentUsage,
     pub faults: Parts,
     pub visits: &'static Visits,

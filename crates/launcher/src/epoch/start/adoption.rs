@@ -82,7 +82,7 @@ fn fit(cluster: &mut Cluster, image: &Image, nodes: &[CpuModel]) -> Result<()> {
 
 /// It starts gathered, like any job, if that leaves it room to grow. Otherwise each node gets a share.
 fn save(image: Image, plan: &Plan, coordinator: &Coordinator) -> Result<Vec<SavedNode>> {
-    let Image { threads, mut cpu_time, mut regions, heap, pages, .. } = image;
+    let Image { threads, mut cpu_time, peak_bytes, mut regions, heap, pages, .. } = image;
     let fits_one = pages.resident_bytes() <= plan.capacities[0].memory_bytes / 2;
     let used =
         if fits_one && plan.placement == Placement::Auto { 1 } else { coordinator.members.len() };
@@ -109,6 +109,8 @@ fn save(image: Image, plan: &Plan, coordinator: &Coordinator) -> Result<Vec<Save
             huge: Vec::new(),
             heap,
             cpu_time,
+            peak_bytes: 0,
+            earlier_peak_bytes: peak_bytes,
         };
         SavedNode { name: coordinator.members[index].name.clone(), image, part }
     };

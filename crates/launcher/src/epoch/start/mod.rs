@@ -166,9 +166,11 @@ fn begin_loading(
     let huge = saved.iter().flat_map(|node| &node.image.huge).copied().collect();
     let heap = saved[0].image.heap;
     let cpu_time = saved.iter().map(|node| node.image.cpu_time).sum();
+    let peak_bytes = saved.iter().map(|node| node.image.peak_bytes).sum();
+    let peak_bytes = saved[0].image.earlier_peak_bytes.max(peak_bytes);
     let hands = deal(saved, members, &plan.capacities, catalog);
     job.tell_each(hands.iter().map(|hand| Step::Shares(hand.shares.clone())));
-    let load = Load { regions, huge, heap, cpu_time, catalog: catalog.clone() };
+    let load = Load { regions, huge, heap, cpu_time, peak_bytes, catalog: catalog.clone() };
     job.tell_all(Order::Checkpoint(Step::Load(Box::new(load))));
     hands
 }

@@ -147,7 +147,7 @@ impl Files {
             Call::FileAgain(_, call) => call,
             Call::Process(call) => {
                 use ProcessCall::*;
-                return matches!(call, Take(_) | Accept(_) | Pending | Send(..))
+                return matches!(call, Take { .. } | Accept(_) | Pending { .. } | Send(..))
                     .then_some(News::Told);
             }
         };

@@ -311,7 +311,7 @@ impl OriginState {
             return None;
         }
         match call {
-            Call::Process(ProcessCall::Take(_)) => Some(Relevance::Takes),
+            Call::Process(ProcessCall::Take { .. }) => Some(Relevance::Takes),
             Call::File(WriteMapped { .. }) => Some(Relevance::Saves),
             Call::Process(ProcessCall::Wait { .. })
             | Call::File(LockFile { .. } | LockRange { .. }) => Some(Relevance::Tells(News::Told)),

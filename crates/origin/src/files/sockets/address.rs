@@ -48,7 +48,7 @@ impl Address {
         text.split(|&byte| byte == 0).next().filter(|path| !path.is_empty())
     }
 
-    fn internet(&self) -> Option<SocketAddr> {
+    pub fn internet(&self) -> Option<SocketAddr> {
         let host: IpAddr = match self.family() {
             libc::AF_INET => (*self.get(4..)?.first_chunk::<4>()?).into(),
             libc::AF_INET6 => (*self.get(8..)?.first_chunk::<16>()?).into(),

@@ -22,6 +22,9 @@ use super::calls::bind_from;
 use super::{Address, Endpoint, Stage, Version};
 use crate::files::{Description, Files};
 
+/// Linux waits a minute for the peer's end of a closed connection, and another after that.
+const LONGEST_LINGER_S: u32 = 130;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SavedEndpoint {
     endpoint: Endpoint,
@@ -77,11 +80,26 @@ impl SavedEndpoint {
         }
         let real = sys::new(new.family, new.kind, new.protocol)?;
         new.options.apply(&real)?;
-        self.bind(&real, &mut new, fence).with_context(|| format!("binding to {}", self.own))?;
+        let bound = self.bind(&real, &mut new, fence).or_else(|error| match self.await_port() {
+            true => self.bind(&real, &mut new, fence),
+            false => Err(error),
+        });
+        bound.with_context(|| format!("binding to {}", self.own))?;
         if let Stage::Listening { backlog } = new.stage {
             rustix::net::listen(&real, backlog)?;
         }
         Ok(new.attach(real)?)
+    }
+
+    /// The job's own closed connections may hold it for a minute or two. Returns whether they did.
+    fn await_port(&self) -> bool {
+        let lingers = || self.own.internet().is_some_and(|it| sys::is_lingering(it.port()));
+        let mut seconds = 0;
+        while seconds < LONGEST_LINGER_S && lingers() {
+            std::thread::sleep(Duration::from_secs(1));
+            seconds += 1;
+        }
+        seconds > 0
     }
 
     fn bind(&self, real: &OwnedFd, new: &mut Endpoint, fence: &Fence) -> Result<()> {

@@ -110,13 +110,15 @@ fn pending_signals_and_timers_return() {
         ProcessCall::SwapTimer { timer: TimerId::Alarm, new, clocks: None }
     };
     let sent = tessellate_sys::child::Sent { signal: libc::SIGUSR1, ..Default::default() };
-    job.origin.signal(None, sent);
+    job.origin.signal(None, sent.into());
     job.process_call(pid, alarm(hour));
     job.checkpoint();
     job.process_call(pid, ProcessCall::Accept(SigSet::of(&[libc::SIGUSR1])));
     job.process_call(pid, alarm(2 * hour));
     job.resume(Vec::new()).unwrap();
-    let pending = SigSet::try_from(job.process_call(pid, ProcessCall::Pending)).unwrap();
+    let pending =
+        SigSet::try_from(job.process_call(pid, ProcessCall::Pending { blocked: SigSet::ALL }))
+            .unwrap();
     assert!(pending.contains(libc::SIGUSR1));
     assert_eq!(TimerReading::try_from(job.process_call(pid, alarm(hour))).unwrap().left, hour);
 }
