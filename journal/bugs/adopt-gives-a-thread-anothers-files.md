@@ -6,6 +6,8 @@
 
 **Cause.** crates/adopt/src/descriptors.rs:42 and :183 read only /proc/PID/fd and /proc/PID/cwd. crates/adopt/src/process.rs:93 checks only the seccomp filter of each thread. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** Once the threads are stopped, each is compared with the first: descriptors, directories and umask by `kcmp`, and namespaces, user and groups through `/proc`. One that differs is refused, and the program goes on natively.
 
 **Test.** `tests/bugs/cases/adopt-gives-a-thread-anothers-files`.
+
+**Cost.** Where `kcmp` is forbidden, a program with several threads cannot be adopted.

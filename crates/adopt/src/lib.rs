@@ -103,6 +103,7 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
     look_ahead(&process)?;
     let mut original = Original::freeze(&process)?;
     process::check(&process, &mut obstacles)?;
+    process::check_threads(&process, &original, &mut obstacles)?;
     let mut layout = layout::read(&process, &mut obstacles)?;
     let descriptors = descriptors::take(&process, &mut obstacles)?;
     threads::check(&original, &layout, &mut obstacles)?;

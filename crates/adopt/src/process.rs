@@ -12,6 +12,7 @@ use procfs::Current;
 use procfs::process::{Process, Stat, Status};
 use rustix::time::{ClockId, clock_gettime};
 use tessellate_linux::calls::{CpuTimes, Image, LAST_SIGNAL, TimerSetting};
+use tessellate_sys::process::have_same_files;
 use tessellate_tasks::{AdoptedProcess, NativeSet};
 use tessellate_types::{Addr, Span, Tid};
 
@@ -75,18 +76,13 @@ pub fn open(pid: i32) -> Result<Process> {
     Ok(process)
 }
 
-fn identity(status: &Status) -> ([u32; 4], &[u32]) {
-    ([status.ruid, status.euid, status.rgid, status.egid], &status.groups)
+fn identity(status: &Status) -> ([u32; 6], &[u32]) {
+    ([status.ruid, status.euid, status.fuid, status.rgid, status.egid, status.fgid], &status.groups)
 }
 
 pub fn check(process: &Process, obstacles: &mut Obstacles) -> Result<()> {
     let (its, ours) = (format!("/proc/{}", process.pid), "/proc/self");
-    let inode =
-        |of: &str, name| fs::metadata(format!("{of}/{name}")).ok().map(|it| (it.dev(), it.ino()));
-    for (_, what) in SURROUNDINGS.iter().filter(|(name, _)| inode(&its, name) != inode(ours, name))
-    {
-        obstacles.add(format!("it has another {what} than this command"));
-    }
+    check_surroundings(&its, obstacles);
     // The launcher makes the job's writes.
     let [its_size, our_size] = [process.pid, 0].map(|pid| {
         tessellate_sys::limits::of_process(pid).get(libc::RLIMIT_FSIZE as usize).map(|it| it[0])
@@ -107,6 +103,35 @@ pub fn check(process: &Process, obstacles: &mut Obstacles) -> Result<()> {
     let stats = procfs::process::all_processes()?.flatten().filter_map(|other| other.stat().ok());
     for child in stats.filter(|stat| stat.ppid == process.pid) {
         obstacles.add(format!("it has a child process, {} ({})", child.pid, child.comm));
+    }
+    Ok(())
+}
+
+fn check_surroundings(its: &str, obstacles: &mut Obstacles) {
+    let inode =
+        |of: &str, name| fs::metadata(format!("{of}/{name}")).ok().map(|it| (it.dev(), it.ino()));
+    for (_, what) in
+        SURROUNDINGS.iter().filter(|(name, _)| inode(its, name) != inode("/proc/self", name))
+    {
+        obstacles.add(format!("it has another {what} than this command"));
+    }
+}
+
+/// All else is read of the first thread alone. One that is exiting would differ, so they must be stopped.
+pub fn check_threads(
+    process: &Process,
+    original: &Original,
+    obstacles: &mut Obstacles,
+) -> Result<()> {
+    let first = process.status()?;
+    for id in original.threads.iter().map(|it| it.id).filter(|&id| id != process.pid) {
+        check_surroundings(&format!("/proc/{}/task/{id}", process.pid), obstacles);
+        if identity(&tessellate_sys::process::status(id)?) != identity(&first) {
+            obstacles.add("one of its threads has another user or other groups");
+        }
+        if !have_same_files(process.pid, id).context("its threads cannot be compared by kcmp")? {
+            obstacles.add("one of its threads has a directory or descriptors of its own");
+        }
     }
     Ok(())
 }

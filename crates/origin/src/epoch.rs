@@ -150,6 +150,7 @@ impl Origin {
         plan.check_traffic(descriptors.is_some_and(|it| it.has_used_network))?;
         let resets = host.sockets.check(sockets, host.settings.reset_connections)?;
         image.map_or(&Default::default(), |it| &it.process.table.semaphores).reserve_keys()?;
+        image.map_or(&Default::default(), |it| &it.process.table.segments).reserve_keys(None)?;
         // A checkpoint that cannot be gone back to is refused before any file changes.
         let is_open = &|number| descriptors.is_some_and(|it| it.uses_stream(number));
         let streams =

@@ -1,10 +1,13 @@
 //! System V shared memory. Only the list of segments is here: their bytes are the guest's own memory.
+//! No other program can share one, so its key is reserved on the launching machine.
 
 use std::collections::BTreeMap;
 
+use anyhow::{anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Permissions, SegmentCall, SharedSegment};
+use tessellate_sys::process::keys::SEGMENTS;
 use tessellate_types::{JobTime, Tid};
 
 /// `SHMMNI`.
@@ -19,9 +22,45 @@ pub struct Segments {
     serial: u16,
 }
 
+fn taken(key: i32) -> String {
+    format!(
+        "the program wants the System V shared memory with key {key:#010x}, which this machine has \
+         already, and a job cannot share it: wait for the program that uses it, or remove it with \
+         `ipcrm -M {key:#010x}`"
+    )
+}
+
 impl Segments {
-    /// For a `process` with these effective ids.
+    /// Reserves the keys of these segments and the `new` one, and no others.
+    pub fn reserve_keys(&self, new: Option<i32>) -> anyhow::Result<()> {
+        let keys = self.all.values().map(|it| it.key).chain(new).collect();
+        SEGMENTS.hold_only(&keys).map_err(|(key, error)| match error.raw_os_error() {
+            Some(libc::EEXIST) => anyhow!(taken(key)),
+            _ => {
+                anyhow!("cannot reserve the shared memory key {key:#010x} on this machine: {error}")
+            }
+        })
+    }
+
+    /// For a `process` with these effective ids. The outer error is for a key that another program
+    /// has, or that cannot be reserved.
     pub fn serve(
+        &mut self,
+        call: SegmentCall,
+        process: Tid,
+        ids: [u32; 2],
+        now: JobTime,
+    ) -> anyhow::Result<Result<SharedSegment, Errno>> {
+        if let SegmentCall::Find { key } = call {
+            ensure!(self.with_key(key).is_some() || !SEGMENTS.is_taken(key), taken(key));
+        } else if let SegmentCall::Add { key, .. } = call {
+            self.reserve_keys(Some(key))?;
+        }
+        let answer = self.carry_out(call, process, ids, now);
+        self.reserve_keys(None).map(|()| answer)
+    }
+
+    fn carry_out(
         &mut self,
         call: SegmentCall,
         process: Tid,

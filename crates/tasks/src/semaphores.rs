@@ -12,7 +12,7 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::{
     Caller, MOST_IN_SEMAPHORE, Operation, Permissions, Semaphore, SemaphoreCall, SemaphoreSet,
 };
-use tessellate_sys::process::semaphore_keys;
+use tessellate_sys::process::keys::SEMAPHORES;
 use tessellate_types::{JobTime, Tid};
 
 use crate::adopted::NativeSet;
@@ -123,9 +123,8 @@ impl Semaphores {
 
     /// Reserves the keys of these sets, and no others.
     pub fn reserve_keys(&self) -> anyhow::Result<()> {
-        let keys = self.sets.values().map(|set| set.shown.key);
-        let keys = keys.filter(|&key| key != libc::IPC_PRIVATE).collect();
-        semaphore_keys::hold_only(&keys).map_err(|(key, error)| match error.raw_os_error() {
+        let keys = self.sets.values().map(|set| set.shown.key).collect();
+        SEMAPHORES.hold_only(&keys).map_err(|(key, error)| match error.raw_os_error() {
             Some(libc::EEXIST | libc::EAGAIN) => anyhow!(taken(key)),
             _ => anyhow!("cannot reserve the semaphore key {key:#010x} on this machine: {error}"),
         })
@@ -141,7 +140,7 @@ impl Semaphores {
         if key == libc::IPC_PRIVATE || self.sets.values().any(|it| it.shown.key == key) {
             return Ok(self.get(call, ids, now));
         }
-        ensure!(!semaphore_keys::is_taken(key), taken(key));
+        ensure!(!SEMAPHORES.is_taken(key), taken(key));
         let made = self.get(call, ids, now);
         self.reserve_keys().inspect_err(|_| _ = made.map(|id| self.sets.remove(&id)))?;
         Ok(made)

@@ -140,7 +140,7 @@ pub fn discard(job_dir: &Path, status: Option<&u8>) {
         && fs::remove_dir_all(&doomed).is_err()
         && let Some(status) = status
     {
-        tessellate_sys::process::semaphore_keys::release_all();
+        tessellate_sys::process::keys::release_all();
         // NFS deletes no file that is open. This closes all of ours, whichever thread has them.
         let _ =
             Command::new("/proc/self/exe").arg("sweep").arg(doomed).arg(status.to_string()).exec();

@@ -113,7 +113,8 @@ pub(crate) fn serve(
         ),
         ProcessCall::Segments(call) => {
             let (ids, now) = (tessellate_tasks::effective_ids(), job.events.now());
-            reply(job.table.lock().segments.serve(call, caller.process, ids, now))
+            let served = job.table.lock().segments.serve(call, caller.process, ids, now);
+            reply(served.inspect_err(|why| job.events.halt(&why.to_string())).or(Err(Interrupted))?)
         }
         ProcessCall::Semaphores(call) => serve_semaphores(job, caller, call, cancel)?,
         ProcessCall::ProcessGone(_) if own == job.pid => {

@@ -3,7 +3,9 @@
 mod descriptors;
 pub mod first_thread;
 mod handle;
-pub mod semaphore_keys;
+pub mod keys;
+mod segment_keys;
+mod semaphore_keys;
 
 use std::fmt::Display;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -15,6 +17,17 @@ pub use descriptors::FdInfo;
 pub use handle::Handle;
 use procfs::process::Status;
 use rustix::process::getuid;
+
+/// Whether two threads share their descriptors, and their directories and umask.
+pub fn have_same_files(one: i32, other: i32) -> io::Result<bool> {
+    const KCMP_FILES: i32 = 2;
+    const KCMP_FS: i32 = 3;
+    let order = |kind: i32| {
+        // SAFETY: for these kinds it takes only numbers.
+        crate::checked(unsafe { libc::syscall(libc::SYS_kcmp, one, other, kind, 0, 0) })
+    };
+    Ok(order(KCMP_FILES)? == 0 && order(KCMP_FS)? == 0)
+}
 
 pub struct Stat(procfs::process::Stat);
 

@@ -3,55 +3,24 @@
 //! A key is held by a set that nobody may change. Its one semaphore is raised with `SEM_UNDO`, so
 //! the set of a process that was killed is known by its zero, and can be taken over.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Mutex, MutexGuard, Once, PoisonError};
 use std::{io, mem};
 
 use libc::{IPC_CREAT, IPC_EXCL, IPC_NOWAIT, SEM_UNDO, sembuf};
 
+use super::keys::{Kind, Release};
 use crate::checked;
 
 /// The last bit means nothing for a semaphore, and marks the set as one of these.
 const WHILE_TAKEN: u16 = 0o601;
 const WHILE_HELD: u16 = 0o401;
 
-/// The id of each key's set.
-static HELD: Mutex<BTreeMap<i32, i32>> = Mutex::new(BTreeMap::new());
+pub static SEMAPHORES: Kind = Kind::new(take, is_taken);
 
-/// Holds these keys and no others, until the process exits. Returns one that cannot be had, and why.
-pub fn hold_only(keys: &BTreeSet<i32>) -> Result<(), (i32, io::Error)> {
-    let mut held = held();
-    for (_, set) in held.extract_if(.., |key, _| !keys.contains(key)) {
-        // SAFETY: this command takes no pointer.
-        unsafe { libc::semctl(set, 0, libc::IPC_RMID) };
-    }
-    for &key in keys {
-        if let Entry::Vacant(place) = held.entry(key) {
-            place.insert(take(key).map_err(|error| (key, error))?);
-        }
-    }
-    Ok(())
-}
-
-/// An exit does this by itself, but `execve` does not.
-pub extern "C" fn release_all() {
-    let _ = hold_only(&BTreeSet::new());
-}
-
-/// Whether the machine has a set with this key that is in use.
-pub fn is_taken(key: i32) -> bool {
+fn is_taken(key: i32) -> bool {
     find(key).is_ok_and(|set| !is_abandoned(set))
 }
 
-fn held() -> MutexGuard<'static, BTreeMap<i32, i32>> {
-    HELD.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-fn take(key: i32) -> io::Result<i32> {
-    static AT_EXIT: Once = Once::new();
-    // SAFETY: the function may be called from any thread.
-    AT_EXIT.call_once(|| _ = unsafe { libc::atexit(release_all) });
+fn take(key: i32) -> io::Result<Release> {
     // SAFETY: it takes only numbers.
     let made = unsafe { libc::semget(key, 1, IPC_CREAT | IPC_EXCL | i32::from(WHILE_TAKEN)) };
     let set = checked(made)
@@ -62,7 +31,9 @@ fn take(key: i32) -> io::Result<i32> {
     let mut steps = [step(0, IPC_NOWAIT), step(1, SEM_UNDO)];
     // SAFETY: the array is as long as we say.
     let raised = checked(unsafe { libc::semop(set, steps.as_mut_ptr(), steps.len()) });
-    set_mode(set, WHILE_HELD).and(raised).map(|_| set)
+    set_mode(set, WHILE_HELD).and(raised)?;
+    // SAFETY: this command takes no pointer.
+    Ok(Box::new(move || _ = unsafe { libc::semctl(set, 0, libc::IPC_RMID) }))
 }
 
 fn find(key: i32) -> io::Result<i32> {

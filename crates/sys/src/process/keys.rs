@@ -1,0 +1,54 @@
+//! System V keys that this process keeps the rest of the machine from using.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Mutex, Once, PoisonError};
+
+pub use super::segment_keys::SEGMENTS;
+pub use super::semaphore_keys::SEMAPHORES;
+
+/// Gives a key up.
+pub(super) type Release = Box<dyn FnOnce() + Send>;
+
+pub struct Kind {
+    take: fn(i32) -> io::Result<Release>,
+    is_taken: fn(i32) -> bool,
+    held: Mutex<BTreeMap<i32, Release>>,
+}
+
+impl Kind {
+    pub(super) const fn new(
+        take: fn(i32) -> io::Result<Release>,
+        is_taken: fn(i32) -> bool,
+    ) -> Kind {
+        Kind { take, is_taken, held: Mutex::new(BTreeMap::new()) }
+    }
+
+    /// Holds these keys and no others, until the process exits. Returns one that cannot be had, and why.
+    pub fn hold_only(&self, keys: &BTreeSet<i32>) -> Result<(), (i32, io::Error)> {
+        static AT_EXIT: Once = Once::new();
+        let mut held = self.held.lock().unwrap_or_else(PoisonError::into_inner);
+        held.extract_if(.., |key, _| !keys.contains(key)).for_each(|(_, release)| release());
+        for &key in keys.iter().filter(|&&key| key != libc::IPC_PRIVATE) {
+            // SAFETY: the function may be called from any thread.
+            AT_EXIT.call_once(|| _ = unsafe { libc::atexit(release_all) });
+            if let Entry::Vacant(place) = held.entry(key) {
+                _ = place.insert((self.take)(key).map_err(|error| (key, error))?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the machine has something with this key that is in use.
+    pub fn is_taken(&self, key: i32) -> bool {
+        (self.is_taken)(key)
+    }
+}
+
+/// An exit does this by itself, but `execve` does not.
+pub extern "C" fn release_all() {
+    for kind in [&SEMAPHORES, &SEGMENTS] {
+        let _ = kind.hold_only(&BTreeSet::new());
+    }
+}
