@@ -6,6 +6,6 @@
 
 **Cause.** Only the launcher's own limit binds the job's writes. crates/adopt/src/lib.rs:113 and :129 heed only the limits on the stack and on descriptors. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** `adopt` refuses a process whose limit on file size is not the command's own, and says to use the same `ulimit -f`.
 
 **Test.** `tests/bugs/cases/adopt-drops-the-limit-on-file-size`.

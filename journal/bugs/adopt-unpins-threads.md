@@ -6,6 +6,8 @@
 
 **Cause.** crates/adopt/src/threads.rs:77 does not read a thread's affinity. The mends of pinned-threads-share-a-cpu-number and threads-pinned-to-one-core-run-at-once cover only a `sched_setaffinity` that is made in the job. Read, and confirmed with `sched_getaffinity`.
 
-**Open.** No fix has been tried yet.
+**Fix.** Each thread's mask is carried over, unless it looks like the one that the program was started with, which `run` ignores too.
+
+**Cost.** A program that was started by `taskset` on one core cannot be told from one that pinned itself, so its threads go on taking turns.
 
 **Test.** `tests/bugs/cases/adopt-unpins-threads`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/adopt/src/layout.rs:96 and :103 turn a private mapping whose path no longer leads to its file into anonymous memory, with its present bytes. That is so even when the process still has the file open. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** The mapping is backed by the process's descriptor of that file. Without one, it is backed by a copy of what it shows, unless it is code.
+
+**Cost.** The copy takes memory on the launching machine. It cannot know what lay under a page that the program had written, nor beyond the mapping's end.
 
 **Test.** `tests/bugs/cases/adopted-mapping-of-a-replaced-file-turns-to-zeroes`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/adopt/src/descriptors.rs:47 lets O_ASYNC pass, though `run` refuses it (crates/linux/src/files/control.rs:20). The recovery makes a new pipe, which signals nobody. Read, and borne out by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** `adopt` refuses a process that has `O_ASYNC` on a descriptor, as `run` refuses the flag.
 
 **Test.** `tests/bugs/cases/adopted-pipe-stops-signalling-after-a-recovery`.

@@ -6,6 +6,6 @@
 
 **Cause.** The program keeps the first launcher's pid, and nothing real has it after a resume. crates/origin/src/process/placeholder/keeping.rs:85 takes a traced command's signal for an old pid only if that is not the program's. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A traced command's `kill` of the program's first pid goes to the program, as one of a forked child's did. `/proc/PID` is still gone for the command.
 
 **Test.** `tests/bugs/cases/command-cannot-signal-the-program-after-a-resume`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/origin/src/files/sockets/restore.rs:101 leaves a socket unbound only if it is a Unix one or has no Internet port. An unbound netlink socket falls to :106, and is bound. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A netlink socket with no port is left unbound. One that had a port gets the same, or the job halts until that is free.
 
 **Test.** `tests/bugs/cases/getifaddrs-fails-after-a-rollback`.

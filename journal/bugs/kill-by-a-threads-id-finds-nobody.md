@@ -6,6 +6,6 @@
 
 **Cause.** crates/tasks/src/send.rs:18-19 looks the id up only among processes, and passes any other to the launching machine's kernel. By reading.
 
-**Open.** No fix has been tried yet.
+**Fix.** `send` takes a thread's id for its process, and answers whether that was the sender's own, so that the sender waits as it does for the process's id.
 
 **Test.** `tests/bugs/cases/kill-by-a-threads-id-finds-nobody`.

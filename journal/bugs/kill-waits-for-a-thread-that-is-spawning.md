@@ -6,6 +6,6 @@
 
 **Cause.** `kill` waits until the main thread has looked at the signal (crates/linux/src/signal/send.rs:87-90). That thread is playing the child, and does not look. crates/tasks/src/signals.rs:293 allows for this if the target is a thread, but line 290 does not if it is the process. Nor does `knows_affinity` in crates/tasks/src/affinity.rs:26. By reading.
 
-**Open.** No fix has been tried yet.
+**Fix.** Neither call waits for a thread that is playing a child. A signal that such a thread blocks is opened to the others at once.
 
 **Test.** `tests/bugs/cases/kill-waits-for-a-thread-that-is-spawning`.

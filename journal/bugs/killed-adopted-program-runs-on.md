@@ -6,6 +6,6 @@
 
 **Cause.** Nothing watches the stand-in. crates/adopt/src/proxy.rs:28 meets its death only at the job's end, and ignores it. Read, and confirmed by the outcome.
 
-**Open.** No fix has been tried yet.
+**Fix.** The launcher watches its pipe to the stand-in, and halts the job when that dies. The checkpoint stays, for `resume`.
 
 **Test.** `tests/bugs/cases/killed-adopted-program-runs-on`.

@@ -6,6 +6,6 @@
 
 **Cause.** The kernel names that file /proc/PID/mounts, and `named` (crates/origin/src/files/saved/capture.rs:233) takes any such name for a process that may vanish. This one is the launcher itself. Read, and the message confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** The launcher's own `mounts`, `mountinfo`, `cgroup` and `net` are saved as names under `/proc/self`, which any later launcher can open.
 
 **Test.** `tests/bugs/cases/open-mount-table-stops-all-checkpoints`.

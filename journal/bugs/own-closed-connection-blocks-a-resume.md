@@ -6,6 +6,8 @@
 
 **Cause.** The job's own closed connection is in TIME_WAIT, and crates/origin/src/files/sockets/restore.rs:80 binds once. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** If only closed connections hold the port, the restore waits for them to go.
+
+**Cost.** Such a `resume` takes up to a minute longer, or two if a peer has not closed its end.
 
 **Test.** `tests/bugs/cases/own-closed-connection-blocks-a-resume`.

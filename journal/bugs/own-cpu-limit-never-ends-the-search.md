@@ -6,6 +6,6 @@
 
 **Cause.** crates/linux/src/process/resources.rs:76-84 only warns of a lowered limit. Read, and the warning fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A limit that the program has lowered sets two timers on its CPU clock: one sends `SIGXCPU` each second, and the other kills. A new thread now has that clock read afresh, since the next reading was planned for fewer. A forked child's limit, and the other limits, still only warn.
 
 **Test.** `tests/bugs/cases/own-cpu-limit-never-ends-the-search`.

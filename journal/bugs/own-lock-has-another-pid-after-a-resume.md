@@ -6,6 +6,6 @@
 
 **Cause.** crates/origin/src/files/control.rs:110 passes the kernel's `l_pid` on as it is, and nothing looks at the answer of SO_PEERCRED. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** Both answers go through `id_of`, which gives the program's name for the launcher and for each command.
 
 **Test.** `tests/bugs/cases/own-lock-has-another-pid-after-a-resume`.

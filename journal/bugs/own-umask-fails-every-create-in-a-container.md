@@ -6,6 +6,6 @@
 
 **Cause.** crates/origin/src/files/changes.rs:277 gives the program the error of the launcher's own `unshare` (crates/sys/src/descriptor.rs:113). Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** The thread that takes the program's umask is started by a `clone` without `CLONE_FS`, as is the one that binds a Unix socket.
 
 **Test.** `tests/bugs/cases/own-umask-fails-every-create-in-a-container`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/origin/src/files/table.rs:67 ignores the failure of `unshare` at crates/sys/src/process/first_thread.rs:95. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** The launcher's working thread is started apart from the first, by a `clone` without `CLONE_FS`. Nothing calls `unshare` for it any more.
 
 **Test.** `tests/bugs/cases/parents-directory-is-stale-in-a-container`.

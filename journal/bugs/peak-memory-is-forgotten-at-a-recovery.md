@@ -6,6 +6,6 @@
 
 **Cause.** crates/paging/src/memory/frames.rs:27. Each epoch's workers count their peak from zero. The checkpoint holds the old one, but crates/launcher/src/epoch/supervisor/mod.rs:116 replaces that with their sum. Read; the outcome fits it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A checkpoint holds each node's peak, and the job's from earlier epochs. The larger is a floor for later answers, as is an adopted process's own peak.
 
 **Test.** `tests/bugs/cases/peak-memory-is-forgotten-at-a-recovery`.

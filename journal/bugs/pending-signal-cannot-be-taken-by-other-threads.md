@@ -6,6 +6,6 @@
 
 **Cause.** crates/tasks/src/signals.rs:219 keeps a signal for the main thread until that has answered its poke. `pending_for` (line 149) shows it to every thread, but `dequeue` (line 191) gives it only to the main one. Only `kill` waits for that answer (crates/linux/src/signal/send.rs:87). A timer and a child's end do not. By reading; the control bears it out.
 
-**Open.** No fix has been tried yet.
+**Fix.** `sigtimedwait` takes a process's signal even while it is kept for another thread. So does a thread that unblocks one which `sigpending` has shown it. A thread that is only poked still cannot, so `alarm` goes on interrupting the main thread.
 
 **Test.** `tests/bugs/cases/pending-signal-cannot-be-taken-by-other-threads`.

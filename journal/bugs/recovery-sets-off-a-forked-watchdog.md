@@ -6,6 +6,6 @@
 
 **Cause.** Timers are saved as times on the job's clock (crates/tasks/src/timers.rs:28), and not as time left, and crates/launcher/src/clock.rs:16 lets that run on. So the program sees a pause not of the recovery's length, but of the checkpoint's age. Read; the outcome fits it.
 
-**Open.** No fix has been tried yet.
+**Fix.** Timers keep the time that they had left: see `timers-run-on-while-the-job-is-stopped`.
 
 **Test.** `tests/bugs/cases/recovery-sets-off-a-forked-watchdog`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/origin/src/files/listing.rs:38-42. A rewind drops the copy but leaves `is_restored` set, so every later place is unknown. Read, and the message fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A restored listing notes the offsets that it has given out since its rewind. Those are accepted, and the next checkpoint keeps their entries.
 
 **Test.** `tests/bugs/cases/seekdir-to-a-new-place-loses-the-job`.

@@ -6,6 +6,6 @@
 
 **Cause.** `swap_action` (crates/tasks/src/signals.rs:182) goes by the caller's mask, and withdraws the signal from every thread's queue. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** `sigaction` withdraws only what the caller could take. It marks a signal that is still on its way to another thread, which drops it unless it blocks it.
 
 **Test.** `tests/bugs/cases/sigaction-drops-another-threads-blocked-signal`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/tasks/src/children.rs:227 posts the signal to the process, and crates/tasks/src/signals.rs:218-219 gives the main thread first refusal. That drops it as ignored, or runs the handler itself. By reading; the control bears it out.
 
-**Open.** No fix has been tried yet.
+**Fix.** A process's signal names the thread that has first refusal. For `SIGCHLD` that is the child's maker, while it lives.
 
 **Test.** `tests/bugs/cases/sigchld-misses-the-thread-that-forked`.

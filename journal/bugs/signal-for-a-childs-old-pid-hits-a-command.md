@@ -6,6 +6,8 @@
 
 **Cause.** Nothing holds the old pid after a resume, and `is_real` (crates/origin/src/process/placeholder/keeping.rs:83) guesses that the newer process is meant. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** If a traced command signals a pid that two of the job's processes have, the signal goes to neither, and the job halts.
+
+**Cost.** That halt. To keep a command's fork from getting such a pid was not tried.
 
 **Test.** `tests/bugs/cases/signal-for-a-childs-old-pid-hits-a-command`.

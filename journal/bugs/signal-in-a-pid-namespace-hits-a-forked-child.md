@@ -6,6 +6,6 @@
 
 **Cause.** crates/origin/src/files/observed.rs:68 gives a traced command's pid to `signal_by_old_pid` (crates/origin/src/process/placeholder/keeping.rs:81), without asking in which namespace it was meant. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A command's pid is taken for one of the job's only if the command is in the launcher's pid namespace.
 
 **Test.** `tests/bugs/cases/signal-in-a-pid-namespace-hits-a-forked-child`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/linux/src/signal/mask.rs:105 blocks the wanted signals during the wait. So the poked main thread first makes a `Take` that refuses the signal, and crates/tasks/src/signals.rs:351 offers it to all. They then race with the main thread's restarted `Accept`. By reading.
 
-**Open.** No fix has been tried yet.
+**Fix.** A poked thread says which signals it is waiting for. Those stay kept for it, unless a handler ends its wait.
 
 **Test.** `tests/bugs/cases/signal-passes-a-main-thread-in-sigwait`.

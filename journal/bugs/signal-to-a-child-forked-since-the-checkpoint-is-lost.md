@@ -6,6 +6,8 @@
 
 **Cause.** crates/origin/src/process/outside.rs:42. A repeat is for a process id, and is dropped in silence if the checkpoint has no such process. Read; the outcome fits it.
 
-**Open.** No fix has been tried yet.
+**Fix.** The job halts if the checkpoint lacks the process of a signal that is to be repeated, unless that process ignored it.
+
+**Cost.** That halt. `--reset-connections` goes on without the signal.
 
 **Test.** `tests/bugs/cases/signal-to-a-child-forked-since-the-checkpoint-is-lost`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/tasks/src/outside.rs:87. A new signal that finds a repeat waiting is queued with that repeat's `gap`, here 500 ms, and hands that on to the next. Read; the rate fits it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A new signal that waits behind repeats has its own gap, so the backlog cannot grow. Real-time signals of one number have none.
 
 **Test.** `tests/bugs/cases/signals-trickle-in-for-ever-after-a-recovery`.

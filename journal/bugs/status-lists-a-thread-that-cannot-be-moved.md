@@ -6,6 +6,6 @@
 
 **Cause.** crates/worker/src/guest/mod.rs:242-244 drops the request for a forked child in silence. crates/launcher/src/control.rs:183 repeats it every millisecond until its patience ends. Read; the outcome fits it.
 
-**Open.** No fix has been tried yet.
+**Fix.** `migrate` refuses a forked child's thread at once, and says why.
 
 **Test.** `tests/bugs/cases/status-lists-a-thread-that-cannot-be-moved`.

@@ -78,7 +78,7 @@ fn send(cx: &mut Context, target: Target, message: Message) -> SysResult {
         to_own_process = cx.query(ProcessCall::Send(target, message))?;
     }
     let is_for_another = match target {
-        Target::Process(_) => was_sent || to_own_process && !cx.thread.is_main,
+        Target::Process(_) => was_sent || to_own_process && signal != 0 && !cx.thread.is_main,
         // A child's other threads are its parent's, which may all be stopped.
         Target::Thread { .. } => !to_self && signal != 0 && cx.thread.child.is_none(),
     };

@@ -229,6 +229,12 @@ impl Description {
 
 /// Fails unless a restore could open it again.
 fn named(file: &Description, name: Location) -> Result<Object> {
+    // These describe the machine, so any launcher's will do.
+    if let Ok(rest) = name.strip_prefix(format!("/proc/{}", std::process::id()))
+        && ["mounts", "mountinfo", "cgroup", "net"].iter().any(|it| rest.starts_with(it))
+    {
+        return Ok(Object::Named(std::path::Path::new("/proc/self").join(rest).into()));
+    }
     let process = name.strip_prefix("/proc").ok().and_then(|rest| rest.iter().next()?.to_str());
     let may_vanish = process.is_some_and(|it| it.parse::<u32>().is_ok());
     let access = match fcntl_getfl(file)? & (OFlags::ACCMODE | OFlags::PATH) {
