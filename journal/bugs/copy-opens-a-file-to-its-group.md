@@ -6,6 +6,6 @@
 
 **Cause.** crates/linux/src/files/change.rs:204-205 fails the setting of an access list in silence. The program then calls `chmod` with the original's mode, whose group bits are the list's mask. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** An access list is set for real, and a rollback undoes that: see `moved-file-loses-its-attributes`.
 
 **Test.** `tests/bugs/cases/copy-opens-a-file-to-its-group`.

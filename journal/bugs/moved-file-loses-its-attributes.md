@@ -6,6 +6,8 @@
 
 **Cause.** crates/linux/src/files/change.rs:207 refuses the call with EOPNOTSUPP, which programs take for a file system without attributes. A refusal only warns. Read, and the warning fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** The job sets and removes extended attributes for real, as it sets a mode. The undo log has each one's name, so a rollback returns or removes those, and leaves what others have set.
+
+**Cost.** A change that no checkpoint would hold, as to `trusted.*`, hastens the next checkpoint, and halts a rollback past it.
 
 **Test.** `tests/bugs/cases/moved-file-loses-its-attributes`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/signal_log.rs:17. The signals that no checkpoint holds are kept only in the launcher's memory. Read; the outcome fits it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A signal goes into the undo log before it is posted, and a new launcher repeats those that it finds there. Left out are those that the program ignores, and those that end or suspend it, which would do so again at each `resume`.
+
+**Cost.** One sync for each signal from outside.
 
 **Test.** `tests/bugs/cases/signal-is-lost-with-the-launcher`.

@@ -1,6 +1,6 @@
 //! What a file has besides its content and names, and giving that back without widening access.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 
 use rustix::fs::{self, AtFlags, FileType, Gid, Mode, Statx, Timespec, Uid, XattrFlags};
@@ -28,6 +28,9 @@ pub struct Attributes {
     pub links: u32,
     /// With its other extended attributes.
     acls: BTreeMap<String, ByteBuf>,
+    /// During a restore: the names of extended attributes that the job may have set or removed since.
+    #[serde(skip)]
+    pub changed: BTreeSet<String>,
     accessed: Time,
     pub modified: Time,
     /// As the guest sees it.
@@ -45,6 +48,7 @@ impl Attributes {
             group: status.stx_gid,
             links: status.stx_nlink,
             acls: BTreeMap::new(),
+            changed: BTreeSet::new(),
             accessed: time(status.stx_atime),
             modified: time(status.stx_mtime),
             identity: translation.identity(real),
@@ -72,6 +76,21 @@ impl Attributes {
             }
         }
         Ok(self)
+    }
+
+    /// Whether that extended attribute would come back after a change, or cannot be changed anyway.
+    pub fn can_return(file: impl AsFd, name: &[u8]) -> bool {
+        let kind = fs::fstat(&file).map(|it| FileType::from_raw_mode(it.st_mode));
+        let now = fs::getxattr(magic_link(&file), name, &mut [0_u8; 0]);
+        let name = str::from_utf8(name).unwrap_or_default();
+        match (kind, now) {
+            (_, Err(Errno::NOTSUP | Errno::RANGE)) => true,
+            (Ok(FileType::RegularFile | FileType::Directory), now) => {
+                matches!(now, Ok(_) | Err(Errno::NODATA))
+                    && (is_users(name) || ACLS.contains(&name))
+            }
+            _ => name.starts_with("user."),
+        }
     }
 
     pub fn file_type(&self) -> FileType {
@@ -123,6 +142,7 @@ impl Attributes {
         }
         let (has_user, has_group) = (now.user == self.user, now.group == self.group);
         let is_ours = now.user == geteuid().as_raw();
+        self.undo_changes(&file, now.mode)?;
         // An ACL speaks of the file's group, and would let another one in.
         let has_none = self.acls.keys().all(|it| is_users(it));
         let present = now.with_acls(&file).map(|it| it.acls);
@@ -146,6 +166,24 @@ impl Attributes {
         Ok(has_user && has_group && has_acls && has_rest)
     }
 
+    fn undo_changes(&self, file: impl AsFd, mode: u32) -> Result<()> {
+        let path = magic_link(&file);
+        for name in self.changed.iter().filter(|it| is_users(it)) {
+            // Even its owner needs these rights. The mode is set afterwards.
+            if mode & 0o600 != 0o600 {
+                let _ = fs::chmod(&path, Mode::from_raw_mode(mode | 0o600));
+            }
+            let mut value = vec![0; 1 << 16];
+            match (fs::getxattr(&path, name, &mut value[..]), self.acls.get(name)) {
+                (Err(Errno::NODATA | Errno::NOTSUP), None) => {}
+                (Ok(len), Some(old)) if value[..len] == old[..] => {}
+                (_, Some(old)) => fs::setxattr(&path, name, old, XattrFlags::empty())?,
+                (_, None) => fs::removexattr(&path, name)?,
+            }
+        }
+        Ok(())
+    }
+
     /// The extended attributes besides its ACLs. Returns whether it has them all.
     fn add_lacking(&self, file: impl AsFd, present: &BTreeMap<String, ByteBuf>) -> bool {
         let lacking =
@@ -155,11 +193,13 @@ impl Attributes {
             == 0
     }
 
-    /// Takes over what others may have set since. The job cannot set extended attributes, and has
-    /// set no mode or owner unless `is_altered`.
+    /// Takes over what others may have set since. Unless `is_altered` the job has set nothing, and
+    /// otherwise perhaps the mode, the owner, the ACLs and those that are `changed`.
     pub fn follow(&mut self, now: Attributes, is_altered: bool) {
-        self.acls.retain(|name, _| is_altered && !is_users(name));
-        self.acls.extend(now.acls.into_iter().filter(|it| !is_altered || is_users(&it.0)));
+        let is_jobs =
+            |name: &String| is_altered && (!is_users(name) || self.changed.contains(name));
+        self.acls.retain(|name, _| is_jobs(name));
+        self.acls.extend(now.acls.into_iter().filter(|it| !is_jobs(&it.0)));
         if !is_altered {
             (self.mode, self.user, self.group) = (now.mode, now.user, now.group);
         }

@@ -1,16 +1,14 @@
 //! A native process that is becoming a job.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use parking_lot::Mutex;
 use tessellate_adopt::{Image, Original, Proxy, Snapshot};
 use tessellate_origin::{AdoptedFiles, Host};
 use tessellate_rollback::Settings;
 use tessellate_tasks::AdoptedProcess;
 
-use crate::board::Board;
 use crate::warn_user;
 
 /// A handle. Each part is taken by the step that needs it, all on the thread that froze the process.
@@ -57,16 +55,8 @@ impl Adoptee {
         Ok(())
     }
 
-    /// Whoever has killed the process takes the program for dead, and may start it again.
-    pub(crate) fn halt_when_killed(&self, board: Arc<Board>) -> Result<()> {
-        let halt = move || {
-            // An epoch may be failing already, and then the next must hear.
-            loop {
-                board.job().inspect(|job| job.halt(anyhow!("the adopted process has been killed")));
-                std::thread::sleep(Duration::from_millis(100));
-            }
-        };
-        self.0.lock().proxy.as_ref().map(|it| it.when_killed(halt)).transpose()?;
+    pub(crate) fn when_killed(&self, act: impl FnOnce() + Send + 'static) -> Result<()> {
+        self.0.lock().proxy.as_ref().map(|it| it.when_killed(act)).transpose()?;
         Ok(())
     }
 

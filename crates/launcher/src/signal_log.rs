@@ -17,6 +17,8 @@ const LONGEST_GAP: Duration = Duration::from_millis(500);
 pub struct SignalLog {
     entries: VecDeque<Entry>,
     last_came: Option<Instant>,
+    /// It has taken over those of earlier launchers.
+    has_begun: bool,
     /// At the end of the last epoch.
     stances: BTreeMap<Option<Tid>, Stance>,
 }
@@ -24,6 +26,8 @@ pub struct SignalLog {
 struct Entry {
     child: Option<Tid>,
     repeat: Repeat,
+    /// An origin has had the chance to put it in the undo log.
+    is_logged: bool,
     /// The first of this epoch's checkpoints that holds it. All later ones do too.
     held_by: Option<Checkpoint>,
 }
@@ -45,7 +49,12 @@ impl SignalLog {
         let new = Repeat { sent, gap, is_withstood, welcome };
         if let Some(repeat) = origin.map_or(Some(new), |origin| origin.signal(child, new)) {
             self.last_came = Some(Instant::now());
-            self.entries.push_back(Entry { child, repeat, held_by: None });
+            self.entries.push_back(Entry {
+                child,
+                repeat,
+                is_logged: origin.is_some(),
+                held_by: None,
+            });
         }
     }
 
@@ -75,8 +84,16 @@ impl SignalLog {
     /// The last epoch may have ended before it heard that its checkpoint was committed.
     pub fn begin_epoch(&mut self, origin: &Origin, from: Option<Checkpoint>) {
         from.into_iter().for_each(|checkpoint| self.note_commit(checkpoint));
+        if !std::mem::replace(&mut self.has_begun, true) {
+            for (child, repeat) in origin.logged_signals().into_iter().rev() {
+                self.entries.push_front(Entry { child, repeat, is_logged: true, held_by: None });
+            }
+        }
         for entry in &mut self.entries {
             entry.held_by = None;
+            if !std::mem::replace(&mut entry.is_logged, true) {
+                origin.log_signal(entry.child, entry.repeat);
+            }
             origin.repeat_signal(entry.child, entry.repeat);
         }
     }

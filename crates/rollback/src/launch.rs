@@ -33,6 +33,8 @@ pub struct Launch {
     earlier_signs: Vec<PathBuf>,
     /// What restores have had to say about our standard error, by the cut that it went back to.
     pub(crate) late_warnings: Mutex<BTreeMap<(u32, u32), Vec<String>>>,
+    /// Those that the last restore found in the log.
+    pub logged_signals: Mutex<Vec<crate::LoggedSignal>>,
     last_tracker: Mutex<Option<Arc<Tracker>>>,
     _temporary: Option<TempDir>,
 }
@@ -84,6 +86,7 @@ impl Launch {
             sign_of_life: (name, lock),
             earlier_signs,
             late_warnings: Mutex::default(),
+            logged_signals: Mutex::default(),
             last_tracker: Mutex::default(),
             _temporary: temporary,
         })

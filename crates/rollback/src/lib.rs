@@ -36,8 +36,8 @@ pub use libraries::{Library, SavedLibraries};
 pub use locks::{LockedFile, Locks, Unclosed};
 pub use log::appends::Tail;
 pub use log::{
-    Fence, OUTPUT_LIST, Record, begin_log, discard_undone, frame, has_undo_log, peek_since,
-    seal_since, unframe,
+    Fence, LoggedSignal, OUTPUT_LIST, Record, begin_log, discard_undone, frame, has_undo_log,
+    peek_since, seal_since, unframe,
 };
 pub use observer::Observer;
 pub use output::copies::{can_grow, drop_copies};

@@ -22,4 +22,11 @@ pub const STEPS: &[Step] = &[
     // Held output.
     Step::Add("Note", "may_end_reader", || Bool(false)),
     Step::In("transcript", &Zeroes("Mark", &["name"])),
+    // Signals.
+    Zeroes("Pending", &["aim", "shown_to", "was_ignored"]),
+    Zeroes("ThreadSignals", &["awaited"]),
+    Step::Add("Repeat", "welcome", || crate::value::variant("Unknown", [])),
+    // What the program has been told.
+    Zeroes("NodeImage", &["peak_bytes", "earlier_peak_bytes"]),
+    Zeroes("RestoredListing", &["sound"]),
 ];

@@ -269,6 +269,8 @@ pub enum Change {
     Owner { subject: Subject, user: Option<u32>, group: Option<u32> },
     /// The nanoseconds may be `UTIME_NOW` or `UTIME_OMIT`.
     Times { subject: Subject, accessed: Timestamp, modified: Timestamp },
+    /// An extended attribute. With no value, it is removed.
+    Attribute { subject: Subject, name: ByteBuf, value: Option<ByteBuf>, flags: u32 },
     Truncate { subject: Subject, len: u64 },
     Allocate { fd: Fd, mode: u32, offset: u64, len: u64 },
 }

@@ -197,12 +197,3 @@ pub fn ftruncate(cx: &mut Context, fd: Fd, len: i64) -> SysResult {
 pub fn fallocate(cx: &mut Context, fd: Fd, mode: u32, offset: i64, len: i64) -> SysResult {
     make(cx, Change::Allocate { fd, mode, offset: unsigned(offset)?, len: unsigned(len)? })
 }
-
-/// Any call that sets or removes an extended attribute.
-pub fn xattr(cx: &mut Context, _file: u64, name: Addr) -> SysResult {
-    const ACCESS_LIST: &[u8] = b"system.posix_acl_";
-    if cx.machine.read_string(name, ACCESS_LIST.len())? == ACCESS_LIST {
-        return Err(Errno::EOPNOTSUPP.into());
-    }
-    cx.refuse("changing an extended attribute", Errno::EOPNOTSUPP)
-}

@@ -5,6 +5,7 @@
 //! are copied back.
 
 mod ask;
+mod attributes;
 mod buffers;
 mod change;
 mod control;
@@ -124,12 +125,12 @@ crate::table::syscall_table! {
     full listxattr => look::listxattr;
     full llistxattr => look::llistxattr;
     full flistxattr => look::flistxattr;
-    partial setxattr => change::xattr, "Always fails, as on a file system without extended attributes. It is named, unless it sets an access list, which `cp` and others try before `chmod`.";
-    partial lsetxattr => change::xattr, "See `setxattr`.";
-    partial fsetxattr => change::xattr, "See `setxattr`.";
-    partial removexattr => change::xattr, "See `setxattr`.";
-    partial lremovexattr => change::xattr, "See `setxattr`.";
-    partial fremovexattr => change::xattr, "See `setxattr`.";
+    full setxattr => attributes::setxattr;
+    full lsetxattr => attributes::lsetxattr;
+    full fsetxattr => attributes::fsetxattr;
+    full removexattr => attributes::removexattr;
+    full lremovexattr => attributes::lremovexattr;
+    full fremovexattr => attributes::fremovexattr;
 
     full mkdir => change::mkdir;
     full mkdirat => change::mkdirat;

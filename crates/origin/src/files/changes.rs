@@ -206,6 +206,19 @@ impl Request<'_> {
                 let _noted = self.files.will_set_times(&self.changeable(subject)?)?;
                 self.alter(subject, |it| fs::utimensat(it.from, it.path, &times, it.flags))
             }
+            Change::Attribute { ref subject, ref name, ref value, flags } => {
+                if let Some(tracker) = self.files.tracker() {
+                    let file = locate(&self.changeable(subject)?, OFlags::empty())?;
+                    tracker.will_set_attribute(file, name)?;
+                }
+                let flags = fs::XattrFlags::from_bits_retain(flags);
+                self.alter(subject, |it| match (value, it.follows()) {
+                    (Some(value), true) => fs::setxattr(it.absolute(), &name[..], value, flags),
+                    (Some(value), false) => fs::lsetxattr(it.absolute(), &name[..], value, flags),
+                    (None, true) => fs::removexattr(it.absolute(), &name[..]),
+                    (None, false) => fs::lremovexattr(it.absolute(), &name[..]),
+                })
+            }
             Change::Truncate { ref subject, len } => self.truncate(subject, len),
             Change::Allocate { fd, mode, offset, len } => {
                 let (file, mode) = (self.file(fd)?, FallocateFlags::from_bits_retain(mode));

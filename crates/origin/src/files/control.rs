@@ -108,7 +108,7 @@ impl Request<'_> {
             whence: real.l_whence,
             start: real.l_start,
             len: real.l_len,
-            pid: real.l_pid,
+            pid: self.job.id_of(real.l_pid).0,
         }))
     }
 

@@ -176,7 +176,9 @@ impl Request<'_> {
             Remove { path, .. } => vec![entry(path)],
             Link { existing, path } => vec![self.target(existing), entry(path)],
             Rename { from, to, .. } => vec![entry(from), entry(to)],
-            Mode { subject, .. } | Owner { subject, .. } => vec![self.target(subject)],
+            Mode { subject, .. } | Owner { subject, .. } | Attribute { subject, .. } => {
+                vec![self.target(subject)]
+            }
             Times { subject, .. } | Truncate { subject, .. } => vec![self.target(subject)],
             Allocate { .. } => Vec::new(),
         };

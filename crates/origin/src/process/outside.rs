@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tessellate_linux::Errno;
-use tessellate_linux::calls::{Caller, Message, Target};
+use tessellate_linux::calls::{Caller, Message, SigSet, Target};
+use tessellate_rollback::LoggedSignal;
 use tessellate_sys::child::{Sent, kill};
-use tessellate_tasks::{Repeat, Stance, Welcome, is_known};
+use tessellate_tasks::{Repeat, Stance, Welcome, is_ending, is_known};
 use tessellate_types::Tid;
 
 use crate::{Origin, OriginState};
@@ -36,7 +37,32 @@ impl Origin {
         let id = child.unwrap_or(self.0.pid);
         new.welcome = self.0.table.lock().welcome(id, new.sent.signal)?;
         new.is_withstood |= new.welcome != Welcome::Unknown;
+        self.log_signal(child, new);
         self.0.update(|table| table.post_in_turn(id, new)).then_some(new)
+    }
+
+    /// So that the next launcher can repeat it. One that ends or suspends a process was for this run.
+    pub fn log_signal(&self, child: Option<Tid>, Repeat { sent, gap, welcome, .. }: Repeat) {
+        let is_passing = is_ending(sent.signal) || SigSet::STOPPING.contains(sent.signal);
+        let is_retired = self.0.is_retired.read();
+        if let Some(tracker) = self.0.files.tracker()
+            && !(is_passing || welcome == Welcome::Ignored || *is_retired)
+        {
+            let was_ready = welcome == Welcome::Ready;
+            // A failure has halted the job.
+            let _ = tracker.will_take_signal(LoggedSignal { child, sent, gap, was_ready });
+        }
+    }
+
+    /// Those that were in the undo log when this epoch began.
+    pub fn logged_signals(&self) -> Vec<(Option<Tid>, Repeat)> {
+        let repeat = |LoggedSignal { child, sent, gap, was_ready }| {
+            let welcome = if was_ready { Welcome::Ready } else { Welcome::Unknown };
+            // One that has killed the program must not do so again.
+            (child, Repeat { sent, gap, is_withstood: was_ready || child.is_none(), welcome })
+        };
+        let hosts = self.0.files.rollback.iter().map(|it| &it.host);
+        hosts.flat_map(|it| it.logged_signals.lock().clone()).map(repeat).collect()
     }
 
     /// For one that the checkpoint does not hold.

@@ -57,6 +57,19 @@ pub enum Record {
     Traffic(String),
     /// A child was about to change this name, or what it leads to.
     ChildChanged(Location),
+    /// The job set or removed an extended attribute of this name, of something that it altered.
+    Attribute(String),
+    Signal(LoggedSignal),
+}
+
+/// One from outside, which a later launcher must repeat.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LoggedSignal {
+    /// Or else it was the program's.
+    pub child: Option<tessellate_types::Tid>,
+    pub sent: tessellate_sys::child::Sent,
+    pub gap: std::time::Duration,
+    pub was_ready: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

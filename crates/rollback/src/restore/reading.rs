@@ -48,6 +48,7 @@ impl<'a> Plan<'a> {
             saved.map(|(key, saved)| (key, Wanted::new(saved))).collect();
         let (mut child_ran, mut retimed) = (false, BTreeSet::new());
         let mut offsets = BTreeMap::new();
+        let (mut changed_attributes, mut signals) = (BTreeSet::new(), Vec::new());
         let mut changed_by_children = BTreeSet::new();
         let mut last_new = BTreeSet::new();
         let mut visits = adrift::Visits::default();
@@ -92,6 +93,8 @@ impl<'a> Plan<'a> {
                 }
                 Record::Offset(number, offset) => _ = offsets.entry(number).or_insert(offset),
                 Record::Did(key, deed) => drop(files.entry(key).and_modify(|it| it.note(deed))),
+                Record::Attribute(name) => drop(changed_attributes.insert(name)),
+                Record::Signal(signal) => signals.push(signal),
                 Record::Times(key) => drop(retimed.insert(key)),
                 Record::ChildChanged(name) => drop(changed_by_children.insert(name)),
                 Record::Child(_) if launch.settings.rerun_children => child_ran = true,
@@ -107,6 +110,18 @@ impl<'a> Plan<'a> {
                 Record::Irreversible(what) | Record::Unrepeatable(what) => {
                     bail!("since its last checkpoint the job {what}, which cannot be undone")
                 }
+            }
+        }
+        *launch.logged_signals.lock() = signals;
+        for file in files.values_mut() {
+            let is_altered = file.deeds.contains(&log::Deed::Altered);
+            file.saved.attributes.changed =
+                changed_attributes.iter().filter(|_| is_altered).cloned().collect();
+        }
+        for (name, entry) in &mut names {
+            if let Entry::Directory(saved) = entry {
+                saved.changed =
+                    changed_attributes.iter().filter(|_| touched.contains(name)).cloned().collect();
             }
         }
         let new_files = files.extract_if(.., |_, it| it.is_new() && !it.is_appended).collect();

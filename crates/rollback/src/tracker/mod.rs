@@ -277,6 +277,33 @@ impl Tracker {
         })
     }
 
+    /// The job is about to set or remove an extended attribute, which is also to alter the file.
+    pub fn will_set_attribute(&self, file: impl AsFd, name: &[u8]) -> Result<(), Errno> {
+        let can_return = tessellate_hostfs::Attributes::can_return(&file, name);
+        let name = String::from_utf8_lossy(name);
+        self.or_halt(|| {
+            let mut ledger = self.ledger.lock();
+            if can_return {
+                ledger.log.add(Record::Attribute(name.into()));
+                return Ok(());
+            }
+            ledger.irreversible(format!(
+                "has changed {name} of {}",
+                Location::shown(&file).display()
+            ));
+            self.hasten_checkpoint();
+            ledger.log.flush()
+        })
+    }
+
+    pub fn will_take_signal(&self, signal: crate::LoggedSignal) -> Result<(), Errno> {
+        self.or_halt(|| {
+            let mut ledger = self.ledger.lock();
+            ledger.log.add(Record::Signal(signal));
+            ledger.log.flush()
+        })
+    }
+
     /// It also fails once another launcher has taken over, so that this one sends no more.
     pub fn used_network(&self, what: impl FnOnce() -> String) -> Result<(), Errno> {
         self.or_halt(|| {

@@ -59,7 +59,15 @@ pub fn adopt(
     course.board.tally.lock().note_commit(&manifest);
     origin.committed(&manifest.origin);
     course.on_commit();
-    adoptee.halt_when_killed(course.board.clone())?;
+    // Whoever has killed the process takes the program for dead, and may start it again.
+    let board = course.board.clone();
+    adoptee.when_killed(move || {
+        // An epoch may be failing already, and then the next must hear.
+        loop {
+            board.job().inspect(|job| job.halt(anyhow!("the adopted process has been killed")));
+            thread::sleep(Duration::from_millis(100));
+        }
+    })?;
     let threads: usize = hands.iter().map(|hand| hand.threads.len()).sum();
     let (pid, size) = (origin.pid().0, Size(manifest.resident_bytes()));
     tell_user(format_args!("adopted process {pid}, with {threads} thread(s) and {size}"));

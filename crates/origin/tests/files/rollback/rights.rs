@@ -72,3 +72,45 @@ fn a_new_inode_is_open_to_nobody_new() {
     let _paused = job.take_over(Vec::new());
     assert_eq!([acl_of(job.at("granted")), acl_of(job.at("denied"))], [Some(acl), None]);
 }
+
+#[test]
+fn the_jobs_extended_attributes_go_back_and_others_stay() {
+    use rustix::fs::{XattrFlags, getxattr, setxattr};
+    obey_modes();
+    let mut job = Job::start(Vec::new());
+    let names = ["written", "untouched", "deleted", "directory"];
+    job.create("written", b"old");
+    std::fs::create_dir(job.at("directory")).unwrap();
+    for name in &names[1..3] {
+        std::fs::write(job.at(name), b"old").unwrap();
+    }
+    for (name, key) in names.iter().flat_map(|it| [(it, "user.changed"), (it, "user.removed")]) {
+        if setxattr(job.at(name), key, b"old", XattrFlags::empty()).is_err() {
+            return eprintln!("skipped: this file system has no extended attributes");
+        }
+    }
+    job.checkpoint();
+    for file in names {
+        for (key, value) in
+            [("user.changed", Some("new")), ("user.removed", None), ("user.added", Some("new"))]
+        {
+            let (name, value) = (Vec::from(key).into(), value.map(|it| Vec::from(it).into()));
+            let change = Change::Attribute { subject: named(file), name, value, flags: 0 };
+            job.number(FileCall::Change(change)).unwrap();
+        }
+    }
+    setxattr(job.at("written"), "user.others", b"new", XattrFlags::empty()).unwrap();
+    job.number(FileCall::Change(Change::Mode { subject: named("untouched"), mode: 0o400 }))
+        .unwrap();
+    job.remove("deleted").unwrap();
+    job.recover().unwrap();
+    let read = |name, key| {
+        let mut value = [0; 3];
+        getxattr(job.at(name), key, &mut value).ok().map(|_| value)
+    };
+    for name in names {
+        let values = ["user.changed", "user.removed", "user.added"].map(|key| read(name, key));
+        assert_eq!(values, [Some(*b"old"), Some(*b"old"), None], "{name}");
+    }
+    assert_eq!(read("written", "user.others"), Some(*b"new"));
+}
