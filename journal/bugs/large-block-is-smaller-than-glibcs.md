@@ -6,6 +6,8 @@
 
 **Cause.** crates/allocator/src/classes.rs:27 adds 8 bytes to every size. A mapped block of glibc's needs 24. Read only.
 
-**Open.** No fix has been tried yet.
+**Fix.** A block that is too large for a slab gets 24 bytes of slack.
+
+**Cost.** A page more for such sizes.
 
 **Test.** `tests/bugs/cases/large-block-is-smaller-than-glibcs`.

@@ -25,7 +25,7 @@ pub struct Shape {
 /// glibc gives some bytes more than it is asked for, and programs that overrun a block by that little
 /// work by luck. So we give at least as many.
 pub const fn with_slack(size: usize) -> usize {
-    size.saturating_add(8)
+    size.saturating_add(if size > LARGEST_SMALL { 24 } else { 8 })
 }
 
 impl Class {
