@@ -6,6 +6,6 @@
 
 **Cause.** crates/policy/src/visits/needs.rs:112 computes `addr.0 + 1`. `Stay::watch` (crates/worker/src/visits/stay.rs:161) gives it the address of every fault, also of one that was refused. Confirmed by the backtrace.
 
-**Open.** No fix has been tried yet.
+**Fix.** The sum saturates, as the others there do.
 
 **Test.** `tests/bugs/cases/use-of-map-failed-under-a-lock-panics-the-worker`.

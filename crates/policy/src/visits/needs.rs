@@ -109,7 +109,11 @@ impl Need {
 
 /// How far `addr` lies outside `span`, if it may be more of the same.
 fn gap(span: Span, addr: Addr) -> Option<u64> {
-    let gap = span.start.0.saturating_sub(addr.0).max((addr.0 + 1).saturating_sub(span.end.0));
+    let gap = span
+        .start
+        .0
+        .saturating_sub(addr.0)
+        .max(addr.0.saturating_add(1).saturating_sub(span.end.0));
     (gap < FAR + span.len() && span.len() < LONGEST).then_some(gap)
 }
 
