@@ -6,6 +6,8 @@
 
 **Cause.** crates/linux/src/process/inheritance.rs:66-69 frees the word, and only wakes a waiter. The old owner has locked it again before that runs. By reading.
 
-**Open.** No fix has been tried yet.
+**Fix.** An unlock leaves the word marked as handed on, and only the waiter that it wakes may lock it then. A `trylock` still may too, and so may anybody after a second, in case that waiter was killed.
+
+**Cost.** A second wake for each unlock that finds no waiter.
 
 **Test.** `tests/bugs/cases/inheriting-mutex-is-not-handed-to-its-waiter`.
