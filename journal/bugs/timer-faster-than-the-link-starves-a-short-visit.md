@@ -6,6 +6,6 @@
 
 **Cause.** As for timer-signals-restart-a-long-visit-for-ever: crates/worker/src/visits/traveller.rs:292 drops the `Journey`, and its pages to fetch, whenever a signal is due. Here one is due after every trip. Read, and confirmed by the control and by `--visits never`.
 
-**Open.** No fix has been tried yet.
+**Fix.** As for [that bug](timer-signals-restart-a-long-visit-for-ever.md).
 
 **Test.** `tests/bugs/cases/timer-faster-than-the-link-starves-a-short-visit`.

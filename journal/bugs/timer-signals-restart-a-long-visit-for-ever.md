@@ -6,6 +6,6 @@
 
 **Cause.** crates/worker/src/visits/traveller.rs:292. The host interprets the section for some milliseconds, and answers that it lacks the page. It fetches that only if the next attempt names it in `to_fetch` (crates/worker/src/visits/host.rs:274). But by then a signal is always due, so `travel` returns and the `Journey` is dropped. The next fault begins again with no pages and no attempts. No failure is noted and no budget is spent, so the thread never falls back to fetching. Read, and confirmed by the control and by `--visits never`.
 
-**Open.** No fix has been tried yet.
+**Fix.** The traveller keeps a journey that was cut short. If the same instruction misses at the same word, it goes on with that journey's pages and count of attempts. So it ends, or falls back to fetching.
 
 **Test.** `tests/bugs/cases/timer-signals-restart-a-long-visit-for-ever`.

@@ -51,6 +51,8 @@ pub struct Traveller {
     undecided: Option<Page>,
     /// Its last visit was waiting when the thread was wanted. That may happen every time, so the next may sleep.
     was_interrupted: bool,
+    /// One that a signal cut short. If it began afresh each time, a fast timer would never let it end.
+    unfinished: Option<Journey>,
     /// From its last visit, until its next fault.
     sweep: Sweep,
 }
@@ -68,6 +70,7 @@ pub(super) struct Past {
 }
 
 /// One miss that is to be served by a visit.
+#[derive(Clone)]
 struct Journey {
     terms: Terms,
     instruction: Addr,
@@ -85,8 +88,18 @@ struct Journey {
 
 impl Traveller {
     pub fn new(visits: &'static Visits, mailbox: Rc<Mailbox>) -> Traveller {
-        let (past, pass, stay, undecided, was_interrupted, sweep) = Default::default();
-        Traveller { visits, mailbox, past, pass, stay, undecided, was_interrupted, sweep }
+        let (past, pass, stay, undecided, was_interrupted, sweep, unfinished) = Default::default();
+        Traveller {
+            visits,
+            mailbox,
+            past,
+            pass,
+            stay,
+            undecided,
+            was_interrupted,
+            sweep,
+            unfinished,
+        }
     }
 
     /// Serves a fault of the thread's own code, by a visit or else by fetching the page.
@@ -148,6 +161,12 @@ impl Traveller {
         };
         if link.plan.shortcuts.visits == Visiting::Random && rand::random_ratio(1, RANDOM_STAYS) {
             return self.set_out(fault.addr);
+        }
+        let place = |it: &Journey| (it.instruction, it.terms.word);
+        if let Some(earlier) = self.unfinished.take_if(|it| place(it) == place(&journey)) {
+            let Terms { attempts, expects_lock, .. } = earlier.terms;
+            journey.terms = Terms { attempts, expects_lock, ..journey.terms };
+            journey.to_fetch = earlier.to_fetch;
         }
         let _span = trace::span(|| Event::Note { text: "visit".into(), value: fault.addr.0 });
         self.past.luggage.begin(&thread.registers);
@@ -288,14 +307,15 @@ impl Traveller {
                     return false;
                 }
             }
+            journey.terms.attempts += 1;
             // The instruction faults again wherever it next runs.
             if self.mailbox.status.is_wanted() {
+                self.unfinished = Some(journey.clone());
                 return true;
             }
             if is_at_random && rand::random_ratio(1, 3) {
                 break;
             }
-            journey.terms.attempts += 1;
         }
         false
     }
