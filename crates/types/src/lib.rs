@@ -5,6 +5,7 @@ mod cpu;
 mod fan_out;
 mod file_version;
 mod ids;
+pub mod kernel;
 mod mapping;
 mod pages;
 mod parts;

@@ -102,6 +102,8 @@ pub struct NodeReport {
     pub can_split_pages: bool,
     /// Whether it allows the vast writable mappings that those and our allocator need.
     pub can_reserve: bool,
+    /// Going by the version of its kernel.
+    pub may_lose_stores: bool,
     pub cpu_model: CpuModel,
 }
 

@@ -84,6 +84,13 @@ fn start(mesh: &Mesh, store: Home) -> Result<&'static Inbox, String> {
     let cores = sys::thread::allowed_cores().map_err(|error| format!("no cores: {error}"))?;
     sys::memory::limit_arenas(cores.len());
     sys::stubs::build_tables();
+    let read = |path| {
+        std::fs::read_to_string(path).map_err(|error| format!("cannot read {path}: {error}"))
+    };
+    let kernel = tessellate_types::kernel::Version::new(
+        &read("/proc/sys/kernel/osrelease")?,
+        &read("/proc/sys/kernel/version")?,
+    );
     let report = NodeReport {
         worker_pid: process::id(),
         cores: cores.len() as u32,
@@ -93,6 +100,7 @@ fn start(mesh: &Mesh, store: Home) -> Result<&'static Inbox, String> {
         most_children: sys::limits::forked_children(),
         can_split_pages: sys::SplitPages::are_possible(),
         can_reserve: sys::limits::can_reserve(VAST_BYTES),
+        may_lose_stores: kernel.may_lose_stores(),
         cpu_model: sys::cpu::detect(),
     };
 

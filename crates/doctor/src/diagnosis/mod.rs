@@ -17,14 +17,6 @@ const SLOW_LINK: u64 = 50_000_000;
 /// Two copies, of the last checkpoint and of the next.
 const COPIES: u64 = 4;
 const OLDEST_TESTED_KERNEL: [u32; 2] = [5, 10];
-/// From the first of each pair until the second, a core can miss a flush of its TLB (CVE-2025-37964).
-/// The first fixes of the long-term series did not work. Which 6.1 has one that does, we do not know.
-const STALE_TLB_KERNELS: [[[u32; 3]; 2]; 4] = [
-    [[6, 1, 129], [6, 2, 0]],
-    [[6, 6, 79], [6, 6, 145]],
-    [[6, 12, 16], [6, 12, 97]],
-    [[6, 13, 4], [6, 14, 7]],
-];
 const ENOUGH_DESCRIPTORS: u64 = 4096;
 
 #[derive(Default)]
@@ -91,16 +83,14 @@ impl Diagnosis {
             Ok(extras) => extras,
             Err(why) => return self.at(name, Fault, format!("{why}: fix that, or leave it out")),
         };
-        // Debian's `6.1.0-33` does not say which 6.1 it is.
-        let release = machine.build.split_once(" Debian ").map_or(&*machine.release, |it| it.1);
-        let numbers = release.split(|c: char| !c.is_ascii_digit()).flat_map(str::parse::<u32>);
-        let version = Vec::from_iter(numbers.take(3));
-        if STALE_TLB_KERNELS.iter().any(|[from, to]| from[..] <= *version && *version < to[..]) {
-            let text = "its kernel may on rare occasions lose a store (CVE-2025-37964)";
+        let version = tessellate_types::kernel::Version::new(&machine.release, &machine.build);
+        if version.may_lose_stores() {
+            let text =
+                "its kernel may on rare occasions lose a store (CVE-2025-37964), so jobs refuse it";
             let cure = "use 6.6.145, 6.12.97, 6.18 or later, or ask its vendor for the fix of 2026";
             self.at(name, Warning, format!("{text}: {cure}"));
         }
-        if *version < OLDEST_TESTED_KERNEL[..] {
+        if *version.0 < OLDEST_TESTED_KERNEL[..] {
             let text = "its kernel passes the trial, but none before Linux 5.10 has been tested";
             self.at(name, Warning, format!("{text}: check an answer against a native run"));
         }

@@ -1,5 +1,7 @@
 //! Turns what the nodes offer into one machine, and each node's part in it.
 
+mod fitness;
+
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow};
@@ -29,6 +31,7 @@ pub fn gather(
     })?;
     let addresses: Vec<_> = coordinator.members.iter().map(|it| it.address.clone()).collect();
     let grants = Vec::from_iter(coordinator.members.iter().map(|it| pool.granted_bytes(&it.name)));
+    fitness::check(recipe, &addresses, &reports, former.map(|it| &it.cpu_model))?;
     let plan =
         make(recipe, &addresses, &grants, &reports, job.mesh.now(), former, job.is_traced())?;
     if former.is_none() {
