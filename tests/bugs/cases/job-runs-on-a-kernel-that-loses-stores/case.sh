@@ -8,6 +8,7 @@
 # Control: the version is one that has the fix.
 # Found by: a model that read the project's records
 needs_root; needs unshare
+unset TESSELLATE_TRUST_KERNELS
 release=6.12.96
 [ -z "${CONTROL:-}" ] || release=6.12.97
 echo $release >"$dir/osrelease"; echo '#1 SMP' >"$dir/version"
