@@ -4,8 +4,10 @@
 
 **Showed.** in a real Slurm whose nodes cannot write the user's home, a `--binary` script enters a sample's directory, and skips a step whose output is there. It is stopped, and submitted again. It should give 125 and name the run. It is COMPLETED, and its next step has taken 30 of 60 lines. The warning about the home speaks only of snapshots.
 
-**Cause.** crates/tessellate/src/jobs.rs:199 looks only in the wrapper's own directory and in the state directory's list. The run's job is below its own directory. Read, and the control confirms it.
+**Cause.** The wrapper looked only in its own directory and in the user's list of jobs.
 
-**Open.** No fix has been tried yet.
+**Fix.** The wrapper lists the other directories of its runs in its own `.tessellate`, until none is unfinished.
+
+**Cost.** One small file.
 
 **Test.** `tests/bugs/cases/script-passes-over-a-run-in-another-directory`.

@@ -201,6 +201,7 @@ pub fn of_script(
     ids: &[String],
     choice: &Choice,
     job_dir: Option<&Path>,
+    visited: &[PathBuf],
 ) -> Vec<(PathBuf, Status)> {
     let near = in_or_under(job_dir.unwrap_or(".".as_ref()));
     let is_its = |(directory, status): &(PathBuf, Status)| match &status.script {
@@ -210,7 +211,11 @@ pub fn of_script(
                 && program_of_unknown_script(directory).is_some_and(|it| choice.matches(&it))
         }
     };
-    let directories = near.iter().cloned().chain(known_jobs());
+    let directories = near
+        .iter()
+        .cloned()
+        .chain(known_jobs())
+        .chain(visited.iter().flat_map(|it| in_or_under(it)));
     directories.filter_map(|it| Some((it.clone(), last_status(&it).ok()?))).filter(is_its).collect()
 }
 

@@ -2,17 +2,18 @@
 
 use std::env;
 use std::ffi::{OsStr, OsString};
-use std::fs::File;
-use std::io::Read;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use rustix::time::{ClockId, clock_gettime};
-use tessellate_launcher::{State, Status, status, tell_user, without_scratch};
+use tessellate_launcher::{DEFAULT_JOB_DIRS, State, Status, status, tell_user, without_scratch};
 use tessellate_origin::{Origin, resolve_program};
 use tessellate_report::fit;
+use tessellate_sys::ours;
 use tessellate_sys::process::is_shell;
 use tessellate_wrap::{Choice, StandIn};
 
@@ -31,6 +32,8 @@ struct Runs {
     /// which has the scheduler's `$TMPDIR` in it.
     ids: [String; 2],
     places: Places,
+    /// Whether each run keeps its job below the directory that it runs in.
+    are_jobs_scattered: bool,
     /// Since 1970, by the clock that stamps files.
     began: Duration,
 }
@@ -53,11 +56,47 @@ impl Runs {
         });
         let job_dir = arguments.job_dir.clone();
         let began = clock_gettime(ClockId::RealtimeCoarse).try_into()?;
-        Ok(Runs { began, options, directory, job_dir, ids, places: Places::default() })
+        let are_jobs_scattered = job_dir.is_none()
+            && (arguments.launching.hostfile.is_some() || tessellate_hosts::is_in_allocation());
+        Ok(Runs {
+            are_jobs_scattered,
+            began,
+            options,
+            directory,
+            job_dir,
+            ids,
+            places: Places::default(),
+        })
+    }
+
+    /// Of the other directories that runs have been in. The user's own list of jobs may be out of reach.
+    fn list(&self) -> PathBuf {
+        self.directory.join(DEFAULT_JOB_DIRS).join(format!("script-{}", self.ids[0]))
+    }
+
+    fn visited(&self) -> Vec<PathBuf> {
+        let list = fs::read(self.list()).unwrap_or_default();
+        let names = list.split(|&byte| byte == 0).filter(|it| !it.is_empty());
+        names.map(|it| OsStr::from_bytes(it).into()).collect()
+    }
+
+    fn note_directory_of(&self, run: i32) -> io::Result<()> {
+        let directory = fs::read_link(format!("/proc/{run}/cwd"))?;
+        if !self.are_jobs_scattered
+            || directory == self.directory
+            || self.visited().contains(&directory)
+        {
+            return Ok(());
+        }
+        ours::make_directory(&self.directory.join(DEFAULT_JOB_DIRS))?;
+        let mut list = File::options().create(true).append(true).open(self.list())?;
+        list.write_all(&[b"\0", directory.as_os_str().as_bytes()].concat())?;
+        list.sync_all()
     }
 
     fn unfinished(&self, choice: &Choice) -> impl Iterator<Item = (PathBuf, Status)> {
-        let jobs = jobs::of_script(&self.ids, choice, self.job_dir.as_deref()).into_iter();
+        let jobs = jobs::of_script(&self.ids, choice, self.job_dir.as_deref(), &self.visited())
+            .into_iter();
         jobs.filter(|(_, it)| it.state != State::Finished && it.exit_status != Some(NO_READER))
     }
 
@@ -84,6 +123,8 @@ impl Runs {
 
 impl StandIn for Runs {
     fn arguments(&mut self, binary: &Path, number: u32, pid: i32, inbox: &str) -> Vec<OsString> {
+        // If that fails, the user's own list is all there is.
+        let _ = self.note_directory_of(pid);
         let (place, number) = (self.places.next(pid).into(), number.to_string().into());
         let (binary, directory) = (binary.into(), self.directory.clone().into());
         let script = self.ids[0].clone().into();
@@ -116,6 +157,7 @@ pub struct Run {
 pub fn run(arguments: &RunArguments) -> Result<u8> {
     resolve_program(&arguments.command[0])?;
     let (choice, mut runs) = (Choice::new(&arguments.binary)?, Runs::new(arguments)?);
+    tessellate_overseer::describe(|attempt| attempt.set_job(runs.ids[0].as_bytes()));
     let stop_signals = arguments.stopping.signals();
     let outcome = tessellate_wrap::run(&arguments.command, &choice, &stop_signals, &mut runs)?;
     if outcome.runs == 0 {
@@ -124,6 +166,12 @@ pub fn run(arguments: &RunArguments) -> Result<u8> {
             arguments.binary.join(" or "),
             Vec::from_iter(outcome.others).join(", ")
         ));
+    }
+    if runs.list().exists()
+        && runs.unfinished(&choice).next().is_none()
+        && fs::remove_file(runs.list()).is_ok()
+    {
+        venue::tidy_above(&runs.list());
     }
     if let Some(status) = outcome.status_after_stop {
         tessellate_overseer::exit_unfinished(status);

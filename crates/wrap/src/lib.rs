@@ -93,6 +93,8 @@ pub fn run(
                     held.push(tracee);
                     Ok(())
                 } else {
+                    // If another of its threads has called `exec`, we hear no more of it.
+                    audience.forget(tracee);
                     tracee.resume(0)
                 }
             }
@@ -124,6 +126,10 @@ pub fn run(
         if audience.launchers.is_empty() {
             held.drain(..).for_each(|launcher| _ = launcher.resume(0));
         }
+    }
+    // So the script itself may not have been waited for.
+    if let Ok(Some((_, status))) = process::waitpid(Pid::from_raw(script.0), WaitOptions::empty()) {
+        outcome.status = as_a_shell_gives_it(ExitStatus::from_raw(status.as_raw()));
     }
     outcome.status_after_stop = audience.lock().status_after_stop;
     Ok(outcome)

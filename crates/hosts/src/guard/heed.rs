@@ -94,13 +94,17 @@ impl Text {
     fn heed(&self) -> Heed {
         let commands = Vec::from_iter(self.commands());
         let run = commands.iter().position(|it| is_run(it));
-        let resumes =
-            commands.iter().skip(run.map_or(0, |at| at + 1)).any(|it| it.contains(" resume"));
+        // It may look for the result instead, and go on with the job or submit itself again.
+        let follows_up = |it: &&str| [" resume", "[ ", "$0"].iter().any(|part| it.contains(part));
+        // Our own name may be in a variable.
+        let first = run.or_else(|| commands.iter().position(|it| it.contains(" run ")));
+        let resumes = commands.iter().skip(first.map_or(0, |at| at + 1)).any(follows_up);
         let exits_on_error =
             |command: &str| command.split_whitespace().any(|it| has_option(it, 'e'));
         if self.script.is_none()
             || resumes
-            || self.has_any(&["$?", "${?", "$status", "pipestatus"])
+            || self.has_any(&["$?", "${?", "$status", "pipestatus", "requeue", "kill "])
+            || self.traps().any(|(is_idle, signal)| !is_idle && !["exit", "0"].contains(&signal))
             || commands.iter().any(|it| may_test_a_run(it))
         {
             Heed::MayAct
@@ -116,12 +120,19 @@ impl Text {
     }
 
     fn has_idle_trap(&self) -> bool {
-        self.commands().any(|command| match Vec::from_iter(command.split_whitespace())[..] {
-            ["trap", action, ref signals @ ..] => {
-                ["", ":", "true"].contains(&action.trim_matches(['\'', '"']))
-                    && signals.iter().any(|it| ["term", "sigterm", "15"].contains(it))
-            }
-            _ => false,
+        self.traps().any(|(is_idle, signal)| is_idle && ["term", "15"].contains(&signal))
+    }
+
+    /// Each signal that has one, after whether that does nothing.
+    fn traps(&self) -> impl Iterator<Item = (bool, &str)> {
+        const SIGNALS: [&str; 9] = ["exit", "0", "term", "15", "usr1", "10", "usr2", "12", "xcpu"];
+        self.commands().filter_map(|it| it.strip_prefix("trap ")).flat_map(|rest| {
+            let mut words = rest.split_whitespace();
+            let action = words.next().unwrap_or_default().trim_matches(['\'', '"']);
+            let signals = words.map(|it| it.trim_start_matches("sig"));
+            signals
+                .filter(|it| SIGNALS.contains(it))
+                .map(move |it| (["", ":", "true"].contains(&action), it))
         })
     }
 }
@@ -167,6 +178,7 @@ fn a_script_is_heedless_only_if_it_cannot_act_on_a_status() {
         "if [ ! -e out ]; then RUN; fi; next",
         "for s in a b; do RUN <$s; done",
         "RUN & RUN & wait",
+        "trap 'rm -r tmp' EXIT; RUN; sbatch next",
         "while read s; do RUN $s; done <list",
     ] {
         assert_eq!(heed(script), Heed::None, "{script}");
@@ -183,6 +195,8 @@ fn a_script_is_heedless_only_if_it_cannot_act_on_a_status() {
         "while [ ! -e done ]; do RUN; done",
         "for _ in 1 2; do RUN; [ -e done ] && break; done",
         "trap again ERR; RUN; next",
+        "trap again USR1; RUN & wait",
+        "RUN; [ -e done ] || sbatch job",
         ". lib.sh; retry RUN; next",
         "RUN; tessellate resume job; next",
     ] {

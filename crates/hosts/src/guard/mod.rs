@@ -41,8 +41,8 @@ const KILLED: u8 = 128 + SIGKILL as u8;
 /// Starts a guard if this command is a step of a batch script, and returns the name of its inbox.
 pub fn start_guard(is_standby: bool) -> Result<Option<String>> {
     let Some(line) = line_to_script() else { return Ok(None) };
-    // Whoever has a terminal or a notebook in the job sees what becomes of a command.
-    if !matches!(&line[..], [own, .., script] if own.session == script.session) {
+    // Whoever has a terminal in the job sees what becomes of a command.
+    if !matches!(&line[..], [own, .., script] if own.session == script.session || own.tty_nr == 0) {
         return Ok(None);
     }
     let name = Inbox::new_name();
@@ -98,7 +98,10 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
     }
     let is_heeded = heed::may_be_heeded(&family, is_hidden);
     let watch = (!is_nested).then(|| Watch::begin(family.script, &watcher, &run)).flatten();
-    if !is_heeded || is_hidden && watch.is_none() {
+    // Another session may be a notebook's, whose job must outlast one command.
+    let session = |pid| family::stat(pid).map(|it| it.session);
+    let is_apart = session(std::process::id() as i32) != session(family.script);
+    if !is_apart && (!is_heeded || is_hidden && watch.is_none()) {
         say("ending the batch job, since its script would go on past this command, which has not \
              finished; if the script sees the status all the same, add --script-checks-status");
         end::end_script(&family, &mut run, watch.is_some());

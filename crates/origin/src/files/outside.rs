@@ -103,6 +103,10 @@ impl Files {
         Ok(())
     }
 
+    pub fn may_have_record_locks(&self, process: Tid) -> bool {
+        self.table(process).is_ok_and(|table| table.lock().has_posix_locks)
+    }
+
     pub fn note_break(&self, what: Break) {
         self.rollback.as_ref().inspect(|it| it.host.streams.breaks.note(what));
     }

@@ -49,6 +49,7 @@ pub(super) fn offer(
         .any(|it| Path::new(OsStr::from_bytes(&command.path)).starts_with(it));
     if !IS_WANTED.get().is_some_and(is_wanted)
         || is_own_name
+        || job.files.may_have_record_locks(job.pid)
         || job.has_descendant()
         || !job.table.lock().children.is_empty()
     {
