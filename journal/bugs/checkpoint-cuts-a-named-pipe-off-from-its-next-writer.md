@@ -4,8 +4,10 @@
 
 **Showed.** The program makes a named pipe and keeps it open to read. Two commands write to it, one after the other. A checkpoint falls due during the first. Nothing fails. If the second opens the pipe with `<>`, its output is lost, and the status is 0. If it opens it with `>`, it waits for ever, since the pipe now has no reader.
 
-**Cause.** crates/origin/src/files/feeds/mod.rs:111 takes a named pipe of the job's making for a feed, and line 149 gives the program a nameless pipe in its place. The feed ends, and closes the real one, when the first writer does. A named pipe can have more. Read; the outcome fits it.
+**Cause.** The feed ended, and closed the named pipe, with its first writer.
 
-**Open.** No fix has been tried yet.
+**Fix.** A feed keeps a named pipe open for as long as the program has it, and follows each new writer. Between two, the program's pipe has its end. A checkpoint has the name.
+
+**Cost.** A field in format 4.
 
 **Test.** `tests/bugs/cases/checkpoint-cuts-a-named-pipe-off-from-its-next-writer`.

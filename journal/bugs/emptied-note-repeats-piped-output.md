@@ -4,8 +4,10 @@
 
 **Showed.** A job that prints down a pipe is stopped, resumed and stopped again. The second launcher's note of its progress is then cut to nothing, as by fsck or by a restore to a full disk. `resume` should give the rest or halt. It gives all that the second launcher released again, and exits 0.
 
-**Cause.** `read_last` (crates/streams/src/progress.rs:109) passes over a note that is empty or missing, and believes the launcher's before it. That is raised only to `spool.first()` (:86), which is 0 when there is an archive, though the checkpoint's `saved.start` shows that more went out. Read.
+**Cause.** An empty note was passed over, and the launcher's before it believed.
 
-**Open.** No fix has been tried yet.
+**Fix.** A note's file is made only with its first note. An empty one then leaves a range, so `resume` halts and asks. A note whose file has gone altogether is still not noticed.
+
+**Cost.** A new halt, in that case only.
 
 **Test.** `tests/bugs/cases/emptied-note-repeats-piped-output`.

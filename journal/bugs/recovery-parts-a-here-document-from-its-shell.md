@@ -4,8 +4,10 @@
 
 **Showed.** `{ tessellate run -- tool >first; cat >rest; } <<<"$records"`. The tool takes 20 records, and the next command should get the rest. bash keeps a here-document of over 64 KiB in a deleted file. One worker is killed after a checkpoint. The job recovers and ends with status 0 and no warning, but `cat` gets the last 10 of the tool's records again.
 
-**Cause.** an input without a name is saved by its content, and the program gets a description of its own afterwards (crates/origin/src/files/saved/rebuild.rs:216-219). So the shell's offset stays where it was at the failure. Only a named input is served by the launcher's descriptor again (:143). Read, and it fits the run.
+**Cause.** An input without a name was restored as a copy, whose offset the shell does not share.
 
-**Open.** No fix has been tried yet.
+**Fix.** The program gets the launcher's own descriptor again, if that has the bytes that the checkpoint has.
+
+**Cost.** Such an input is read twice more in a recovery.
 
 **Test.** `tests/bugs/cases/recovery-parts-a-here-document-from-its-shell`.

@@ -4,16 +4,18 @@
 //! So with the checkpoint it makes up the whole output. One that cannot be kept whole is removed.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use blake3::Hasher;
+use tessellate_hostfs::terminal::tell;
 use tessellate_hostfs::{boot_id, examine};
 use tessellate_rollback::{Fence, can_grow};
 
-use crate::held::BLOCK;
+use crate::held::{BLOCK, SavedOutput};
 use crate::spool::Spool;
 
 pub const PREFIX: &str = "piped-";
@@ -21,30 +23,46 @@ pub const PREFIX: &str = "piped-";
 pub struct Archive {
     pub file: Arc<File>,
     name: String,
+    /// Of all that the spool has forgotten.
+    hasher: Hasher,
 }
 
 impl Archive {
-    /// `None` unless it has the bytes before `start`. Without `may_make`, no new one is begun.
-    pub fn open(fence: &Fence, number: i32, start: u64, may_make: bool) -> Result<Option<Archive>> {
-        let name = format!("{PREFIX}{number}");
+    /// `None` unless it has the very bytes that come before `saved`. Without `may_make`, no new one is begun.
+    pub fn open(
+        fence: &Fence,
+        number: i32,
+        saved: &SavedOutput,
+        may_make: bool,
+    ) -> Result<Option<Archive>> {
+        let (name, start) = (format!("{PREFIX}{number}"), saved.start);
         let mut options = File::options();
         options.read(true).write(true).create(may_make && start == 0).mode(0o600);
-        let archive = match options.open(fence.own(&name)) {
+        let mut archive = match options.open(fence.own(&name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            file => Archive { file: file?.into(), name },
+            file => Archive { file: file?.into(), name, hasher: Hasher::new() },
         };
-        if archive.file.metadata()?.len() < start {
+        archive.hasher.update_reader((&*archive.file).take(start))?;
+        if archive.hash_before(start).is_none_or(|it| saved.archived.is_some_and(|hash| hash != it))
+        {
+            tell(&format!("warning: the copy of {} is damaged", crate::stream_name(number)));
             archive.discard(fence)?;
             return Ok(None);
         }
         Ok(Some(archive))
     }
 
+    pub fn hash_before(&self, position: u64) -> Option<[u8; 32]> {
+        (self.hasher.count() == position).then(|| self.hasher.finalize().into())
+    }
+
     /// Takes what `spool` has before `end`.
-    pub fn extend(&self, spool: &Spool, end: u64) -> Result<()> {
+    pub fn extend(&mut self, spool: &Spool, end: u64) -> Result<()> {
         ensure!(can_grow(&self.file, end)?, "it would take over half of the free room");
         for at in (spool.start()..end).step_by(BLOCK as usize) {
-            self.file.write_all_at(&spool.read(at, BLOCK.min(end - at))?, at)?;
+            let bytes = spool.read(at, BLOCK.min(end - at))?;
+            self.file.write_all_at(&bytes, at)?;
+            self.hasher.update(&bytes);
         }
         Ok(())
     }

@@ -41,6 +41,8 @@ pub struct SavedOutput {
     pub blocks: Vec<Block>,
     /// The job's first bytes, by which a user can tell where an adoption came.
     pub opening: Vec<u8>,
+    /// The hash of the bytes before `start`, if the archive has them.
+    pub archived: Option<[u8; 32]>,
 }
 
 pub struct HeldOutput {
@@ -74,6 +76,8 @@ pub(super) struct State {
     hides_end: bool,
     /// When we found that the reader has gone.
     deserted_at: Option<Instant>,
+    /// The guest has closed it for good. These are the launcher's descriptors of it, by their numbers.
+    pub to_close: Vec<(i32, Arc<OwnedFd>)>,
     inlet: Inlet,
     alarm: Alarm,
 }
@@ -115,7 +119,7 @@ impl HeldOutput {
         archive: Option<Archive>,
     ) -> Result<Arc<HeldOutput>> {
         ensure!(real.is_some() || released == saved.end, lacks(number));
-        let progress = Progress::create(fence, number)?;
+        let progress = Progress::new(fence, number);
         let state = State {
             spool,
             released,
@@ -131,6 +135,7 @@ impl HeldOutput {
             is_flowing: false,
             hides_end: false,
             deserted_at: None,
+            to_close: Vec::new(),
             inlet: Inlet::None,
             alarm: Alarm::default(),
         };
@@ -168,6 +173,11 @@ impl HeldOutput {
         self.drain(&mut state)?;
         self.add(&mut state, bytes);
         Ok(())
+    }
+
+    pub(crate) fn holds_any(&self) -> bool {
+        let state = self.state.lock();
+        state.committed < state.spool.end()
     }
 
     pub fn released(&self) -> u64 {
@@ -252,6 +262,7 @@ impl HeldOutput {
         state.saving_from = Some(start);
         self.forget_released(&mut state);
         let archive = state.archive.as_ref().map(|it| it.file.clone());
+        let archived = state.archive.as_ref().and_then(|it| it.hash_before(start));
         drop(state);
         if let Some(Err(error)) = archive.filter(|_| start > 0).map(disk::sync) {
             self.give_up_archive(&mut self.state.lock(), &error);
@@ -265,12 +276,12 @@ impl HeldOutput {
         state.saving_from = None;
         self.forget_released(&mut state);
         let opening = state.opening.iter().take(end as usize).copied().collect();
-        Ok(SavedOutput { start, end, blocks: blocks?, opening })
+        Ok(SavedOutput { start, end, blocks: blocks?, opening, archived })
     }
 
     pub(super) fn forget_released(&self, state: &mut State) {
         let end = state.saving_from.unwrap_or(self.needed_from(state));
-        let archive = state.archive.as_ref().filter(|_| end > state.spool.start());
+        let archive = state.archive.as_mut().filter(|_| end > state.spool.start());
         if let Some(Err(error)) = archive.map(|it| it.extend(&state.spool, end)) {
             self.give_up_archive(state, &error);
         }

@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -52,23 +53,22 @@ impl Note {
 }
 
 pub struct Progress {
-    file: File,
+    fence: Arc<Fence>,
+    name: String,
+    /// It is made with the first note, so an empty one may have lost its own.
+    file: Option<File>,
     note: Note,
-    is_durable: bool,
     pub transcript: Option<Transcript>,
 }
 
 impl Progress {
     /// Each launcher has its own file, so one that wakes late cannot spoil its successor's.
-    pub fn create(fence: &Fence, number: i32) -> Result<Progress> {
+    pub fn new(fence: &Arc<Fence>, number: i32) -> Progress {
         let name = format!("{}{:010}", prefix(number), fence.epoch.0);
-        let file =
-            File::options().create(true).write(true).truncate(false).open(fence.own(name))?;
-        fence.sync_directory()?;
         let may_end_reader = tessellate_overseer::may_end_reader(number);
         let note =
             Note { boot_id: boot_id(), done: 0, attempt: 0, limit: 0, log: None, may_end_reader };
-        Ok(Progress { file, note, is_durable: fence.is_durable, transcript: None })
+        Progress { fence: fence.clone(), name, file: None, note, transcript: None }
     }
 
     /// The very byte at which earlier launchers stopped. If no note says, the user must.
@@ -84,7 +84,7 @@ impl Progress {
         let released = match settings.output_received.filter(|_| number == libc::STDOUT_FILENO) {
             Some(received) => received.saturating_sub(bytes_before_job(saved, settings)?),
             None => {
-                let noted = match Progress::read_last(fence, number)? {
+                let noted = match Progress::read_last(fence, number, saved.end)? {
                     Some(note) if note.may_end_reader && !is_log && !settings.is_rerun => {
                         0..note.released(spool).end
                     }
@@ -111,13 +111,19 @@ impl Progress {
         Ok(released)
     }
 
-    fn read_last(fence: &Fence, number: i32) -> Result<Option<Note>> {
+    /// A later launcher whose note is empty may have got as far as `end`.
+    fn read_last(fence: &Fence, number: i32, end: u64) -> Result<Option<Note>> {
+        let mut is_last = true;
         for name in fence.list(&prefix(number))?.iter().rev() {
             let bytes = fs::read(fence.own(format!("{}{name}", prefix(number))))?;
             if bytes.is_empty() {
+                is_last = false;
                 continue;
             }
-            return Ok(unframe(Kind::OUTPUT_NOTE, &bytes).map(|(note, _)| note));
+            let widen = |note| {
+                if is_last { note } else { Note { attempt: end, limit: end, log: None, ..note } }
+            };
+            return Ok(unframe(Kind::OUTPUT_NOTE, &bytes).map(|(note, _)| widen(note)));
         }
         Ok(None)
     }
@@ -130,13 +136,21 @@ impl Progress {
 
     /// A `limit` other than the last one is synced, and so is reaching it.
     pub fn note(&mut self, done: u64, attempt: u64, limit: u64) -> Result<()> {
-        let needs_sync = self.is_durable && (limit != self.note.limit || done == limit);
+        let needs_sync = self.fence.is_durable && (limit != self.note.limit || done == limit);
         let log = self.note.log.clone().filter(|_| done < limit);
         let note =
             Note { boot_id: self.note.boot_id.clone(), done, attempt, limit, log, ..self.note };
-        self.file.write_all_at(&frame(&note), 0)?;
+        if self.file.is_none() {
+            let name = self.fence.own(&self.name);
+            let file = File::options().create(true).write(true).truncate(false).open(&name)?;
+            file.write_all_at(&frame(&note), 0).inspect_err(|_| drop(fs::remove_file(&name)))?;
+            self.fence.sync_directory()?;
+            self.file = Some(file);
+        }
+        let file = self.file.as_ref().expect("it has been made");
+        file.write_all_at(&frame(&note), 0)?;
         if needs_sync {
-            self.file.sync_data()?;
+            file.sync_data()?;
         }
         self.note = note;
         Ok(())

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::fs::File;
 use std::io::Read;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,10 +17,11 @@ use rustix::pipe::{
 };
 use tessellate_hostfs::terminal::{make_way, tell};
 use tessellate_hostfs::{disk, inode_of, reopen, start_thread};
-use tessellate_rollback::Fence;
+use tessellate_rollback::{Fence, Launch};
+use tessellate_sys::descriptor::close_in_place;
 
 use crate::held::{BLOCK, HeldOutput, State};
-use crate::{PAUSE, becomes_ready, events_now, stream_name};
+use crate::{PAUSE, Streams, becomes_ready, events_now, stream_name};
 
 /// How long a launcher that has been told to end waits for a reader that takes nothing.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -61,6 +62,41 @@ impl Undelivered {
     pub fn status_instead_of(self, status: u8) -> u8 {
         let signal = if self == Undelivered::Stalled { libc::SIGTERM } else { libc::SIGPIPE };
         if status > 128 { status } else { 128 + signal as u8 }
+    }
+}
+
+impl Streams {
+    /// After a commit. A pipe that the guest no longer had open then ends, once it has had all of its bytes.
+    pub fn pass_closes_on(&self, launch: &Launch, is_open: impl Fn(i32) -> bool) {
+        let is_pipe = |file: &OwnedFd| {
+            let kind = fstat(file).map(|it| FileType::from_raw_mode(it.st_mode));
+            matches!(kind, Ok(FileType::Fifo | FileType::Socket))
+        };
+        for output in self.outputs().iter().filter(|it| it.real.is_some() && !is_open(it.number)) {
+            let slots = launch.given.slots().into_iter();
+            let own = slots.filter(|(_, it)| it.leader == output.number && is_pipe(&it.file));
+            let mut state = output.state.lock();
+            state.to_close = own.map(|(number, slot)| (number, slot.file)).collect();
+            state.close_if_delivered();
+        }
+    }
+}
+
+impl State {
+    fn close_if_delivered(&mut self) {
+        if self.released < self.committed || self.release != Release::Idle {
+            return;
+        }
+        // If one fails, the reader has its end when we exit.
+        for (number, file) in self.to_close.drain(..) {
+            let _ = close_in_place(file.as_fd());
+            let _ = match number {
+                libc::STDOUT_FILENO => close_in_place(std::io::stdout().as_fd()),
+                libc::STDERR_FILENO => close_in_place(std::io::stderr().as_fd()),
+                _ => Ok(()),
+            };
+            tessellate_overseer::has_closed(number);
+        }
     }
 }
 
@@ -151,6 +187,7 @@ impl HeldOutput {
             }
         }
         self.forget_released(&mut state);
+        state.close_if_delivered();
         self.has_released.notify_all();
     }
 

@@ -36,7 +36,7 @@ pub fn take_output_over(
     let (name, real) = (stream_name(number), launch.given.output(number));
     let is_whole = launch.given.get(number).is_ok_and(|it| it.is_uncuttable);
     let is_log = is_whole || is_log(launch, number);
-    let archive = Archive::open(fence, number, saved.start, fence.is_durable && !is_log)?;
+    let archive = Archive::open(fence, number, saved, fence.is_durable && !is_log)?;
     let mut spool = saved.load(fence, source)?;
     archive.iter().for_each(|archive| spool.reach_back(archive.file.clone()));
     let has_new_reader = match archive.as_ref().zip(real.as_ref()) {
@@ -100,7 +100,10 @@ fn refill_log(
     let Some(mut transcript) = Transcript::open(fence, number, log, needs_all)? else {
         return Ok(None);
     };
-    let lacking = transcript.refill(log, released)?;
+    let lacking = match transcript.is_blank && launch.settings.is_requeued {
+        true => released.saturating_sub(fstat(log)?.st_size as u64),
+        false => transcript.refill(log, released)?,
+    };
     ensure!(
         lacking == 0 || !is_whole,
         "standard output lacks {lacking} bytes that the program wrote before, and no copy of them \

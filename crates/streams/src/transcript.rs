@@ -28,6 +28,8 @@ pub struct Transcript {
     name: Option<[u8; 32]>,
     /// `None` until this log has been given something.
     mark: Option<Mark>,
+    /// Nothing said which log the earlier output went to, so only its length can show a loss.
+    pub is_blank: bool,
 }
 
 /// Bytes that the log keeps for as long as nobody empties it.
@@ -63,7 +65,13 @@ impl Transcript {
         let mark = unframe::<Mark>(Kind::TRANSCRIPT, &read(&file, 0, HEAD)?).map(|(mark, _)| mark);
         let (inode, name) = (log.metadata()?.ino(), name_of(&log));
         let is_for_log = |it: &Mark| it.inode == inode || it.name.is_some() && it.name == name;
-        Ok(Some(Transcript { file, log, name, mark: mark.filter(|it| is_whole || is_for_log(it)) }))
+        Ok(Some(Transcript {
+            is_blank: mark.is_none(),
+            file,
+            log,
+            name,
+            mark: mark.filter(|it| is_whole || is_for_log(it)),
+        }))
     }
 
     /// If the log has been emptied, gives it again what it had before `end`. Returns how many bytes

@@ -69,6 +69,14 @@ pub fn duplicate_inherited() -> io::Result<Vec<(RawFd, OwnedFd)>> {
     inherited.into_iter().map(duplicate).collect()
 }
 
+/// As a close, but the number stays taken, by `/dev/null`, for whoever still has it.
+pub fn close_in_place(file: BorrowedFd) -> io::Result<()> {
+    let nowhere = fs::File::options().write(true).open("/dev/null")?;
+    let flags = if file.as_raw_fd() > STDERR_FILENO { O_CLOEXEC } else { 0 };
+    // SAFETY: the number is open throughout.
+    checked(unsafe { dup3(nowhere.as_raw_fd(), file.as_raw_fd(), flags) }).map(drop)
+}
+
 /// Network file systems may report a failed write only now.
 pub fn close(fd: OwnedFd) -> io::Result<()> {
     // SAFETY: we owned the descriptor, and it is not used again.

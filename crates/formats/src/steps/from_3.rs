@@ -20,6 +20,8 @@ pub const STEPS: &[Step] = &[
     Zeroes("Timer", &["is_span"]),
     Zeroes("Schedule", &["is_span"]),
     // Held output.
+    Zeroes("SavedOutput", &["archived"]),
+    Zeroes("SavedFeed", &["name"]),
     Step::Add("Note", "may_end_reader", || Bool(false)),
     Step::In("transcript", &Zeroes("Mark", &["name"])),
     // Signals.

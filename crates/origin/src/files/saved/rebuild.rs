@@ -135,6 +135,11 @@ impl SavedTable {
     }
 }
 
+fn hash_of(file: &OwnedFd) -> Option<blake3::Hash> {
+    let file = std::fs::File::from(reopen(file, OFlags::RDONLY).ok()?);
+    Some(blake3::Hasher::new().update_reader(file).ok()?.finalize())
+}
+
 impl Builder<'_> {
     fn open(
         &mut self,
@@ -219,6 +224,17 @@ impl Builder<'_> {
         (access, holder): (OFlags, Option<&Unclosed>),
     ) -> Result<Arc<Description>> {
         let (file, found) = self.restored.find(key, name)?;
+        // A here-document is restored as a copy, but the shell shares the offset of the one that it gave.
+        if let Some(number) = given.filter(|_| name.is_none())
+            && let Ok(slot) = self.host.given.get(number)
+            && slot.role == Role::Read
+            && slot.leader == number
+            && (slot.is_attached || self.host.settings.is_rerun)
+            && fs::fstat(&slot.file)?.st_nlink == 0
+            && hash_of(&slot.file).is_some_and(|it| Some(it) == hash_of(&found))
+        {
+            return describe_given(self.host, number);
+        }
         let is_same = |&it: &i32| self.host.given.get(it).is_ok_and(|it| it.inode == file.inode);
         let description = match given.filter(is_same) {
             Some(number) => describe_given(self.host, number)?,
