@@ -117,7 +117,10 @@ impl StateFiles {
         if link.is_symlink() {
             return Ok(());
         }
-        let (real, places) = (job_dir.canonicalize()?, mounts()?.into_iter().map(|it| it.place));
+        let (real, places) = (
+            job_dir.canonicalize().unwrap_or(job_dir.clone()),
+            mounts()?.into_iter().map(|it| it.place),
+        );
         let place = places.filter(|it| real.starts_with(it)).max().unwrap_or("/".into());
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
         std::os::unix::fs::symlink(place, link)?;
