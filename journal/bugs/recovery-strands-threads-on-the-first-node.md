@@ -6,6 +6,6 @@
 
 **Cause.** A thread that has come for a lock, or waits at the door for it, has its way home only in its Stay's pass (crates/worker/src/visits/stay.rs). Guest::capture (crates/worker/src/guest/mod.rs:354) leaves that out of the ThreadImage, so the checkpoint has it as one of node 0's, and crates/launcher/src/epoch/start/deal.rs:23 gives it back to that node. Under `spread` nothing ever evens threads out; `auto` did within seconds. Read, and it agrees with `status` and the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** With its cut, each node names the homes of the threads that have only come for a lock. The launcher saves each among its home's threads. A staying thread that forks still forgets its home.
 
 **Test.** `tests/bugs/cases/recovery-strands-threads-on-the-first-node`.

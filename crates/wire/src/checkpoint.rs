@@ -15,13 +15,13 @@
 //!
 //! A job is restored by `Shares` and `Load`, answered by `Loaded`, and then `Start`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Thread;
 use tessellate_store::{Catalog, Error as StoreError, Stripe};
-use tessellate_types::{Block, Checkpoint, NodeId, Region, Segment, Span, VectorState};
+use tessellate_types::{Block, Checkpoint, NodeId, Region, Segment, Span, Tid, VectorState};
 
 /// With no more than this in flight on each link, a checkpoint's pause need not wait long for it.
 pub const DRAINED_BYTES: u64 = 1 << 20;
@@ -73,8 +73,8 @@ pub enum Progress {
     },
     Busy(Busy),
     Settled,
-    /// With the bytes of the pages that are to be saved.
-    Cut(NodeImage, u64),
+    /// With the bytes of the pages that are to be saved, and the homes of the threads that have only come for a lock.
+    Cut(NodeImage, u64, BTreeMap<Tid, NodeId>),
     Saved(Result<SavedPages, StoreError>),
     /// Also names the copies that turned out to be damaged, each with its store.
     Loaded(Result<BTreeSet<(Segment, String)>, String>),

@@ -168,6 +168,8 @@ impl Checkpointer {
         let changes = cut::cut(memory, cores, last.map(|(_, base)| base).unwrap_or_default());
         let (regions, heap) = mappings.authority.lock().save();
         let huge = self.parts.huge.advice.spans();
+        let away =
+            threads.all().iter().filter_map(|(tid, it)| Some((*tid, (*it.home.lock())?))).collect();
         let threads = threads.parked_threads();
         let usage = accounting.lifetime_usage();
         let image = NodeImage {
@@ -179,7 +181,7 @@ impl Checkpointer {
             peak_bytes: usage.peak_resident_bytes,
             earlier_peak_bytes: *accounting.earlier_peak_bytes.lock(),
         };
-        report(relay, Progress::Cut(image, changes.bytes()));
+        report(relay, Progress::Cut(image, changes.bytes(), away));
         self.cut = Some((saving, changes));
     }
 

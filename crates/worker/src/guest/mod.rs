@@ -188,6 +188,7 @@ impl Guest {
             if self.mailbox.status.is_raised(Interrupt::Stop) {
                 self.save_child();
                 self.mappings.await_sweeper();
+                *self.handle.home.lock() = self.traveller.stay.as_ref().map(|it| it.pass.home);
                 threads.park(&self.mailbox, self.capture(thread.clone()));
             }
             if let Some(to) = self.destination(&thread) {

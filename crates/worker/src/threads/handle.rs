@@ -23,6 +23,8 @@ pub struct ThreadHandle {
     pub placed_by_hand: AtomicBool,
     /// It is here only for one critical section, so placement leaves it alone.
     pub is_staying: AtomicBool,
+    /// Where such a thread was to go back to, when it last stopped.
+    pub home: Mutex<Option<NodeId>>,
     kicker: Kicker,
     moves: u64,
     destination: Mutex<Option<NodeId>>,
@@ -42,6 +44,7 @@ impl ThreadHandle {
             status,
             placed_by_hand: placed_by_hand.into(),
             is_staying: false.into(),
+            home: Mutex::new(None),
             kicker,
             moves,
             destination,

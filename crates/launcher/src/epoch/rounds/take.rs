@@ -149,10 +149,17 @@ impl Rounds {
         drop(signals);
         self.tell_all(Step::Cut { checkpoint: self.attempt, base: self.base });
         let cuts = self.gather(|progress| match progress {
-            Progress::Cut(image, bytes) => Some((image, bytes)),
+            Progress::Cut(image, bytes, homes) => Some((image, bytes, homes)),
             _ => None,
         })?;
-        let (images, bytes): (_, Vec<u64>) = cuts.into_iter().unzip();
+        let (mut images, bytes, homes): (Vec<_>, Vec<u64>, Vec<_>) = cuts.into_iter().collect();
+        // A stay is not saved, so a thread that was restored where it is now would never go home.
+        for (place, homes) in homes.into_iter().enumerate() {
+            for image in std::mem::take(&mut images[place].threads) {
+                let home = homes.get(&image.thread.tid).map_or(place, |it| it.index());
+                images[home].threads.push(image);
+            }
+        }
         let stripes =
             self.coordinator.stripes(&bytes, u64::from(self.cluster.cpus) / bytes.len() as u64);
         let save =
