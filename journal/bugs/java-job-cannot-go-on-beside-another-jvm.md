@@ -6,6 +6,6 @@
 
 **Cause.** A file became an input at its `open`, and even `resume` was then held to its bytes. HotSpot opens each other JVM's file of counters as it starts, and reads none.
 
-**Fix.** A file that is only opened binds neither `resume` nor a requeue. It becomes an input at its first read, mapping or copy, when a child inherits it, or if it is open at a cut. `/tmp/hsperfdata_*` counts among the machine's own files.
+**Fix.** `/tmp/hsperfdata_*` counts among the machine's own files. To excuse every file that was only opened was tried, and taken back: a program that measures its input first and reads it later then mixed two versions. So others' lock files still bind a job.
 
 **Test.** `tests/bugs/cases/java-job-cannot-go-on-beside-another-jvm`.

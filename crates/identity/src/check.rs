@@ -163,18 +163,16 @@ impl Inputs {
             _ if now.keeps_own_copy(name) => true,
             _ if input.is_open => is_name_cache(name),
             _ if describes_machine(name) || is_within(name, now.changed_by_children) => true,
-            Usage::Opened => occasion < Occasion::Rerun,
             Usage::ByChild => !is_command,
             Usage::Named => !is_command && (is_recovery || child_ran),
             Usage::Left => is_recovery || now.is_vouched_for || (now.is_the_jobs)(name),
-            Usage::Held | Usage::Read => child_ran && is_recovery,
+            // One that was only opened may have been measured.
+            Usage::Held | Usage::Opened | Usage::Read => child_ran && is_recovery,
         };
         let is_needed = match input.usage {
             Usage::Left => true,
-            Usage::Read => !child_ran || is_command,
-            Usage::Held | Usage::Opened | Usage::ByChild | Usage::Named => {
-                is_command && !self.is_childs(name)
-            }
+            Usage::Opened | Usage::Read => !child_ran || is_command,
+            Usage::Held | Usage::ByChild | Usage::Named => is_command && !self.is_childs(name),
         };
         match (!is_excused).then(|| now.comparer.complaint(&input.version, name))?? {
             Complaint::Missing if !input.is_open && !is_needed => None,

@@ -41,7 +41,7 @@ pub enum Usage {
 
 impl Usage {
     pub fn is_reading(self) -> bool {
-        matches!(self, Usage::ByChild | Usage::Named | Usage::Read)
+        matches!(self, Usage::Opened | Usage::ByChild | Usage::Named | Usage::Read)
     }
 }
 

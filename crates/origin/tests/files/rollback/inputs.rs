@@ -12,17 +12,11 @@ fn piped(content: &[u8]) -> Vec<(i32, OwnedFd)> {
     vec![(0, reader.into())]
 }
 
-fn make_and_read(job: &Job, name: &str) {
-    let file = job.create(name, b"ACGT");
-    assert_eq!(job.bytes(crate::read(file, 4)), b"ACGT");
-    job.number(FileCall::Close(file)).unwrap();
-}
-
 #[test]
 fn changed_and_missing_inputs_are_named() {
     let mut job = Job::start(Vec::new());
     for name in ["copied", "edited", "lost"] {
-        make_and_read(&job, name);
+        job.number(FileCall::Close(job.create(name, b"ACGT"))).unwrap();
     }
     job.checkpoint();
     job.outside("copied").set_modified(std::time::UNIX_EPOCH).unwrap();
@@ -41,7 +35,7 @@ fn changed_and_missing_inputs_are_named() {
 fn what_happened_to_a_closed_input_before_a_checkpoint_does_not_spoil_it() {
     let mut job = Job::start(Vec::new());
     for name in ["edited", "lost"] {
-        make_and_read(&job, name);
+        job.number(FileCall::Close(job.create(name, b"ACGT"))).unwrap();
     }
     fs::write(job.at("edited"), "longer").unwrap();
     fs::remove_file(job.at("lost")).unwrap();
