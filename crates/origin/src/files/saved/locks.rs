@@ -107,6 +107,18 @@ impl SavedDescriptors {
             let mut posix = Vec::from_iter(posix.filter(|it| it.0.command == Some(libc::F_SETLK)));
             posix.sort_by_key(|it| it.0.start);
             let Some(&(_, file)) = posix.first() else { continue };
+            let is_wanted = |it: &&Unclosed| held.holders.values().any(|own| Arc::ptr_eq(own, it));
+            // The kernel lists a lock under the description that first took it, and a checkpoint
+            // asks only the program's.
+            let strays =
+                unclosed.iter().filter(|it| !is_wanted(it)).flat_map(|it| locks_of(it.as_fd()));
+            for stray in strays.filter(|it| it.command == Some(libc::F_SETLK)) {
+                set_range(file.as_fd(), libc::F_SETLK, libc::F_UNLCK, (stray.start, stray.len))?;
+                let taken = posix.iter().try_for_each(|(lock, file)| lock.take(file.as_fd()));
+                taken.with_context(|| {
+                    format!("{}: taking its lock again", Location::shown(file).display())
+                })?;
+            }
             let mut free_from = Some(0);
             for (Lock { start, len, .. }, _) in posix {
                 if let Some(from) = free_from.filter(|&it| it < start) {
@@ -117,7 +129,6 @@ impl SavedDescriptors {
             free_from
                 .map(|it| set_range(file.as_fd(), libc::F_SETLK, libc::F_UNLCK, (it, 0)))
                 .transpose()?;
-            let is_wanted = |it: &&Unclosed| held.holders.values().any(|own| Arc::ptr_eq(own, it));
             if !host.given.has(inode) {
                 unclosed
                     .iter()

@@ -102,6 +102,25 @@ fn locks_survive_a_checkpoint_and_a_recovery() {
 }
 
 #[test]
+fn a_lock_that_outlasted_a_recovery_is_in_the_next_checkpoint() {
+    let _alone = NO_FORKS.read();
+    let mut job = Job::start(Vec::new());
+    let fd = job.make("locked", b"content");
+    let byte = |start| RangeLock { kind: libc::F_WRLCK as i16, whence: 0, start, len: 1, pid: 0 };
+    job.call(FileCall::LockRange { fd, command: libc::F_SETLK, lock: byte(1) });
+    job.checkpoint();
+    job.call(FileCall::LockRange { fd, command: libc::F_SETLK, lock: byte(5) });
+    job.recover().unwrap();
+    job.checkpoint();
+    job.resume(Vec::new()).unwrap();
+    let is_locked = |start| {
+        let ask = FileCall::LockRange { fd, command: libc::F_OFD_GETLK, lock: byte(start) };
+        matches!(job.call(ask), FileReply::Lock(it) if it.kind == libc::F_WRLCK as i16)
+    };
+    assert_eq!([1, 5].map(is_locked), [true, false]);
+}
+
+#[test]
 fn pending_signals_and_timers_return() {
     let mut job = Job::start(Vec::new());
     let (pid, hour) = (job.origin.pid(), Duration::from_secs(3600));
