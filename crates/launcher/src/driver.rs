@@ -94,6 +94,7 @@ impl Driver {
                     return Err(self.step_down());
                 }
                 Ok(End::Regroup(order)) => {
+                    self.course.host.iter().for_each(|it| *it.has_only_paused.lock() = true);
                     self.regroup(&order, members.len());
                     Ok(())
                 }

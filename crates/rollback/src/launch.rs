@@ -27,6 +27,8 @@ pub struct Launch {
     /// The job's threads that may be waiting for a name, so that no other need ask the ledger.
     pub pollers: Mutex<BTreeSet<i32>>,
     pub locks: Locks,
+    /// No thread has run since the last checkpoint, as when the members change.
+    pub has_only_paused: Mutex<bool>,
     directory: PathBuf,
     /// Its name, and a lock that lasts as long as this launcher does.
     sign_of_life: (PathBuf, File),
@@ -82,6 +84,7 @@ impl Launch {
             settings,
             pollers: Mutex::default(),
             locks: Locks::default(),
+            has_only_paused: Mutex::default(),
             directory,
             sign_of_life: (name, lock),
             earlier_signs,
@@ -138,6 +141,7 @@ impl Launch {
     }
 
     pub fn remember(&self, tracker: Arc<Tracker>) {
+        *self.has_only_paused.lock() = false;
         *self.last_tracker.lock() = Some(tracker);
     }
 

@@ -71,12 +71,18 @@ impl Plan<'_> {
     ) -> Result<BTreeSet<Location>> {
         let Some(image) = self.image else { return Ok(BTreeSet::new()) };
         let usual = self.launch.circumstances(&image.inputs, comparer);
+        // Nothing will be read twice. One that is open must still be the file that has its name.
+        let has_only_paused = *self.launch.has_only_paused.lock();
+        let may_differ = |name: &Location| {
+            has_only_paused
+                && image.inputs.get(name).is_some_and(|it| !it.is_open || name.leads_to(it.inode))
+        };
         image.inputs.check(&Circumstances {
             occasion: if self.is_recovery { Occasion::Recovery } else { usual.occasion },
             child_ran: self.child_ran,
             changed_by_children: &self.changed_by_children,
             is_the_jobs: &self.names_of_the_job(),
-            is_launchers: &|it| self.launch.is_launchers(it) || put_off(it),
+            is_launchers: &|it| self.launch.is_launchers(it) || put_off(it) || may_differ(it),
             libraries: &self.libraries,
             ..usual
         })
