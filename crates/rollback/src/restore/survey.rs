@@ -135,7 +135,14 @@ impl<'a> Survey<'a> {
     fn by_looks(&mut self, wanted: &Wanted) -> Result<Option<Survivor>> {
         let Some(own_name) = wanted.names.first() else { return Ok(None) };
         if !wanted.deeds.contains(&Deed::Moved) {
-            return Ok(self.free(own_name)?.map(|it| Survivor::new(Some(own_name), &it)));
+            // The job may have moved one of its own to the name, after others had freed it.
+            let is_the_jobs = |status: &Statx| {
+                let all = self.plan.files.values().chain(self.plan.new_files.values());
+                let mut sightings = all.filter(|it| !it.is_only_copy()).flat_map(Wanted::sightings);
+                self.plan.touched.contains(own_name) && sightings.any(|it| it.are_of(status, false))
+            };
+            let found = self.free(own_name)?.filter(|it| !is_the_jobs(it));
+            return Ok(found.map(|it| Survivor::new(Some(own_name), &it)));
         }
         let (modified, mut alike) = (wanted.saved.attributes.modified, BTreeMap::new());
         for name in
