@@ -126,7 +126,7 @@ impl Run {
             println!("halt: {why:#}");
             assert!(
                 !self.is_alone
-                    && ["move it away", "put back what it had"]
+                    && ["move it away", "put back what it had", "put that back"]
                         .iter()
                         .any(|it| format!("{why:#}").contains(it)),
                 "{why:#}"
