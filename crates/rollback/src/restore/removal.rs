@@ -87,7 +87,10 @@ impl Plan<'_> {
             return Ok(());
         }
         // The job or its child may have made it unseen, and then it does not belong among the results.
-        let aside = self.set_aside(name, self.child_ran || !self.has_log)?;
+        // An older release did not log which files the job made.
+        let is_of_older_release = || self.files.values().any(|it| !it.saved.is_watched);
+        let aside =
+            self.set_aside(name, self.child_ran || !self.has_log || is_of_older_release())?;
         let (name, aside) = (name.display(), aside.display());
         observer.warn(&format!("{name} was not as the job had left it, and is now {aside}"));
         Ok(())
