@@ -6,7 +6,7 @@
 
 **Cause.** Format 1 kept no transcript, and a missing mark was taken to mean that nothing lacks.
 
-**Fix.** On a requeue with no mark at all, a log that is shorter than what was released counts as lacking, and the command is refused.
+**Fix.** On a requeue with no mark at all, the command is refused unless the log has the output's first bytes, and room for the rest. Its length alone did not do, since our own messages made that up.
 
 **Cost.** A new refusal, in that case only.
 

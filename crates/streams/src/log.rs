@@ -63,7 +63,7 @@ impl LogPlace {
 }
 
 /// Others' lines may come first.
-fn find(log: &File, from: u64, piece: &[u8]) -> io::Result<Option<u64>> {
+pub fn find(log: &File, from: u64, piece: &[u8]) -> io::Result<Option<u64>> {
     if read(log, from, piece.len() as u64)? == piece {
         return Ok(Some(from));
     }

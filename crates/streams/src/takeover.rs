@@ -59,7 +59,7 @@ pub fn take_output_over(
     let released = Progress::find_released(fence, number, saved, &spool, &launch.settings, is_log)?;
     let is_schedulers = is_log && launch.settings.submission.is_some();
     let transcript = match real.as_ref().filter(|_| is_schedulers || is_whole) {
-        Some(log) => refill_log(launch, fence, number, log, released, is_whole)?,
+        Some(log) => refill_log(launch, fence, number, log, released, &saved.opening, is_whole)?,
         None => None,
     };
     // Any other file that the shell has emptied gets the whole output again.
@@ -94,6 +94,7 @@ fn refill_log(
     number: i32,
     log: &OwnedFd,
     released: u64,
+    opening: &[u8],
     is_whole: bool,
 ) -> Result<Option<Transcript>> {
     let needs_all = is_whole || launch.settings.may_replace_log;
@@ -101,7 +102,8 @@ fn refill_log(
         return Ok(None);
     };
     let lacking = match transcript.is_blank && launch.settings.is_requeued {
-        true => released.saturating_sub(fstat(log)?.st_size as u64),
+        true if transcript.may_have(opening, released)? => 0,
+        true => released,
         false => transcript.refill(log, released)?,
     };
     ensure!(

@@ -12,7 +12,7 @@ use tessellate_formats::Kind;
 use tessellate_hostfs::{Location, disk, reopen};
 use tessellate_rollback::{Fence, frame, unframe};
 
-use crate::log::read;
+use crate::log::{find, read};
 
 pub const PREFIX: &str = "logged-";
 /// The mark comes first. Each byte of the stream is this far beyond its position.
@@ -28,7 +28,7 @@ pub struct Transcript {
     name: Option<[u8; 32]>,
     /// `None` until this log has been given something.
     mark: Option<Mark>,
-    /// Nothing said which log the earlier output went to, so only its length can show a loss.
+    /// Nothing said which log the earlier output went to, so only the log itself can show a loss.
     pub is_blank: bool,
 }
 
@@ -72,6 +72,15 @@ impl Transcript {
             name,
             mark: mark.filter(|it| is_whole || is_for_log(it)),
         }))
+    }
+
+    /// Whether the log has the stream's `opening` bytes, and is long enough for all before `end`.
+    pub fn may_have(&self, opening: &[u8], end: u64) -> Result<bool> {
+        let (opening, len) =
+            (&opening[..opening.len().min(end as usize)], self.log.metadata()?.len());
+        Ok(end == 0
+            || !opening.is_empty()
+                && find(&self.log, 0, opening)?.is_some_and(|at| at + end <= len))
     }
 
     /// If the log has been emptied, gives it again what it had before `end`. Returns how many bytes
