@@ -2,6 +2,7 @@
 //! when it starts the script again, and the program's result may be what it held.
 
 use std::fs::File;
+use std::io::{BufRead, BufReader};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
@@ -74,13 +75,15 @@ impl Transcript {
         }))
     }
 
-    /// Whether the log has the stream's `opening` bytes, and is long enough for all before `end`.
+    /// Whether the log has the stream's `opening` bytes, if those are known, and is long enough for all
+    /// before `end` without our own messages.
     pub fn may_have(&self, opening: &[u8], end: u64) -> Result<bool> {
-        let (opening, len) =
-            (&opening[..opening.len().min(end as usize)], self.log.metadata()?.len());
-        Ok(end == 0
-            || !opening.is_empty()
-                && find(&self.log, 0, opening)?.is_some_and(|at| at + end <= len))
+        let mut len = 0;
+        for line in BufReader::new(&self.log).split(b'\n') {
+            let line = line?;
+            len += if line.starts_with(b"tessellate: ") { 0 } else { line.len() as u64 + 1 };
+        }
+        Ok(len >= end && find(&self.log, 0, &opening[..opening.len().min(end as usize)])?.is_some())
     }
 
     /// If the log has been emptied, gives it again what it had before `end`. Returns how many bytes
