@@ -36,6 +36,11 @@ fn a_long_read_moves_the_offset_only_over_what_was_stored() {
     let bytes = guest.bytes(read(fd, 5 * CHUNK)).split_off(7).into();
     guest.number(FileCall::Unread { fd, at: Position::Current, bytes }).unwrap();
     assert_eq!(guest.offset(fd), 7);
+    let mut reply = guest.call(read(fd, 5 * CHUNK));
+    while matches!(reply, FileReply::Data { more: true, .. }) {
+        reply = guest.call(FileCall::ReadMore);
+    }
+    assert_eq!(guest.offset(fd), 3 * CHUNK);
 }
 
 #[test]

@@ -1,0 +1,1 @@
+../../common/helper-and-command.c
