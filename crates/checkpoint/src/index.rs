@@ -56,7 +56,11 @@ impl Index {
         self.blocks.iter().map(|it| it.block.segment).collect()
     }
 
-    /// The memory that it takes when loaded. Pages of zeroes take none, but for any over a file.
+    pub fn zero_bytes(&self) -> u64 {
+        self.blocks.iter().map(SavedBlock::covered_bytes).sum::<u64>() - self.resident_bytes()
+    }
+
+    /// Without the pages of zeroes.
     pub fn resident_bytes(&self) -> u64 {
         self.blocks.iter().flat_map(SavedBlock::live_chunks).map(|it| bytes_of(it.stored)).sum()
     }

@@ -200,13 +200,13 @@ impl Saving {
         let index = changes.into_index(blocks);
         send_index.send(tessellate_formats::encode(&index)).expect("the first lane waits for it");
         let (mut segments, resident_bytes) = (index.segments(), index.resident_bytes());
-        let base = Base::new(index);
+        let (zero_bytes, base) = (index.zero_bytes(), Base::new(index));
         while hear(&mut written)? < lanes {}
 
         let index = synced.into_iter().flatten().next().expect("the first lane wrote it");
         segments.insert(index.segment);
         let cost = self.cost.total().min(began.elapsed());
-        Ok((base, SavedPages { index, segments, resident_bytes, written_bytes, cost }))
+        Ok((base, SavedPages { index, segments, resident_bytes, zero_bytes, written_bytes, cost }))
     }
 
     /// Meanwhile it tells the node whenever a disk seems to be stuck, and gives up if the program waits for it.

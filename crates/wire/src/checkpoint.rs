@@ -124,8 +124,9 @@ pub struct SavedPages {
     pub index: Block,
     /// All that must be kept, the index's own among them.
     pub segments: BTreeSet<Segment>,
-    /// The memory that the pages take when loaded.
+    /// The memory that the pages take when loaded, without those of zeroes.
     pub resident_bytes: u64,
+    pub zero_bytes: u64,
     /// What this checkpoint added to each copy.
     pub written_bytes: u64,
     /// The node's cores and link that saving took from the program, as time for the whole node.

@@ -7,6 +7,7 @@ pub const STEPS: &[Step] = &[
     // The record and the stores.
     Edit("JobRecord", |it| *it.at("lacks_facts") = Bool(true)),
     Zeroes("JobRecord", &["stamped"]),
+    Zeroes("SavedPages", &["zero_bytes"]),
     // What a repeated command is held to.
     Zeroes("Recipe", &["umask"]),
     Zeroes("Ending'", &["sources"]),

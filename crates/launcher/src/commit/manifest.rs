@@ -9,7 +9,7 @@ use tessellate_linux::Cluster;
 use tessellate_origin::{OriginImage, SavedTail, Sources};
 use tessellate_rollback::Outputs;
 use tessellate_store::Reader;
-use tessellate_types::{Block, JobTime, Segment};
+use tessellate_types::{Block, JobTime, Mapping, Segment, Sharing};
 use tessellate_wire::{NodeImage, SavedPages};
 
 use crate::options::Name;
@@ -73,8 +73,17 @@ impl<Running: Deref<Target = Manifest>> Stage<Running> {
 }
 
 impl Manifest {
+    /// Pages of zeroes are loaded only over a file, or in a child's snapshot. No node knows all the
+    /// mappings, so as many are counted as could be there.
     pub fn resident_bytes(&self) -> u64 {
-        self.nodes.iter().map(|node| node.part.resident_bytes).sum()
+        let keeps_zeroes = |it: Mapping| {
+            it.copies_on_write() || it.stores_to_file() || it.sharing == Sharing::Forked
+        };
+        let regions = self.nodes.iter().flat_map(|node| &node.image.regions);
+        let most: u64 = regions.filter(|it| keeps_zeroes(it.mapping)).map(|it| it.span.len()).sum();
+        let parts = || self.nodes.iter().map(|node| &node.part);
+        most.min(parts().map(|it| it.zero_bytes).sum())
+            + parts().map(|it| it.resident_bytes).sum::<u64>()
     }
 
     pub fn written_bytes(&self) -> u64 {

@@ -152,6 +152,7 @@ fn write(
         index: block,
         segments: [block.segment].into(),
         resident_bytes: index.resident_bytes(),
+        zero_bytes: index.zero_bytes(),
         written_bytes: block.offset,
         cost: Duration::ZERO,
     })
