@@ -58,12 +58,19 @@ pub fn getaffinity(cx: &mut Context, thread: Tid, room: u32, to: Addr) -> SysRes
 
 pub fn setaffinity(cx: &mut Context, thread: Tid, len: u32, from: Addr) -> SysResult {
     let all = all_cores(cx);
-    let mut wanted = cx.machine.read_bytes(from, all.len().min(len as usize))?;
-    wanted.resize(all.len(), 0);
-    let mask: Vec<u8> = wanted.iter().zip(all).map(|(wanted, present)| wanted & present).collect();
-    if mask.iter().all(|&cores| cores == 0) {
-        return Err(Errno::EINVAL.into());
-    }
+    // An adopted program knows the cores of the machine that it began on, which the job may not have.
+    let room =
+        if cx.thread.has_seen_rseq { size_of::<libc::cpu_set_t>() } else { 0 }.max(all.len());
+    let mut wanted = cx.machine.read_bytes(from, room.min(len as usize))?;
+    let used = wanted.iter().rposition(|&cores| cores != 0).ok_or(Errno::EINVAL)? + 1;
+    wanted.resize(used.next_multiple_of(8).max(all.len()), 0);
+    let present: Vec<u8> =
+        wanted.iter().zip(all).map(|(wanted, present)| wanted & present).collect();
+    let mask = match present.iter().any(|&cores| cores != 0) {
+        true => present,
+        false if cx.thread.has_seen_rseq => wanted,
+        false => return Err(Errno::EINVAL.into()),
+    };
     cx.query::<Vec<u8>>(ProcessCall::SwapAffinity(thread, Some(mask)))?;
     cx.thread.affinity = None;
     let known = cx.query_blocking::<()>(ProcessCall::AwaitAffinity(thread));
