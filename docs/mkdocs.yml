@@ -43,7 +43,6 @@ nav:
       - docs/troubleshooting.md
   - Reference:
       - docs/commands.md
-      - docs/known-issues.md
       - docs/promises.md
       - docs/files-and-failures.md
       - docs/capacity.md
