@@ -3,7 +3,7 @@
 //! A `flock` goes with the last descriptor of its description, and an `fcntl` lock with any descriptor
 //! of its file. So between epochs, no descriptor of a locked file is closed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::ops::{Deref, DerefMut};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tessellate_hostfs::{Inode, Location, inode_of, reopen_as_owner};
 
-use crate::saved::Mark;
+use crate::saved::{Key, Mark};
 
 pub type Unclosed = Arc<dyn AsFd + Send + Sync>;
 
@@ -31,6 +31,8 @@ pub struct Locks {
     /// A directory or an empty file whose lock the checkpoint has, and others may have had since.
     /// With no content of its own, it stands for other files, and nothing says which.
     pub lost_guard: Arc<Mutex<Option<Location>>>,
+    /// The checkpoint's files that the program has had wholly to itself ever since.
+    pub exclusive: Arc<Mutex<BTreeSet<Key>>>,
 }
 
 impl Locks {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Only the job | It goes back |
 //! | Only others, while this launcher ran | It stays, as if they had written just after the cut |
-//! | Only others, before this launcher began | One that is [common](Wanted::is_common) stays. An output goes back, and what it loses is set aside |
+//! | Only others, before this launcher began | The job halts for one that is [common](Wanted::is_common), unless the user vouches for it. An output goes back, and what it loses is set aside |
 //! | Both | The job halts for one that is common. An output goes back likewise |
 
 use std::collections::BTreeMap;
@@ -25,12 +25,16 @@ use crate::observer::Observer;
 use crate::saved::{Entry, Key};
 
 const MOVE_IT: &str = "move it away, and the job goes on with its own version";
+const MIXED: &str = "both the job and another process have changed it since the last checkpoint, and the one \
+    cannot be undone without the other";
 
 /// What is to become of a file's content.
 enum Verdict {
     GoesBack,
     /// The same, once what it loses has been set aside.
     IsSpared,
+    /// The same, for a mapped and locked file that indexes another, if others have only read that.
+    IsSparedIndex,
     Stays {
         is_changed: bool,
     },
@@ -54,6 +58,7 @@ impl Plan<'_> {
             true => Imprint::read(self.fence)?,
             false => BTreeMap::new(),
         };
+        let mut indexes = BTreeMap::new();
         let old = self.survivors.iter().filter_map(|(key, it)| Some((*key, it.name.clone()?)));
         for (key, name) in Vec::from_iter(old.chain(self.made.values().cloned())) {
             let Some(found) = name.find()? else { continue };
@@ -75,6 +80,14 @@ impl Plan<'_> {
             match verdict {
                 Verdict::GoesBack => {}
                 Verdict::IsSpared => wanted.note(Deed::OthersWrote),
+                Verdict::IsSparedIndex => {
+                    wanted.note(Deed::OthersWrote);
+                    indexes.insert(key, name);
+                }
+                Verdict::IsGivenUp if wanted.is_new() => {
+                    self.names.remove(&name);
+                    self.left_to_others.insert(name);
+                }
                 Verdict::Stays { is_changed } => {
                     wanted.stays = true;
                     is_changed.then(|| wanted.note(Deed::OthersWrote));
@@ -82,9 +95,41 @@ impl Plan<'_> {
                 Verdict::IsGivenUp => self.give_up(key),
             }
         }
+        self.check_related_files(&indexes, observer)?;
         self.check_lost_guard()?;
         self.follow_directories()?;
         self.leave_names_to_others(observer)
+    }
+
+    /// A database may be several files, and others may carry the job's changes from one to the next.
+    fn check_related_files(
+        &self,
+        indexes: &BTreeMap<Key, Location>,
+        observer: &dyn Observer,
+    ) -> Result<()> {
+        let all =
+            || self.files.iter().chain(&self.new_files).filter(|it| it.1.saved.given.is_none());
+        if let Some(name) = indexes.values().next() {
+            let has_writer = all().any(|(key, it)| it.others_wrote() && !indexes.contains_key(key));
+            ensure!(!has_writer, "restoring {}: {MIXED}; {MOVE_IT}", name.display());
+        }
+        let has_had_turn =
+            all().any(|(_, it)| it.saved.takes_turns && (it.is_new() || it.last_writer.is_some()));
+        let changed = all()
+            .map(|it| it.1)
+            .filter(|it| it.stays && it.others_wrote() && it.is_common() && !it.is_appended);
+        for name in changed.filter_map(|it| it.names.first()) {
+            let name = name.display();
+            ensure!(
+                !has_had_turn,
+                "restoring {name}: another process has changed it since the last checkpoint, and may \
+                 have put in it what the job has written since; {MOVE_IT}"
+            );
+            if !self.is_recovery {
+                observer.warn(&format!("{name} has changed, and the job goes on with it as it is"));
+            }
+        }
+        Ok(())
     }
 
     /// The job would go on in the midst of its turn, with others' turns behind it.
@@ -164,7 +209,18 @@ impl Plan<'_> {
         let Present { key, wanted, status, .. } = file;
         // Not every file system tells a new file from the deleted one that had its number.
         let is_another = self.made.get(&Inode::of_statx(status)).is_some_and(|it| it.0 != *key);
-        if wanted.is_only_copy()
+        if wanted.is_only_copy() && wanted.saved.takes_turns && !is_another {
+            ensure!(
+                wanted.last_writer.is_none() || wanted.is_left_to_user,
+                "the job has written to it since a checkpoint that could not save it, as others were \
+                 writing to it; it must start afresh"
+            );
+            let now = (status.stx_size, time(status.stx_mtime));
+            let is_restamped = now != (wanted.saved.len, wanted.saved.attributes.modified);
+            Ok(Verdict::Stays {
+                is_changed: is_restamped && now.0 > 0 && !self.retimed.contains(key),
+            })
+        } else if wanted.is_only_copy()
             || is_another
             || !self.has_log
             || wanted.last_writer == Some(Writer::Restore)
@@ -200,10 +256,11 @@ impl Plan<'_> {
         // One that is older has come from a snapshot, and lacks writes of the job's.
         let is_later = time(status.stx_mtime) >= saved.attributes.modified;
         let is_gone = is_emptied && (has_lost_lock || !saved.takes_turns);
+        let is_vouched_for = self.launch.settings.keep_new_files && !self.is_recovery;
         let has_only_grown = || anyhow::Ok(len > saved.len && !self.differs_in_front(file)?);
         if may_stay && wanted.is_appended && !has_lost_lock && has_only_grown()? {
             return Ok(Verdict::Stays { is_changed: true });
-        } else if !may_stay || !wanted.is_common() || !is_later || is_gone {
+        } else if !(may_stay || is_vouched_for) || !wanted.is_common() || !is_later || is_gone {
             return Ok(Verdict::IsSpared);
         } else if !(saved.takes_turns && len != saved.len || self.differs_in_front(file)?) {
             return Ok(if len == saved.len { Verdict::GoesBack } else { Verdict::IsSpared });
@@ -212,17 +269,18 @@ impl Plan<'_> {
             !has_lost_lock,
             "another process has changed it since the checkpoint, at which the job had it locked; {MOVE_IT}"
         );
+        // Nothing tells another's commit from another run that has overwritten it.
         ensure!(
-            !self.launch.settings.is_rerun,
-            "another process has changed it since the checkpoint; `tessellate resume` goes on with \
-             it as it is, or else {MOVE_IT}"
+            is_vouched_for,
+            "another process has changed it since the checkpoint; add --keep-new-files to \
+             `tessellate resume` to go on with it as it is, or else {MOVE_IT}"
         );
         Ok(Verdict::Stays { is_changed: true })
     }
 
     /// `left` is how the job left it.
     fn judge_written(&self, file: &Present, left: Imprint) -> Result<Verdict> {
-        let Present { wanted, name, status, .. } = file;
+        let Present { key, wanted, name, status } = file;
         let is_as_left = left.fits(status)
             && match left {
                 Imprint::Summed(len, left) => sum(&*self.open_named(name)?, 0..len)? == left,
@@ -230,7 +288,8 @@ impl Plan<'_> {
             };
         // An earlier launcher that is alive may have written since we read its note.
         let others_wrote_last = !is_as_left && self.is_alone;
-        let is_common = wanted.is_common();
+        let is_locked_output = wanted.is_own() && self.launch.locks.exclusive.lock().contains(key);
+        let is_common = wanted.is_common() && !is_locked_output;
         let takes_turns = is_common && wanted.saved.takes_turns;
         let is_replaced = || {
             anyhow::Ok(
@@ -242,6 +301,13 @@ impl Plan<'_> {
         if others_wrote_last && self.begins_anew() && is_older && !takes_turns && is_replaced()? {
             return Ok(Verdict::IsGivenUp);
         }
+        let is_lock_file =
+            wanted.is_new() && status.stx_size == 0 && !wanted.deeds.contains(&Deed::Took);
+        if takes_turns && is_lock_file && self.names.get(name) == Some(&Entry::Absent) {
+            // Whoever holds its lock would not keep the job out of a new one.
+            let is_held = self.is_in_use_by_others(name, status);
+            return Ok(if is_held { Verdict::IsGivenUp } else { Verdict::GoesBack });
+        }
         // An end that can be taken off and set aside is not mixed with anything.
         let is_mixed = || match wanted.is_new() {
             _ if takes_turns && wanted.deeds.contains(&Deed::Took) => Ok(true),
@@ -249,10 +315,16 @@ impl Plan<'_> {
             false => self.differs_in_front(file),
         };
         if is_common && (others_wrote_last || wanted.others_wrote()) && is_mixed()? {
-            bail!(
-                "both the job and another process have changed it since the last checkpoint, and \
-                 the one cannot be undone without the other; {MOVE_IT}"
-            );
+            let is_indexed = |(other, it): (&Key, &Wanted)| {
+                let place = it.names.first().or(it.last_name.as_ref()).and_then(|it| it.parent());
+                let is_written = it.is_new() || it.last_writer.is_some();
+                other != key && is_written && it.saved.given.is_none() && place == name.parent()
+            };
+            let is_index = matches!(left, Imprint::Summed(..))
+                && self.launch.locks.are_kept_on(Inode::of_statx(status))
+                && self.files.iter().chain(&self.new_files).any(is_indexed);
+            ensure!(is_index && !self.is_in_use_by_others(name, status), "{MIXED}; {MOVE_IT}");
+            return Ok(Verdict::IsSparedIndex);
         } else if takes_turns && self.is_in_use_by_others(name, status) && is_mixed()? {
             bail!(
                 "the job has changed it since the last checkpoint, and another process has it \

@@ -97,7 +97,7 @@ impl Wanted {
         !self.is_own() && !self.is_appended || self.others_wrote() && is_in_place && !self.is_new()
     }
 
-    fn is_own(&self) -> bool {
+    pub fn is_own(&self) -> bool {
         self.saved.is_own || self.deeds.contains(&Deed::Emptied) || self.is_new()
     }
 

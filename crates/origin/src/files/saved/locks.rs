@@ -86,6 +86,10 @@ impl SavedDescriptors {
             })
         });
         held.lost = lost.iter().filter_map(|it| it.key()).collect();
+        let is_whole = |it: &Lock| it.is_exclusive && (it.start, it.len) == (0, 0);
+        let whole = self.descriptions.iter().filter(|it| it.locks.iter().any(is_whole));
+        *host.locks.exclusive.lock() =
+            whole.filter_map(|it| it.key()).filter(|it| !held.lost.contains(it)).collect();
         let is_guard =
             |name: &&Location| name.metadata().is_ok_and(|it| it.is_dir() || it.len() == 0);
         let mut unwritten = lost.iter().filter(|it| it.key().is_none()).filter_map(|it| it.name());
