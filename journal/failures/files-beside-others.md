@@ -26,6 +26,9 @@ Only a file that the job locks, maps or edits in place is taken to be common. Th
 
 We first meant to halt whenever both had written a file. A `touch` against a scratch disk's purge would then have cost a night's job at its next failure, so only common files halt.
 
+"Just after the cut" was wrong for one case, which a model that tested this found. A reader of a WAL database moves the job's later rows into the main file, so only others had written that, and to leave it repeated the rows.
+A common file now stays only if the job has had no turn of its own since. We had also let `resume` take a changed common file as it was, but HDF5 locks plain outputs, so it too needs the user's word.
+
 ## Locks
 
 Any close releases a process's `fcntl` locks on the file. Making them locks of a description would have changed the pid that others see, and lost deadlock detection.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rangemap::RangeSet;
 use rustix::fs::OFlags;
 use tessellate_hostfs::disk::Scratch;
@@ -34,6 +34,8 @@ pub(super) struct Saving {
     copied: BTreeMap<u64, u64>,
     spool: Arc<Spool>,
     failure: Option<String>,
+    /// Its blocks may be of two versions.
+    is_torn: bool,
 }
 
 /// For blocks that were about to change before they had been saved.
@@ -106,8 +108,15 @@ impl State {
         let mut blocks: RangeSet<u64> = self.dirty.iter().map(|(run, _)| run.clone()).collect();
         blocks.remove(len.div_ceil(BLOCK)..u64::MAX);
         let (in_place, copied, spool) = (blocks.clone(), BTreeMap::new(), spool.clone());
-        self.saving =
-            Some(Box::new(Saving { len, handle: None, in_place, copied, spool, failure: None }));
+        self.saving = Some(Box::new(Saving {
+            len,
+            handle: None,
+            in_place,
+            copied,
+            spool,
+            failure: None,
+            is_torn: false,
+        }));
         Some(blocks)
     }
 
@@ -147,15 +156,28 @@ impl State {
     /// Another process has changed it. Only a single block is read at one time.
     pub(super) fn spoil_save(&mut self) {
         if let Some(saving) = self.saving.as_mut().filter(|it| it.len > BLOCK) {
-            saving.failure = Some("another process wrote to it meanwhile".into());
+            saving.is_torn = true;
         }
     }
 
-    /// Fails if the blocks that were saved may be of two versions.
-    fn check_save(&mut self) -> Result<()> {
+    /// Whether the blocks that were saved are of one version. Only a file that the job shares may
+    /// never stand still, so a checkpoint does without no other.
+    fn check_save(&mut self) -> Result<bool> {
         let handle = self.saving.as_mut().and_then(|it| it.handle.take());
         handle.map(|(file, _)| self.search_for_others(file.as_fd())).transpose()?;
-        self.saving.as_ref().and_then(|it| it.failure.as_ref()).map_or(Ok(()), |why| bail!("{why}"))
+        let saving = self.saving.as_ref().expect("a save is under way");
+        if let Some(why) = &saving.failure {
+            bail!("{why}");
+        } else if !saving.is_torn {
+            return Ok(true);
+        }
+        ensure!(
+            self.watch.takes_turns && self.given.is_none() && self.links > 0,
+            "another process wrote to it meanwhile"
+        );
+        // The stores will drop those blocks.
+        self.forget_base();
+        Ok(false)
     }
 
     pub fn stop_saving(&mut self) {
@@ -173,14 +195,14 @@ impl Tracked {
         Ok(())
     }
 
-    /// The base, with the `changed` blocks as they were at the cut.
+    /// The base, with the `changed` blocks as they were at the cut. `None` if others have spoilt those.
     pub fn save(
         &self,
         len: u64,
         changed: &RangeSet<u64>,
         sparse: &BTreeSet<Segment>,
         sink: &mut dyn Sink,
-    ) -> Result<Arc<Blocks>> {
+    ) -> Result<Option<Arc<Blocks>>> {
         let (base_len, mut blocks) = self.state.lock().base.clone();
         if len < base_len {
             Arc::make_mut(&mut blocks).split_off(&len.div_ceil(BLOCK));
@@ -194,7 +216,7 @@ impl Tracked {
                 blocks.insert(index, same.map_or_else(|| sink.append(&bytes), Ok)?);
             }
         }
-        self.state.lock().check_save().map(|()| blocks)
+        self.state.lock().check_save().map(|is_whole| is_whole.then_some(blocks))
     }
 
     /// Empty for a hole.

@@ -309,7 +309,9 @@ impl FilesCut {
             let content = synced.and_then(|()| file.save(saved.len, blocks, &self.sparse, sink));
             let name = || self.image.names.iter().find(|it| *it.1 == Entry::File(file.key));
             let name = || name().map_or("a deleted file".into(), |it| it.0.display().to_string());
-            saved.content = Some(content.with_context(name)?);
+            saved.content = content.with_context(name)?;
+            // Then the file itself is the only copy, as if the job had never written it.
+            saved.is_written &= saved.content.is_some();
             file.state.lock().stop_saving();
             self.changed.pop();
         }
