@@ -50,6 +50,18 @@ struct Present<'a> {
     status: Statx,
 }
 
+impl Present<'_> {
+    /// Once the job has moved files about, another of them may have this one's old number and time.
+    fn may_be_mistaken(&self) -> bool {
+        let now = FileIdentity::of(&self.status);
+        let is_it =
+            |it: &Attributes| (it.real.inode.number, it.real.born) == (now.inode.number, now.born);
+        let has_kept_name = self.wanted.names.contains(self.name);
+        let is_proven = self.wanted.sightings().any(is_it) && (now.born != (0, 0) || has_kept_name);
+        self.wanted.is_logged && !is_proven
+    }
+}
+
 impl Plan<'_> {
     /// Fails if going back would undo changes of others' that depend on the job's, or it on them.
     pub(super) fn regard_others(&mut self, observer: &dyn Observer) -> Result<()> {
@@ -70,6 +82,7 @@ impl Plan<'_> {
             let now = Attributes::of(&file.status, &Translation::default()).with_acls(found)?;
             let is_altered = wanted.deeds.contains(&Deed::Altered)
                 || wanted.is_logged && !wanted.saved.is_watched
+                || file.may_be_mistaken()
                 || !self.knows_every_change();
             let is_given = wanted.saved.given.is_some() && !wanted.is_appended;
             let has_live_sharer = is_given && wanted.is_logged && self.is_written_by_sibling(&name);
@@ -228,6 +241,8 @@ impl Plan<'_> {
             Ok(Verdict::GoesBack)
         } else if wanted.is_new() || wanted.last_writer.is_some() || self.child_ran {
             self.judge_written(file, imprints.get(key).copied().unwrap_or_default())
+        } else if file.may_be_mistaken() {
+            Ok(Verdict::GoesBack)
         } else {
             self.judge_unwritten(file)
         }
