@@ -78,12 +78,20 @@ impl Attributes {
         Ok(self)
     }
 
-    /// Whether that extended attribute would come back after a change, or cannot be changed anyway.
-    pub fn can_return(file: impl AsFd, name: &[u8]) -> bool {
+    /// Whether that extended attribute would come back after it is set to `value`, or removed, or
+    /// would not be changed anyway.
+    pub fn can_return(file: impl AsFd, name: &[u8], value: Option<&[u8]>) -> bool {
         let kind = fs::fstat(&file).map(|it| FileType::from_raw_mode(it.st_mode));
-        let now = fs::getxattr(magic_link(&file), name, &mut [0_u8; 0]);
+        let mut old = vec![0; 1 << 16];
+        let now = fs::getxattr(magic_link(&file), name, &mut old[..]);
         let name = str::from_utf8(name).unwrap_or_default();
+        let is_forbidden = (name.starts_with("security.") || name.starts_with("trusted."))
+            && !is_users(name)
+            && rustix::thread::capabilities(None).is_ok_and(|it| it.effective.is_empty());
         match (kind, now) {
+            _ if is_forbidden => true,
+            (_, Ok(len)) if value == Some(&old[..len]) && !is_users(name) => true,
+            (_, Err(Errno::NODATA)) if value.is_none() && !is_users(name) => true,
             (_, Err(Errno::NOTSUP | Errno::RANGE)) => true,
             (Ok(FileType::RegularFile | FileType::Directory), now) => {
                 matches!(now, Ok(_) | Err(Errno::NODATA))

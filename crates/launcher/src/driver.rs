@@ -54,6 +54,10 @@ impl Driver {
             }
             let goes_on = match end {
                 Ok(End::Exited(status, origin)) if self.is_in_doubt(status, &origin) => {
+                    // A handler may have raised its signal again.
+                    let mut fatal = self.course.board.signals.lock().heeded();
+                    fatal.retain(|signal| 128 + signal == i32::from(status));
+                    origin.forget_signals(&fatal);
                     origin.retire();
                     self.course.board.begin_stopping(status);
                     self.tell_of_lost_work();

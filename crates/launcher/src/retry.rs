@@ -26,6 +26,9 @@ impl Course {
         else {
             return Ok(false);
         };
+        // Before the prospect, which seals the undo log.
+        let signals = self.board.signals.lock().heeded();
+        let has_forgotten = tail.is_only_for_logs() && origin.forget_signals(&signals);
         let can_go_on = |it: &Prospect| it.irreversible.is_none() && !it.has_lost_input;
         let Some(prospect) =
             tail.is_only_for_logs().then(|| self.prospect()).flatten().filter(can_go_on)
@@ -34,6 +37,13 @@ impl Course {
         };
         if tail.show().is_err() {
             return Ok(false);
+        }
+        if has_forgotten {
+            let signals = Vec::from_iter(signals.iter().map(i32::to_string)).join(", ");
+            tell_user(format_args!(
+                "a signal since {at} ({signals}) may have made the program fail, so another try \
+                 repeats none: send again those that it needs"
+            ));
         }
         origin.retire();
         self.host.iter().try_for_each(Host::leave)?;

@@ -1,10 +1,11 @@
 //! The signals from outside that no committed checkpoint holds. A rollback must neither lose one,
 //! nor repeat one whose effect it keeps.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use tessellate_linux::calls::FIRST_REALTIME_SIGNAL;
+use libc::SIGCONT;
+use tessellate_linux::calls::{FIRST_REALTIME_SIGNAL, SigSet};
 use tessellate_origin::Origin;
 use tessellate_sys::child::Sent;
 use tessellate_tasks::{Repeat, Stance, Welcome};
@@ -35,6 +36,13 @@ struct Entry {
 impl SignalLog {
     /// Between epochs there is no origin.
     pub fn add(&mut self, origin: Option<&Origin>, child: Option<Tid>, sent: Sent) {
+        if sent.signal == SIGCONT {
+            // It undoes each suspension that no handler has seen.
+            let is_undone = |it: &Repeat| {
+                SigSet::STOPPING.contains(it.sent.signal) && it.welcome != Welcome::Ready
+            };
+            self.entries.retain(|it| it.child != child || !is_undone(&it.repeat));
+        }
         // Those of one number that are queued cannot merge, nor change places.
         let is_apart = |last: &Entry| {
             sent.signal < FIRST_REALTIME_SIGNAL || sent.signal != last.repeat.sent.signal
@@ -62,6 +70,12 @@ impl SignalLog {
     pub fn recent(&self) -> Vec<i32> {
         let own = self.entries.iter().filter(|entry| entry.child.is_none());
         own.map(|entry| entry.repeat.sent.signal).collect()
+    }
+
+    /// Those that any of the job's processes has been sent, and has not ignored.
+    pub fn heeded(&self) -> BTreeSet<i32> {
+        let heeded = self.entries.iter().filter(|it| it.repeat.welcome != Welcome::Ignored);
+        heeded.map(|it| it.repeat.sent.signal).collect()
     }
 
     /// No signal may have been added since the origin was cut.

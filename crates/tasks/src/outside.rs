@@ -123,7 +123,14 @@ impl Table {
     pub fn post_in_turn(&mut self, id: Tid, new: Repeat) -> bool {
         if let Some(process) = self.processes.get_mut(&id).filter(|it| it.fate.is_none()) {
             let kills = process.is_urgent(&new) && new.sent.signal != libc::SIGCONT;
-            if process.repeats.iter().any(|it| !kills || it.sent.signal == new.sent.signal) {
+            let is_alike = |it: &Repeat| it.sent.signal == new.sent.signal;
+            let was_borne = |it: &Repeat| is_alike(it) && it.welcome != Welcome::Unknown;
+            if kills && !process.repeats.iter().any(was_borne) {
+                // They may wait for a handler that never comes, and do no more harm than the new one.
+                let alike = process.repeats.iter_mut().filter(|it| is_alike(it));
+                alike.for_each(|it| it.is_withstood = false);
+            }
+            if process.repeats.iter().any(|it| !kills || is_alike(it)) {
                 process.repeats.push_back(new);
                 return true;
             }

@@ -209,7 +209,7 @@ impl Request<'_> {
             Change::Attribute { ref subject, ref name, ref value, flags } => {
                 if let Some(tracker) = self.files.tracker() {
                     let file = locate(&self.changeable(subject)?, OFlags::empty())?;
-                    tracker.will_set_attribute(file, name)?;
+                    tracker.will_set_attribute(file, name, value.as_ref().map(|it| &it[..]))?;
                 }
                 let flags = fs::XattrFlags::from_bits_retain(flags);
                 self.alter(subject, |it| match (value, it.follows()) {

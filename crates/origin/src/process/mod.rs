@@ -305,9 +305,11 @@ impl OriginState {
                     let events = self.events.clone();
                     self.files.loans.wind_up(move || events.finished(status));
                 }
+                Notice::Missed(_) if self.may_lose_signals() => {}
                 Notice::Missed(signal) => self.halt_over_signal(format!(
                     "since the job went back to its checkpoint, a process has ended before it could \
-                     be given signal {signal} again: resume it, and let it end only after that"
+                     be given signal {signal} again; resume it and let it end only after that, or \
+                     if it can do without, say so with --reset-connections"
                 )),
                 Notice::Reap(child) => drop(self.zombies.lock().remove(&child)),
                 Notice::Signal(pid, signal) => drop(tessellate_sys::child::kill(pid, signal)),

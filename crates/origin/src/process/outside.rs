@@ -1,6 +1,6 @@
 //! Signals between the job and real processes: who has sent one, and which cannot be unsent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tessellate_linux::Errno;
@@ -43,7 +43,9 @@ impl Origin {
 
     /// So that the next launcher can repeat it. One that ends or suspends a process was for this run.
     pub fn log_signal(&self, child: Option<Tid>, Repeat { sent, gap, welcome, .. }: Repeat) {
-        let is_passing = is_ending(sent.signal) || SigSet::STOPPING.contains(sent.signal);
+        let is_passing = sent.signal == libc::SIGKILL
+            || is_ending(sent.signal)
+            || SigSet::STOPPING.contains(sent.signal);
         let is_retired = self.0.is_retired.read();
         if let Some(tracker) = self.0.files.tracker()
             && !(is_passing || welcome == Welcome::Ignored || *is_retired)
@@ -54,12 +56,18 @@ impl Origin {
         }
     }
 
+    /// Takes those of these numbers out of the undo log, if there are any. Returns whether it has.
+    pub fn forget_signals(&self, signals: &BTreeSet<i32>) -> bool {
+        let tracker = self.0.files.tracker().filter(|_| !signals.is_empty());
+        tracker.is_some_and(|it| it.forget_signals(signals).is_ok())
+    }
+
     /// Those that were in the undo log when this epoch began.
     pub fn logged_signals(&self) -> Vec<(Option<Tid>, Repeat)> {
         let repeat = |LoggedSignal { child, sent, gap, was_ready }| {
             let welcome = if was_ready { Welcome::Ready } else { Welcome::Unknown };
-            // One that has killed the program must not do so again.
-            (child, Repeat { sent, gap, is_withstood: was_ready || child.is_none(), welcome })
+            // One that has killed a process must not do so again.
+            (child, Repeat { sent, gap, is_withstood: true, welcome })
         };
         let hosts = self.0.files.rollback.iter().map(|it| &it.host);
         hosts.flat_map(|it| it.logged_signals.lock().clone()).map(repeat).collect()
@@ -73,8 +81,7 @@ impl Origin {
             table.post_repeats(self.0.events.now());
             found.is_some()
         });
-        let may_lose = self.0.files.rollback.iter().any(|it| it.host.settings.reset_connections);
-        if !is_found && !may_lose && repeat.welcome != Welcome::Ignored {
+        if !is_found && !self.0.may_lose_signals() && repeat.welcome != Welcome::Ignored {
             self.0.halt_over_signal(format!(
                 "a child that the job has forked since its last checkpoint has had signal {} from \
                  outside, which cannot be repeated; if it can do without, or will be sent it \
@@ -129,6 +136,10 @@ impl OriginState {
             return true;
         }
         sent.signal == 0 || self.claim_signal(child, sent)
+    }
+
+    pub(super) fn may_lose_signals(&self) -> bool {
+        self.files.rollback.iter().any(|it| it.host.settings.reset_connections)
     }
 
     /// Only a job that has gone back has cause to.

@@ -60,6 +60,8 @@ pub enum Record {
     /// The job set or removed an extended attribute of this name, of something that it altered.
     Attribute(String),
     Signal(LoggedSignal),
+    /// The signals of this number so far may have ended the program, and would do so again.
+    SignalSpent(i32),
 }
 
 /// One from outside, which a later launcher must repeat.

@@ -95,6 +95,7 @@ impl<'a> Plan<'a> {
                 Record::Did(key, deed) => drop(files.entry(key).and_modify(|it| it.note(deed))),
                 Record::Attribute(name) => drop(changed_attributes.insert(name)),
                 Record::Signal(signal) => signals.push(signal),
+                Record::SignalSpent(signal) => signals.retain(|it| it.sent.signal != signal),
                 Record::Times(key) => drop(retimed.insert(key)),
                 Record::ChildChanged(name) => drop(changed_by_children.insert(name)),
                 Record::Child(_) if launch.settings.rerun_children => child_ran = true,

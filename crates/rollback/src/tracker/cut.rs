@@ -282,6 +282,7 @@ impl Ledger {
             state.deeds = Vec::new();
         }
         self.log = log;
+        self.newborn.clear();
         let touched = std::mem::take(&mut self.touched);
         self.unsynced.extend(parents(&touched));
         (self.child_ran, self.is_irreversible, self.is_unrepeatable) = (false, false, false);

@@ -7,7 +7,9 @@ use std::time::Instant;
 
 use anyhow::Result;
 use rustix::fs::{FileType, OFlags, Statx, fcntl_getfl, makedev, readlinkat, tell};
-use tessellate_hostfs::{Attributes, Inode, Location, Translation, examine, is_silly_name};
+use tessellate_hostfs::{
+    Attributes, FileIdentity, Inode, Location, Time, Translation, examine, is_silly_name,
+};
 use tessellate_identity::{Doings, Inputs};
 use tessellate_types::Segment;
 
@@ -30,6 +32,8 @@ pub struct Ledger {
     pub names: BTreeMap<Location, Entry>,
     /// Those in this generation's log.
     pub touched: BTreeSet<Location>,
+    /// What the job has made in this generation, each with its time of birth.
+    pub(super) newborn: BTreeSet<(Inode, Time)>,
     /// Directories with changes that a power failure could lose, and that no image would redo.
     pub unsynced: BTreeSet<Location>,
     /// The path by which the job first changed each directory. A bind mount gives it a second.
@@ -70,6 +74,7 @@ impl Ledger {
             last_loss: None,
             names: BTreeMap::new(),
             touched: BTreeSet::new(),
+            newborn: BTreeSet::new(),
             unsynced: BTreeSet::new(),
             directories: BTreeMap::new(),
             renamed: BTreeMap::new(),
@@ -241,8 +246,12 @@ impl Ledger {
     pub fn was_born(&mut self, location: &Location) -> Result<()> {
         location.status()?.map(|status| self.files.remove(&Inode::of(&status)));
         let (entry, found) = self.look(location)?;
+        if let Entry::Directory(it) | Entry::Symlink(_, it) | Entry::Special(_, it) = &entry {
+            self.newborn.insert((it.real.inode, it.real.born));
+        }
         if let Some((file, _)) = found {
             let mut state = file.state.lock();
+            self.newborn.insert((file.inode, state.status.1.real.born));
             (state.is_written, state.deeds) = (true, vec![Deed::Wrote]);
             self.imprints.note(file.key, state.watch.imprint);
             drop(state);
@@ -252,6 +261,12 @@ impl Ledger {
             self.log.add(Record::Name(location.clone(), entry));
         }
         self.log.flush()
+    }
+
+    /// Whether the job has made it since the last cut, so that any rollback deletes it.
+    pub(super) fn is_newborn(&self, file: impl AsFd) -> bool {
+        let identity = examine(file).map(|it| FileIdentity::of(&it));
+        identity.is_ok_and(|it| self.newborn.contains(&(it.inode, it.born)))
     }
 
     /// The file, which was opened by that name, is about to be written.

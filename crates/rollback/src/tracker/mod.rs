@@ -278,13 +278,21 @@ impl Tracker {
     }
 
     /// The job is about to set or remove an extended attribute, which is also to alter the file.
-    pub fn will_set_attribute(&self, file: impl AsFd, name: &[u8]) -> Result<(), Errno> {
-        let can_return = tessellate_hostfs::Attributes::can_return(&file, name);
+    pub fn will_set_attribute(
+        &self,
+        file: impl AsFd,
+        name: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<(), Errno> {
+        let can_return = tessellate_hostfs::Attributes::can_return(&file, name, value);
         let name = String::from_utf8_lossy(name);
         self.or_halt(|| {
             let mut ledger = self.ledger.lock();
             if can_return {
                 ledger.log.add(Record::Attribute(name.into()));
+                return Ok(());
+            }
+            if ledger.is_newborn(&file) {
                 return Ok(());
             }
             ledger.irreversible(format!(
@@ -302,6 +310,13 @@ impl Tracker {
             ledger.log.add(Record::Signal(signal));
             ledger.log.flush()
         })
+    }
+
+    /// No later launcher is to repeat the signals of these numbers that have come so far.
+    pub fn forget_signals(&self, signals: &BTreeSet<i32>) -> Result<()> {
+        let mut ledger = self.ledger.lock();
+        signals.iter().for_each(|&signal| ledger.log.add(Record::SignalSpent(signal)));
+        ledger.log.flush()
     }
 
     /// It also fails once another launcher has taken over, so that this one sends no more.
