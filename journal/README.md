@@ -181,5 +181,6 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 ## Reviews and bugs
 
 - What was tried against each group of fixes: [adoption](reviews/adoption.md), [capacity](reviews/capacity.md), [children](reviews/children.md), [commit](reviews/commit.md), [durability](reviews/durability.md), [files-and-stores](reviews/files-and-stores.md), [identity](reviews/identity.md), [mapped](reviews/mapped.md), [memory](reviews/memory.md), [outside](reviews/outside.md), [progress](reviews/progress.md), [restore](reviews/restore.md), [same-command-and-outside](reviews/same-command-and-outside.md), [strangers](reviews/strangers.md), [streams](reviews/streams.md), [tests](reviews/tests.md)
+- [changed-tests](reviews/changed-tests.md): whether each test that changed for 0.3.0 is as strict
 - [suspicions](reviews/suspicions.md): what came of the doubts that reading the code had raised
 - [cost-of-the-fixes](bugs/cost-of-the-fixes.md): their times. Each other page in `bugs/` is of one bug

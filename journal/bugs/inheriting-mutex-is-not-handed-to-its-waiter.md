@@ -6,8 +6,6 @@
 
 **Cause.** crates/linux/src/process/inheritance.rs:66-69 frees the word, and only wakes a waiter. The old owner has locked it again before that runs. By reading.
 
-**Fix.** An unlock leaves the word marked as handed on, and only the waiter that it wakes may lock it then. A `trylock` still may too, and so may anybody after a second, in case that waiter was killed.
-
-**Cost.** A second wake for each unlock that finds no waiter.
+**Open.** An unlock that left only `FUTEX_WAITERS` in the word, until the woken waiter took it, made this case hold. It was taken out: with musl, the guest `mutex_inheriting` then got `EOWNERDEAD`. The word needs the waiter's id, as on Linux.
 
 **Test.** `tests/bugs/cases/inheriting-mutex-is-not-handed-to-its-waiter`.

@@ -15,12 +15,11 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{Mode, OFlags, open};
 use rustix::io::{Errno, ioctl_fionread, read, write};
 use rustix::pipe::fcntl_getpipe_size;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessellate_hostfs::{Inode, Location, reopen, start_thread};
+use tessellate_hostfs::{Inode, start_thread};
 use tessellate_rollback::{Fence, Sink, Source, Tracker};
 use tessellate_types::{Block, PAGE_SIZE};
 
@@ -42,8 +41,6 @@ pub struct SavedFeed {
     /// Where the blocks begin. They go on to the end.
     start: u64,
     pub blocks: Vec<Block>,
-    /// Of the writer's pipe, if it has one, and so may get another writer.
-    name: Option<Location>,
 }
 
 pub struct Feed {
@@ -59,11 +56,7 @@ pub struct Feed {
 struct State {
     /// `None` once its writers have gone.
     source: Option<Arc<OwnedFd>>,
-    /// The same pipe if it has a name, for as long as the guest has it open.
-    named: Option<Arc<OwnedFd>>,
-    /// Between two writers it only marks the guest's pipe, which so has its end.
     writer: OwnedFd,
-    is_between_writers: bool,
     /// Taken from the spool, but not yet in the guest's pipe.
     piece: Vec<u8>,
     most_bytes: u64,
@@ -109,8 +102,7 @@ impl SavedFeed {
 
 impl LoadedFeed {
     pub fn fresh(spool: File, source: OwnedFd, most_bytes: u64) -> LoadedFeed {
-        let saved = SavedFeed { name: Location::of(&source), ..SavedFeed::default() };
-        let spool = Spool::new(spool, 0);
+        let (spool, saved) = (Spool::new(spool, 0), SavedFeed::default());
         LoadedFeed { source: Some(source), most_bytes, spool, saved }
     }
 
@@ -120,10 +112,9 @@ impl LoadedFeed {
 
     pub fn start(self, pipe: Inode, writer: OwnedFd, tracker: &Arc<Tracker>) -> Arc<Feed> {
         let LoadedFeed { source, most_bytes, spool, saved } = self;
-        let SavedFeed { piece, taken, name, .. } = saved;
-        let (source, piece) = (source.map(Arc::new), piece.into_vec());
-        let named = name.and_then(|name| source.clone().or_else(|| open_pipe(&name)));
-        let state = State { source, named, writer, is_between_writers: false, piece, most_bytes };
+        let SavedFeed { piece, taken, .. } = saved;
+        let state =
+            State { source: source.map(Arc::new), writer, piece: piece.into_vec(), most_bytes };
         let stock = Stock { spool, taken, is_being_saved: false, base: None };
         let (tracker, is_over) = (tracker.clone(), false.into());
         let feed = Arc::new(Feed {
@@ -139,22 +130,7 @@ impl LoadedFeed {
     }
 }
 
-/// `None` if the job has removed it.
-fn open_pipe(name: &Location) -> Option<Arc<OwnedFd>> {
-    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    open(&**name, flags, Mode::empty())
-        .ok()
-        .filter(|it| fcntl_getpipe_size(it).is_ok())
-        .map(Arc::new)
-}
-
 impl Feed {
-    /// The guest has no descriptor of it any more.
-    pub fn was_closed(&self) {
-        self.state.lock().iter_mut().for_each(|state| state.named = None);
-        self.pump();
-    }
-
     pub fn is_over(&self) -> bool {
         self.is_over.load(Relaxed)
     }
@@ -185,14 +161,13 @@ impl Feed {
         let stock = &mut self.stock.lock();
         let has_room = stock.has_room(state.most_bytes);
         let drawn = if has_room { state.draw(stock) } else { Ok(()) };
-        let filled = drawn.and_then(|()| state.fill(stock));
-        let has_moved =
-            filled.and_then(|it| state.rest_if_done(stock).map(|()| it)).unwrap_or_else(|error| {
-                self.tracker.halt(format!("cannot pass on a child's output: {error:#}"));
-                self.is_over.store(true, Relaxed);
-                false
-            });
-        if state.is_done(stock) && state.named.is_none() || state.has_no_reader() {
+        let has_moved = drawn.and_then(|()| state.fill(stock)).unwrap_or_else(|error| {
+            self.tracker.halt(format!("cannot pass on a child's output: {error:#}"));
+            self.is_over.store(true, Relaxed);
+            false
+        });
+        let is_done = state.source.is_none() && state.piece.is_empty() && stock.left() == 0;
+        if is_done || state.has_no_reader() {
             self.is_over.store(true, Relaxed);
             *guard = None;
         }
@@ -207,8 +182,7 @@ impl Feed {
             ensure!(state.source.is_none(), "another process is writing to one of the job's pipes");
         }
         self.pump();
-        let parts = |it: &State| (it.piece.clone(), it.named.as_ref().and_then(Location::of));
-        let Some((piece, name)) = self.state.lock().as_ref().map(parts) else {
+        let Some(piece) = self.state.lock().as_ref().map(|it| it.piece.clone()) else {
             return Ok(None);
         };
         let mut stock = self.stock.lock();
@@ -224,7 +198,6 @@ impl Feed {
             taken: stock.taken,
             start,
             blocks,
-            name,
         };
         drop(stock);
         Ok(Some(FeedCut { feed: self, saved }))
@@ -237,9 +210,8 @@ impl Feed {
 
 impl State {
     fn draw(&mut self, stock: &mut Stock) -> Result<()> {
-        let Some(source) = self.source.clone().or(self.named.clone()) else { return Ok(()) };
-        let mut piece = Vec::with_capacity(fcntl_getpipe_size(&source)?);
-        self.source = Some(source.clone());
+        let Some(source) = &self.source else { return Ok(()) };
+        let mut piece = Vec::with_capacity(fcntl_getpipe_size(source)?);
         match read(source, spare_capacity(&mut piece)) {
             Err(Errno::AGAIN | Errno::INTR) => {}
             Ok(0) => self.source = None,
@@ -247,20 +219,6 @@ impl State {
                 stock.spool.add(&(count? as u32).to_le_bytes());
                 stock.spool.add(&piece);
             }
-        }
-        if self.source.is_some() && std::mem::take(&mut self.is_between_writers) {
-            self.writer = reopen(&self.writer, OFlags::WRONLY | OFlags::NONBLOCK)?;
-        }
-        Ok(())
-    }
-
-    fn is_done(&self, stock: &Stock) -> bool {
-        self.source.is_none() && self.piece.is_empty() && stock.left() == 0
-    }
-
-    fn rest_if_done(&mut self, stock: &Stock) -> Result<()> {
-        if self.is_done(stock) && self.named.is_some() && !self.is_between_writers {
-            (self.writer, self.is_between_writers) = (reopen(&self.writer, OFlags::PATH)?, true);
         }
         Ok(())
     }
@@ -288,7 +246,7 @@ impl State {
 
     fn has_no_reader(&self) -> bool {
         let mut watched = [PollFd::new(&self.writer, PollFlags::empty())];
-        !self.is_between_writers && poll(&mut watched, Some(&Default::default())) == Ok(1)
+        poll(&mut watched, Some(&Default::default())) == Ok(1)
     }
 }
 

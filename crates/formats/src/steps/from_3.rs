@@ -22,7 +22,6 @@ pub const STEPS: &[Step] = &[
     Zeroes("Schedule", &["is_span"]),
     // Held output.
     Zeroes("SavedOutput", &["archived"]),
-    Zeroes("SavedFeed", &["name"]),
     Step::Add("Note", "may_end_reader", || Bool(false)),
     Step::In("transcript", &Zeroes("Mark", &["name"])),
     // Signals.

@@ -95,7 +95,11 @@ impl Text {
         let commands = Vec::from_iter(self.commands());
         let run = commands.iter().position(|it| is_run(it));
         // It may look for the result instead, and go on with the job or submit itself again.
-        let follows_up = |it: &&str| [" resume", "[ ", "$0"].iter().any(|part| it.contains(part));
+        let follows_up = |it: &&str| {
+            let has_any = |parts: &[&str]| parts.iter().any(|part| it.contains(part));
+            has_any(&[" resume", "[ "])
+                || it.contains("$0") && has_any(&["sbatch", "qsub", "bsub", "exec "])
+        };
         // Our own name may be in a variable.
         let first = run.or_else(|| commands.iter().position(|it| it.contains(" run ")));
         let resumes = commands.iter().skip(first.map_or(0, |at| at + 1)).any(follows_up);

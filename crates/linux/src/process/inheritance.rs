@@ -1,8 +1,6 @@
 //! Priority-inheritance locks. All threads have one priority, so there is nothing to inherit, and
 //! what is left is a lock whose word holds its owner's id, built on a plain futex.
 
-use std::time::Duration;
-
 use libc::{FUTEX_OWNER_DIED, FUTEX_TID_MASK, FUTEX_WAITERS};
 use tessellate_types::{Addr, JobTime};
 
@@ -11,40 +9,29 @@ use crate::context::{Context, Stop, SysResult};
 use crate::restart::Restart;
 use crate::{Errno, WaitEnd};
 
-/// What the word holds while the lock is on its way to the waiter that has been woken.
-const HANDED_ON: u32 = FUTEX_WAITERS;
-/// After this, that waiter is taken to have been killed, and the lock is anybody's.
-const LONGEST_HANDOVER: Duration = Duration::from_secs(1);
-
 /// Takes the lock if it is free. Either way its owner will come here to unlock it, since others may
 /// be waiting. Returns what the word holds if it was not free.
-fn contend(cx: &mut Context, word: Addr, is_next: bool) -> Result<Option<u32>, Errno> {
+fn contend(cx: &mut Context, word: Addr) -> Result<Option<u32>, Errno> {
     let own = cx.thread.guest_tid().0 as u32;
     let found = update_word(cx.machine, word, |value| match value & FUTEX_TID_MASK {
-        0 if value == HANDED_ON && !is_next => None,
         0 => Some(value & FUTEX_OWNER_DIED | FUTEX_WAITERS | own),
         owner => (owner != own).then_some(value | FUTEX_WAITERS),
     })?;
     match found & FUTEX_TID_MASK {
-        0 if found != HANDED_ON || is_next => Ok(None),
+        0 => Ok(None),
         owner if owner == own => Err(Errno(libc::EDEADLK)),
         _ => Ok(Some(found | FUTEX_WAITERS)),
     }
 }
 
 pub fn try_lock(cx: &mut Context, word: Addr) -> SysResult {
-    contend(cx, word, true)?.map_or(Ok(0), |_| Err(Errno::EAGAIN.into()))
+    contend(cx, word)?.map_or(Ok(0), |_| Err(Errno::EAGAIN.into()))
 }
 
 pub fn lock(cx: &mut Context, word: Addr, deadline: Option<JobTime>) -> SysResult {
-    let mut is_next = false;
-    while let Some(held) = contend(cx, word, is_next)? {
-        let patience = (held == HANDED_ON).then(|| cx.machine.now() + LONGEST_HANDOVER);
-        let patience = patience.filter(|&it| deadline.is_none_or(|deadline| it < deadline));
-        match cx.machine.futex_wait(word, held, ANY_WAITER, patience.or(deadline)) {
-            Ok(WaitEnd::Woken) => is_next = true,
-            Err(Errno::EAGAIN) => is_next = false,
-            Ok(WaitEnd::TimedOut) if patience.is_some() => is_next = true,
+    while let Some(held) = contend(cx, word)? {
+        match cx.machine.futex_wait(word, held, ANY_WAITER, deadline) {
+            Ok(WaitEnd::Woken) | Err(Errno::EAGAIN) => {}
             Ok(WaitEnd::TimedOut) => return Err(Errno::ETIMEDOUT.into()),
             Ok(WaitEnd::Interrupted) => return Err(Stop::Interrupted(Restart::Always)),
             Err(errno) => return Err(errno.into()),
@@ -76,13 +63,9 @@ pub fn wait_then_lock(
 pub fn unlock(cx: &mut Context, word: Addr) -> SysResult {
     let own = cx.thread.guest_tid().0 as u32;
     let is_own = |value| value & FUTEX_TID_MASK == own;
-    if !is_own(update_word(cx.machine, word, |value| is_own(value).then_some(HANDED_ON))?) {
+    if !is_own(update_word(cx.machine, word, |value| is_own(value).then_some(0))?) {
         return Err(Errno::EPERM.into());
     }
-    if cx.machine.futex_wake(word, 1, ANY_WAITER) == 0 {
-        // If it fails, another thread has had the lock meanwhile, and has unmapped it.
-        let _ = cx.machine.compare_exchange(word, HANDED_ON, 0);
-        cx.machine.futex_wake(word, 1, ANY_WAITER);
-    }
+    cx.machine.futex_wake(word, 1, ANY_WAITER);
     Ok(0)
 }

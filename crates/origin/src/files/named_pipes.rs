@@ -96,8 +96,6 @@ impl Files {
             // A failure has halted the job.
             let _ = input.was_closed();
         }
-        let feed = file.file_type.is_fifo().then(|| self.feeds.find(file.inode)).flatten();
-        feed.filter(|_| !self.tables.read().values().any(has_it)).inspect(|it| it.was_closed());
         // Without checkpoints, nothing takes a close back.
         let leads_there =
             |table: &Arc<Mutex<Table>>| table.lock().iter().any(|it| it.1.file.given == file.given);

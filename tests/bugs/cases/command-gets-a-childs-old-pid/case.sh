@@ -4,6 +4,10 @@
 # Happens: After a resume, a command's task gets the pid by which the job knows a forked child. A signal for that pid halts the job.
 # Control: The task gets another pid.
 # Found by: a model that checked the changed tests, and wrote none of them
+if [ $$ != 1 ]; then
+  needs_root; needs unshare
+  exec unshare --pid --fork --mount-proc --kill-child bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
+fi
 build parent
 # The command starts a task, and ends the program's helper. The counter of pids is this namespace's own.
 cat >../command <<'END'

@@ -42,7 +42,7 @@ impl Feeds {
         all.iter().map(|(&number, feed)| (number, feed.clone())).collect()
     }
 
-    pub fn find(&self, pipe: Inode) -> Option<Arc<Feed>> {
+    fn find(&self, pipe: Inode) -> Option<Arc<Feed>> {
         self.all.lock().values().find(|feed| feed.pipe == pipe && !feed.is_over()).cloned()
     }
 

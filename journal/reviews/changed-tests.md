@@ -1,0 +1,38 @@
+# Tests that changed for 0.3.0
+
+A fault test may change only if it was itself wrong, and only for one as strict. A model that wrote none of the changes checked them: every test of 0.2.0 (10ef0cda) that has changed, and every case that differs from what its finder wrote. No test was deleted or newly ignored, and no case that had to hold in 0.2.0 is now expected to fail.
+
+*Present* means that the changed case was run once on 0.2.0, and showed its bug. Rust tests and scripts were read, not run.
+
+## Looser at first
+
+| Test | How it was looser | Promise | Now |
+|---|---|---|---|
+| `changed_and_missing_inputs_are_named`, and the other test of closed inputs | They read the files that they had only opened. That hid a new wrong answer: a program took an input's size and closed it, the input changed during a stop, and `resume` gave 0 with the old size and the new bytes | Broke `changed-input` | The tests are as in 0.2.0, and the system is fixed. That program halts again |
+| `a_long_read_moves_the_offset_only_over_what_was_stored` | It no longer checked that a read past the end leaves the offset at the end | None given up | As strict: it checks that after a whole read |
+| `scripts/campaign-open-bugs` | It was removed for `scripts/test-bugs`, which only skips an open case that cannot be set up | None given up | Restored. The gate runs those cases too |
+| `signal-for-a-childs-old-pid-hits-a-command` | It accepts a halt as well as the native answer, and did not check that the task was spared | `no-known-wrong` allows the halt. `as-linux` stays broken: two processes have one pid | It checks the task, and is present. It still accepts the halt, which is the open bug `command-gets-a-childs-old-pid`. |
+
+## As strict, but a promise is narrower
+
+| Test | Change | Promise |
+|---|---|---|
+| `a_step_whose_script_has_rewritten_its_input_starts_afresh` | The old run's file must stay, where it had to go | `binary` gives up "the files that it made are removed", which broke `no-data-loss` (`superseded-run-deletes-the-only-copy`) |
+| `stop-of-a-pipeline-drops-written-output`, `stop-saves-a-write-that-failed-for-its-signal` | A signal ends the last run, in place of a file. Faults and assertions are the same. Both present | `awaited-file` no longer covers a thread that works between its looks, since that gave a wrong answer (`rerun-takes-an-optional-input-for-an-awaited-file`). The same command is refused, and `resume` goes on |
+| `output-deleted-during-a-stop-does-not-come-back` | A second thread waits for the file. Present | The same |
+
+## As strict, with no promise given up
+
+| Test | Change |
+|---|---|
+| `pipeline-hides-a-stop-from-slurm` | It wanted a valid gzip of half the output. Now a late reader must get all 30 lines and never see the end. Every earlier submission remains. Present, by the new demand |
+| `held-file-lock-is-given-to-a-waiter`, `restore-makes-a-private-result-readable-again`, `drain-halts-a-job-whose-input-grows` | Each trial first removes the last one's messages. All present |
+| `checkpoint-mixes-two-versions-of-a-shared-file`, `hang-up-is-saved-as-the-end-of-typed-input`, `idle-callers-use-up-the-launchers-descriptors`, `paused-terminal-loses-a-healthy-node` | Their Python was reformatted. All present |
+| 32 cases that use `machines.sh` | Two rigs now share their code. All present |
+| `a_long_read_is_one_run_of_the_file`, `a_long_write_is_one_run_of_the_file` | The other thread's call may wait for the transfer, as on Linux. The same bytes are demanded |
+| `is_alive`, in the command's tests | A thread that has got a dead process's number is not that process |
+| `pending_signals_and_timers_return`, and unit tests in `tasks`, `linux`, `chorus.rs` and `trial.rs` | New signatures, and the same assertions |
+| `the_log_and_copies_of_every_released_format_are_read` | Stricter: it reads format 3 too |
+| `scripts/test`, `scripts/in-kernel`, `scripts/demo` | They set `TESSELLATE_TRUST_KERNELS`, to run where they ran before. The case for the new refusal unsets it |
+
+The neighbour's test in `rollback/neighbour.rs` is new in this release. It came to accept a third halt's message, which is looser than its first version. A halt still fails it if the job was alone, or if any file changed.
