@@ -42,3 +42,9 @@ A restore in its own table of descriptors could hand none back. So between epoch
 - A file that was left alone by one rollback lost the other's bytes in a second one to the same checkpoint, and was not saved by the next.
 - A kept copy that outlived its epoch hid later writes by others.
 - Another's rewrite of a new appended file went unseen if it had the same length.
+
+Older random tests then failed now and then, each for a fault of this design:
+
+- `state_of_every_kind_looks_the_same_after_a_restore`: a record lock that outlasted a recovery stayed listed under the last epoch's description, so the next checkpoint lacked it. It is now taken anew.
+- `state_of_every_kind_outlives_an_upgrade_and_the_next_checkpoint`: an older release's log does not name the files that the job made, and setting them aside kept a new directory from going. They now go to the job's directory.
+- `files_return_to_the_last_checkpoint_whatever_fails`, about once in 100 runs: one file came back with another's content. By reading, a rebuilt file had the other's old inode number and time, and was left alone without a comparison. A file that the job has touched now stays only if its birth proves it.
