@@ -50,6 +50,11 @@ pub fn is_own_job(directory: &Path) -> bool {
     is_ours.is_ok() && is_job(directory) && ours::check_owner(&directory.join(LAST_STATUS)).is_ok()
 }
 
+/// Whether [`known_jobs`] will come to have a job that starts now.
+pub fn can_list_jobs() -> bool {
+    StateFiles::of_user().is_ok_and(|it| it.can_be_written())
+}
+
 /// The directories of this user's unfinished jobs. Those that are gone are forgotten.
 pub fn known_jobs() -> Vec<PathBuf> {
     let Ok(files) = StateFiles::of_user() else { return Vec::new() };

@@ -59,8 +59,8 @@ mod witness;
 
 pub use adoptee::Adoptee;
 pub use client::{
-    checkpoint, drain, is_own_job, join, known_jobs, last_status, live, migrate, place, report,
-    status,
+    can_list_jobs, checkpoint, drain, is_own_job, join, known_jobs, last_status, live, migrate,
+    place, report, status,
 };
 pub use commit::room_in_mirrors;
 pub use deputy::serve_deputy;

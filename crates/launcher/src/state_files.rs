@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{env, str};
 
+use rustix::fs::{Access, access};
 use tessellate_hostfs::disk::mounts;
 use tessellate_sys::ours;
 use tessellate_types::{Checkpoint, Epoch, JobId};
@@ -52,6 +53,11 @@ impl StateFiles {
         let user = rustix::process::geteuid().as_raw();
         let directory = ours::untaken(format!("/var/tmp/tessellate-state-{user}").into());
         ours::check_owner(&directory).map(|()| StateFiles(directory))
+    }
+
+    pub fn can_be_written(&self) -> bool {
+        let nearest = self.0.ancestors().find(|it| it.exists());
+        nearest.is_some_and(|it| it.is_dir() && access(it, Access::WRITE_OK).is_ok())
     }
 
     pub fn directory(&self) -> &Path {

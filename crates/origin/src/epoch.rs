@@ -309,21 +309,6 @@ impl Origin {
         self.0.files.tracker().is_some_and(|it| it.has_lost_file_since(moment))
     }
 
-    /// For when no checkpoint can come, and none is under way. Ends a wait for held output, at the
-    /// price of the last checkpoint.
-    pub fn end_deadlock(&self) {
-        if let Some(Rollback { host, tracker }) = &self.0.files.rollback
-            && host.streams.may_be_deadlocked()
-            && tracker.unrepeatable("has released output that no checkpoint holds".into()).is_ok()
-        {
-            self.0.events.warn(
-                "the program waits for input while its output is held, so that is released: until \
-                 its next checkpoint, the job could not go on after a failure or a stop",
-            );
-            host.streams.let_flow(true);
-        }
-    }
-
     /// No recovery will go back further than this. Starts to release the output that it holds.
     pub fn committed(&self, image: &OriginImage) {
         let Rollback { host, tracker } = self.0.files.rollback.as_ref().expect("it made a cut");

@@ -26,8 +26,6 @@ use crate::{Alarm, Break, PAUSE, Streams, becomes_ready, events_now};
 /// of a long stream, and the stop can still take a checkpoint.
 pub(crate) const END_DELAY: Duration = Duration::from_millis(100);
 const LONG_STREAM: u64 = 1 << 20;
-/// A writer that is silent for longer may not be just slow.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct ReplayedInput {
     label: String,
@@ -66,8 +64,6 @@ struct State {
     pause: Duration,
     alarm: Alarm,
     failure: Option<String>,
-    /// Since when the guest has been asking for it in vain.
-    wanted_since: Option<Instant>,
 }
 
 impl ReplayedInput {
@@ -106,7 +102,6 @@ impl ReplayedInput {
             pause: SHORTEST_PAUSE,
             alarm: Alarm::default(),
             failure: None,
-            wanted_since: None,
         });
         let (name, started, changed) = (saved.name.clone(), Once::new(), Condvar::new());
         Ok(Arc::new(ReplayedInput { label, name, was_given, takings, started, state, changed }))
@@ -120,7 +115,7 @@ impl ReplayedInput {
         (state.fed, state.writer) = (saved.position, Some(Arc::new(writer)));
         state.forget_before(saved.position);
         state.hashers.iter_mut().for_each(|[read, _, forgotten]| read.clone_from(forgotten));
-        (state.first, state.wanted_since) = (saved.clone(), None);
+        state.first = saved.clone();
         (state.reader, state.alarm) = (Some(reader.try_clone()?), alarm);
         self.changed.notify_all();
         Ok(reader)
@@ -134,7 +129,6 @@ impl ReplayedInput {
              pipe again",
             self.label
         );
-        self.state.lock().wanted_since.get_or_insert_with(Instant::now);
         self.started.call_once(|| {
             let this = Arc::downgrade(self);
             start_thread("origin-feed", move || {
@@ -153,7 +147,6 @@ impl ReplayedInput {
     /// Takes what the guest has read.
     pub fn settle(&self) -> Result<()> {
         self.or_halt(&mut self.state.lock(), |state| self.take_read(state))?;
-        self.state.lock().wanted_since = None;
         self.changed.notify_all();
         Ok(())
     }
@@ -332,18 +325,6 @@ impl ReplayedInput {
 }
 
 impl Streams {
-    /// Whether the guest has long waited for input while output is held. Its writer may be waiting for that.
-    pub fn may_be_deadlocked(&self) -> bool {
-        let is_starved = |input: &Arc<ReplayedInput>| {
-            let mut state = input.state.lock();
-            state.wanted_since.is_some_and(|it| it.elapsed() > ANSWER_PATIENCE)
-                && !state.has_ended
-                && input.take_read(&mut state).is_ok_and(|read| read == state.spool.end())
-        };
-        self.outputs().iter().any(|it| it.holds_any())
-            && self.inputs.lock().values().any(is_starved)
-    }
-
     /// Whether the real pipe has lost bytes that the guest has yet to read from this one.
     pub fn is_ahead(&self, pipe: Inode) -> bool {
         self.input(pipe).is_some_and(|input| input.is_ahead())

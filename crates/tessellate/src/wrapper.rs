@@ -69,7 +69,7 @@ impl Runs {
         })
     }
 
-    /// Of the other directories that runs have been in. The user's own list of jobs may be out of reach.
+    /// Of the other directories that runs have been in, if the user's own list of jobs cannot be kept.
     fn list(&self) -> PathBuf {
         self.directory.join(DEFAULT_JOB_DIRS).join(format!("script-{}", self.ids[0]))
     }
@@ -83,6 +83,7 @@ impl Runs {
     fn note_directory_of(&self, run: i32) -> io::Result<()> {
         let directory = fs::read_link(format!("/proc/{run}/cwd"))?;
         if !self.are_jobs_scattered
+            || tessellate_launcher::can_list_jobs()
             || directory == self.directory
             || self.visited().contains(&directory)
         {

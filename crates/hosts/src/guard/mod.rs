@@ -70,6 +70,8 @@ struct Unfinished {
     status: u8,
     /// By the run's numbers for them.
     pipes: BTreeMap<i32, OwnedFd>,
+    /// Then nothing shows any more who read it.
+    has_closed_output: bool,
     /// The launcher exits when this is dropped. `None` if it was killed.
     call: Option<Call>,
 }
@@ -89,8 +91,10 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
     let Some(mut run) = await_end(&inbox, launcher, &watcher) else { return Ok(()) };
     let Some(family) = Family::of(launcher, &births, &run.pipes) else { return Ok(()) };
 
-    let (is_hidden, is_nested) =
-        (family.hides_status(), family.ancestors.iter().copied().any(is_tessellate));
+    let (is_hidden, is_nested) = (
+        run.has_closed_output || family.hides_status(),
+        family.ancestors.iter().copied().any(is_tessellate),
+    );
     // A native program can be killed too, and a standby may then go on with the job. A run inside
     // another is that one's business, which also waits for us.
     if !is_hidden && (run.call.is_none() || is_standby || is_nested) {
@@ -123,6 +127,7 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
 fn await_end(inbox: &Inbox, launcher: i32, watcher: &str) -> Option<Unfinished> {
     let launcher = Pid::from_raw(launcher).and_then(|it| Handle::open(it).ok());
     let (mut attempt, mut pipes) = (Attempt::default(), BTreeMap::new());
+    let mut has_closed_output = false;
     loop {
         let has_ended = launcher.as_ref().is_none_or(|launcher| {
             let mut both = [launcher.as_fd(), inbox.0.as_fd()]
@@ -133,7 +138,7 @@ fn await_end(inbox: &Inbox, launcher: i32, watcher: &str) -> Option<Unfinished> 
             match &call.notice {
                 &Notice::Writes(number) => pipes.extend(call.pipe.take().map(|it| (number, it))),
                 &Notice::Closed(number) => {
-                    pipes.remove(&number);
+                    has_closed_output |= pipes.remove(&number).is_some() && number <= STDERR_FILENO;
                     (number == STDERR_FILENO).then(close_standard_error);
                 }
                 Notice::Attempts(known) => attempt = known.clone(),
@@ -143,12 +148,24 @@ fn await_end(inbox: &Inbox, launcher: i32, watcher: &str) -> Option<Unfinished> 
                     return None;
                 }
                 &Notice::Unfinished(_, status) => {
-                    return Some(Unfinished { attempt, status, pipes, call: Some(call) });
+                    return Some(Unfinished {
+                        attempt,
+                        status,
+                        pipes,
+                        has_closed_output,
+                        call: Some(call),
+                    });
                 }
             }
         }
         if has_ended {
-            return Some(Unfinished { attempt, status: KILLED, pipes, call: None });
+            return Some(Unfinished {
+                attempt,
+                status: KILLED,
+                pipes,
+                has_closed_output,
+                call: None,
+            });
         }
     }
 }
