@@ -6,6 +6,6 @@
 
 **Cause.** `Text::heed` in crates/hosts/src/guard/heed.rs takes any later "$0" for a script that submits itself again. Confirmed by the control. Read only: so it does any later "[ ", as in `[ -d res ] || mkdir res` or `if [ -s out ]`, and "kill " or "requeue" anywhere, as in `kill $monitor`, `srun --no-kill x` or `sbatch --no-requeue next`.
 
-**Fix.** `$0` counts only in a command that submits or executes. A later test or `kill` still passes for a look at the status: such a script takes its next steps, and its job is then failed.
+**Fix.** `$0` counts only in a command that submits or executes.
 
 **Test.** `tests/bugs/cases/awk-in-a-script-dismisses-the-guard`.

@@ -95,10 +95,14 @@ impl Text {
         let commands = Vec::from_iter(self.commands());
         let run = commands.iter().position(|it| is_run(it));
         // It may look for the result instead, and go on with the job or submit itself again.
+        let submits = ["sbatch", "qsub", "bsub", "exec "];
+        let may_repeat = self.has_any(&submits)
+            || self.has_any(&["while ", "until ", "break"])
+            || commands.iter().filter(|it| is_run(it)).count() > 1;
         let follows_up = |it: &&str| {
-            let has_any = |parts: &[&str]| parts.iter().any(|part| it.contains(part));
-            has_any(&[" resume", "[ "])
-                || it.contains("$0") && has_any(&["sbatch", "qsub", "bsub", "exec "])
+            it.contains(" resume")
+                || may_repeat && it.contains("[ ")
+                || it.contains("$0") && submits.iter().any(|part| it.contains(part))
         };
         // Our own name may be in a variable.
         let first = run.or_else(|| commands.iter().position(|it| it.contains(" run ")));

@@ -1,0 +1,11 @@
+# `closed-output-cancels-a-script-that-would-retry`
+
+**Found by** a model that tested these fixes and wrote none of them.
+
+**Showed.** A regression; 10ef0cda holds. The script is `said=$(tessellate run ...) || retry`, and its program closes standard output. The run stops. The job is cancelled before the retry, though there is no pipeline.
+
+**Cause.** `has_closed_output` in crates/hosts/src/guard/mod.rs counts any closed pipe as a pipeline's, also one that an ancestor collects. Confirmed by the control.
+
+**Open.** It is the cost of mending [a wrong answer](closed-output-dismisses-the-pipeline-guard.md). Judging the pipeline when the pipe is closed has not been tried.
+
+**Test.** `tests/bugs/cases/closed-output-cancels-a-script-that-would-retry`.
