@@ -36,3 +36,9 @@ A fault test may change only if it was itself wrong, and only for one as strict.
 | `scripts/test`, `scripts/in-kernel`, `scripts/demo` | They set `TESSELLATE_TRUST_KERNELS`, to run where they ran before. The case for the new refusal unsets it |
 
 The neighbour's test in `rollback/neighbour.rs` is new in this release. It came to accept a third halt's message, which is looser than its first version. A halt still fails it if the job was alone, or if any file changed.
+
+## The new cases against 10ef0cda
+
+233 cases that hold in 0.3.0 were run once on 10ef0cda, on 32 busy cores. 222 showed their bug. Eight held since they are of faults that the fixes brought in.
+`timer-faster-than-the-link-starves-a-short-visit` and `zero-pages-keep-a-node-from-being-drained` held too, and `timer-signals-restart-a-long-visit-for-ever` gave no verdict.
+The last two showed their bugs in a run of the gate before their fixes. The first did not, so it is a weak test.
