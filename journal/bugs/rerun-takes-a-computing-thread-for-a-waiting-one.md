@@ -6,6 +6,8 @@
 
 **Cause.** Only the launcher judged whether a thread was waiting, and it sees only calls.
 
-**Open.** A thread could tell the launcher that it has moved on once it has used a second of CPU time between two looks. With that, this case held in a trial. It needs a new stored field in each thread, and parts that are shorter still could not be told from a loop that spins for the file.
+**Fix.** A thread that has used 0.1 s of CPU time since it looked in vain tells the launcher, before its next look, that it has moved on (`crates/linux/src/files/polls.rs`). Work in shorter parts makes the same calls as a loop that spins for the file, and is still taken for one.
 
 **Test.** `tests/bugs/cases/rerun-takes-a-computing-thread-for-a-waiting-one`.
+
+**Cost.** A stored field in each thread. A poller that computes for longer between two looks needs `resume`.

@@ -12,6 +12,7 @@ pub const STEPS: &[Step] = &[
     Zeroes("Recipe", &["umask"]),
     Zeroes("Ending'", &["sources"]),
     Zeroes("Inputs", &["waits"]),
+    Zeroes("Thread", &["polls_until"]),
     // The job's files.
     Zeroes("SavedFile", &["takes_turns", "is_watched"]),
     Edit("SavedFiles", |it| {

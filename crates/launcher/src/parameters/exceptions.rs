@@ -11,17 +11,14 @@ static OF_THE_OCCASION: LazyLock<BTreeSet<&str>> = LazyLock::new(|| {
     let lines = include_str!("exceptions.txt").lines().filter(|it| !it.starts_with('#'));
     lines.flat_map(str::split_whitespace).collect()
 });
-/// The same, only where the first of each pair shows who has set them. `*` stands for the rest of a
-/// name, where each site and release has names of its own.
-const OF_A_STARTER: [(&str, &str); 4] = [
+/// The same, only where the first of each pair shows who has set them.
+const OF_A_STARTER: [(&str, &str); 2] = [
     (
         "SGE_JOB_SPOOL_DIR",
         "ARC JOB_ID JOB_NAME JOB_SCRIPT NHOSTS NQUEUES NSLOTS PE PE_HOSTFILE QUEUE REQNAME REQUEST \
          RESTARTED",
     ),
-    ("LSB_JOBID", "BSUB_* EGO_* HOSTTYPE LSB_* LSFUSER LSF_* LS_* SBD_* __LSF_*"),
-    ("PMIX_NAMESPACE", "PMIX_*"),
-    ("OMPI_COMM_WORLD_SIZE", "OMPI_* PRTE_*"),
+    ("LSB_JOBID", "HOSTTYPE"),
 ];
 /// They say which share of the work is this run's, so they count whoever has set them.
 const OF_THE_SHARE: &str = "LSB_JOBINDEX_END LSB_JOBINDEX_STEP OMPI_COMM_WORLD_RANK PMIX_RANK \
@@ -71,8 +68,5 @@ fn without_component(name: &str) -> &str {
 }
 
 fn is_among(name: &OsStr, names: &str) -> bool {
-    names.split(' ').any(|it| match it.strip_suffix('*') {
-        Some(start) => name.as_bytes().starts_with(start.as_bytes()),
-        None => name == it,
-    })
+    names.split(' ').any(|it| name == it)
 }

@@ -131,6 +131,7 @@ impl Request<'_> {
                 self.files.take_kept(self.caller);
                 Ok(DONE)
             }
+            MovedOn => Ok(DONE),
             ReadLocated { done } => self.read_located(done),
             Unread { fd, at, ref bytes } => self.unread(fd, at, bytes),
             Write { fd, at, ref bytes, total } => self.write(fd, at, bytes, total),

@@ -73,6 +73,7 @@ impl Request<'_> {
         match *call {
             FileCall::Read { fd, .. } | FileCall::Map { fd, .. } => has_data(fd),
             FileCall::Write { fd, .. } => fd.0 != libc::STDERR_FILENO && has_data(fd),
+            FileCall::MovedOn => true,
             _ => matches!(call, FileCall::Copy { .. } | FileCall::Change(_) | FileCall::Socket(..)),
         }
     }
