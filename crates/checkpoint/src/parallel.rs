@@ -20,7 +20,9 @@ pub fn try_in_parallel<T: Sync, E: Send>(
     let take = || next.lock().next();
     thread::scope(|scope| {
         let run = || std::iter::from_fn(take).try_for_each(&work);
-        let others: Vec<_> = (1..threads.min(items.len())).map(|_| scope.spawn(run)).collect();
+        let others: Vec<_> = (1..threads.min(items.len()))
+            .map(|_| tessellate_sys::thread::start_in(scope, run))
+            .collect();
         run()?;
         others.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
     })

@@ -20,10 +20,10 @@ pub struct Order {
     pub reply: Sender<Answer>,
 }
 
-/// What else a drain of the steward's changes.
+/// What else changes with an order of the steward's.
 #[derive(Default)]
 pub struct Exchange {
-    /// These leave too.
+    /// These leave: with a drain, or of their own accord after a checkpoint.
     pub leaving: Vec<Name>,
     /// So many take their places.
     pub spares: usize,

@@ -24,6 +24,7 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::io::retry_on_intr;
 use serde::{Deserialize, Serialize};
 use tessellate_net::{Credentials, Error, Membership, Purpose, Session};
+use tessellate_sys::thread::try_start;
 use tessellate_types::{JobTime, NodeId, Span};
 
 use crate::worker::Assignment;
@@ -194,7 +195,7 @@ impl Keeper {
         let (node, notice) = (self.claim.assignment.node, self.notice.clone());
         let (report, ending) = mpsc::channel();
         let keep = move || report.send(self.keep(session));
-        thread::Builder::new().name("tenancy".into()).spawn(keep)?;
+        try_start("tenancy", keep)?;
         Ok(Tenancy { node, notice, ending, afterwards: || Error::Silent })
     }
 

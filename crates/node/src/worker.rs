@@ -31,6 +31,7 @@ pub fn join_mesh() -> Result<(Mesh, Home)> {
         child::report_to_parent::<(Assignment, Credentials, Option<OsString>)>()?;
     let (Assignment { node, membership, launched, .. }, credentials, directory) = orders;
     reserved.context("cannot reserve the addresses of the adopted process")?;
+    membership.is_durable.then(tessellate_sys::thread::be_patient);
     let home = Home {
         client: Client::new(credentials.clone(), membership.job, membership.epoch)
             .within(membership.limits),

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
-use std::thread::{Builder, Scope, ScopedJoinHandle};
+use std::thread::{Builder, JoinHandle, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use crate::checked;
@@ -24,7 +24,15 @@ pub fn be_patient() {
 
 /// For a thread that we cannot do without. It panics if there is none to be had.
 pub fn start(name: &str, body: impl FnOnce() + Send + 'static) {
-    insist(body, |body| Builder::new().name(name.into()).spawn(body));
+    try_start(name, body).unwrap_or_else(give_up);
+}
+
+/// The same, for a caller that can report a lasting shortage.
+pub fn try_start<T: Send + 'static>(
+    name: &str,
+    body: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<JoinHandle<T>> {
+    insist(body, |body| Builder::new().name(name.into()).spawn(body))
 }
 
 /// The same, in a scope.
@@ -32,24 +40,28 @@ pub fn start_in<'scope, T: Send + 'scope>(
     scope: &'scope Scope<'scope, '_>,
     body: impl FnOnce() -> T + Send + 'scope,
 ) -> ScopedJoinHandle<'scope, T> {
-    insist(body, |body| Builder::new().spawn_scoped(scope, body))
+    insist(body, |body| Builder::new().spawn_scoped(scope, body)).unwrap_or_else(give_up)
+}
+
+/// In the standard library's words, which the launcher turns into advice.
+fn give_up<T>(error: io::Error) -> T {
+    panic!("failed to spawn thread: {error}")
 }
 
 fn insist<'a, T, H, F: FnOnce() -> T + Send + 'a>(
     body: F,
     spawn: impl Fn(Box<dyn FnOnce() -> T + Send + 'a>) -> io::Result<H>,
-) -> H {
+) -> io::Result<H> {
     let began = Instant::now();
     loop {
         // An attempt that fails drops what it was given.
         let (to_thread, from_starter) = mpsc::channel::<F>();
         match spawn(Box::new(move || from_starter.recv().expect("it is sent next")())) {
-            Ok(thread) => return to_thread.send(body).map(|()| thread).expect("it is waiting"),
+            Ok(thread) => return to_thread.send(body).map(|()| Ok(thread)).expect("it is waiting"),
             Err(_) if IS_PATIENT.load(Ordering::Relaxed) && began.elapsed() < SHORTAGE_PATIENCE => {
                 std::thread::sleep(BETWEEN_TRIES)
             }
-            // In the standard library's words, which the launcher turns into advice.
-            Err(error) => panic!("failed to spawn thread: {error}"),
+            Err(error) => return Err(error),
         }
     }
 }

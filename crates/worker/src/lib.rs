@@ -42,6 +42,7 @@ use tessellate_executor::{cores, lease, link, lulls, mailbox, messages, stats, t
 use tessellate_net::{Handler, IoThreads, Loss, Mesh};
 use tessellate_paging::{directory, discard, eviction, huge, mappings, memory, splitter};
 use tessellate_store::Home;
+use tessellate_sys::thread::try_start;
 use tessellate_sys::{self as sys, Window};
 use tessellate_types::{NodeId, Usage};
 use tessellate_wire::{Answer, NodeReport, ToLauncher};
@@ -113,9 +114,7 @@ fn start(mesh: &Mesh, store: Home) -> Result<&'static Inbox, String> {
         .unwrap_or_else(|error| fail(mesh, format!("cannot listen: {error}")));
     let inbox = forever(inbox);
     inbox.surroundings.relay.answer(Answer::Hello(report));
-    if let Err(error) =
-        thread::Builder::new().name("heartbeat".into()).spawn(|| keep_beating(inbox))
-    {
+    if let Err(error) = try_start("heartbeat", || keep_beating(inbox)) {
         fail(mesh, format!("cannot start a thread: {error}: raise `ulimit -u`"));
     }
     Ok(inbox)

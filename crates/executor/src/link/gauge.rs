@@ -1,8 +1,7 @@
 //! A reading that may be slow to take, for a thread that must keep time.
 
-use std::io;
 use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::thread::{Builder, Scope};
+use std::thread::Scope;
 use std::time::Duration;
 
 pub struct Gauge<T> {
@@ -16,14 +15,14 @@ impl<T: Copy + Default + Send> Gauge<T> {
     pub fn start<'scope>(
         scope: &'scope Scope<'scope, '_>,
         read: impl Fn() -> T + Send + 'scope,
-    ) -> io::Result<Gauge<T>>
+    ) -> Gauge<T>
     where
         T: 'scope,
     {
         let ((ask, requests), (tell, readings)) = (mpsc::sync_channel(1), mpsc::channel());
         let serve = move || requests.iter().for_each(|()| _ = tell.send(read()));
-        Builder::new().name("gauge".into()).spawn_scoped(scope, serve)?;
-        Ok(Gauge { ask, readings, last: T::default() })
+        tessellate_sys::thread::start_in(scope, serve);
+        Gauge { ask, readings, last: T::default() }
     }
 
     /// A new reading, or the last one if that takes longer than `patience`.
@@ -39,7 +38,7 @@ impl<T: Copy + Default + Send> Gauge<T> {
 fn a_reading_that_is_stuck_gives_way_to_the_last() {
     std::thread::scope(|scope| {
         let (supply, values) = mpsc::channel();
-        let mut gauge = Gauge::start(scope, move || values.recv().unwrap_or(2)).unwrap();
+        let mut gauge = Gauge::start(scope, move || values.recv().unwrap_or(2));
         supply.send(1).unwrap();
         assert_eq!(gauge.read(Duration::MAX), 1);
         assert_eq!([(); 3].map(|()| gauge.read(Duration::ZERO)), [1; 3]);

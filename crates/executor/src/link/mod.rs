@@ -6,9 +6,9 @@ mod gauge;
 mod query;
 mod relay;
 
+use std::process;
 use std::sync::OnceLock;
 use std::time::Duration;
-use std::{process, thread};
 
 use parking_lot::Mutex;
 pub use query::Queries;
@@ -93,14 +93,13 @@ impl Link {
     }
 
     pub fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'static) {
-        let builder = thread::Builder::new().name(name.into());
         let cores = self.cores;
         let work = move || {
             // Its creator may have been steered. This fails only if cores have been taken from the process.
             let _ = tessellate_sys::thread::pin(cores.allowed());
             work()
         };
-        if let Err(error) = builder.spawn(work) {
+        if let Err(error) = tessellate_sys::thread::try_start(name, work) {
             self.fail(format!("cannot start a thread: {error}: raise `ulimit -u`"));
         }
     }

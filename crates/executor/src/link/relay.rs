@@ -11,7 +11,6 @@ use tessellate_types::{NodeId, Usage};
 use tessellate_wire::tree::{Answer, Beat, Collector, Down, Order, Up};
 use tessellate_wire::{HEARTBEAT, ToLauncher};
 
-use super::fail;
 use super::gauge::Gauge;
 use crate::messages::Peer;
 
@@ -61,12 +60,7 @@ impl Relay {
     /// `usage` takes locks whose holders may queue for seconds in the kernel, while much memory is
     /// freed. A heartbeat does not wait for that, or the node would be taken for lost.
     pub fn keep_beating(&self, usage: impl Fn() -> Usage + Send) -> ! {
-        thread::scope(|scope| match Gauge::start(scope, usage) {
-            Ok(usage) => self.beat_with(usage),
-            Err(why) => {
-                fail(&self.mesh, format!("cannot start a thread: {why}: raise `ulimit -u`"))
-            }
-        })
+        thread::scope(|scope| self.beat_with(Gauge::start(scope, usage)))
     }
 
     /// Children beat just before their parents, by the job clock, so a request for a lease is

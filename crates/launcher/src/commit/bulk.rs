@@ -1,12 +1,13 @@
 //! Connects the origin's saved files and held output to the stores.
 
+use std::io;
 use std::sync::mpsc;
 use std::time::Duration;
-use std::{io, thread};
 
 use anyhow::Result;
 use tessellate_rollback::{Sink, Source};
 use tessellate_store::{Reader, Writer};
+use tessellate_sys::thread::try_start;
 use tessellate_types::{Author, Block, Checkpoint};
 
 use super::Coordinator;
@@ -36,9 +37,7 @@ impl Storing<'_> {
     ) -> io::Result<T> {
         const LOOK: Duration = Duration::from_millis(250);
         let (done, outcome) = mpsc::channel();
-        thread::Builder::new()
-            .name("store-append".into())
-            .spawn(move || drop(done.send(work())))?;
+        try_start("store-append", move || drop(done.send(work())))?;
         let mut waited = Duration::ZERO;
         while !(self.gives_up)(waited) && self.coordinator.unfit.lock().is_empty() {
             if let Ok(outcome) = outcome.recv_timeout(LOOK) {

@@ -15,6 +15,7 @@ use tessellate_net::{IoThreads, Membership, Mesh};
 use tessellate_origin::Origin;
 use tessellate_policy::slowness;
 use tessellate_sys::idle;
+use tessellate_sys::thread::try_start;
 use tessellate_types::NodeId;
 use tessellate_wire::ToWorker;
 
@@ -73,6 +74,7 @@ pub fn run(course: &mut Course, opened: Opened) -> Result<End> {
     let membership = Membership {
         job: opened.coordinator.client.job,
         epoch: opened.coordinator.client.epoch,
+        is_durable: course.board.keeper.is_durable(),
         addresses: members.iter().map(|member| member.address.clone()).collect(),
         slow_link: course.pool.slow_link(),
         limits: course.recipe.limits,
@@ -165,7 +167,7 @@ fn watch(course: &mut Course, job: &Arc<LiveEpoch>, supervisor: &mut Supervisor)
 }
 
 fn keep_calling_steward(job: Weak<LiveEpoch>) -> Result<()> {
-    thread::Builder::new().name("steward".into()).spawn(move || {
+    try_start("steward", move || {
         for turn in 0.. {
             thread::sleep(slowness::BETWEEN_ECHOES);
             let Some(job) = job.upgrade().filter(|it| it.is_current()) else { return };

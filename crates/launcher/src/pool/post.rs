@@ -2,7 +2,6 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
@@ -10,6 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use tessellate_hosts::Daemon;
 use tessellate_net::{Credentials, Error};
 use tessellate_node::lifeline::{Bell, Lifeline, Terms, WARNING};
+use tessellate_sys::thread::try_start;
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(500);
 /// For a node that nobody is waiting for, such as one that was drained long ago.
@@ -73,7 +73,7 @@ impl Post {
         let post = Post(Arc::new(Shared { state, changed: Condvar::new(), bell: Bell::new()? }));
         let lookout =
             Lookout { post: post.clone(), starter, host, credentials, terms, heard: (0, 0) };
-        thread::Builder::new().name("lookout".into()).spawn(move || lookout.run(&tell))?;
+        try_start("lookout", move || lookout.run(&tell))?;
         Ok(post)
     }
 

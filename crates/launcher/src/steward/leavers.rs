@@ -95,7 +95,7 @@ impl Leavers {
             self.told_of = names.clone();
         }
         let (order, answer) = match leaving.is_empty() || left == 0 {
-            true => checkpoint(board),
+            true => checkpoint(board, &names),
             false => drain(pool, board, members, leaving),
         };
         self.attempt = Some(Attempt { names, order, answer });
@@ -123,7 +123,7 @@ impl Leavers {
                 if let (Err(why), false, None) = (answer, outcome.have_left, self.failed_at) {
                     warn_user(&format!("the job cannot do without {list}: {why}"));
                 }
-                let (order, answer) = checkpoint(board);
+                let (order, answer) = checkpoint(board, &names);
                 self.attempt = Some(Attempt { names, order, answer });
             }
             Next::StartOver => self.failed_at = (!outcome.was_put_off).then(Instant::now),
@@ -131,8 +131,9 @@ impl Leavers {
     }
 }
 
-fn checkpoint(board: &Board) -> (Arc<Order>, Receiver<Answer>) {
-    let (order, answer) = Order::new(Operation::Checkpoint, false);
+fn checkpoint(board: &Board, leaving: &[Name]) -> (Arc<Order>, Receiver<Answer>) {
+    let exchange = Exchange { leaving: leaving.into(), spares: 0 };
+    let (order, answer) = Order::with(Operation::Checkpoint, false, exchange);
     board.queue(order.clone());
     (order, answer)
 }

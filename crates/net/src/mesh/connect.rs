@@ -16,6 +16,7 @@ use std::time::Duration;
 use std::{fmt, io, thread};
 
 use serde::{Deserialize, Serialize};
+use tessellate_sys::thread::try_start;
 use tessellate_types::NodeId;
 
 use super::header::Kind;
@@ -59,7 +60,7 @@ impl Introduction {
 pub fn start(shared: &Arc<Shared>, on_lost: &OnLost) -> io::Result<()> {
     if shared.hatch.is_some() {
         let (shared, on_lost) = (shared.clone(), on_lost.clone());
-        thread::Builder::new().name("net-accept".into()).spawn(move || {
+        try_start("net-accept", move || {
             let error = std::iter::repeat_with(|| shared.accept_one()).find_map(Result::err);
             let error = error.expect("only an error ends it");
             if !shared.is_closed() {
@@ -71,7 +72,7 @@ pub fn start(shared: &Arc<Shared>, on_lost: &OnLost) -> io::Result<()> {
     let queue = shared.dial_queue.lock().take().expect("a mesh is started once");
     let (shared, on_lost) = (shared.clone(), on_lost.clone());
     let dial_all = move || shared.dial_all(queue, &on_lost);
-    thread::Builder::new().name("net-dial".into()).spawn(dial_all).map(drop)
+    try_start("net-dial", dial_all).map(drop)
 }
 
 impl Shared {

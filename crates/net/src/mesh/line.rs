@@ -22,6 +22,7 @@ use rustix::net::{
 use rustix::process::{Resource, getrlimit};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tessellate_sys::thread::try_start;
 use tessellate_sys::{Slate, ours};
 use tessellate_types::NodeId;
 
@@ -81,7 +82,7 @@ impl Mesh {
         bind(&listener, &self.line_address(node)?)?;
         listen(&listener, i32::MAX)?;
         let (mesh, switchboard) = (self.clone(), Switchboard(Arc::downgrade(&listener)));
-        thread::Builder::new().name("switchboard".into()).spawn(move || {
+        try_start("switchboard", move || {
             while let Ok(socket) = retry_on_intr(|| accept_with(&listener, SocketFlags::CLOEXEC)) {
                 let Ok(bell) = of_same_user(socket) else { continue };
                 let (mesh, serve) = (mesh.clone(), serve.clone());

@@ -13,6 +13,8 @@ pub struct Membership {
     /// Only for nodes on the launcher's machine: it relies on their clocks being one.
     pub slow_link: Option<SlowLink>,
     pub limits: Limits,
+    /// The job keeps checkpoints, so it is worth waiting for.
+    pub is_durable: bool,
 }
 
 /// Names one worker, among all that a node may run.

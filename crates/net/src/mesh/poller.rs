@@ -1,10 +1,10 @@
 //! How a process learns that a connection needs it: from threads that wait, or by interrupts.
 
+use std::io;
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, thread};
 
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, eventfd};
@@ -13,6 +13,7 @@ use rustix::time::{
     timerfd_settime,
 };
 use tessellate_sys::interrupt;
+use tessellate_sys::thread::try_start;
 
 use super::receiver::{Receiver, WAKE};
 use super::{Handler, IoThreads, Lane, Linger, OnLost, Route, Shared};
@@ -115,7 +116,7 @@ pub fn start_threads(
         }
         let thread = IoThread { receiver, handler: handler.clone(), timer, _bell: bell.clone() };
         let shared = shared.clone();
-        thread::Builder::new().name(name).spawn(move || thread.run(&shared, linger))?;
+        try_start(&name, move || thread.run(&shared, linger))?;
         io::Result::Ok(epoll)
     };
     let urgent = (0..threads.urgent).map(|_| spawn(Lane::Urgent, threads.linger));

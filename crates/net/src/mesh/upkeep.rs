@@ -19,6 +19,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use rustc_hash::FxHashMap;
+use tessellate_sys::thread::try_start;
 use tessellate_types::NodeId;
 
 use super::header::Kind;
@@ -119,7 +120,7 @@ pub fn start(shared: &Arc<Shared>, on_lost: &OnLost) -> io::Result<()> {
             shared.close_the_idlest(&watched);
         }
     };
-    thread::Builder::new().name("net-upkeep".into()).spawn(keep).map(drop)
+    try_start("net-upkeep", keep).map(drop)
 }
 
 impl Shared {

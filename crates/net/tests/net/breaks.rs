@@ -128,6 +128,7 @@ fn a_port_where_nothing_listens_is_reported_at_once() {
     let nobody = TcpListener::bind("127.0.9.9:0").unwrap().local_addr().unwrap().to_string();
     let (job, epoch) = (JobId(1), Epoch(1));
     let membership = Membership {
+        is_durable: false,
         job,
         epoch,
         addresses: vec![nobody],

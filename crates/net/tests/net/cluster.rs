@@ -48,6 +48,7 @@ impl Setup {
             .map(|(gate, address)| (gate, (self.detour)(address)))
             .unzip();
         let membership = Membership {
+            is_durable: false,
             job: JobId(1),
             epoch: Epoch(1),
             addresses,

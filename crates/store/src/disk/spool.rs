@@ -8,11 +8,11 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::thread;
 
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl, fstatvfs};
 
 use crate::{Buffer, Cause};
+use tessellate_sys::thread::try_start;
 
 const BUFFERS: usize = 4;
 /// A disk's own cache may be large, and the last sync must not take long.
@@ -41,7 +41,7 @@ impl Spool {
     pub fn new(file: File) -> io::Result<Spool> {
         let ((to_disk, buffers), (give_back, written)) = (mpsc::channel(), mpsc::channel());
         let mut disk = Disk { file, written: 0 };
-        thread::Builder::new().name("store-write".into()).spawn(move || {
+        try_start("store-write", move || {
             buffers.into_iter().try_for_each(|buffer: Buffer| {
                 let outcome = disk.write(&buffer).map(|()| buffer);
                 let goes_on = outcome.is_ok();

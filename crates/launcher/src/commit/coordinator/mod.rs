@@ -54,6 +54,8 @@ pub struct Coordinator {
     left_out: LeftOut,
     /// The members and mirrors that are left out now. It follows `left_out` only between tasks.
     out: BTreeSet<Name>,
+    /// The members that have been warned, and could not be drained.
+    pub leaving: BTreeSet<Name>,
     /// Those whose last listings have asked for a trial.
     suspects: BTreeSet<Name>,
     /// What trials have found during a checkpoint, and has yet to be acted on.
@@ -105,6 +107,7 @@ impl Coordinator {
             berths: BTreeMap::new(),
             left_out,
             out,
+            leaving: BTreeSet::new(),
             suspects: BTreeSet::new(),
             unfit,
             touched,

@@ -162,12 +162,13 @@ impl Coordinator {
     }
 
     fn survey(&mut self) -> Outcome<Identity, Block> {
-        let inventories: BTreeMap<_, Inventory> =
+        let mut inventories: BTreeMap<_, Inventory> =
             self.ask(self.reachable().cloned().collect(), Routine::List);
         self.sizes =
             inventories.iter().map(|(name, it)| (name.clone(), it.segments.clone())).collect();
         self.berths.extend(inventories.iter().map(|(name, it)| (name.clone(), Berth::of(it))));
         self.formers.retain(|former| inventories.contains_key(&former.store));
+        self.join_leavers(&mut inventories);
         let (mut machines, mut domains, ring) = (BTreeMap::new(), BTreeMap::new(), self.ring());
         let shelf = |(name, inventory): (Identity, Inventory)| {
             let (next, room_bytes) = (machines.len(), inventory.room_bytes());
@@ -181,6 +182,17 @@ impl Coordinator {
             (name, Shelf { machine, segments, domain, position, room_bytes })
         };
         Outcome::Surveyed(inventories.into_iter().map(shelf).collect())
+    }
+
+    /// Machines that are about to go together count as one, if any other stays.
+    fn join_leavers(&self, inventories: &mut BTreeMap<Identity, Inventory>) {
+        let machine = |it: &Member| Some(inventories.get(&it.store)?.machine.clone());
+        let leavers = self.in_use().filter(|it| self.leaving.contains(&it.name));
+        let going = Vec::from_iter(leavers.filter_map(machine));
+        if self.in_use().filter_map(machine).any(|it| !going.contains(&it)) {
+            let doomed = inventories.values_mut().filter(|it| going.contains(&it.machine));
+            doomed.for_each(|it| it.machine = going[0].clone());
+        }
     }
 
     /// All stores send at once, and each a few segments at a time.

@@ -35,6 +35,9 @@ impl Rounds {
         let operation = order.map_or(&Operation::Checkpoint, |order| &order.operation);
         let change =
             order.filter(|_| matches!(operation, Operation::Drain(_) | Operation::Join(_)));
+        if let (Operation::Checkpoint, Some(order)) = (operation, order) {
+            self.coordinator.leaving.extend(order.exchange.leaving.iter().cloned());
+        }
         let has_two_machines = self.coordinator.check_machines()?
             || matches!(operation, Operation::Join(joiner) if self.coordinator.borrow_store_of(joiner)?);
         if self.follow_stores() && self.coordinator.committed() > Checkpoint(0) {

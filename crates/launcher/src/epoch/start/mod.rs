@@ -19,6 +19,7 @@ use tessellate_linux::{Cluster, Program};
 use tessellate_origin::{Origin, OriginImage};
 use tessellate_rollback::Source;
 use tessellate_store::{Catalog, Reader};
+use tessellate_sys::thread::try_start;
 use tessellate_types::{Epoch, NodeId, Segment, Tid};
 use tessellate_wire::{Load, Order, Plan, Step, ToWorker};
 
@@ -80,7 +81,7 @@ pub fn start(
         coordinator.keep_witnesses(move || epoch.is_current())?;
         let budgets = plan.capacities.iter().map(|it| it.memory_bytes).collect();
         let rounds = Rounds::new(job, &course.board, coordinator, cluster, budgets, pace);
-        thread::Builder::new().name("checkpoints".into()).spawn(move || rounds.run(&damaged))?;
+        try_start("checkpoints", move || rounds.run(&damaged))?;
     }
     Ok(())
 }
@@ -202,7 +203,7 @@ fn first_program(pid: Tid, recipe: &Recipe) -> Program {
 }
 
 fn keep_migrating(job: Arc<LiveEpoch>, interval: Duration) -> Result<()> {
-    thread::Builder::new().name("migrate-every".into()).spawn(move || {
+    try_start("migrate-every", move || {
         while job.is_current() {
             thread::sleep(interval);
             job.migrate_at_random();
