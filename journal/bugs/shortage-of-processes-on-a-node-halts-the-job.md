@@ -2,7 +2,7 @@
 
 **Found by** the model that was fixing brief-shortage-of-processes-halts-the-job, as what that fix left.
 
-**Showed.** A job of one thread runs on standing nodes. There, another program of the same user uses up `ulimit -u` for 4 s. The job halts at its next checkpoint, with "cannot start a thread". Natively the program would not notice.
+**Showed.** A job that now and then adds a thread runs on standing nodes. There, another program of the same user uses up `ulimit -u` for 4 s. The job halts, with "cannot start a thread". Natively the program would try again.
 
 **Cause.** A worker that could not start a thread gave the job up at once.
 
