@@ -6,6 +6,8 @@
 
 **Tried.** a way through the name, as before 8856a7e. It stops this call, but lets a colleague send every call astray (`planted-undo-directory-is-used`). Also a successor that finds the moved directory in /proc/PID/fd of the old launcher, and removes its link there. With that this case held. It was given up, since it works only on the same machine, and cannot tell a moved directory from the original of a copy, whose running job would then have its calls fail.
 
-**Open.** A fix is left to try.
+**Fix.** `resume --trust-copy` of a copy first looks in `/proc` for a launcher that holds its sign of life in another undo directory of the same job (`rollback/src/restore/rivals.rs`). The state directory tells the two cases apart. If the job last ran under this very name, that launcher's directory has been displaced and it could only halt, so it is killed. Otherwise it is the original's, and the command is refused. Of a launcher on another machine there is still only the word that `--trust-copy` gives.
 
 **Test.** `tests/bugs/cases/moved-jobs-launcher-makes-one-late-call`.
+
+**Cost.** A copy cannot be resumed while the original's launcher lives on the same machine.

@@ -6,7 +6,7 @@
 
 **Cause.** crates/launcher/src/remove.rs:37 takes a silent record for a vacant one. It does not look whether the holder's process is still there. Read, and the control confirms it.
 
-**Fix.** `remove` is refused while anything listens on the job's control socket, as a paused or frozen launcher does. The holder's pid was rejected as a test, since another process may have it by then. A launcher that is paused on another machine still cannot be told from a dead one.
+**Fix.** `remove` is refused while anything listens on the job's control socket, as a paused or frozen launcher does. The holder's pid was rejected as a test, since another process may have it by then. For another machine, see `remove-discards-a-job-that-is-paused-elsewhere`.
 
 **Test.** `tests/bugs/cases/remove-discards-a-paused-job`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only mirrors look at the kind of file system (crates/hosts/src/mirror.rs:52). `Store::open` does not (crates/store/src/server.rs:59), and `fsync` succeeds on tmpfs. Only read.
 
-**Fix.** A `--store` on tmpfs or ramfs is refused (`Store::open_on`), for standing and hired nodes. The exception is a node whose machine the user has named, where the promise already takes their word: a dozen tests of full disks need that. The launcher then warns. This case names its machines, and so sees only the warning. `unnamed-machines-store-in-memory-confirms` is the same without the names, and demands the refusal.
+**Fix.** A `--store` on tmpfs or ramfs is refused (`Store::open_on`), for standing and hired nodes. At first a node with `--machine` was let off with a warning, and this case took that for a fix. Now only `tessellate node --trust-store` lets one through, which the tests of full disks use, and the case demands the refusal.
 
 **Test.** `tests/bugs/cases/store-in-memory-confirms-checkpoints`.
 

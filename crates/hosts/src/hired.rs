@@ -163,7 +163,7 @@ fn open_store(
             let domain = host.domain.clone().or_else(slurm::own_switch);
             let open = move || {
                 place.parent().map_or(Ok(()), ours::check_place)?;
-                Ok(Store::open_on(&place, machine, credentials)?.in_domain(domain))
+                Ok(Store::open_on(&place, machine, false, credentials)?.in_domain(domain))
             };
             (path, unless_stuck(OPEN_PATIENCE, open).flatten())
         }

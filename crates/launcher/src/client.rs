@@ -62,10 +62,17 @@ pub fn known_jobs() -> Vec<PathBuf> {
         is_own_job(&entry.job_dir)
             && last_status(&entry.job_dir).is_ok_and(|it| it.is_of(entry.job))
     });
-    let is_over = |it: &&Entry| is_in_sight(&it.job_dir) && !seal::is_broken(&it.job_dir);
+    let is_over = |it: &&Entry| is_in_sight(&it.job_dir) && !has_gone_back(&files, it);
     let gone = gone.iter().filter(|it| is_over(it) || files.age(it.job) > LONGEST_ABSENCE);
     gone.for_each(|entry| _ = files.retire(entry.job, false));
     known.into_iter().map(|entry| entry.job_dir).collect()
+}
+
+/// For an unfinished job whose directory holds another: whether that is one from before it.
+pub(crate) fn has_gone_back(files: &StateFiles, entry: &Entry) -> bool {
+    let noted = entry.job_dir.join(LAST_STATUS).metadata().and_then(|it| it.modified());
+    let is_older = || noted.is_ok_and(|it| it.elapsed().is_ok_and(|it| it > files.age(entry.job)));
+    entry.revision > 0 && (seal::is_broken(&entry.job_dir) || is_older())
 }
 
 /// Whether it would be seen if it were there. A file system that is not mounted leaves an empty directory.
@@ -77,6 +84,11 @@ fn is_in_sight(job_dir: &Path) -> bool {
 /// Whether a launcher on this machine has the directory, even one that is paused.
 pub fn has_launcher_here(job_dir: &Path) -> bool {
     ours::connect(&job_dir.join(SOCKET)).is_ok()
+}
+
+/// One that is paused there cannot be told from one that was killed.
+pub fn may_have_launcher_elsewhere(last: &Status) -> bool {
+    last.state.is_active() && last.launcher_host != crate::host_name()
 }
 
 /// Asks the launcher; or, if it has gone or is on another machine, reads what it left.
@@ -113,7 +125,7 @@ pub fn last_status(job_dir: &Path) -> Result<Status> {
 }
 
 fn is_running_elsewhere(last: &Status) -> bool {
-    last.state.is_active() && last.launcher_host != crate::host_name() && last.age() < FRESH_NOTE
+    may_have_launcher_elsewhere(last) && last.age() < FRESH_NOTE
 }
 
 /// From another machine it is a few seconds old, and lacks the hot pages and locks.

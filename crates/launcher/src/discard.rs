@@ -5,7 +5,6 @@
 use std::fs;
 use std::path::Path;
 
-use tessellate_store::seal;
 use tessellate_types::JobId;
 
 use crate::client::last_status;
@@ -31,7 +30,9 @@ impl<'a> Title<'a> {
                 && fs::canonicalize(other).ok() != fs::canonicalize(job_dir).ok()
         };
         let is_over = record.exit_status.is_some();
-        let flaw = if seal::is_broken(job_dir) || last_used.is_some_and(|it| is_original(&it)) {
+        let flaw = if JobDir::may_be_copy(job_dir, record.job)
+            || last_used.is_some_and(|it| is_original(&it))
+        {
             "is a copy"
         } else if !is_over && Stamp::of(site, record).is_some_and(|it| it.is_behind(record)) {
             "is not where the job last ran"

@@ -9,11 +9,11 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use tessellate_record::Version;
 use tessellate_rollback::Originals;
-use tessellate_rollback::has_undo_log;
-use tessellate_store::{Store, seal};
+use tessellate_rollback::{end_rivals, has_undo_log, rivals};
+use tessellate_store::Store;
 use tessellate_types::JobId;
 
-use crate::client::last_status;
+use crate::client::{has_gone_back, last_status};
 use crate::discard::{Title, is_its_job, is_last_job};
 use crate::job_dir::{JobDir, is_local};
 use crate::record::{self, JobRecord, OtherFormat, Register};
@@ -68,6 +68,7 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
         _ => vacant(&register)?,
     };
     let known = Vec::from_iter(former.iter().chain(&earlier).map(|it| it.job));
+    refuse_past(job_dir, &known)?;
     refuse_other_job(job_dir, &known)?;
     let way = match earlier {
         Some(it)
@@ -152,7 +153,7 @@ fn clear_up(job_dir: &Path, earlier: &JobRecord) {
         warn_user("another command was cut short here, and its files are not undone");
     }
     let _ = fs::remove_dir_all(JobDir::undo_directory(job_dir, earlier.job));
-    if !seal::is_broken(job_dir) {
+    if !JobDir::may_be_copy(job_dir, earlier.job) {
         StateFiles::remove_spare_log(earlier.job);
     }
     let stores = earlier.stores.iter().filter(|name| is_local(name));
@@ -211,18 +212,25 @@ pub fn other_start(former: &JobRecord, now: &Recipe, site: &Site) -> Result<Opti
     Ok(umasks.or(former.originals.difference(&descriptors, site.output_is_log)))
 }
 
+/// The files are as a later job than the `known` ones has left them.
+fn refuse_past(job_dir: &Path, known: &[JobId]) -> Result<()> {
+    for files in [StateFiles::of_user(), StateFiles::of_machine()].into_iter().flatten() {
+        let is_later = |it: &Entry| {
+            it.job_dir == job_dir && !known.contains(&it.job) && has_gone_back(&files, it)
+        };
+        ensure!(
+            !files.unfinished().iter().any(is_later),
+            "{0} is a copy or a snapshot, and another job has since been left unfinished there: put \
+             that one's directory back, or use `tessellate resume --from-copies` with a new one; or \
+             undo what it wrote, and run `tessellate remove {0}`",
+            job_dir.display()
+        );
+    }
+    Ok(())
+}
+
 /// Another job would destroy the checkpoints of one whose record is lost, or elsewhere.
 fn refuse_other_job(job_dir: &Path, known: &[JobId]) -> Result<()> {
-    let entries = StateFiles::of_user().map(|files| files.unfinished()).unwrap_or_default();
-    let is_later =
-        |it: &Entry| it.job_dir == job_dir && it.revision > 0 && !known.contains(&it.job);
-    ensure!(
-        !(seal::is_broken(job_dir) && entries.iter().any(is_later)),
-        "{0} is a copy, and another job has been left unfinished there: put that one's directory \
-         back, or use `tessellate resume --from-copies` with a new one; or undo what it wrote, and \
-         run `tessellate remove {0}`",
-        job_dir.display()
-    );
     let Ok(last) = last_status(job_dir) else { return Ok(()) };
     ensure!(
         last.state == State::Finished
@@ -245,7 +253,26 @@ pub fn check_resumption(site: &Site, job: JobId) -> Result<()> {
             job_dir.display()
         );
     }
+    if !site.trust_copy || has_finished(job_dir) {
+        refuse_past(job_dir, &[job])?;
+    }
     refuse_other_job(job_dir, &[job])
+}
+
+/// For a copy that the user vouches for. Its fence would not stop a launcher of the original.
+pub fn rule_out_original(job_dir: &Path, job: JobId) -> Result<()> {
+    let undo = JobDir::undo_directory(job_dir, job);
+    let entries = StateFiles::of_user().map(|files| files.unfinished()).unwrap_or_default();
+    // One whose directory has lost its name to this one could only halt.
+    let has_lost_name = entries.iter().any(|it| it.job == job && it.job_dir == job_dir);
+    let left = if has_lost_name { end_rivals(&undo) } else { rivals(&undo) };
+    match left.first() {
+        None => Ok(()),
+        Some((process, theirs)) => bail!(
+            "process {process} still has the job, from {}: end it first",
+            theirs.parent().unwrap_or(theirs).display()
+        ),
+    }
 }
 
 /// Whether its program has failed, and `resume` could try again, for all that is known.

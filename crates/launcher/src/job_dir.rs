@@ -63,6 +63,11 @@ impl JobDir {
         job_dir.join(format!("{UNDO}{:016x}", job.0))
     }
 
+    /// A launcher seals it before it makes the undo directory.
+    pub fn may_be_copy(job_dir: &Path, job: JobId) -> bool {
+        seal::fits(job_dir).map_or_else(|| JobDir::undo_directory(job_dir, job).exists(), |it| !it)
+    }
+
     /// Whether it is one of our own files, there or in a default directory. The user may keep others there.
     pub fn is_launchers(job_dir: &Path, path: &Path) -> bool {
         let is_note = |name: &str| {

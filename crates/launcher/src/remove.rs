@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tessellate_record::{Error, Version};
 use tessellate_store::Store;
 
-use crate::client::{has_launcher_here, last_status, status};
+use crate::client::{has_launcher_here, last_status, may_have_launcher_elsewhere, status};
 use crate::discard::{LEFT, Title, is_its_job};
 use crate::job_dir::{JobDir, POINTER};
 use crate::record::{self, JobRecord, OtherFormat, Register};
@@ -16,7 +16,8 @@ use crate::{STOPPED, Site, earlier, pool, warn_user};
 
 const RUNNING: &str = "the job is running: stop it first";
 
-pub fn remove(site: &Site) -> Result<()> {
+/// With `force`, the user says that a silent launcher on another machine has ended.
+pub fn remove(site: &Site, force: bool) -> Result<()> {
     let job_dir = site.job_dir.as_deref().expect("it is what is to be removed");
     let register = record::locate(site)?.expect("there is a directory");
     let is_job = last_status(job_dir).is_ok() || record::is_in(job_dir);
@@ -30,6 +31,9 @@ pub fn remove(site: &Site) -> Result<()> {
             Some(title) => {
                 ensure!(found.1.is_abandoned() || !has_launcher_here(job_dir), RUNNING);
                 let vacant = record::await_vacancy(&register, found)?.context(RUNNING)?;
+                if !force && !vacant.1.is_abandoned() && vacant.1.exit_status.is_none() {
+                    refuse_if_paused_elsewhere(job_dir)?;
+                }
                 title.discard(&end(&register, vacant)?);
             }
             None => refuse_if_running(job_dir)?,
@@ -40,6 +44,9 @@ pub fn remove(site: &Site) -> Result<()> {
             Some(Error::Damaged) | None if !error.is::<OtherFormat>() => {
                 refuse_if_running(job_dir)?;
                 ensure!(record::falls_silent(&register)?, RUNNING);
+                if !force {
+                    refuse_if_paused_elsewhere(job_dir)?;
+                }
                 warn_user(&format!("{error:#}; {LEFT}"));
             }
             Some(Error::Etcd(_)) => {
@@ -58,6 +65,18 @@ fn refuse_if_running(job_dir: &Path) -> Result<()> {
         ensure!(!status(job_dir)?.state.is_active(), RUNNING);
     }
     Ok(())
+}
+
+fn refuse_if_paused_elsewhere(job_dir: &Path) -> Result<()> {
+    match last_status(job_dir) {
+        Ok(last) if may_have_launcher_elsewhere(&last) => bail!(
+            "its launcher, process {} on {}, may only be paused: give this command there, or add \
+             --force if that has ended",
+            last.launcher_pid,
+            last.launcher_host
+        ),
+        _ => Ok(()),
+    }
 }
 
 /// Says in the record that the job is over, which deposes a launcher that was only paused.

@@ -275,6 +275,11 @@ impl Claim {
                 recipe.reset_connections || site.reset_connections,
             )?;
         }
+        if let Some(job_dir) = site.job_dir.as_deref().filter(|_| site.trust_copy)
+            && JobDir::may_be_copy(job_dir, record.job)
+        {
+            earlier::rule_out_original(job_dir, record.job)?;
+        }
         commission().map(Commission::will_claim).transpose()?;
 
         // In one swap with the claim, so that no late swap of the old epoch can follow it.

@@ -42,7 +42,7 @@ pub use log::{
 pub use observer::Observer;
 pub use output::copies::{can_grow, drop_copies};
 pub use output::{Disks, Names, Outputs};
-pub use restore::{Plan, Restored};
+pub use restore::{Plan, Restored, end_rivals, note_lack_of_witnesses, rivals};
 pub use saved::{Key, Mark, SavedFiles};
 pub use tracker::Tracker;
 pub use tracker::cut::{FilesCut, OpenFile, OpenFiles};

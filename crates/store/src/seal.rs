@@ -24,23 +24,25 @@ pub fn renew(directory: &Path) -> io::Result<()> {
 }
 
 pub fn is_broken(directory: &Path) -> bool {
-    let look = || {
-        // Through one descriptor, since a launcher that was only paused may be renewing it.
-        let file = tessellate_sys::ours::open(&directory.join(NAME)).ok()?;
-        let (inode, born) = identity(&file.metadata().ok()?);
-        let text = io::read_to_string(file).ok()?;
-        let sealed: Vec<u128> = text.split(' ').map(|it| it.parse().ok()).collect::<Option<_>>()?;
-        let (&[sealed_inode, sealed_born], sealed_place) = sealed.split_first_chunk()?;
-        // One machine's kernel may give times of birth where another's does not.
-        let differ = |a: u128, b: u128| (a.min(b) > 0).then_some(a != b);
-        let (place, place_born) = identity(&directory.metadata().ok()?);
-        // Before format 4 it named no directory. In an overlay, a directory's number does not last.
-        let has_moved = sealed_place.first_chunk().is_some_and(|&[number, born]| {
-            differ(born, place_born).unwrap_or(number != place.into())
-        });
-        Some(has_moved || sealed_inode != inode.into() || differ(born, sealed_born) == Some(true))
-    };
-    look().unwrap_or(false)
+    fits(directory) == Some(false)
+}
+
+/// `None` if it is missing or cannot be read, which shows nothing.
+pub fn fits(directory: &Path) -> Option<bool> {
+    // Through one descriptor, since a launcher that was only paused may be renewing it.
+    let file = tessellate_sys::ours::open(&directory.join(NAME)).ok()?;
+    let (inode, born) = identity(&file.metadata().ok()?);
+    let text = io::read_to_string(file).ok()?;
+    let sealed: Vec<u128> = text.split(' ').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+    let (&[sealed_inode, sealed_born], sealed_place) = sealed.split_first_chunk()?;
+    // One machine's kernel may give times of birth where another's does not.
+    let differ = |a: u128, b: u128| (a.min(b) > 0).then_some(a != b);
+    let (place, place_born) = identity(&directory.metadata().ok()?);
+    // Before format 4 it named no directory. In an overlay, a directory's number does not last.
+    let has_moved = sealed_place
+        .first_chunk()
+        .is_some_and(|&[number, born]| differ(born, place_born).unwrap_or(number != place.into()));
+    Some(!has_moved && sealed_inode == inode.into() && differ(born, sealed_born) != Some(true))
 }
 
 pub fn remove(directory: &Path) -> io::Result<()> {

@@ -69,14 +69,15 @@ impl Store {
         Ok(Store { identity, directory, scrubber, machine, domain: None, credentials })
     }
 
-    /// The same, on the machine that the user has named, or else on this one. This one's memory is
-    /// refused, since what it holds is lost at a restart.
+    /// The same, on the machine that the user has named, or else on this one. What is in
+    /// memory is lost at a restart, so that is refused unless the user `trusts_memory`.
     pub fn open_on(
         path: &Path,
         machine: Option<String>,
+        trusts_memory: bool,
         credentials: Credentials,
     ) -> io::Result<Store> {
-        if machine.is_none() && is_in_memory(path) {
+        if !trusts_memory && is_in_memory(path) {
             return Err(io::Error::other("it is in memory, and checkpoints need a disk"));
         }
         Store::open(path, machine.map(Machine).map_or_else(Machine::this, Ok)?, credentials)

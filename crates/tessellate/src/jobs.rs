@@ -28,6 +28,9 @@ pub struct JobsArguments {
     /// Remove those that have not run for this long, such as 30d, with their checkpoints. Their output stays
     #[arg(long, value_name = "TIME", value_parser = values::time, conflicts_with = "json")]
     remove_older_than: Option<Duration>,
+    /// Also those whose launcher has fallen silent on another machine. You vouch that it has ended
+    #[arg(long, requires = "remove_older_than")]
+    force: bool,
     /// For scripts: each one's `status --json`, with its `directory`
     #[arg(long)]
     json: bool,
@@ -42,7 +45,7 @@ struct Job {
 pub fn run(arguments: &JobsArguments) -> Result<u8> {
     let jobs = arguments.directory.as_deref().map(in_or_under).map_or_else(all, examine);
     if let Some(age) = arguments.remove_older_than {
-        return remove_older(&jobs, age);
+        return remove_older(&jobs, age, arguments.force);
     }
     if arguments.json {
         let describe = |job: &Job| {
@@ -59,11 +62,11 @@ pub fn run(arguments: &JobsArguments) -> Result<u8> {
     Ok(0)
 }
 
-fn remove_older(jobs: &[Job], age: Duration) -> Result<u8> {
+fn remove_older(jobs: &[Job], age: Duration, force: bool) -> Result<u8> {
     let mut exit_status = 0;
     for job in jobs.iter().filter(|it| !it.status.state.is_active() && it.status.age() >= age) {
         let (name, size) = (shown(&job.directory), Size(bytes_in(&job.directory)));
-        match crate::run::remove(&job.directory) {
+        match crate::run::remove(&job.directory, force) {
             Ok(()) => show(format!("removed {name} ({size})"))?,
             Err(error) => {
                 tell_user(format_args!("cannot remove {name}: {error:#}"));

@@ -89,9 +89,9 @@ fn execute(command: Command) -> Result<u8> {
         Command::Adopt(arguments) => return run::adopt(*arguments),
         Command::Resume(arguments) => return run::resume(*arguments),
         Command::Jobs(arguments) => return jobs::run(&arguments),
-        Command::Remove { job } => run::remove(&find(Some(job), Wanted::Sole)?)?,
-        Command::Node { listen, key, store, machine, domain } => {
-            serve(&listen, &key, store.as_deref(), machine, domain)?
+        Command::Remove { job, force } => run::remove(&find(Some(job), Wanted::Sole)?, force)?,
+        Command::Node { listen, key, store, machine, domain, trust_store } => {
+            serve(&listen, &key, store.as_deref(), machine, domain, trust_store)?
         }
         Command::Status { job, json } => show_status(job, json)?,
         Command::Top { job, once } => top::run(&find(job, Wanted::Running)?, once)?,
@@ -156,10 +156,11 @@ fn serve(
     store: Option<&Path>,
     machine: Option<String>,
     domain: Option<String>,
+    trust_store: bool,
 ) -> Result<()> {
     let credentials = credentials(key_file::read(key)?);
     let open = |path: &Path| {
-        Store::open_on(path, machine, credentials.clone())
+        Store::open_on(path, machine, trust_store, credentials.clone())
             .map(|store| store.in_domain(domain))
             .with_context(|| format!("cannot use {} (choose another --store)", path.display()))
     };

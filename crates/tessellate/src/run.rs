@@ -195,12 +195,12 @@ pub fn resume(mut arguments: ResumeArguments) -> Result<u8> {
     tessellate_launcher::resume(&resumption, &site)
 }
 
-pub fn remove(job_dir: &Path) -> Result<()> {
+pub fn remove(job_dir: &Path, force: bool) -> Result<()> {
     let job_dir = path::absolute(job_dir)?;
-    tessellate_launcher::remove(&Site {
-        job_dir: Some(job_dir.clone()),
-        ..Site::new(credentials_from)
-    })?;
+    tessellate_launcher::remove(
+        &Site { job_dir: Some(job_dir.clone()), ..Site::new(credentials_from) },
+        force,
+    )?;
     venue::tidy_above(&job_dir);
     Ok(())
 }

@@ -220,7 +220,7 @@ pub fn run_successor(job_dir: Option<&Path>, status: u8) -> Result<u8> {
     let Some(successor) = Origin::take_successor(status) else { return Ok(status) };
     if let Some(job_dir) = job_dir {
         // It has not failed, so there is nothing to try again.
-        tessellate_launcher::is_kept_for_retry(job_dir).then(|| crate::run::remove(job_dir));
+        tessellate_launcher::is_kept_for_retry(job_dir).then(|| crate::run::remove(job_dir, false));
         venue::discard(job_dir, None);
     }
     let Err(error) = successor.run_in_own_place();

@@ -12,6 +12,8 @@ use tessellate_types::{Epoch, Segment};
 use super::coordinator::warn_of_left_out;
 use super::roll_call::{Answers, PATIENCE, roll_call};
 use super::{Coordinator, Ending, Manifest, Stage};
+use crate::deputy::commission;
+use crate::job_dir::is_local;
 use crate::pool::{Member, Pool};
 use crate::record::{Deposed, JobRecord, Keeper, encode};
 use crate::witness::{self, Outdated};
@@ -188,6 +190,10 @@ fn open(
     if !keeper.is_trusted() {
         let witnessed = present.values().map(|(_, inventory)| inventory.ledger.witnessed);
         witness::check(keeper, witnessed.max().unwrap_or(0))?;
+        let mut apart = present.iter().filter(|(name, _)| !is_local(name));
+        // A deputy has watched the last launcher to its end.
+        let is_witnessed = commission().is_some() || apart.any(|(_, it)| it.1.ledger.witnessed > 0);
+        witness::note_if_none_is_left(keeper, is_witnessed)?;
     }
     ensure!(present.values().all(|(_, it)| it.ledger.admit(client.epoch).is_ok()), Deposed);
     let answered = || present.values().map(|(member, _)| member);

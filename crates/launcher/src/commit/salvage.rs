@@ -10,11 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use tessellate_protocol::commit::{Salvage, SalvageStep, Unsalvageable};
-use tessellate_store::{Catalog, Client, Ledger, Reader, at_each, seal};
+use tessellate_store::{Catalog, Client, Ledger, Reader, at_each};
 use tessellate_types::{Epoch, JobId};
 
 use super::is_outdated;
-use crate::options::Name;
+use crate::job_dir::JobDir;
+use crate::options::{Name, Nodes};
 use crate::pool::{self, Pool};
 use crate::record::{self, JobRecord};
 use crate::state_files::{Rank, StateFiles};
@@ -37,6 +38,7 @@ struct Search<'a> {
 
 /// `job` may be left out if the stores have only one.
 pub fn salvage(pool: &Pool, job: Option<JobId>, trusts_copies: bool) -> Result<JobRecord> {
+    let is_named = job.is_some();
     let job = job.map_or_else(|| only_job(pool), Ok)?;
     let client = Client::new(pool.credentials.clone(), job, Epoch(0));
     let (addresses, catalog, tried, missing, copies) = Default::default();
@@ -78,6 +80,9 @@ pub fn salvage(pool: &Pool, job: Option<JobId>, trusts_copies: bool) -> Result<J
                 let reader = Reader::new(search.client.clone(), search.catalog.clone());
                 let copy: JobRecord = record::decode(&reader.read(&mark.manifest)?)
                     .context("cannot read the record's copy")?;
+                if !is_named {
+                    refuse_strangers(&copy)?;
+                }
                 search.look_for(&copy.stores);
                 salvage.on_record(mark, newest.insert(copy).standing.clone());
             }
@@ -138,7 +143,8 @@ fn only_job(pool: &Pool) -> Result<JobId> {
         let places = entries.iter().filter(|it| it.job == job).map(|it| &it.job_dir);
         let read =
             |it| record::read(&record::open(it, record::pointer(it).as_deref()).ok()?).ok()?;
-        let mut records = places.filter(|it| !seal::is_broken(it)).filter_map(|it| read(it));
+        let mut records =
+            places.filter(|it| !JobDir::may_be_copy(it, job)).filter_map(|it| read(it));
         records.any(|(_, it)| it.job == job && !is_outdated(pool, &it))
     };
     let lost = held(true).into_iter().filter(|&job| last_noted(job).is_some() && !has_record(job));
@@ -162,6 +168,22 @@ fn only_job(pool: &Pool) -> Result<JobId> {
             bail!("the nodes hold several jobs: choose with --job from {}", ids.join(", "))
         }
     }
+}
+
+/// Standing nodes serve whoever has their key. Others' stores are the user's own.
+fn refuse_strangers(record: &JobRecord) -> Result<()> {
+    let mut places = [StateFiles::of_user(), StateFiles::of_machine()].into_iter().flatten();
+    let is_known =
+        |it: StateFiles| it.revision(record.job) > 0 || it.checkpoint(record.job).is_some();
+    ensure!(
+        !matches!(record.recipe.nodes, Nodes::Hosts { .. }) || places.any(is_known),
+        "nothing here shows that the only job on these nodes is yours: if you mean `{}` in {}, add \
+         --job {:016x}",
+        record.recipe.args.join(" ".as_ref()).display(),
+        record.recipe.working_directory.display(),
+        record.job.0
+    );
+    Ok(())
 }
 
 fn last_noted(job: JobId) -> Option<Rank> {

@@ -7,8 +7,8 @@
 //!    the user's [`StateFiles`]. If the stores are inside the directory, and one snapshot would take all
 //!    those back, so are the machine's and an [`Xattr`]. A record in etcd is never old, so there the undo log
 //!    has a stamp of the revision, which is held to the same rule.
-//! 2. Every witness can lag or be lost. So a directory whose [`seal`] shows it to be a copy is used
-//!    only on the user's word.
+//! 2. Every witness can lag or be lost. So a directory whose seal does not show it to be the
+//!    original is used only on the user's word.
 //! 3. With no witness left, its [`Trust`] has the undo log halt at a file that a forgotten run wrote.
 //!
 //! `journal/failures/stops-and-old-directories.md` names the test that fails without each.
@@ -22,13 +22,13 @@ use std::{io, thread};
 
 use anyhow::{Error, Result, anyhow};
 use parking_lot::Mutex;
-use tessellate_rollback::Trust;
-use tessellate_store::{Client, Routine, seal};
+use tessellate_rollback::{Trust, note_lack_of_witnesses};
+use tessellate_store::{Client, Routine};
 use tessellate_sys::ours;
 use tessellate_types::Epoch;
 pub use xattr::Xattr;
 
-use crate::job_dir::is_local;
+use crate::job_dir::{JobDir, is_local};
 use crate::record::{BEAT, Deposed, JobRecord, Keeper};
 use crate::state_files::{Entry, Rank, START, StateFiles};
 use crate::warn_user;
@@ -59,10 +59,12 @@ pub fn check(keeper: &Keeper, witnessed: u64) -> Result<(), Outdated> {
     }
     let witnessed = if keeper.trusts_copy { witnessed } else { witnessed.max(noted) };
     keeper.stamp.iter().try_for_each(|stamp| stamp.check(&record, witnessed)).map_err(Outdated)?;
-    if keeper.job_dir.as_deref().is_some_and(seal::is_broken) && !keeper.trusts_copy {
+    if keeper.job_dir.as_deref().is_some_and(|it| JobDir::may_be_copy(it, record.job))
+        && !keeper.trusts_copy
+    {
         return Err(Outdated(anyhow!(
-            "the job's directory is a copy, and may be out of date: if it was made after the job \
-             last ran, add --trust-copy to `tessellate resume`"
+            "the job's directory is a copy, or has lost its seal, and may be out of date: if it was \
+             made after the job last ran, add --trust-copy to `tessellate resume`"
         )));
     }
     if record.revision < noted {
@@ -86,6 +88,21 @@ pub fn trust_in_directory(keeper: &Keeper) -> Trust {
         true => Trust::Unwitnessed,
         false => Trust::Witnessed,
     }
+}
+
+/// For a launcher that has taken a job over, before it reports anything. `has_other` is whether
+/// there is a witness among the nodes.
+pub fn note_if_none_is_left(keeper: &Keeper, has_other: bool) -> io::Result<()> {
+    let (record, Some(job_dir)) = (keeper.record(), &keeper.job_dir) else { return Ok(()) };
+    let mut places = [StateFiles::of_user(), StateFiles::of_machine()].into_iter().flatten();
+    if has_other
+        || device(record.recipe.working_directory.as_ref()) == device(job_dir)
+        || places.any(|it| it.revision(record.job) > 0 && device(it.directory()) != device(job_dir))
+        || Xattr::find(&record).is_some()
+    {
+        return Ok(());
+    }
+    note_lack_of_witnesses(&JobDir::undo_directory(job_dir, record.job))
 }
 
 /// Reports the record's present revision. One store that hears it is enough, so it cannot fail.

@@ -18,11 +18,13 @@ mod patch;
 mod reading;
 mod removal;
 mod restored;
+mod rivals;
 mod scratch;
 mod sharers;
 mod shorten;
 mod survey;
 mod unlogged;
+mod unwitnessed;
 mod wanted;
 
 use std::cell::OnceCell;
@@ -32,9 +34,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 pub use restored::Restored;
+pub use rivals::{end_rivals, rivals};
 use rustix::fs::chmod;
 use tessellate_hostfs::{Attributes, Inode, Location, Sharers};
 use tessellate_identity::Comparer;
+pub use unwitnessed::note_lack_of_witnesses;
 
 use self::scratch::Scratch;
 use self::survey::Survivor;
@@ -155,6 +159,9 @@ impl<'a> Plan<'a> {
             tessellate_sys::revalidate_paths(self.names.keys().chain(inputs).map(|it| &**it));
         }
         let absences = self.absences(last.as_deref())?;
+        if last.is_none() {
+            self.refuse_forgotten_names(&absences)?;
+        }
         self.is_recovery = last.is_some();
         self.is_alone = self.is_recovery || self.launch.is_only_launcher()?;
         let locked = self.unlock_directories()?;

@@ -23,20 +23,20 @@ use crate::saved::Key;
 use crate::tracker::cut::parents;
 
 /// For a launcher to die. One that is stuck in the kernel does not.
-const PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The descriptors of the other processes that we may look into, by the names of their files.
-pub struct Descriptors(BTreeMap<PathBuf, Vec<Descriptor>>);
+pub struct Descriptors(pub(super) BTreeMap<PathBuf, Vec<Descriptor>>);
 
-struct Descriptor {
+pub(super) struct Descriptor {
     /// As `/proc` numbers it, which may be of another PID namespace than ours.
-    process: Pid,
+    pub(super) process: Pid,
     link: PathBuf,
 }
 
 impl Descriptors {
     /// It follows no link, which could lead to a server that does not answer.
-    fn list() -> Descriptors {
+    pub(super) fn list() -> Descriptors {
         let (mut all, own) = (BTreeMap::<_, Vec<_>>::new(), own_number());
         for entry in fs::read_dir("/proc").into_iter().flatten().flatten() {
             let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
@@ -63,12 +63,12 @@ impl Descriptors {
 }
 
 impl Descriptor {
-    fn writes(&self, name: &Location) -> bool {
+    pub(super) fn writes(&self, name: &Location) -> bool {
         rustix::fs::lstat(&self.link).is_ok_and(|it| it.st_mode & libc::S_IWUSR != 0)
             && rustix::fs::stat(&self.link).is_ok_and(|it| name.leads_to(Inode::of(&it)))
     }
 
-    fn holds_lock(&self) -> bool {
+    pub(super) fn holds_lock(&self) -> bool {
         let info = FdInfo::at(self.link.to_string_lossy().replace("/fd/", "/fdinfo/"));
         info.is_ok_and(|info| info.has_lock())
     }

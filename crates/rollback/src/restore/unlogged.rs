@@ -110,7 +110,7 @@ impl Plan<'_> {
         list
     }
 
-    fn if_changed(&self, image: &SavedFiles, path: &Path) -> Option<Statx> {
+    pub(super) fn if_changed(&self, image: &SavedFiles, path: &Path) -> Option<Statx> {
         let location = Location::from(path);
         let status = location.examine().ok()??;
         let is_known = self.names.contains_key(&location) || image.inputs.has(&location);
@@ -199,7 +199,7 @@ impl<'a> Past<'a> {
 }
 
 /// The user must be able to remove what is listed, whatever bytes its name has.
-fn shell_word(path: &Path) -> String {
+pub(super) fn shell_word(path: &Path) -> String {
     let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._-+".contains(byte);
     let spell = |byte: &u8| match is_plain(byte) {
         true => char::from(*byte).to_string(),

@@ -106,7 +106,8 @@ impl JobShelf<'_> {
 
     /// Whether it has come back from a backup since its last mark, and so may have forgotten others.
     pub fn is_copy(&self) -> bool {
-        seal::is_broken(&self.path)
+        // Its identity is written after its first seal. Format 1 had neither.
+        seal::fits(&self.path).map_or_else(|| self.identity().is_some(), |it| !it)
     }
 
     pub fn witness(&self, epoch: Epoch, revision: u64) -> Result<(), Cause> {
@@ -167,7 +168,10 @@ impl JobShelf<'_> {
     ) -> Result<(), Cause> {
         let _lock = self.lock()?;
         self.admit(segment, by, is_copy)?;
-        Ok(self.install(draft, self.path_of(segment))?)
+        let path = self.path_of(segment);
+        draft.persist(&path).map_err(io::Error::from)?;
+        // Whatever is listed counts as a copy.
+        Ok(self.sync().inspect_err(|_| _ = fs::remove_file(&path))?)
     }
 
     fn lock(&self) -> io::Result<File> {
@@ -227,7 +231,8 @@ impl JobShelf<'_> {
         let mut draft = self.store.draft()?;
         draft.write_all(bytes)?;
         draft.as_file().sync_all()?;
-        self.install(draft, self.path.join(name))
+        draft.persist(self.path.join(name))?;
+        self.sync()
     }
 
     /// A full disk must not keep a store from being fenced. The spare has its block already, and the
@@ -242,11 +247,6 @@ impl JobShelf<'_> {
         file.sync_all()?;
         renameat_with(CWD, &spare, CWD, &ledger, RenameFlags::EXCHANGE)
             .or_else(|_| fs::rename(&spare, &ledger))?;
-        self.sync()
-    }
-
-    fn install(&self, draft: NamedTempFile, path: PathBuf) -> io::Result<()> {
-        draft.persist(path)?;
         self.sync()
     }
 

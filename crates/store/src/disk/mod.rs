@@ -25,6 +25,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{self, Path, PathBuf};
 
+use rustix::io::Errno;
 use tempfile::NamedTempFile;
 use tessellate_sys::ours;
 use tessellate_types::{JobId, Segment};
@@ -87,8 +88,13 @@ impl Directory {
             let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
             let files = entries.filter(|it| it.file_type().is_ok_and(|it| it.is_file()));
             for path in files.map(|it| it.path()).chain([directory]) {
-                // What has gone or cannot be read is nothing that we would vouch for.
-                match File::open(path).map_or(Ok(()), |file| file.sync_all()) {
+                let file = match File::open(path) {
+                    Err(error) if is_our_shortage(&error) => return Err(error),
+                    // What has gone or cannot be read is nothing that we would vouch for.
+                    Err(_) => continue,
+                    Ok(file) => file,
+                };
+                match file.sync_all() {
                     Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
                     synced => synced?,
                 }
@@ -179,6 +185,11 @@ impl Directory {
         into.read(&self.open(segment)?, offset, len as usize)?;
         into.get(..len as usize).ok_or(io::ErrorKind::UnexpectedEof.into())
     }
+}
+
+/// It says nothing of the file, which could be read a moment later.
+fn is_our_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 /// Whoever can move a store away can leave their own files under its names.

@@ -227,7 +227,7 @@ pub struct ResumeArguments {
     /// The record is lost: fence all of the old nodes, and rebuild it from their stores
     #[arg(long, conflicts_with = "standby")]
     pub from_copies: bool,
-    /// Which job, if those stores hold several
+    /// Which job, if those stores hold several, or one that this account has no note of
     #[arg(long, value_name = "ID", requires = "from_copies", value_parser = values::job)]
     pub job: Option<JobId>,
     /// Run again the child processes that ran since the last checkpoint

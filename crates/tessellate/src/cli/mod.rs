@@ -43,6 +43,9 @@ Its output goes where it did, and whoever is waiting for it gets the job's exit 
     Remove {
         #[arg(help = JOB)]
         job: PathBuf,
+        /// Even if its launcher has fallen silent on another machine. You vouch that it has ended
+        #[arg(long)]
+        force: bool,
     },
     /// Serve as a node, for whoever holds the key
     Node {
@@ -60,6 +63,9 @@ Its output goes where it did, and whoever is waiting for it gets the job's exit 
         /// The rack or other group of machines that may fail with this one. Copies go to different ones
         #[arg(long, value_name = "NAME", requires = "store")]
         domain: Option<String>,
+        /// Count the store as a disk even if it is in memory, where a restart loses it. For trials
+        #[arg(long, env = "TESSELLATE_TRUST_STORE")]
+        trust_store: bool,
     },
     /// Show a job's state, its nodes and how many threads each has
     Status {

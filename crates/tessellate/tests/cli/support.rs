@@ -117,6 +117,7 @@ impl Daemon {
 
     pub fn start_at(address: &str, mut command: Command, key: &KeyFile, store: TempDir) -> Daemon {
         command.args(["node", "--listen", address, "--key", &key.path]);
+        command.env("TESSELLATE_TRUST_STORE", "true");
         command.arg("--store").arg(store.path()).arg("--machine").arg(store.path());
         let mut process = Owned(command.stderr(Stdio::piped()).spawn().unwrap());
         let mut line = String::new();
