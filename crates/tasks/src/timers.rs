@@ -26,6 +26,8 @@ pub struct Timer {
     notice: TimerNotice,
     /// For a CPU clock, as a reading of that.
     expiry: Option<JobTime>,
+    /// See [`TimerSetting::head_start`].
+    head_start: Duration,
     /// The last reading of its CPU clock, and when to ask for another.
     cpu_time: Duration,
     next_reading: Option<JobTime>,
@@ -47,6 +49,7 @@ impl Timer {
             clock,
             notice,
             expiry,
+            head_start: Duration::ZERO,
             cpu_time,
             next_reading,
             set_at,
@@ -129,6 +132,7 @@ impl Timer {
 
     fn set(&mut self, setting: TimerSetting, now: JobTime, cluster: &Cluster) {
         self.expiry = setting.expiry(self.clock == TimerClock::Realtime, now, cluster);
+        self.head_start = setting.head_start(self.clock == TimerClock::Realtime, cluster);
         self.interval = if self.expiry.is_some() { setting.interval } else { Duration::ZERO };
         self.is_span = !setting.is_absolute;
         (self.set_at, self.missed, self.overrun) = (now, 0, 0);
@@ -137,10 +141,10 @@ impl Timer {
     /// Moves past `now`, and returns how many times it expired on the way.
     fn advance(&mut self, now: JobTime) -> u64 {
         let Some(expiry) = self.expiry.take_if(|expiry| *expiry <= now) else { return 0 };
-        let period = u64::try_from(self.interval.as_nanos()).unwrap_or(u64::MAX);
-        let Some(whole_periods) = (now.0 - expiry.0).checked_div(period) else { return 1 };
-        self.expiry = Some(JobTime(expiry.0 + whole_periods * period) + self.interval);
-        whole_periods + 1
+        let ago = now.since(expiry) + std::mem::take(&mut self.head_start);
+        let (count, left) = TimerSetting::ticks(ago, self.interval);
+        self.expiry = left.map(|it| now + it);
+        count
     }
 
     /// Completes its signal, now that the overrun is known.

@@ -19,8 +19,8 @@ pub const STEPS: &[Step] = &[
         it.at("parents").list().iter_mut().for_each(|name| *name = List(vec![name.clone(), Zero]));
     }),
     // Timers.
-    Zeroes("Timer", &["is_span"]),
-    Zeroes("Schedule", &["is_span"]),
+    Zeroes("Timer", &["is_span", "head_start"]),
+    Zeroes("Schedule", &["is_span", "head_start"]),
     // Held output.
     Zeroes("SavedOutput", &["archived"]),
     Step::Add("Note", "may_end_reader", || Bool(false)),

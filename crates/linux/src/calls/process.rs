@@ -355,6 +355,21 @@ impl TimerSetting {
             false => now + self.first,
         })
     }
+
+    /// How much sooner than that it really does, since the job clock has no time before its zero.
+    pub fn head_start(self, is_realtime: bool, cluster: &Cluster) -> Duration {
+        match self.is_absolute && is_realtime {
+            true => cluster.realtime_at_zero.saturating_sub(self.first),
+            false => Duration::ZERO,
+        }
+    }
+
+    /// For a timer that first expired this long `ago`: how often it has, and the time until it next does.
+    pub fn ticks(ago: Duration, interval: Duration) -> (u64, Option<Duration>) {
+        let (ago, period) = (ago.as_nanos(), interval.as_nanos());
+        let Some(past) = ago.checked_rem(period) else { return (1, None) };
+        ((ago / period + 1) as u64, Some(interval - Duration::from_nanos(past as u64)))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

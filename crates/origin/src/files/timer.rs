@@ -31,6 +31,8 @@ pub struct Schedule {
     is_span: bool,
     /// The first that has not been read. It may have passed.
     expiry: Option<JobTime>,
+    /// See [`TimerSetting::head_start`].
+    head_start: Duration,
     interval: Duration,
 }
 
@@ -54,11 +56,19 @@ impl Schedule {
         Ok(timerfd_settime(real, TimerfdTimerFlags::ABSTIME, &new)?)
     }
 
-    fn note_read(&mut self, count: u64) {
+    /// Takes the real timer's count, and gives the program's.
+    fn note_read(&mut self, count: u64, real: impl AsFd, now: JobTime) -> io::Result<u64> {
+        if let Some(expiry) = self.expiry.filter(|_| !self.head_start.is_zero()) {
+            let ago = now.since(expiry) + std::mem::take(&mut self.head_start);
+            let (count, left) = TimerSetting::ticks(ago, self.interval);
+            self.expiry = left.map(|it| now + it);
+            return self.arm(real, now).and(Ok(count));
+        }
         let passed =
             u64::try_from(self.interval.as_nanos() * u128::from(count)).unwrap_or(u64::MAX);
         let next = self.expiry.map(|expiry| expiry + Duration::from_nanos(passed));
         self.expiry = next.filter(|_| !self.interval.is_zero());
+        Ok(count)
     }
 }
 
@@ -91,8 +101,13 @@ impl Files {
 impl Request<'_> {
     pub fn timer(&self, is_realtime: bool, flags: u32) -> Outcome {
         let flags = TimerfdFlags::from_bits_retain(flags);
-        let schedule =
-            Schedule { is_realtime, is_span: false, expiry: None, interval: Duration::ZERO };
+        let schedule = Schedule {
+            is_realtime,
+            is_span: false,
+            expiry: None,
+            head_start: Duration::ZERO,
+            interval: Duration::ZERO,
+        };
         let (real, made) = schedule.make(flags, self.job.events.now())?;
         self.install(Description::made(real, made)?, flags.contains(TimerfdFlags::CLOEXEC))
     }
@@ -105,6 +120,7 @@ impl Request<'_> {
             None => timerfd_gettime(&file)?,
             Some(new) => {
                 schedule.expiry = new.expiry(schedule.is_realtime, now, &self.job.cluster);
+                schedule.head_start = new.head_start(schedule.is_realtime, &self.job.cluster);
                 (schedule.interval, schedule.is_span) = (new.interval, !new.is_absolute);
                 schedule.arm(&file, now)?
             }
@@ -125,7 +141,8 @@ impl Request<'_> {
             if ready(Some(&at_once)).is_ok_and(|count| count > 0) {
                 let mut count = [0; COUNT_BYTES];
                 rustix::io::read(file, &mut count)?;
-                schedule.note_read(u64::from_ne_bytes(count));
+                let now = self.job.events.now();
+                let count = schedule.note_read(u64::from_ne_bytes(count), file, now)?.to_ne_bytes();
                 return Ok(FileReply::Data { bytes: count.to_vec().into(), more: false });
             }
             drop(schedule);
