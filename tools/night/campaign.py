@@ -46,6 +46,7 @@ CAMPAIGN = {
     "dead-disk disk=slow": "standing,ssh",
     "dead-disk-then-neighbour": "standing",
     "stuck-disk-then-loss": "standing",
+    "stuck-disk-then-loss how=cut": "standing",
     "dead-disk-then-stop": "store",
     "file-server-outage": EVERYWHERE,
     "loss-in-recovery": "standing",

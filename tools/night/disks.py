@@ -35,18 +35,21 @@ def dead_disk_then_neighbour() -> None:
 
 
 def stuck_disk_then_loss() -> None:
-    """A disk sticks, and then another node is killed, whose lease must be waited out. Threads run again within 10 s."""
+    """A disk sticks, and then another node is killed, whose lease must be waited out. Threads run again within 10 s, or 20 if how=cut."""
     job = Job(odd_disk=2).start("--checkpoint-every 5s")
     job.checkpoint()
     job.nodes[2].disk.freeze()
     assert job.wait(lambda: any("left out" in line for line in job.said), 120), "the disk was not left out"
     job.checkpoint()
     began = now()
-    job.nodes[1].send(SIGSTOP)
-    job.nodes[1].send(SIGKILL)
+    if is_cut := setting("how", "kill") == "cut":
+        job.nodes[1].cut()
+    else:
+        job.nodes[1].send(SIGSTOP)
+        job.nodes[1].send(SIGKILL)
     goes_on = job.wait(lambda: job.nodes[1] not in job.members(), 60) and job.goes_on(60)
     stall = job.longest_stall(began)
-    job.verdict(goes_on and stall < setting("limit", 10), f"it stood still for {stall:.1f} s")
+    job.verdict(goes_on and stall < setting("limit", 20 if is_cut else 10), f"it stood still for {stall:.1f} s")
 
 
 def rack_out_of_order() -> None:

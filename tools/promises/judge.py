@@ -366,7 +366,7 @@ class Judge:
 
     def on_drained_slow(self, e):
         self.hold('slow-node', e['name'] in self.fault.get('named', ''), f'{e["name"]} was left out, but not named')
-        self.hold('returns', e['seconds'] <= 330, f'a slow node that had recovered was out for {e["seconds"]} s')
+        self.hold('returns', e['seconds'] <= 150, f'a slow node that had recovered was out for {e["seconds"]} s')
 
     def on_failed_thrice(self, e):
         self.hold('left-out', not e['is_member'], 'a node that had failed three times was used again at once')

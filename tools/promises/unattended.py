@@ -14,7 +14,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
 from typing import Any
 
 # Longer than any limit of the judge's.
-PATIENCE_S = 340
+PATIENCE_S = 200
 # Failures of one node that are closer together count as one.
 INCIDENT_S = 12
 

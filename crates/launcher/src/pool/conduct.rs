@@ -6,6 +6,8 @@ use tessellate_policy::pace::ONE_INCIDENT;
 
 /// Each failure makes it four times as long.
 const FIRST_REST: Duration = Duration::from_secs(15);
+/// After a node was first found slow. It outlasts the trial of the job without that node.
+const TRIAL_REST: Duration = Duration::from_secs(100);
 const LONGEST_REST: Duration = Duration::from_secs(4 * 3600);
 /// One failure is forgotten for each such time after a rest.
 const FORGETTING: Duration = Duration::from_secs(3600);
@@ -16,26 +18,37 @@ const HABITUAL: u32 = 3;
 pub struct Conduct {
     failures: u32,
     last: Instant,
+    is_on_trial: bool,
 }
 
 impl Conduct {
     pub fn after_failure(before: Option<Conduct>, now: Instant) -> Conduct {
-        let Some(before) = before else { return Conduct { failures: 1, last: now } };
+        let Some(before) = before else {
+            return Conduct { failures: 1, last: now, is_on_trial: false };
+        };
         let since = now - before.last;
         if since < ONE_INCIDENT {
             return before;
         }
         let forgotten = since.saturating_sub(before.rest()).div_duration_f32(FORGETTING) as u32;
-        Conduct { failures: before.failures.saturating_sub(forgotten) + 1, last: now }
+        Conduct {
+            failures: before.failures.saturating_sub(forgotten) + 1,
+            last: now,
+            is_on_trial: false,
+        }
     }
 
-    /// Nothing shows whether it has recovered but to try it, so it rests for minutes at least.
+    /// Nothing shows whether it has recovered but to try it, so a second time it rests for minutes.
     pub fn after_slowness(before: Option<Conduct>, now: Instant) -> Conduct {
-        Conduct { failures: Conduct::after_failure(before, now).failures.max(HABITUAL), last: now }
+        let failures = Conduct::after_failure(before, now).failures;
+        Conduct { failures: failures.max(HABITUAL), last: now, is_on_trial: failures < HABITUAL }
     }
 
     pub fn rest(self) -> Duration {
-        LONGEST_REST.min(FIRST_REST * 4_u32.saturating_pow(self.failures - 1))
+        match self.is_on_trial {
+            true => TRIAL_REST,
+            false => LONGEST_REST.min(FIRST_REST * 4_u32.saturating_pow(self.failures - 1)),
+        }
     }
 
     pub fn is_resting(self) -> bool {
@@ -56,4 +69,13 @@ fn a_rest_grows_with_each_incident_and_shrinks_with_good_hours() {
         conduct.insert(Conduct::after_failure(conduct, now)).rest().as_secs()
     });
     assert_eq!(rests, [15, 15, 60, 240, 960, 240, 15]);
+}
+
+#[test]
+fn one_slow_spell_costs_a_node_under_two_minutes() {
+    let now = Instant::now();
+    let first = Conduct::after_slowness(None, now);
+    assert!(first.is_barred());
+    let second = Conduct::after_slowness(Some(first), now + Duration::from_secs(300));
+    assert_eq!([first, second].map(|it| it.rest().as_secs()), [100, 960]);
 }

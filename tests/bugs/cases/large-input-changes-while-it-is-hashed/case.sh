@@ -4,7 +4,7 @@
 #   It must be refused whether the edit comes before, during or after the hashing.
 # Control: a `touch` at that moment leaves a checkpoint that `resume` can use with a copy of the file (part of this case).
 . "$lib/twice/lib.sh"
-printf old >in; truncate -s 1G in; touch -d yesterday in dated; touch -r dated in
+printf old >in; truncate -s 2G in; touch -d yesterday in dated; touch -r dated in
 begin 'read in'; printf new | dd of=in conv=notrunc status=none; touch -r dated in; stop; is_refused /in "${command[@]}"
 begin 'read in'; touch in; stop; cp in staged; mv staged in
 touch "$dir/gate"; "$ts" resume "$dir/job" >out; outcome=$?:$(cat out)

@@ -15,6 +15,6 @@ kill -9 "$victim"
 [ -n "${CONTROL:-}" ] || touch "$dir/armed"
 within 20 test ! -e "$dir/armed" || unsure "no node started a worker below it"
 runs_again() { [ "$(status "s['state'] == 'running' and s['epoch'] > $epoch")" = True ]; }
-is_timed && limit=20 || limit=40
+limit=20
 within $limit runs_again || bug "no thread ran for $limit s after the node fell silent"
 holds "threads ran again in time"

@@ -9,7 +9,7 @@ use super::{ACCOUNTS, Desk};
 use tessellate_harness::lacks;
 
 use crate::live::signal;
-use crate::support::{Owned, eventually, is_alive};
+use crate::support::Owned;
 
 const SPREAD: &str = "tessellate run -n 2 --cores-per-node 1 --placement spread --stats stats";
 /// wtdbg2's layout depends on scheduling, even with one thread. Of 320 native runs, 308 gave the first.
@@ -23,14 +23,7 @@ fn succeed_without_root(desk: &Desk, line: &str) {
     if geteuid().is_root() {
         shell.uid(NOBODY).gid(NOBODY);
     }
-    let mut script = Owned(shell.spawn().unwrap());
-    // It may make a dozen runs, each of which has the time that any job has.
-    while script.0.try_wait().unwrap().is_none() {
-        let before = runs(desk).len();
-        let has_gone_on = || runs(desk).len() > before;
-        eventually("a run to end", || (has_gone_on() || !is_alive(script.0.id())).then_some(()));
-    }
-    desk.assert_ends(script, 0);
+    desk.assert_ends(Owned(shell.spawn().unwrap()), 0);
 }
 
 /// For each run, whether its threads needed each other's pages.
