@@ -69,6 +69,10 @@ pub struct Pending {
 }
 
 impl Pending {
+    fn is_from_posix_timer(&self) -> bool {
+        matches!(self.timer, Some(TimerId::Posix(_)))
+    }
+
     pub fn new(info: SigInfo, timer: Option<TimerId>) -> Pending {
         let (is_kept, aim, shown_to, was_ignored) = Default::default();
         Pending { info, timer, is_kept, aim, shown_to, was_ignored, is_news: true }
@@ -101,7 +105,7 @@ impl Queue {
     fn add(&mut self, new: Pending) -> Result<bool, Errno> {
         let signal = new.info.signal;
         // Each of a program's own timers has a signal to itself, even a standard one.
-        if signal < FIRST_REALTIME_SIGNAL && !matches!(new.timer, Some(TimerId::Posix(_))) {
+        if signal < FIRST_REALTIME_SIGNAL && !new.is_from_posix_timer() {
             if self.signals().contains(signal) {
                 return Ok(false);
             }
@@ -195,6 +199,12 @@ impl Process {
 
     pub fn withdraw_signals_from(&mut self, timer: TimerId) {
         self.queues().for_each(|queue| queue.0.retain(|pending| pending.timer != Some(timer)));
+    }
+
+    /// Their pending signals go with them.
+    pub fn delete_posix_timers(&mut self) {
+        self.timers.retain(|id, _| !matches!(id, TimerId::Posix(_)));
+        self.queues().for_each(|queue| queue.0.retain(|it| !it.is_from_posix_timer()));
     }
 
     pub fn set_action(&mut self, signal: i32, new: SigAction) {
@@ -312,7 +322,7 @@ impl Table {
         let process = self.processes.get_mut(&caller.process).expect("a caller's process exists");
         let own = process.threads.get_mut(&caller.thread);
         for queue in own.into_iter().chain([&mut process.pending]) {
-            while let Some(pending) = queue.take(signals, |_| true) {
+            while let Some(pending) = queue.take(signals, |it| !it.is_from_posix_timer()) {
                 self.outbox.push(Notice::Signal(pid, pending.info.signal));
             }
         }

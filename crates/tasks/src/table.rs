@@ -409,7 +409,7 @@ impl Table {
             process.survivor = None;
             process.main = thread;
             process.actions = Actions::ignoring(process.actions.ignored());
-            process.timers.retain(|id, _| !matches!(id, TimerId::Posix(_)));
+            process.delete_posix_timers();
             process.is_dumpable = true;
         })
     }
