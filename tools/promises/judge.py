@@ -498,7 +498,7 @@ def summarize(judged):
     kinds = sum(k.startswith('fault ') for k in counts)
     print(f'\n{len(judged)} trials, {kinds} of {len(FAULTS)} kinds of fault; ' + ', '.join(f'{v} {k}' for k, v in sorted(counts.items()) if not k.startswith('fault ')))
     print(f'\n{"promise":18} {"exercised":>10} {"broken":>7}')
-    for promise in re.findall(r'^\| `([a-z-]+)` \|.*\|.*\|.*\|$', ''.join(Path(__file__).with_name(name).read_text() for name in ('list.md', 'more.md')), re.M):
+    for promise in re.findall(r'^\| `([a-z-]+)` \|.*\|.*\|.*\|$', Path(__file__).with_name('list.md').read_text(), re.M):
         print(f'{promise:18} {exercised[promise] or "-":>10} {broken[promise] if exercised[promise] or broken[promise] else "-":>7}')
     return 1 if broken else 2 if any(j.errors for j in judged.values()) or not judged else 0
 
