@@ -6,6 +6,8 @@
 
 **Cause.** crates/origin/src/files/sockets/restore.rs:178 relies on SO_LINGER of zero, which does nothing on a Unix socket. Read; the outcome fits it.
 
-**Open.** No fix has been tried yet.
+**Fix.** Linux resets a Unix connection only if it is closed with bytes unread, and we cannot put any there. So a restore halts, before any file changes, once it has closed one on which the job had sent, which was not shut, and whose peer is another living process. It names the peer. `resume` goes on.
 
 **Test.** `tests/bugs/cases/reset-unix-connection-ends-cleanly-for-its-server`.
+
+**Cost.** A program that sends heartbeats over a Unix socket halts at a failure, even with `--reset-connections`.

@@ -194,6 +194,7 @@ impl Request<'_> {
         if let Some(Made::Socket { has_shut_writing, .. }) = &file.made {
             has_shut_writing.fetch_or(how != Shutdown::Read, Relaxed);
         }
+        file.change_endpoint(|it| it.is_sending &= how == Shutdown::Read);
         done(net::shutdown(file, how))
     }
 }
@@ -203,6 +204,7 @@ impl Endpoint {
     pub(in crate::files) fn of_connection(real: OwnedFd) -> std::io::Result<Arc<Description>> {
         let peer = sys::address(real.as_fd(), true)?;
         Endpoint::connected_to(real, &peer)
+            .inspect(|it| it.change_endpoint(|it| it.is_sending = true))
     }
 
     fn connected_to(real: OwnedFd, peer: &[u8]) -> std::io::Result<Arc<Description>> {

@@ -86,6 +86,9 @@ pub struct Endpoint {
     is_shared: bool,
     /// The last thing that it did was to send.
     awaits_answer: bool,
+    /// Its peer may have had some bytes, and not yet their end. Only a socket that lives on can tell.
+    #[serde(skip)]
+    is_sending: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -114,6 +117,7 @@ impl Endpoint {
             is_known_outside: false,
             is_shared: false,
             awaits_answer: false,
+            is_sending: false,
         }
     }
 
@@ -180,7 +184,9 @@ impl Description {
 
     /// A child process is about to have it too.
     pub fn will_share_socket(&self) {
-        self.change_endpoint(|it| (it.is_shared, it.is_known_outside) = (true, true));
+        self.change_endpoint(|it| {
+            (it.is_shared, it.is_known_outside, it.is_sending) = (true, true, true)
+        });
     }
 
     fn is_reset(&self) -> bool {

@@ -13,7 +13,8 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::FileType;
-use rustix::net::sockopt::set_socket_linger;
+use rustix::io::ioctl_fionread;
+use rustix::net::sockopt::{set_socket_linger, socket_peercred};
 use serde::{Deserialize, Serialize};
 use tessellate_rollback::Fence;
 use tessellate_sys::socket as sys;
@@ -69,8 +70,12 @@ impl SavedEndpoint {
 
     /// Another like it, as far as there can be one.
     fn make(&self, fence: &Fence) -> Result<Arc<Description>> {
-        let mut new =
-            Endpoint { version: Version::next(), is_shared: false, ..self.endpoint.clone() };
+        let mut new = Endpoint {
+            version: Version::next(),
+            is_shared: false,
+            is_sending: false,
+            ..self.endpoint.clone()
+        };
         let is_lost =
             self.endpoint.is_shared || matches!(new.stage, Stage::Connected(_) | Stage::Reset(_));
         if new.has_connections() && is_lost && !matches!(new.stage, Stage::Listening { .. }) {
@@ -136,6 +141,26 @@ impl SavedEndpoint {
 }
 
 impl Description {
+    /// Linux resets a Unix connection only if that is closed with bytes unread.
+    fn peer_that_sees_no_reset(&self) -> Option<String> {
+        let it = self.endpoint()?.lock();
+        let is_half_sent = it.is_sending && it.is_known_outside && it.has_connections();
+        let is_harmless = || {
+            has(self, PollFlags::HUP).unwrap_or(false)
+                || ioctl_fionread(self).is_ok_and(|it| it > 0)
+        };
+        (is_half_sent
+            && it.family == libc::AF_UNIX
+            && it.peer().is_some()
+            && !is_harmless()
+            && !self.leads_to_us())
+        .then(|| it.describe(None))
+    }
+
+    fn leads_to_us(&self) -> bool {
+        socket_peercred(self).is_ok_and(|it| it.pid == rustix::process::getpid())
+    }
+
     /// For a datagram socket that was made again. Its peer may be another of the job's, so all must
     /// be there. If the peer has gone, the next send says so.
     pub fn connect_again(&self, saved: &SavedEndpoint) {
@@ -174,7 +199,11 @@ fn reset_connection(family: i32) -> Result<OwnedFd> {
 
 /// The last epoch's sockets, until the next has taken those that it can.
 #[derive(Default)]
-pub struct KeptSockets(Mutex<HashMap<Version, Arc<Description>>>);
+pub struct KeptSockets {
+    all: Mutex<HashMap<Version, Arc<Description>>>,
+    /// A peer that has seen a proper end instead of a reset. This launcher can go on no more.
+    misled: Mutex<Option<String>>,
+}
 
 impl Files {
     pub fn keep_sockets(&self) {
@@ -184,7 +213,7 @@ impl Files {
         for table in self.tables.read().values() {
             let sockets =
                 Vec::from_iter(table.lock().iter().filter_map(|it| versioned(&it.1.file)));
-            rollback.host.sockets.0.lock().extend(sockets);
+            rollback.host.sockets.all.lock().extend(sockets);
         }
     }
 }
@@ -194,14 +223,17 @@ impl KeptSockets {
     pub fn keep_only<'a>(&self, saved: impl Iterator<Item = &'a SavedEndpoint>) {
         let wanted: HashSet<_> =
             saved.filter(|it| it.is_still()).map(|it| it.endpoint.version).collect();
-        for (_, file) in self.0.lock().extract_if(|version, _| !wanted.contains(version)) {
+        for (_, file) in self.all.lock().extract_if(|version, _| !wanted.contains(version)) {
             // Or its peer would take what it has had so far for the whole.
-            let _ = set_socket_linger(file, Some(Duration::ZERO));
+            let _ = set_socket_linger(&file, Some(Duration::ZERO));
+            if let Some(peer) = file.peer_that_sees_no_reset() {
+                *self.misled.lock() = Some(peer);
+            }
         }
     }
 
     fn find(&self, saved: &SavedEndpoint) -> Option<Arc<Description>> {
-        self.0.lock().get(&saved.endpoint.version).cloned()
+        self.all.lock().get(&saved.endpoint.version).cloned()
     }
 
     /// Fails if a socket that the outside knows of is gone, unless that `is_allowed`. Then it
@@ -211,6 +243,13 @@ impl KeptSockets {
         saved: impl Iterator<Item = &'a SavedEndpoint>,
         is_allowed: bool,
     ) -> Result<Option<String>> {
+        if let Some(peer) = self.misled.lock().as_ref().filter(|_| is_allowed) {
+            bail!(
+                "the job's connection to {peer} is on a Unix socket, which cannot be reset, so its \
+                 peer may take what it has had for the whole; once you have seen to that, go on \
+                 with `resume --reset-connections`"
+            );
+        }
         let mut lost = saved.filter(|it| it.endpoint.is_known_outside && self.find(it).is_none());
         let Some(SavedEndpoint { endpoint, own, .. }) = lost.next() else { return Ok(None) };
         let first = match endpoint.peer() {
@@ -235,6 +274,6 @@ impl KeptSockets {
 
     /// The new epoch has them now, and must be able to close them.
     pub fn let_go(&self) {
-        self.0.lock().clear();
+        self.all.lock().clear();
     }
 }

@@ -70,7 +70,7 @@ impl Request<'_> {
     ) -> Outcome<u64> {
         self.will_change(Kind::Stream)?;
         self.note_traffic(socket, "sent to", to)?;
-        socket.change_endpoint(|it| it.awaits_answer = true);
+        socket.change_endpoint(|it| (it.awaits_answer, it.is_sending) = (true, true));
         if self.is_rest {
             return socket.send_rest(|| self.waiting(socket, Timeout::Send, send));
         }
