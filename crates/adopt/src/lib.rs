@@ -92,7 +92,6 @@ fn look_ahead(process: &Process) -> Result<()> {
     let _ = process::check(process, &mut obstacles);
     let _ = layout::read(process, &mut obstacles);
     let _ = descriptors::take(process, &mut obstacles);
-    let _ = transfers::check(process, &mut obstacles);
     obstacles.check()
 }
 

@@ -122,6 +122,11 @@ impl Original {
         self.vdso.start + self.planting.rest as u64
     }
 
+    /// Where it has the code that goes on from a part of a message to the next message.
+    pub(crate) fn sequel(&self) -> Addr {
+        self.vdso.start + self.planting.sequel as u64
+    }
+
     /// An earlier attempt may have left it there.
     pub(crate) fn plant_code(&self) -> io::Result<()> {
         self.planting.check(&self.read(self.vdso)?)?;

@@ -1,7 +1,7 @@
 //! Where the original keeps our code: in parts of its vDSO that nothing uses.
 //!
-//! The errand goes in the padding at the end. A thread may be cancelled while it finishes a
-//! transfer, so that code needs an unwind table. Unwinders look only within the loaded segment,
+//! The errand and the sequel go in the padding at the end. A thread may be cancelled while it finishes
+//! a transfer, so that code needs an unwind table. Unwinders look only within the loaded segment,
 //! whose last sections served the kernel at its start. The code goes there if it fits, and the
 //! table's last entry is replaced by a longer one, in the padding.
 
@@ -9,7 +9,7 @@ use std::io;
 
 use elf::ElfBytes;
 use elf::endian::LittleEndian;
-use tessellate_sys::frozen::{ERRAND, REST, REST_FRAME};
+use tessellate_sys::frozen::{ERRAND, REST, REST_FRAME, SEQUEL};
 
 /// `.eh_frame_hdr` with a sorted table of 32-bit offsets.
 const TABLE_FORM: [u8; 4] = [1, 0x1b, 0x03, 0x3b];
@@ -23,6 +23,7 @@ type Write = (usize, Vec<u8>);
 pub struct Planting {
     pub errand: usize,
     pub rest: usize,
+    pub sequel: usize,
     /// In the order in which it is safe to write them.
     pub writes: Vec<Write>,
     /// These must be unused.
@@ -33,19 +34,20 @@ impl Planting {
     /// It gives the same places if an earlier attempt has made some of the writes.
     pub fn plan(image: &[u8]) -> Planting {
         let errand = image.len() - ERRAND.len();
-        let mut writes = vec![(errand, ERRAND.to_vec())];
+        let sequel = errand - SEQUEL.len();
+        let mut writes = vec![(errand, ERRAND.to_vec()), (sequel, SEQUEL.to_vec())];
         let Some(rest) = spare_end(image) else {
-            let rest = errand - REST.len();
+            let rest = sequel - REST.len();
             writes.push((rest, REST.to_vec()));
-            return Planting { errand, rest, writes, padding: rest };
+            return Planting { errand, rest, sequel, writes, padding: rest };
         };
         writes.push((rest, REST.to_vec()));
-        let mut padding = errand;
-        if let Some([entry, link]) = longer_entry(image, rest, errand) {
+        let mut padding = sequel;
+        if let Some([entry, link]) = longer_entry(image, rest, sequel) {
             padding = entry.0;
             writes.extend([entry, link]);
         }
-        Planting { errand, rest, writes, padding }
+        Planting { errand, rest, sequel, writes, padding }
     }
 
     pub fn check(&self, image: &[u8]) -> io::Result<()> {

@@ -1,35 +1,28 @@
 //! Our stop ends a blocking transfer early, with a short count. Whoever goes on, the job or the
 //! original, must finish it.
 
+mod messages;
+mod own_copy;
+
 use std::io;
 use std::mem::offset_of;
 use std::os::fd::OwnedFd;
 
-use libc::{
-    MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, MSG_WAITFORONE, POLLERR, POLLHUP, POLLIN, POLLOUT,
-    mmsghdr, msghdr,
-};
-use procfs::process::Process;
+use libc::{MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, POLLERR, POLLHUP, POLLIN, POLLOUT, msghdr};
 use rustix::fs::fstat;
-use rustix::net::sockopt::{Timeout, socket_error, socket_timeout};
-use rustix::process::Pid;
+use rustix::net::sockopt::{Timeout, socket_timeout};
 use tessellate_sys::frozen::{AfterRest, Frozen, Rest};
 use tessellate_types::{Addr, RED_ZONE, Registers, Span};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::{Obstacles, Original, descriptors};
+use crate::{Original, descriptors};
 
 /// An `iovec`.
 type Piece = [u64; 2];
 /// A `msghdr`.
 type Message = [u64; size_of::<msghdr>() / 8];
-/// An `mmsghdr`, which begins with that.
-type Entry = [u64; size_of::<mmsghdr>() / 8];
-const LENGTH: usize = offset_of!(mmsghdr, msg_len) / 8;
 const PIECES: usize = offset_of!(msghdr, msg_iov) / 8;
 const COUNT: usize = offset_of!(msghdr, msg_iovlen) / 8;
-/// A thread's stack may be small. Copies of these take as much of it as the longest `writev` does.
-const MOST_MESSAGES: u64 = 256;
 
 /// A call as it was when it was cut short.
 #[derive(Clone, Copy)]
@@ -49,34 +42,6 @@ enum Form {
     File,
 }
 
-/// Looks for a thread that waits in a call which could not be mended, before any is stopped.
-pub fn check(process: &Process, obstacles: &mut Obstacles) -> anyhow::Result<()> {
-    let pid = Pid::from_raw(process.pid).expect("it exists");
-    for task in process.tasks()?.flatten() {
-        let Some((number, [file, _, count, flags])) = waiting_call(task.tid) else { continue };
-        let name = match (number, flags as i32) {
-            (_, flags) if flags & MSG_DONTWAIT != 0 => continue,
-            (libc::SYS_recvmmsg, flags) if flags & MSG_WAITALL != 0 => "recvmmsg",
-            (libc::SYS_sendmmsg, _) if u64::from(count as u32) > MOST_MESSAGES => "sendmmsg",
-            _ => continue,
-        };
-        let file = descriptors::take_one(pid, file as i32);
-        if file.is_some_and(|it| descriptors::is_blocking_stream(&it)) {
-            obstacles.add(format!("it is in a {name}, which a stop could cut short: try later"));
-        }
-    }
-    Ok(())
-}
-
-/// With its first arguments.
-fn waiting_call(thread: i32) -> Option<(i64, [u64; 4])> {
-    let text = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
-    let mut words = text.split(' ');
-    let number = words.next()?.parse().ok()?;
-    let mut argument = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
-    Some((number, [argument()?, argument()?, argument()?, argument()?]))
-}
-
 /// If the thread's call was cut short, it will finish that when it runs on, even if we die.
 pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Transfer>> {
     let Some((number, done)) = thread.ended_call() else { return Ok(None) };
@@ -90,12 +55,11 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
     } {
         return thread.repeat_call().map(|()| None);
     }
-    if number == libc::SYS_sendmmsg && done > 0 && r.r10 as i32 & MSG_DONTWAIT == 0 {
-        let file = file().filter(descriptors::is_blocking_stream);
-        return file.map_or(Ok(None), |file| mend_messages(original, thread, &file, done));
-    }
-    if number == libc::SYS_recvmmsg && done > 0 {
-        return file().map_or(Ok(None), |file| mend_receipts(original, thread, &file, done));
+    if matches!(number, libc::SYS_sendmmsg | libc::SYS_recvmmsg) && done > 0 {
+        let waits =
+            |it: &OwnedFd| r.r10 as i32 & MSG_DONTWAIT == 0 && descriptors::is_blocking_stream(it);
+        let Some(file) = file().filter(waits) else { return Ok(None) };
+        return messages::mend(original, thread, &file, number, done);
     }
     if matches!(number, libc::SYS_splice | libc::SYS_copy_file_range) && (1..r.r8).contains(&done) {
         return file().map_or(Ok(None), |from| mend_copy(original, thread, &from, number, done));
@@ -139,10 +103,9 @@ fn mend_copy(
     let to =
         descriptors::take_one(original.pid, r.rdx as i32).filter(descriptors::takes_whole_file);
     let Some(to) = to.filter(|_| descriptors::is_readable(from)) else { return Ok(None) };
-    // The first part may have made its own source longer, and the rest would copy that too.
     let inode = |file| fstat(file).map(|it| (it.st_dev, it.st_ino));
     if inode(from)? == inode(&to)? {
-        return Ok(None);
+        return own_copy::finish(original, thread, [from, &to], count).map(|()| None);
     }
     // Another reader may yet empty the pipe.
     let flags = if is_splice { r.r9 | u64::from(libc::SPLICE_F_NONBLOCK) } else { r.r9 };
@@ -150,71 +113,6 @@ fn mend_copy(
     let call = Rest { copy: Some([r.r8 - count, flags]), ..call };
     send_for(original, thread, &call, below_stack(&r, 0), &[])?;
     Ok(Some(Transfer { number: number as u64, done: (count, 0), registers: r }))
-}
-
-/// For a `sendmmsg` that has returned `count`. Linux counts a part as a message, so the call for the
-/// rest begins with what is left of the last, which may be nothing. It is made on copies.
-fn mend_messages(
-    original: &Original,
-    thread: &mut Frozen,
-    file: &OwnedFd,
-    count: u64,
-) -> io::Result<Option<Transfer>> {
-    let r = thread.registers();
-    let at = |index: u64| r.rsi + index * size_of::<Entry>() as u64;
-    let length_at = |index| at(index) + 8 * LENGTH as u64;
-    let sent = read::<u32>(original, length_at(count - 1))?.into();
-    let rest =
-        skip(pieces(original, &Form::Message, &Registers { rsi: at(count - 1), ..r })?, sent);
-    let later =
-        count..u64::from(r.rdx as u32).min(libc::UIO_MAXIOV as u64).min(count + MOST_MESSAGES);
-    if rest.is_empty() && later.is_empty() {
-        return Ok(None);
-    }
-    let mut entries = vec![Entry::default()];
-    for index in later {
-        entries.push(read(original, at(index))?);
-        original.write(Addr(length_at(index)), 0_u32.as_bytes())?;
-    }
-    let entries_len = entries.as_bytes().len();
-    let entries_at = below_stack(&r, entries_len + rest.as_bytes().len());
-    (entries[0][PIECES], entries[0][COUNT]) = (entries_at + entries_len as u64, rest.len() as u64);
-    let call = call_on(file, false, [entries_at, entries.len() as u64, r.r10])?;
-    let call = Rest { to_lengths: length_at(count - 1).wrapping_sub(entries_at), ..call };
-    send_for(original, thread, &call, entries_at, &[entries.as_bytes(), rest.as_bytes()].concat())?;
-    let done = if rest.is_empty() { (count, 0) } else { (count - 1, sent) };
-    Ok(Some(Transfer { number: libc::SYS_sendmmsg as u64, done, registers: r }))
-}
-
-/// For a `recvmmsg` that has returned `count`. Linux has left the time that remains in its time-out.
-fn mend_receipts(
-    original: &Original,
-    thread: &mut Frozen,
-    file: &OwnedFd,
-    count: u64,
-) -> io::Result<Option<Transfer>> {
-    let r = thread.registers();
-    let (wanted, flags) = (u64::from(r.rdx as u32), r.r10 as i32);
-    if count >= wanted
-        || flags & (MSG_DONTWAIT | MSG_WAITFORONE) != 0
-        || r.r8 != 0 && read::<[u64; 2]>(original, r.r8)? == [0, 0]
-        || !descriptors::is_blocking_stream(file)
-        || descriptors::has_hung_up(file)
-    {
-        return Ok(None);
-    }
-    // Linux keeps our interruption as the next call's error. Asking for it takes it away.
-    let _ = socket_error(file)?;
-    // Its last message may have come only in part, and must then stay the last.
-    let last = Registers { rsi: r.rsi + (count - 1) * size_of::<Entry>() as u64, ..r };
-    let received = read::<u32>(original, last.rsi + 8 * LENGTH as u64)?.into();
-    let is_part = !skip(pieces(original, &Form::Message, &last)?, received).is_empty();
-    if flags & MSG_WAITALL != 0 && is_part {
-        return Ok(None);
-    }
-    let call = call_on(file, true, [last.rsi + size_of::<Entry>() as u64, wanted - count, r.r10])?;
-    send_for(original, thread, &call, below_stack(&r, 0), &[])?;
-    Ok(Some(Transfer { number: libc::SYS_recvmmsg as u64, done: (count, 0), registers: r }))
 }
 
 fn below_stack(r: &Registers, len: usize) -> u64 {
@@ -238,11 +136,8 @@ fn send_for(
 /// Undoes what an earlier attempt's [`mend`] did, if the thread is still waiting in that call.
 pub fn take_back(original: &Original, thread: &mut Frozen) -> io::Result<()> {
     if thread.is_at_rest(original.rest()) {
-        let add_length = |from, to| {
-            let sum = read::<u32>(original, from)? + read::<u32>(original, to)?;
-            original.write(Addr(to), sum.as_bytes())
-        };
-        thread.leave_rest(original.rest(), read(original, thread.registers().rsp)?, add_length)?;
+        let note_part = |at| messages::note_part(original, at);
+        thread.leave_rest(original.rest(), read(original, thread.registers().rsp)?, note_part)?;
     }
     Ok(())
 }
@@ -256,7 +151,7 @@ fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> io::Result<Re
     let (timeout, failure) = socket_timeout(file, way).map_or((None, 0xff), |it| (it, failure));
     let timeout = timeout.and_then(|it| it.as_millis().try_into().ok()).unwrap_or(-1);
     let inode = fstat(file)?.st_ino;
-    Ok(Rest { arguments, copy: None, event, failure, timeout, inode, to_lengths: 0 })
+    Ok(Rest { arguments, copy: None, event, failure, timeout, inode, sequel: 0 })
 }
 
 fn reading_form(number: i64) -> Option<Form> {

@@ -161,9 +161,7 @@ pub fn recvmmsg(
     let count = each_message(cx, array, count, |cx, header| {
         let is_content = flags & MSG_WAITFORONE != 0 && cx.progress.done > 0;
         let flags = flags & !MSG_WAITFORONE | if is_content { MSG_DONTWAIT } else { 0 };
-        let len = with_header(cx, header, |cx, buffers, room| {
-            receive_some(cx, fd, buffers, flags, room, 0)
-        })?;
+        let len = receive_entry(cx, fd, header, flags)?;
         // Linux too looks at the time only when a message has come.
         Ok((len, deadline.is_none_or(|deadline| cx.machine.now() < deadline)))
     })?;
@@ -172,6 +170,26 @@ pub fn recvmmsg(
         TimeFormat::Timespec.write(cx.machine, at, left)?;
     }
     Ok(count)
+}
+
+/// One message of a `recvmmsg`. A `MSG_WAITALL` goes on from where it was interrupted.
+fn receive_entry(cx: &mut Context, fd: Fd, at: Addr, flags: i32) -> SysResult {
+    let mut more = true;
+    if cx.progress.part == 0 {
+        cx.progress.part = with_header(cx, at, |cx, buffers, room| {
+            receive_some(cx, fd, buffers, flags, room, 0).inspect(|it| more = it.more)
+        })?;
+    }
+    while more {
+        let part = cx.progress.part;
+        // A signal handler may make this the last.
+        cx.machine.write_value(Header::in_array(at, 0).1, &(part as u32))?;
+        let buffers = cx.machine.read_value::<Header>(at)?.buffers(cx.machine)?;
+        let message = receive_some(cx, fd, &buffers, flags, 0, part)
+            .or_else(|stop| partial_or(part, stop).map(|_| Incoming::default()))?;
+        (cx.progress.part, more) = (part + message.len, message.more);
+    }
+    Ok(std::mem::take(&mut cx.progress.part))
 }
 
 /// The call's progress is in messages. `transfer` gives the length of one, and whether to go on.

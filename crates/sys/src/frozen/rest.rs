@@ -5,10 +5,10 @@
 //! the rest only once that can move something.
 
 use std::io;
-use std::mem::offset_of;
 
-use libc::{mmsghdr, user_regs_struct};
+use libc::user_regs_struct;
 use tessellate_types::Addr;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{Frozen, Restart};
 
@@ -18,36 +18,29 @@ pub const REST: &[u8] = &[
     0x0f, 0x05,                 // syscall, to poll
     0x8b, 0x7c, 0x24, 104,      // mov edi, [the watched descriptor]
     0x85, 0xc0,                 // test eax, eax
-    0x7e, 0x61,                 // jle none, after a signal or a time-out
+    0x7e, 0x4d,                 // jle none, after a signal or a time-out
     0x8a, 0x44, 0x24, 110,      // mov al, [revents]
     0xf6, 0xd0,                 // not al
     0x84, 0x44, 0x24, 112,      // test [failure], al
-    0x74, 0x55,                 // jz none
+    0x74, 0x41,                 // jz none
     0xb8, 5, 0, 0, 0,           // mov eax, SYS_fstat
     0x48, 0x8d, 0xb4, 0x24, 144, 0, 0, 0, // lea rsi, [the status]
     0x0f, 0x05,                 // syscall
     0x8b, 0x46, 8,              // mov eax, [st_ino]
     0x3b, 0x44, 0x24, 116,      // cmp eax, [inode]
-    0x75, 0x3d,                 // jne none: the number now leads to another file
+    0x75, 0x29,                 // jne none: the number now leads to another file
     0x8b, 0x44, 0x24, 80,       // mov eax, [the call's number]
     0x48, 0x8b, 0x7c, 0x24, 48, // mov rdi, [its first argument]
     0x48, 0x8b, 0x74, 0x24, 88, // mov rsi, [its new second argument]
     0x48, 0x8b, 0x54, 0x24, 96, // mov rdx, [its new third]
     0x0f, 0x05,                 // syscall
     0x48, 0x83, 0xf8, 0x9c,     // cmp rax, -ENETDOWN
-    0x7e, 0x29,                 // jle leave: a connection failed since the poll, and says so only once
+    0x7e, 0x15,                 // jle leave: a connection failed since the poll, and says so only once
     0x48, 0x85, 0xc0,           // test rax, rax
-    0x7e, 0x1d,                 // jle none
-    0x48, 0x8b, 0x4c, 0x24, 120, // mov rcx, [the distance to the lengths]
-    0xe3, 0x18,                 // jrcxz sum, unless it is a sendmmsg
-    0x89, 0xc2,                 // mov edx, eax
-    0x44, 0x8b, 0x56, 56,       // next: mov r10d, [msg_len]
-    0x44, 0x01, 0x14, 0x0e,     // add [the program's own msg_len], r10d
-    0x48, 0x83, 0xc6, 64,       // add rsi, the size of a message
-    0xff, 0xca,                 // dec edx
-    0x75, 0xf0,                 // jnz next
-    0xff, 0xc8,                 // dec eax: both calls have counted one of them
-    0xeb, 0x02,                 // jmp sum
+    0x7e, 0x09,                 // jle none
+    0x48, 0x8b, 0x4c, 0x24, 120, // mov rcx, [the sequel]
+    0xe3, 0x04,                 // jrcxz sum
+    0xff, 0xe1,                 // jmp rcx
     0x31, 0xc0,                 // none: xor eax, eax
     0x48, 0x03, 0x44, 0x24, 40, // sum: add rax, [the first count]
     0x48, 0x8b, 0x7c, 0x24, 48, // leave: mov rdi, [the first argument]
@@ -60,6 +53,47 @@ pub const REST: &[u8] = &[
 ];
 const AFTER_POLL: u64 = 2;
 const AFTER_CALL: u64 = 0x43;
+
+/// Follows a call of [`REST`] on a [`MessagePart`], and goes round again for the later messages.
+/// It makes no call, so it can lie where no unwinder looks.
+#[rustfmt::skip]
+pub const SEQUEL: &[u8] = &[
+    0x48, 0x31, 0x4c, 0x24, 120, // xor [the sequel], rcx, so that there is no other
+    0x48, 0x8b, 0x4e, 64,       // mov rcx, [next]
+    0x48, 0x89, 0x4c, 0x24, 88, // mov [the new second argument], rcx
+    0x8b, 0x7e, 56,             // mov edi, [moved]
+    0x01, 0x79, 0xf8,           // add [the program's own msg_len], edi
+    0x48, 0x8b, 0x4e, 72,       // mov rcx, [code]
+    0x3b, 0x7e, 60,             // cmp edi, [wanted]
+    0x75, 0x28,                 // jne end
+    0x48, 0xc1, 0x6c, 0x24, 96, 32, // shr qword [the new third], 32
+    0x74, 0x20,                 // jz end
+    0x4d, 0x85, 0xc0,           // test r8, r8
+    0x74, 0x09,                 // jz again, without a time-out
+    0x49, 0x8b, 0x00,           // mov rax, [r8]
+    0x49, 0x0b, 0x40, 8,        // or rax, [r8 + 8]
+    0x74, 0x12,                 // jz end: no time is left
+    0xb8, 7, 0, 0, 0,           // again: mov eax, SYS_poll
+    0x48, 0x8d, 0x7c, 0x24, 104, // lea rdi, [the watched descriptor]
+    0x89, 0xd6,                 // mov esi, edx, which is one
+    0x8b, 0x54, 0x24, 84,       // mov edx, [the poll's time-out]
+    0xff, 0xe1,                 // jmp rcx
+    0x48, 0x83, 0xc1, 0x57,     // end: add rcx, none
+    0xff, 0xe1,                 // jmp rcx
+];
+
+/// What is left of one message of a `sendmmsg` or `recvmmsg`. It begins as an `mmsghdr` does.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct MessagePart {
+    pub header: [u64; size_of::<libc::msghdr>() / 8],
+    pub moved: u32,
+    pub wanted: u32,
+    /// The program's next `mmsghdr`.
+    pub next: u64,
+    /// Where [`REST`] is.
+    pub code: u64,
+}
 
 /// How to find the caller from anywhere in [`REST`], in DWARF's call frame instructions.
 #[rustfmt::skip]
@@ -85,8 +119,8 @@ pub struct Rest {
     /// In milliseconds, or -1.
     pub timeout: i32,
     pub inode: u64,
-    /// For a `sendmmsg`, from each message of the new call to the `msg_len` of its original. Or else zero.
-    pub to_lengths: u64,
+    /// Where [`SEQUEL`] is, or else zero. The third argument's upper half then counts the later messages.
+    pub sequel: u64,
 }
 
 impl Frozen {
@@ -97,11 +131,12 @@ impl Frozen {
         let file = if rest.copy.is_some() { r.rdx } else { r.rdi };
         let watched = u64::from(file as u32) | (rest.event as u64) << 32;
         let checks = rest.failure as u64 | rest.inode << 32;
+        let number = r.orig_rax | (rest.timeout as u64) << 32;
         let words = [
             r.rip, r.cs, r.eflags, r.rsp, r.ss,
             r.rax, r.rdi, r.rsi, r.rdx, r.r10,
-            r.orig_rax, rest.arguments[0], rest.arguments[1], watched, checks,
-            rest.to_lengths, r.r8, r.r9,
+            number, rest.arguments[0], rest.arguments[1], watched, checks,
+            rest.sequel, r.r8, r.r9,
         ];
         std::array::from_fn(|at| words.get(at).copied().unwrap_or(0))
     }
@@ -110,6 +145,8 @@ impl Frozen {
     /// `poll`, so a signal that comes before it runs on ends that too.
     pub fn send_for_rest(&mut self, code: Addr, stack: Addr, rest: &Rest) -> io::Result<()> {
         let [r8, r9] = rest.copy.unwrap_or([self.registers.r8, self.registers.r9]);
+        // The sequel would take it for a time-out.
+        let r8 = if self.registers.orig_rax == libc::SYS_sendmmsg as u64 { 0 } else { r8 };
         self.go_to(user_regs_struct {
             rip: code.0 + AFTER_POLL,
             rsp: stack.0,
@@ -131,46 +168,22 @@ impl Frozen {
         self.registers.orig_rax as i64 >= 0 && (is_after(AFTER_POLL) || is_after(AFTER_CALL))
     }
 
-    /// Ends that call. It is then as if the first had been cut short only now. For a `sendmmsg`,
-    /// `add_length` is to add the `msg_len` at one address to that at another.
+    /// Ends that call. It is then as if the first had been cut short only now. `note_part` is given
+    /// the address of a [`MessagePart`] that has moved some bytes.
     pub fn leave_rest(
         &mut self,
         code: Addr,
         after: AfterRest,
-        add_length: impl Fn(u64, u64) -> io::Result<()>,
+        note_part: impl FnOnce(u64) -> io::Result<()>,
     ) -> io::Result<()> {
-        let [
-            rip,
-            _,
-            eflags,
-            rsp,
-            _,
-            mut rax,
-            rdi,
-            rsi,
-            rdx,
-            r10,
-            orig_rax,
-            _,
-            _,
-            _,
-            _,
-            to_lengths,
-            r8,
-            r9,
-            ..,
-        ] = after;
+        let [rip, _, eflags, rsp, _, mut rax, rdi, rsi, rdx, r10, number, ..] = after;
+        let (orig_rax, sequel, r8, r9) =
+            (u64::from(number as u32), after[15], after[16], after[17]);
         let r = self.registers;
         if r.rip == code.0 + AFTER_CALL && r.rax as i64 > 0 {
-            rax += r.rax;
-            if to_lengths != 0 {
-                for message in (r.rsi..).step_by(size_of::<mmsghdr>()).take(r.rax as usize) {
-                    add_length(
-                        message + offset_of!(mmsghdr, msg_len) as u64,
-                        message.wrapping_add(to_lengths),
-                    )?;
-                }
-                rax -= 1;
+            match sequel {
+                0 => rax += r.rax,
+                _ => note_part(r.rsi)?,
             }
         }
         let r = user_regs_struct { rdi, rsi, rdx, r10, r8, r9, ..r };
@@ -180,6 +193,11 @@ impl Frozen {
     /// It will make the call that it has just come out of again, from the start.
     pub fn repeat_call(&mut self) -> io::Result<()> {
         self.go_to(user_regs_struct { rax: Restart::Always as i64 as u64, ..self.registers })
+    }
+
+    /// Changes the result of the call that it has just come out of.
+    pub fn set_result(&mut self, rax: u64) -> io::Result<()> {
+        self.go_to(user_regs_struct { rax, ..self.registers })
     }
 
     fn go_to(&mut self, registers: user_regs_struct) -> io::Result<()> {
