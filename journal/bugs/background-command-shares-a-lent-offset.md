@@ -6,6 +6,8 @@
 
 **Cause.** crates/origin/src/process/placeholder/mod.rs:148-151 bars loans only until the started shell ends, and not until its descendants do. A write to a pipe recalls only loans for writing (crates/origin/src/files/loans/mod.rs:202). By reading; the control bears it out.
 
-**Open.** No fix has been tried yet.
+**Fix.** A description that a child has inherited is not lent for reading while any descendant lives.
 
 **Test.** `tests/bugs/cases/background-command-shares-a-lent-offset`.
+
+**Cost.** Small reads of such a file are not served ahead meanwhile.

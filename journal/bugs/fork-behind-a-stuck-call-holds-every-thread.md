@@ -6,6 +6,8 @@
 
 **Cause.** `stop_other_threads` (crates/worker/src/threads/fork.rs:32) waits without limit for the stuck thread to park, with the rest parked. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** A freeze gives up after 10 s, and is then refused until the late threads have come out, as a checkpoint's stop is. Its patience doubles each time, so slow calls cannot keep it off for ever.
 
 **Test.** `tests/bugs/cases/fork-behind-a-stuck-call-holds-every-thread`.
+
+**Cost.** The fork itself still waits for the stuck call.

@@ -6,6 +6,6 @@
 
 **Cause.** `read_touched_pages`, crates/worker/src/faults/copy.rs:152, takes every resident page for touched, clean ones too. The snapshot (crates/worker/src/guest/child/mod.rs:141) stores them to the child's area, where they are dirty. Read, and confirmed by the control.
 
-**Open.** Skipping clean pages in `read_touched_pages` was not enough, and was taken out. Read copies probably need marking as clean too, in `departure.rs` and `supply.rs`.
+**Fix.** A page stays known as clean through every transfer, read copies and adoptions too, and a fork or `mremap` leaves clean pages out. To do only the latter was not enough.
 
 **Test.** `tests/bugs/cases/fork-copies-a-read-only-mapped-input`.

@@ -6,6 +6,8 @@
 
 **Tried.** direct stores and saves now reach private mappings. To keep files of any size direct was written and run. It mends only the first half ('no'), and to fill a file of 4 MiB then took 20 s for 0.2 s, so it was given up. Not tried: to refuse the second mapping, which would stop programs that write a file through one and only then read it through the other, and to make a page clean again after a forked child's store.
 
-**Open.** A fix is left to try.
+**Fix.** A file is direct, whatever its size, while some of its bytes are mapped both privately and shared for writing. The undo log notes that a page was clean, and discards it in place of putting it back.
 
 **Test.** `tests/bugs/cases/private-mapping-misses-unsaved-stores`.
+
+**Cost.** Each access to such a shared mapping takes 20 µs or a round trip, and a warning says so after 500,000.

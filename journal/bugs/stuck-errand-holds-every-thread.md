@@ -6,6 +6,6 @@
 
 **Cause.** The visit's errand stays (crates/worker/src/visits/host.rs:97), so its host is never idle. Settling has no deadline (crates/worker/src/checkpoint/mod.rs:120; crates/launcher/src/epoch/rounds/take.rs:123). Read. The launcher's stacks showed only that read to be stuck, and not the cut.
 
-**Open.** No fix has been tried yet.
+**Fix.** One function, `is_quiet` in `worker/src/threads/mod.rs`, says that a node has stopped, for checkpoints and forks. It counts errands, so the stop runs out of patience and the checkpoint is put off. No errand begins during a stop.
 
 **Test.** `tests/bugs/cases/stuck-errand-holds-every-thread`.

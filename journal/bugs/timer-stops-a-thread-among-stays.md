@@ -6,6 +6,8 @@
 
 **Cause.** each signal costs a call to the origin (crates/linux/src/signal/delivery.rs:31-32), for which the thread gives up its core. It then queues behind the threads that have come in person. Each is hurried into the same queue (crates/worker/src/guest/mod.rs:104-107) and keeps the core for 5 ms (crates/worker/src/visits/stay.rs:141). So a round takes far longer than the period, and the next signal is always there when the handler returns. By reading; `--visits never` cures it.
 
-**Open.** No fix has been tried yet.
+**Fix.** When several returns from a handler in a row lead straight to a timer's handler, that timer's signal waits until the thread has run its own code for 10 ms, or makes a call (`linux/src/signal/flood.rs`).
 
 **Test.** `tests/bugs/cases/timer-stops-a-thread-among-stays`.
+
+**Cost.** Such a timer has more overruns.

@@ -6,6 +6,6 @@
 
 **Cause.** every page that a visit stores to is kept (crates/worker/src/visits/host.rs:224), with no bound on their number. A kept page is a small block of glibc's heap (crates/protocol/src/coherence/withdrawn.rs:29). When it is mapped again it gets a new frame, and the block is freed. But glibc's arenas stay as large as they ever were. Confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** When 16,384 pages and parts are kept, all are mapped again. Node 0 takes 1,098 MiB in the case.
 
 **Test.** `tests/bugs/cases/visits-to-a-large-table-double-its-hosts-memory`.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/linux/src/process/futex.rs:136-137 changes the lock and wakes in two steps. A waiter can queue between them, and crates/pager/src/notes/advice.rs:62 prefers one on the waker's node to an older one. By reading; the control bears it out.
 
-**Open.** No fix has been tried yet.
+**Fix.** The call owns both pages, as a requeue does, and changes the word and wakes under their shards' locks.
 
 **Test.** `tests/bugs/cases/wake-op-wakes-a-later-waiter`.
+
+**Cost.** It brings both pages whole to its node, so `pthread_cond_signal` of glibc before 2.25 joins a split page.

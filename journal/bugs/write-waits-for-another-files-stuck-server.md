@@ -6,6 +6,6 @@
 
 **Cause.** After a few writes, `offer_to_write` (crates/origin/src/files/loans/offer.rs:135) offers a loan of every file that the node has lately written. It does so inside the call, and :184 asks that other file's server for its status. Confirmed by `strace -k` and the kernel's stacks.
 
-**Open.** No fix has been tried yet.
+**Fix.** Only files that were written in the last 200 ms are lent together. A server that stops within that time is one that the program is using, whose write might as well have been on loan.
 
 **Test.** `tests/bugs/cases/write-waits-for-another-files-stuck-server`.

@@ -36,7 +36,7 @@ mod vsyscall;
 pub use adopted::{NativeThread, RSEQ_CPU, RSEQ_NO_CPU};
 pub use cluster::Cluster;
 pub use errno::Errno;
-pub use machine::{Interrupted, Machine, Place, WaitEnd};
+pub use machine::{Interrupted, Machine, Place, WaitEnd, WakeStep, wake_op_in_steps};
 pub use process::cores_in;
 pub use restart::Restart;
 pub use signal::StackRecord;

@@ -126,6 +126,22 @@ pub trait Machine {
         bitset: u32,
         deadline: Option<JobTime>,
     ) -> Result<WaitEnd, Errno>;
+    /// The same, for a caller that touches no memory afterwards. It keeps its place in the queue while
+    /// another thread stops the others.
+    fn futex_sleep(
+        &mut self,
+        word: Addr,
+        expected: u32,
+        bitset: u32,
+        deadline: Option<JobTime>,
+    ) -> Result<WaitEnd, Errno> {
+        self.futex_wait(word, expected, bitset, deadline)
+    }
+    /// In one step: gives `step` the second word, and is told its new value and how many waiters of
+    /// each to wake. Returns how many it woke.
+    fn futex_wake_op(&mut self, words: [Addr; 2], step: &WakeStep) -> Result<u32, Errno> {
+        wake_op_in_steps(self, words, step)
+    }
     /// Returns how many were woken.
     fn futex_wake(&mut self, word: Addr, count: u32, bitset: u32) -> u32;
     /// Wakes up to `wake` waiters of `from` and moves up to `requeue` more to `to`, atomically.
@@ -168,6 +184,10 @@ pub trait Machine {
     /// Whether the origin has poked this thread since the last call. A poke says that a signal
     /// may be pending, and interrupts every wait until it is taken.
     fn take_poke(&mut self) -> bool;
+    /// Pokes this thread once it has run its own code for a while, or makes a call. False if it cannot.
+    fn poke_later(&mut self) -> bool {
+        false
+    }
 
     /// Stops the process's other threads, for a change that they must not see half made.
     /// The caller must not have a turn. Can be interrupted.
@@ -197,4 +217,23 @@ pub trait Machine {
     /// If the thread is wanted meanwhile, asks the origin to cancel the call, and waits to hear
     /// whether it took effect. So it happens exactly once, or not at all.
     fn call_blocking(&mut self, caller: Caller, call: Call) -> Result<Reply, Interrupted>;
+}
+
+/// See [`Machine::futex_wake_op`].
+pub type WakeStep<'a> = dyn Fn(u32) -> (u32, [u32; 2]) + 'a;
+
+/// For words whose queues a machine cannot hold still, as those of another process.
+pub fn wake_op_in_steps(
+    machine: &mut (impl Machine + ?Sized),
+    words: [Addr; 2],
+    step: &WakeStep,
+) -> Result<u32, Errno> {
+    let mut seen = machine.compare_exchange(words[1], 0, 0)?;
+    while let found = machine.compare_exchange(words[1], seen, step(seen).0)?
+        && found != seen
+    {
+        seen = found;
+    }
+    let wakes = words.into_iter().zip(step(seen).1).filter(|it| it.1 > 0);
+    Ok(wakes.map(|(word, count)| machine.futex_wake(word, count, u32::MAX)).sum())
 }

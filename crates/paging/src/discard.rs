@@ -1,5 +1,6 @@
 //! Destroying the pages of a span, wherever they are.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -17,6 +18,13 @@ use crate::messages::{PeerReply, Question, Search, unpack};
 const FEW_EXTENTS: u64 = 4;
 const DISCARDS_IN_FLIGHT: usize = 256;
 const DROP_RETRY: Duration = Duration::from_micros(50);
+
+static FILE_CHANGES: AtomicU64 = AtomicU64::new(0);
+
+/// Grows whenever clean pages have been dropped, so any copy of one from before is out of date.
+pub fn file_changes() -> u64 {
+    FILE_CHANGES.load(SeqCst)
+}
 
 /// This node's share of a round of [`Discarder::drop_clean`]. It answers once it has caught every page unused.
 pub fn drop_copies(
@@ -45,6 +53,7 @@ pub fn drop_copies(
     let finish = move || {
         if is_last {
             memory.doubts.fetch_sub(1, SeqCst);
+            FILE_CHANGES.fetch_add(1, SeqCst);
         }
         link.reply(asker, PeerReply::Ack)
     };

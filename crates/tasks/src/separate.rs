@@ -91,6 +91,10 @@ impl Table {
         NewThread { tid, ordinal: 0, threads: 1, affinity: None }
     }
 
+    pub fn is_separate(&self, child: Tid) -> bool {
+        self.processes.get(&child).is_some_and(|it| matches!(it.role, Role::Separate(_)))
+    }
+
     pub fn layout(&mut self, child: Tid) -> &mut Layout {
         let Role::Separate(layout) = &mut self.process(child).role else {
             panic!("{child} has no memory of its own")

@@ -76,7 +76,12 @@ impl Mapping {
         self.file().is_some() && self.sharing == Sharing::Private
     }
 
-    /// The same, and it may be stored to now.
+    /// The same, in the program or in a forked child.
+    pub fn is_anyones_private_file(self) -> bool {
+        self.file().is_some() && !self.sharing.is_shared()
+    }
+
+    /// Whether it is the program's private file, and may be stored to now.
     pub fn copies_on_write(self) -> bool {
         self.is_private_file() && self.prot.covers(Prot::WRITE)
     }

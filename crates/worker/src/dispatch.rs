@@ -209,7 +209,7 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         }
         Peer::Lull(end) => node.lulls.on_called(end),
         Peer::BeginFork(asker, tid) => node.forks.on_begin(asker, tid),
-        Peer::EndFork => node.forks.on_end(),
+        Peer::EndFork(tid) => node.forks.on_end(tid),
         Peer::Freeze(asker, tid) => threads.freeze(asker, tid),
         Peer::Thaw => threads.thaw(),
 

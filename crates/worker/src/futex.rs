@@ -2,18 +2,18 @@
 
 use tessellate_figures::Doing;
 use tessellate_linux::calls::DirectAccess;
-use tessellate_linux::{Errno, Interrupted, WaitEnd};
+use tessellate_linux::{Errno, Interrupted, WaitEnd, WakeStep};
 use tessellate_policy::contention::CONTENDED;
 use tessellate_policy::producer::Producer;
 use tessellate_policy::scheduler::Section;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step, Whom};
 use tessellate_trace::{self as trace, Event};
-use tessellate_types::{Addr, JobTime, Tid};
+use tessellate_types::{Addr, JobTime, Span, Tid};
 
 use crate::cores::Wake;
 use crate::faults::direct::{Declined, access_directly, access_word};
-use crate::faults::{Faults, copy_in};
+use crate::faults::{Faults, compare_exchange, copy_in};
 use crate::link::Link;
 use crate::mailbox::{Mail, Mailbox, Patience};
 use crate::memory::Memory;
@@ -31,12 +31,14 @@ pub struct Futexes<'a> {
 }
 
 impl Futexes<'_> {
+    /// When the thread is wanted, `can_stay` is asked whether it has seen to that from in the queue.
     pub fn wait_on(
         &mut self,
         word: Addr,
         expected: u32,
         bitset: u32,
         deadline: Option<JobTime>,
+        can_stay: &mut dyn FnMut() -> bool,
     ) -> Result<WaitEnd, Errno> {
         self.faults.check_readable(word)?;
         let timeout = deadline.map(|it| it.since(self.link.now()));
@@ -61,7 +63,7 @@ impl Futexes<'_> {
             // Every node that wants a mutex waits while the thread that is to take it waits for a core.
             let is_shared = expected == CONTENDED && self.sections.on_futex(word);
             let why = if is_shared { Wake::Lock } else { Wake::Signal };
-            let outcome = self.sleep_in_queue(ticket, why, deadline);
+            let outcome = self.sleep_in_queue(ticket, why, deadline, can_stay);
             if expected == CONTENDED {
                 self.faults.on_lock_wait(word, self.link.now().since(began));
             }
@@ -87,11 +89,17 @@ impl Futexes<'_> {
         ticket: Ticket,
         why: Wake,
         deadline: Option<JobTime>,
+        can_stay: &mut dyn FnMut() -> bool,
     ) -> (End, Option<WaitEnd>) {
         let (mut sleeper, mut why_leaving) = (Sleeper::default(), None);
         loop {
             let news = match why_leaving {
-                None => self.mailbox.next(why, Patience::UntilWanted, deadline),
+                None => match self.mailbox.next(why, Patience::UntilWanted, deadline) {
+                    // Its word must not be compared with a forked child's store.
+                    Err(Interrupted) if !sleeper.is_queued() => Ok(Some(self.mailbox.wait())),
+                    Err(Interrupted) if can_stay() => continue,
+                    news => news,
+                },
                 Some(_) => Ok(Some(self.mailbox.wait())),
             };
             let step = match news {
@@ -125,6 +133,9 @@ impl Futexes<'_> {
             Err(Declined::NotDirect) => {}
             woken => return woken.unwrap_or(0) as u32,
         }
+        if self.is_childs_own(word) {
+            return 0;
+        }
         let _span = trace::span(|| Event::FutexWake { thread: self.tid, word });
         let _stalled = self.mailbox.status.stall();
         let _shown = self.mailbox.status.show(Doing::Page, word);
@@ -154,9 +165,7 @@ impl Futexes<'_> {
 
     /// Two queues can change in one step only on one node, so this does bring both pages here.
     pub fn requeue(&mut self, requeue: Requeue, to: Addr) -> Result<u32, Errno> {
-        let mut is_direct =
-            |word| access_directly(self.faults, word, DirectAccess::Load(4)).is_ok();
-        if is_direct(requeue.from) || is_direct(to) {
+        if !self.has_queue(requeue.from) || !self.has_queue(to) {
             return self.wake_in_place_of(requeue);
         }
         let _pins = self.faults.own(&[requeue.from, to])?;
@@ -170,6 +179,54 @@ impl Futexes<'_> {
             second.step(actions, |shard, host| shard.finish_requeue(host, to, waiters));
             Ok(woken + moved)
         })
+    }
+
+    /// `None` if it cannot be made one step, and nothing has been done.
+    pub fn wake_op(&mut self, words: [Addr; 2], step: &WakeStep) -> Option<u32> {
+        let (window, changed) = (self.memory.window, words[1]);
+        let [one, other] = words.map(|word| word.page().extent());
+        while words.iter().all(|&word| self.has_queue(word)) {
+            compare_exchange(self.faults, Span::at(changed, 4), 0, 0).ok()?;
+            let _pins = self.faults.own(&words).ok()?;
+            let woken = self.memory.with_actions(|actions| {
+                // No waiter can come or go while these are locked.
+                let (mut first, mut second) = self.memory.two_shards(one, other);
+                let mut seen = window.try_load_u32(changed).ok()?;
+                while let found =
+                    window.try_compare_exchange_u32(changed, seen, step(seen).0).ok()?
+                    && found != seen
+                {
+                    seen = found;
+                }
+                let mut woken = 0;
+                for (from, wake) in words.into_iter().zip(step(seen).1) {
+                    let requeue = Requeue { from, expected: None, wake, limit: 0 };
+                    let shard = second.as_mut().filter(|_| from == changed).unwrap_or(&mut first);
+                    let done =
+                        shard.step(actions, |shard, host| shard.begin_requeue(host, requeue));
+                    woken += done.expect("no value was expected").0;
+                }
+                Some(woken)
+            });
+            if woken == Some(1) {
+                self.faults.note(Producer::on_wake);
+            }
+            if woken.is_some() {
+                return woken;
+            }
+        }
+        None
+    }
+
+    /// Whether the word's waiters are those in its page's queue.
+    fn has_queue(&mut self, word: Addr) -> bool {
+        !self.is_childs_own(word)
+            && access_directly(self.faults, word, DirectAccess::Load(4)).is_err()
+    }
+
+    /// Those that wait at such an address are its parent's threads.
+    fn is_childs_own(&self, word: Addr) -> bool {
+        self.faults.is_forked_child() && !self.faults.is_shared(word)
     }
 
     /// A waiter may always be woken early.

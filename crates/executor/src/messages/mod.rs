@@ -63,7 +63,7 @@ pub enum Peer {
     KeepWhole(Page),
     /// To the node that takes turns for forks: stop every thread but this one.
     BeginFork(Asker, Tid),
-    EndFork,
+    EndFork(Tid),
     /// Answered by `Ack` once they have stopped.
     Freeze(Asker, Tid),
     Thaw,
@@ -98,6 +98,8 @@ pub enum PeerReply {
     Ack,
     /// Another thread is forking.
     Busy,
+    /// A thread that was too late for an earlier stop has yet to come.
+    Late,
 }
 
 /// None of them changes anything.

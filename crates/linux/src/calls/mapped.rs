@@ -59,6 +59,10 @@ pub enum Copies {
     Small,
     /// Those that a child may have changed since they were last read afresh.
     Doubted,
+    /// Those that can be stored to, and may be mapped privately too.
+    AlsoPrivate,
+    /// Those of `Unsaved` whose stores another process may be waiting for. Each is listed once.
+    Awaited,
     /// The one that this leads to.
     Open(Fd),
 }

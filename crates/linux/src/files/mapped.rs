@@ -17,7 +17,7 @@
 
 use std::ops::Range;
 
-use tessellate_types::{Addr, Backing, FileId, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE};
+use tessellate_types::{Addr, Backing, FileId, PAGE_SIZE, Prot, Region, Span, USER_SPACE};
 
 use super::ask::{Sequel, answer, ask, ask_number, conclude};
 use crate::calls::{
@@ -25,6 +25,7 @@ use crate::calls::{
     ProcessCall, Reply, Subject,
 };
 use crate::context::query;
+use crate::memory::is_seen_privately;
 use crate::{Errno, Machine};
 
 #[derive(Clone, Copy, Debug)]
@@ -87,8 +88,10 @@ pub fn review_direct(
     must_copy: bool,
 ) -> bool {
     let call = FileCall::ReviewDirect { file, must_copy };
-    let reply = turn(machine, caller, |machine| ask(machine, caller, call));
-    matches!(reply, Ok(FileReply::IsDirect(true)))
+    turn(machine, caller, |machine| {
+        is_seen_privately(machine, file)
+            || matches!(ask(machine, caller, call), Ok(FileReply::IsDirect(true)))
+    })
 }
 
 pub fn copies(
@@ -213,8 +216,8 @@ pub(super) fn settle(
         let is_uncopied = !overlap.was_copied && !mapping.prot.covers(Prot::WRITE);
         mapping.sharing.is_shared() || is_uncopied
     };
-    let own = of_file.iter().copied().filter(|it| it.mapping.sharing != Sharing::Forked);
-    let own = own.filter(|it| !(overlap.is_direct && it.mapping.sharing.is_shared()));
+    let own =
+        of_file.iter().copied().filter(|it| !(overlap.is_direct && it.mapping.sharing.is_shared()));
     let (views, copies): (Vec<_>, Vec<_>) = own.partition(follows);
     let views: Vec<View> = views.into_iter().filter_map(View::any).collect();
     let touched: Vec<View> = views.iter().filter_map(|view| view.clip(&overlap.bytes)).collect();

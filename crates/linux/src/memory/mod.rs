@@ -18,8 +18,8 @@ mod shared_files;
 pub use children::{own_regions, unmap_abandoned, unmap_program};
 pub use heaps::advise_heaps;
 pub use shared_files::{
-    around_lock, insist, read_changed_files, read_files_afresh, save_shared_files,
-    share_small_files,
+    around_lock, insist, is_seen_privately, read_changed_files, read_files_afresh,
+    save_shared_files, share_small_files,
 };
 use tessellate_types::{Addr, Mapping, PAGE_SIZE, Region, Sharing, Span};
 
@@ -28,7 +28,7 @@ use crate::restart::Restart;
 use crate::{Errno, Machine, files};
 
 crate::table::syscall_table! {
-    partial mmap => map::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable. A shared mapping of up to 256 KiB, of a file that is open for writing, is coherent with other processes, [slowly](children.md#files-that-other-programs-map). Any other is a copy. Its stores are saved before any call that could tell another process of them, and the job halts if another process changes a page that it holds. A private mapping shows later changes to its file, but stores to a shared copy only once those are saved. Children that have not called `execve` do share memory and mapped files, [slowly](children.md#shared-memory). Pages of a writable shared mapping that have been touched count against the cluster's memory until they are unmapped or dropped with `MADV_DONTNEED`, even if they are unchanged.";
+    partial mmap => map::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable. A shared mapping of up to 256 KiB, of a file that is open for writing, is coherent with other processes, [slowly](children.md#files-that-other-programs-map). Any other is a copy. Its stores are saved before any call that could tell another process of them, and the job halts if another process changes a page that it holds. A private mapping shows later changes to its file. Each access is slow to a writable shared mapping of the same bytes. Children that have not called `execve` do share memory and mapped files, [slowly](children.md#shared-memory). Pages of a writable shared mapping that have been touched count against the cluster's memory until they are unmapped or dropped with `MADV_DONTNEED`, even if they are unchanged.";
     full munmap => map::munmap;
     partial mremap => remap::mremap, "A move copies the pages that have been touched. Other threads wait during a move to a fixed address. It cannot make a second view of a shared mapping.";
     full mprotect => protect::mprotect;

@@ -1,6 +1,6 @@
 //! Keeps the rules that let a shared mapping of a file be a copy of it. See [`files::write_back`].
 
-use tessellate_types::{Addr, FileId, Mapping, Prot, Region, Span, USER_SPACE};
+use tessellate_types::{Addr, Backing, FileId, Mapping, Prot, Region, Span, USER_SPACE};
 
 use super::{Contents, alone_if};
 use crate::calls::{Copies, Fd, FileCall, ProcessCall};
@@ -90,24 +90,33 @@ pub fn read_files_afresh(cx: &mut Context) -> SysResult<()> {
     drop_copies(cx, Copies::Doubted, FileCall::NoteDropped)
 }
 
-/// Drops the pages of files that another process has changed, and makes those direct. Returns whether it could.
+/// Drops the pages of files that another process has changed, or whose stores a private mapping must
+/// show, and makes those direct. Saves those that another process may be polling. Returns whether it could.
 pub fn read_changed_files(cx: &mut Context) -> bool {
+    let cx =
+        &mut Context { thread: cx.thread, machine: cx.machine.job(), progress: Default::default() };
     let caller = cx.caller();
     let list = |cx: &mut Context, call| files::list(cx.machine, caller, call).unwrap_or_default();
-    let is_alone = !list(cx, FileCall::ListChanged).is_empty();
+    if !list(cx, FileCall::ListCopies(Copies::Awaited)).is_empty() {
+        save_shared_files(cx);
+    }
+    let mut seen_privately = list(cx, FileCall::ListCopies(Copies::AlsoPrivate));
+    seen_privately.retain(|&file| is_seen_privately(cx.machine, file));
+    let is_alone = !seen_privately.is_empty() || !list(cx, FileCall::ListChanged).is_empty();
     let outcome = alone_if(cx, is_alone, |cx| {
         in_turn_if(cx, true, |cx| {
             let changed = if is_alone { list(cx, FileCall::TakeChanged) } else { Vec::new() };
             let all = cx.machine.regions(USER_SPACE);
             let copies = list(cx, FileCall::ListCopies(Copies::All));
-            for file in changed {
+            for file in changed.into_iter().chain(seen_privately) {
                 let of_file = all.iter().filter(|it| shares(it.mapping, &[file]));
                 if drop_saved(cx, of_file.copied(), true)? && copies.contains(&file) {
                     files::tell(cx.machine, caller, FileCall::MakeDirect(file));
                 }
             }
             for file in list(cx, FileCall::TakeBehind) {
-                let is_private = |it: Mapping| it.is_private_file() && it.file() == Some(file);
+                let is_private =
+                    |it: Mapping| it.is_anyones_private_file() && it.file() == Some(file);
                 let views = Vec::from_iter(all.iter().filter(|it| is_private(it.mapping)));
                 for &&view in &views {
                     let followed = files::follow(cx.machine, caller, view);
@@ -201,7 +210,35 @@ pub fn insist(machine: &mut dyn Machine, saved: Result<(), Errno>) {
     }
 }
 
-/// Fails if `len` bytes of `new` and some other mapping would have to see each other's stores.
+/// Whether a private mapping has some bytes of the file that can be stored to through a shared one.
+pub fn is_seen_privately(machine: &mut dyn Machine, file: FileId) -> bool {
+    let mut all = machine.regions(USER_SPACE);
+    all.retain(|it| it.mapping.file() == Some(file));
+    let bytes_of = |is_of_kind: fn(Mapping) -> bool| {
+        all.iter().filter(move |it| is_of_kind(it.mapping)).filter_map(|it| {
+            match it.mapping.backing {
+                Backing::File { offset, .. } => Some(Span::at(Addr(offset), it.span.len())),
+                Backing::Zeroes => None,
+            }
+        })
+    };
+    bytes_of(Mapping::stores_to_file)
+        .any(|stored| bytes_of(Mapping::is_anyones_private_file).any(|seen| seen.overlaps(stored)))
+}
+
+/// Has the thread do [`read_changed_files`] before its call returns, if `new` may make that true.
+fn expect_private_view(cx: &mut Context, new: Mapping) {
+    let caller = cx.caller();
+    if let Some(file) = new.file().filter(|_| new.is_anyones_private_file() || new.stores_to_file())
+        && cx.thread.child.is_none()
+        && files::copies(cx.machine, caller, Copies::AlsoPrivate).is_ok_and(|it| it.contains(&file))
+    {
+        files::tell(cx.machine, caller, FileCall::ReadFilesLater);
+        cx.thread.signals.recheck();
+    }
+}
+
+/// Fails if `len` bytes of `new` and some other shared mapping would have to see each other's stores.
 /// Mappings in `replaced` do not count.
 pub fn refuse_alias(
     cx: &mut Context,
@@ -209,6 +246,7 @@ pub fn refuse_alias(
     len: u64,
     replaced: Option<Span>,
 ) -> SysResult<()> {
+    expect_private_view(cx, new);
     let Some((file, offset)) = new.shared_file() else { return Ok(()) };
     // All of a child's views lead to one of the job's.
     if cx.thread.separate_child.is_some() {

@@ -82,7 +82,7 @@ fn wait(
     bitset: u32,
     deadline: Option<JobTime>,
 ) -> SysResult {
-    match cx.machine.futex_wait(word, expected, bitset, deadline)? {
+    match cx.machine.futex_sleep(word, expected, bitset, deadline)? {
         WaitEnd::Woken => Ok(0),
         WaitEnd::TimedOut => Err(Errno::ETIMEDOUT.into()),
         WaitEnd::Interrupted if deadline.is_some() => Err(Stop::Interrupted(Restart::Never)),
@@ -91,8 +91,12 @@ fn wait(
 }
 
 fn wake(cx: &mut Context, word: Addr, count: u32, bitset: u32) -> u64 {
-    // Linux wakes one waiter before it looks at the count.
-    cx.machine.futex_wake(word, (count as i32).max(1) as u32, bitset).into()
+    cx.machine.futex_wake(word, at_least_one(count), bitset).into()
+}
+
+/// Linux wakes one waiter before it looks at the count.
+fn at_least_one(count: u32) -> u32 {
+    (count as i32).max(1) as u32
 }
 
 fn requeue(
@@ -133,12 +137,12 @@ fn wake_op(cx: &mut Context, word: Addr, other: Addr, counts: [u32; 2], encoded:
         libc::FUTEX_OP_CMP_GE => i32::ge,
         _ => return Err(Errno::ENOSYS.into()),
     };
-    let old = update_word(cx.machine, other, |old| Some(change(old, operand)))?;
-    let mut woken = wake(cx, word, counts[0], ANY_WAITER);
-    if test(&(old as i32), &signed_field(0)) {
-        woken += wake(cx, other, counts[1], ANY_WAITER);
-    }
-    Ok(woken)
+    let [first, second] = counts.map(at_least_one);
+    let step = |old: u32| {
+        let passes = test(&(old as i32), &signed_field(0));
+        (change(old, operand), [first, if passes { second } else { 0 }])
+    };
+    Ok(cx.machine.futex_wake_op([word, other], &step)?.into())
 }
 
 /// Atomically replaces a word, unless `change` declines. Returns what the word held.

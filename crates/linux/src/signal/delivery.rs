@@ -20,14 +20,24 @@ const BAD_FRAME: Exception = Exception {
 
 /// Stacks a frame for every pending signal that is not blocked. Fails only with `Stop::Exit`.
 pub fn deliver_pending(cx: &mut Context) -> SysResult<()> {
+    let flooding = Some(cx.thread.signals.flood.to_hold_back());
+    let held_back =
+        flooding.filter(|it| !it.is_empty() && cx.machine.poke_later()).unwrap_or_default();
+    let stack = cx.thread.registers.rsp;
+    let outcome = deliver_all_but(cx, held_back);
+    cx.thread.signals.flood.on_resume(cx.thread.registers.rsp != stack);
+    outcome
+}
+
+fn deliver_all_but(cx: &mut Context, held_back: SigSet) -> SysResult<()> {
     loop {
         if cx.machine.take_poke() {
             cx.thread.signals.recheck();
         }
-        if !cx.thread.signals.should_ask() {
+        if !cx.thread.signals.should_ask(held_back) {
             return Ok(());
         }
-        let allowed = SigSet::ALL - cx.thread.signals.mask;
+        let allowed = SigSet::ALL - cx.thread.signals.mask - held_back;
         let Taken { signal, left, errand } = cx
             .query(ProcessCall::Take { allowed, awaited: cx.thread.signals.awaited })
             .map_err(|_| Stop::Exit)?;
@@ -47,6 +57,7 @@ pub fn deliver_pending(cx: &mut Context) -> SysResult<()> {
             Some(Errand::ReadFiles | Errand::Stop) | None => {}
         }
         if let Some((info, action)) = signal {
+            cx.thread.signals.flood.on_delivery(info);
             deliver(cx, info, action, None)?;
         }
     }
@@ -87,6 +98,7 @@ fn deliver(
 }
 
 pub fn sigreturn(cx: &mut Context) -> SysResult {
+    cx.thread.signals.flood.on_return();
     if frame::pop(cx).is_err() {
         deliver_fault(cx, BAD_FRAME)?;
     }

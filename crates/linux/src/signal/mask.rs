@@ -17,7 +17,7 @@ impl Context<'_> {
         check_set_size(size)?;
         self.thread.signals.set_temporary_mask(self.machine.read_value(from)?);
         // No new poke will come for a signal that was pending already.
-        if self.thread.signals.should_ask() {
+        if self.thread.signals.should_ask(SigSet::EMPTY) {
             return Err(Stop::Interrupted(Restart::Never));
         }
         Ok(())
@@ -112,7 +112,9 @@ pub fn sigtimedwait(
             cx.machine.write_optional(info_at, &info.padded())?;
             Ok(info.signal as u64)
         }
-        None if cx.thread.signals.should_ask() => Err(Stop::Interrupted(Restart::Never)),
+        None if cx.thread.signals.should_ask(SigSet::EMPTY) => {
+            Err(Stop::Interrupted(Restart::Never))
+        }
         None => {
             cx.sleep_until(deadline)?;
             Err(Errno::EAGAIN.into())

@@ -6,6 +6,7 @@
 //! it unblocks any of those.
 
 mod delivery;
+mod flood;
 mod frame;
 mod mask;
 mod send;
@@ -49,6 +50,8 @@ pub(crate) struct ThreadSignals {
     stack: AltStack,
     /// When the last timer that this thread set is sure to have expired.
     pub timer_due: Option<JobTime>,
+    #[serde(skip)]
+    flood: flood::Flood,
 }
 
 impl ThreadSignals {
@@ -81,8 +84,8 @@ impl ThreadSignals {
         self.set_mask(mask);
     }
 
-    fn should_ask(&self) -> bool {
-        !(self.maybe_pending - self.mask).is_empty()
+    fn should_ask(&self, held_back: SigSet) -> bool {
+        !(self.maybe_pending - self.mask - held_back).is_empty()
     }
 }
 

@@ -49,6 +49,7 @@ impl Files {
 
     /// What a child gets for this descriptor.
     pub fn for_child(&self, file: Arc<Description>) -> Result<Arc<Description>, Errno> {
+        file.habit.lock().is_inherited = true;
         let Some((number, tracker)) = self.mute(&file) else { return Ok(file) };
         let mut terminal = self.idle_terminal.lock();
         if let Some(terminal) = &*terminal {

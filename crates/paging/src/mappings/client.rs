@@ -28,6 +28,14 @@ pub struct MappingClient {
     has_left_work: Cell<bool>,
 }
 
+impl Mappings {
+    /// Returns once the sweeper has done all that it has been given so far.
+    pub fn await_sweeper(&self, mailbox: &Mailbox) {
+        self.sweeper.send(Sweep::Marker(mailbox.asker())).expect("the sweeper never ends");
+        unpack!(mailbox.peer_reply(), PeerReply::Ack => ());
+    }
+}
+
 impl MappingClient {
     pub fn new(mappings: &'static Mappings, mailbox: Rc<Mailbox>) -> MappingClient {
         let Mappings { link, memory, .. } = mappings;
@@ -53,9 +61,12 @@ impl MappingClient {
     /// leaves, so that no change crosses a cut.
     pub fn await_sweeper(&self) {
         if self.has_left_work.take() {
-            self.sweep(Sweep::Marker(self.mailbox.asker()));
-            unpack!(self.mailbox.peer_reply(), PeerReply::Ack => ());
+            self.mappings.await_sweeper(&self.mailbox);
         }
+    }
+
+    pub fn has_left_work(&self) -> bool {
+        self.has_left_work.get()
     }
 
     fn sweep(&self, sweep: Sweep) {

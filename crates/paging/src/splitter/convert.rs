@@ -1,7 +1,7 @@
 //! Getting a page and all of its parts, to split it or to join it.
 
 use tessellate_linux::Interrupted;
-use tessellate_protocol::coherence::{Need, Outcome, PinSet, conversion_needs};
+use tessellate_protocol::coherence::{Goal, Need, Outcome, PinSet, conversion_needs};
 use tessellate_types::{Backing, Page, PageSet};
 
 use crate::mailbox::{Mail, Mailbox, Patience};
@@ -48,6 +48,16 @@ impl Converter<'_> {
     pub fn prepare(&self, all: &mut Vec<Conversion>) {
         self.fetch(all.iter().flat_map(|conversion| conversion.needs().take(1)));
         all.retain(|&it| self.with_pins(|pins| self.begin(it, pins)) != Ok(Some(false)));
+    }
+
+    /// Whether the page is known to hold a store. It is fetched for reading.
+    pub fn is_written(&self, page: Page) -> bool {
+        let (extent, pages) = (page.extent(), page.as_set());
+        let need = Need { extent, goal: Goal::Read, pages, want: PageSet::EMPTY };
+        self.with_pins(|pins| {
+            self.pin(need, pins) == Ok(true)
+                && !self.memory.holdings(extent).unwritten().overlaps(pages)
+        })
     }
 
     /// `None` if there is no room.

@@ -236,10 +236,11 @@ impl Splitter {
         let room =
             (MOST_SPLIT_PAGES / 2 / usize::from(self.link.plan.nodes)).saturating_sub(terms.len());
         let is_at_random = !self.link.plan.shortcuts.split_on_evidence;
+        let converter = Converter { memory, mailbox, patience: Patience::UntilDone };
         let mut due = Vec::from_iter(batch.iter().filter_map(|&(conversion, ref wanted)| {
             let is_guess = is_at_random || !wanted.is_empty();
-            let is_harmful =
-                matches!(conversion, Split(page) if is_guess && self.may_follow_file(page));
+            let is_harmful = matches!(conversion, Split(page)
+                if self.may_follow_file(page) && (is_guess || !converter.is_written(page)));
             (!is_harmful).then_some(conversion)
         }));
         // To fetch a page that has been unmapped since would leave a record of it for good.
@@ -249,7 +250,6 @@ impl Splitter {
         };
         due.retain(|it| !matches!(it, Split(page) if is_late(*page)));
         due.truncate(due.partition_point(|it| matches!(it, Join(_))) + room);
-        let converter = Converter { memory, mailbox, patience: Patience::UntilDone };
         converter.prepare(&mut due);
         for &(conversion, ref wanted) in &batch {
             let is_done = due.contains(&conversion) && converter.convert(conversion) == Ok(true);

@@ -58,13 +58,11 @@ impl<C> ExtentState<C> {
         let grant = response.grant;
         response.content = self.content(cx, send);
         response.split = self.has.split & if grant.goal == Goal::Discard { pages } else { send };
+        response.unwritten = (pages & self.has.owned) - self.has.dirty();
         if grant.goal == Goal::Read {
             return self.answer(cx, departure.response);
         }
 
-        if grant.goal == Goal::Write {
-            response.unwritten = (pages & self.has.owned) - self.has.dirty();
-        }
         let mapped = self.give_up(cx, pages);
         let queue = self.queue.take_pages(pages);
         match grant.goal {

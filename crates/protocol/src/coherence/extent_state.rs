@@ -46,6 +46,11 @@ impl Holdings {
         (self.owned & self.resident) - self.clean
     }
 
+    /// The pages that are known to hold no store.
+    pub fn unwritten(self) -> PageSet {
+        self.unpopulated() | self.clean
+    }
+
     /// The pages whose content is here.
     pub fn framed(self) -> PageSet {
         self.resident - self.split

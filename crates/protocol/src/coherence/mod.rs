@@ -11,7 +11,7 @@
 //! A copy may be *unpopulated*: held, but with no frame behind it, because nobody has given the page
 //! content yet. Unpopulated pages cost no memory and travel without data. One that is filled
 //! while it is Shared is *clean* until it is next Modified, and may be made unpopulated again.
-//! It stays clean through a transfer for writing unless a thread waits to write it, since a page of a
+//! It stays clean through any transfer unless a thread waits to write it, since a page of a
 //! private mapping follows its file for just as long as it is clean.
 //!
 //! # A transfer

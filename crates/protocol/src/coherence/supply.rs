@@ -98,9 +98,10 @@ impl<C> ExtentState<C> {
             return cx.send(owner, Body::Recall(recall));
         }
         let (content, split) = (self.content(cx, recall.send), recall.send & self.has.split);
+        let unwritten = recall.send & self.has.clean;
         cx.send(
             recall.grant.requester,
-            Body::Response(Response { content, split, ..Response::empty(recall.grant) }),
+            Body::Response(Response { content, split, unwritten, ..Response::empty(recall.grant) }),
         );
     }
 }

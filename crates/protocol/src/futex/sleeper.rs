@@ -59,6 +59,10 @@ impl Sleeper {
         self.next()
     }
 
+    pub fn is_queued(&self) -> bool {
+        self.place.is_some()
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.leaving
     }

@@ -14,6 +14,8 @@ global_asm!(
     ".globl tessellate_exchange_wide",
     "tessellate_copy:",
     "    xchg rcx, rdx",
+    "    cmp edx, 16",
+    "    je 7f",
     "    cmp edx, 4",
     "    je 3f",
     "    cmp edx, 2",
@@ -23,6 +25,17 @@ global_asm!(
     "    je 2f",
     "    rep movsq",
     "    jmp tessellate_access_end",
+    // Only the aligned form is promised to be atomic, and the runtime's side may be unaligned.
+    "7:  movdqu xmm0, [rsi]",
+    "    test sil, 15",
+    "    jnz 8f",
+    "    movdqa xmm0, [rsi]",
+    "8:  test dil, 15",
+    "    jnz 9f",
+    "    movdqa [rdi], xmm0",
+    "    jmp 6f",
+    "9:  movdqu [rdi], xmm0",
+    "    jmp 6f",
     "2:  mov rax, [rsi]",
     "    mov [rdi], rax",
     "    jmp 6f",
@@ -135,7 +148,7 @@ pub unsafe fn exchange_wide(
 }
 
 /// Tears nothing that the guest's own instructions would not: neither a word that is aligned at
-/// `in_guest`, nor a whole copy of 2, 4 or 8 bytes. `rep movsb` promises only single bytes, and does
+/// `in_guest`, nor a whole copy of 2, 4 or 8 bytes, or of 16 aligned ones. `rep movsb` promises only single bytes, and does
 /// tear words beside an absent page. Returns how many bytes were left.
 ///
 /// # Safety
@@ -145,7 +158,8 @@ unsafe fn copy(to: u64, from: u64, len: usize, in_guest: Addr, fault: &mut Outco
     while done < len && fault.is_none() {
         let is_aligned = |size| size == len || (in_guest.0 + done).is_multiple_of(size);
         let fits = |&size: &u64| is_aligned(size) && done + size <= len;
-        let size = [8, 4, 2].into_iter().find(fits).unwrap_or(1);
+        let is_vector = len == 16 && in_guest.0.is_multiple_of(16);
+        let size = if is_vector { 16 } else { [8, 4, 2].into_iter().find(fits).unwrap_or(1) };
         let count = if size == 8 { (len - done) / 8 } else { 1 };
         // SAFETY: these are among the caller's bytes, and a fault is recovered.
         let left = unsafe { tessellate_copy(to + done, from + done, count, size, fault) };

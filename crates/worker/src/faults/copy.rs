@@ -7,7 +7,7 @@ use std::ops::Range;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::DirectAccess;
 use tessellate_pager::Form;
-use tessellate_protocol::coherence::{Goal, Need};
+use tessellate_protocol::coherence::{Goal, Holdings, Need};
 use tessellate_sys::{PageFault, PartialCopy};
 use tessellate_types::{Addr, Extent, PageSet, Span};
 
@@ -95,6 +95,7 @@ pub enum Originals {
     Discarded,
 }
 
+/// Leaves out the clean ones, which `to` can have from its own mapping.
 pub fn copy_touched_pages(
     faults: &mut Faults,
     from: Span,
@@ -119,7 +120,7 @@ pub fn copy_touched_pages(
             }
         }
         for &piece in &pieces {
-            for (start, bytes) in read_touched_pages(faults, piece)? {
+            for (start, bytes) in read_pages(faults, piece, |has| has.resident - has.clean)? {
                 copy_to(faults, to + (start - from.start), &bytes)?;
             }
         }
@@ -138,6 +139,14 @@ fn ask_ahead(memory: &'static Memory, span: Span, goal: Goal) {
 
 /// The runs of pages that have content, in a piece of one extent.
 pub fn read_touched_pages(faults: &mut Faults, piece: Span) -> Result<Vec<(Addr, Vec<u8>)>, Errno> {
+    read_pages(faults, piece, |has| has.resident)
+}
+
+fn read_pages(
+    faults: &mut Faults,
+    piece: Span,
+    which: fn(Holdings) -> PageSet,
+) -> Result<Vec<(Addr, Vec<u8>)>, Errno> {
     let (memory, extent) = (faults.parts.memory, piece.start.page().extent());
     let (mut left, mut runs) = (extent.pages_in(piece), Vec::new());
     while !left.is_empty() {
@@ -149,7 +158,7 @@ pub fn read_touched_pages(faults: &mut Faults, piece: Span) -> Result<Vec<(Addr,
             .pinner
             .pin(&[need], Form::WholeAsIs, Patience::UntilDone)
             .or(Err(Errno::EFAULT))?;
-        let touched: PageSet = pages & memory.holdings(extent).resident;
+        let touched = pages & which(memory.holdings(extent));
         for span in touched.runs().map(|run| extent.span_of(run)) {
             let mut bytes = vec![0; span.len() as usize];
             memory.window.copy_out(span.start, &mut bytes);

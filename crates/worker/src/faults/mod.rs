@@ -45,7 +45,7 @@ use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
 use tessellate_types::{
     Access, Addr, Backing, FileId, JobTime, Page, Prot, Region, Registers, Sharing, Span,
 };
-use undo::UndoLog;
+use undo::{Before, UndoLog};
 
 use crate::cohorts::{Cohorts, Member};
 use crate::directory::Directory;
@@ -222,6 +222,9 @@ impl Faults {
         if need.goal == Goal::Write && is_load_from_private_file(fault, region) {
             memory.prefetch(need.extent, Goal::Write, need.pages);
             need.goal = Goal::Read;
+        }
+        if fault.access == Access::Write && self.is_forked_child() && self.follows_file(page)? {
+            self.undo.note_clean(page);
         }
         let pins = match self.needs_whole_page(fault) {
             true => self.pinner.pin_while(&[need], Form::Whole, wait, &|| ())?,
@@ -428,11 +431,33 @@ impl Faults {
         self.pinner.region_allowing(addr, Access::Read, false).map(drop).or(Err(Errno::EFAULT))
     }
 
+    pub fn is_shared(&self, addr: Addr) -> bool {
+        let region = self.pinner.region_allowing(addr, Access::Read, false);
+        region.is_ok_and(|it| it.mapping.sharing.is_shared())
+    }
+
     /// Makes this node the owner of the words' pages, for as long as the result is kept.
     pub fn own(&mut self, words: &[Addr]) -> Result<Pins, Errno> {
-        words.iter().try_for_each(|&word| self.check_readable(word))?;
-        let needs = PinSet::needs(words.iter().map(|word| (word.page(), Goal::Write)));
+        let mut goal = Goal::Write;
+        for word in words {
+            if self.follows_file(word.page()).or(Err(Errno::EFAULT))? {
+                goal = Goal::Adopt;
+            }
+        }
+        let needs = PinSet::needs(words.iter().map(|word| (word.page(), goal)));
         self.pinner.pin(&needs, Form::Whole, Patience::UntilDone).or(Err(Errno::EFAULT))
+    }
+
+    /// Whether it is a clean page of a private mapping, which a pin for writing would make a copy.
+    fn follows_file(&mut self, page: Page) -> Result<bool, Miss> {
+        let has = || self.parts.memory.holdings(page.extent());
+        let region = self.pinner.region_allowing(page.addr(), Access::Read, false)?;
+        if !region.mapping.is_private_file() || has().dirty().contains(page.slot()) {
+            return Ok(false);
+        }
+        let needs = PinSet::needs([(page, Goal::Read)]);
+        let _pins = self.pinner.pin(&needs, Form::WholeAsIs, Patience::UntilDone)?;
+        Ok(has().unwritten().contains(page.slot()))
     }
 
     /// Whether the thread's stores are being recorded in its [`undo`] log.
@@ -445,12 +470,15 @@ impl Faults {
     }
 
     pub fn become_parent(&mut self) {
-        for (page, bytes) in self.undo.end(self.parts.memory) {
+        for (page, before) in self.undo.end(self.parts.memory) {
             // If the child mapped this page, it has gone, and a snapshot may be kept in its place.
             let region = self.pinner.region_allowing(page.addr(), Access::Write, false);
             if region.is_ok_and(|region| region.mapping.sharing == Sharing::Private) {
-                // It fails only if its file has been cut short, which takes the page away.
-                let _ = copy_to(self, page.addr(), &bytes);
+                match before {
+                    // It fails only if its file has been cut short, which takes the page away.
+                    Before::Bytes(bytes) => _ = copy_to(self, page.addr(), &bytes),
+                    Before::File => self.parts.discarder.discard(&self.mailbox, &[page.span()]),
+                }
             }
         }
     }

@@ -10,10 +10,17 @@ use tessellate_types::{PAGE_SIZE, Page, Region, Sharing};
 
 use crate::memory::Memory;
 
+/// What a page held.
+pub enum Before {
+    Bytes(Vec<u8>),
+    /// No store, so it must go on showing its file.
+    File,
+}
+
 /// Private pages as they were before the child's first store to each. A child may fork in its turn,
 /// so there is a level for each generation, the youngest last.
 #[derive(Default)]
-pub struct UndoLog(Vec<BTreeMap<Page, Vec<u8>>>);
+pub struct UndoLog(Vec<BTreeMap<Page, Before>>);
 
 impl UndoLog {
     pub fn is_recording(&self) -> bool {
@@ -26,12 +33,17 @@ impl UndoLog {
     }
 
     /// Returns what must be put back.
-    pub fn end(&mut self, memory: &Memory) -> BTreeMap<Page, Vec<u8>> {
+    pub fn end(&mut self, memory: &Memory) -> BTreeMap<Page, Before> {
         let pages = self.0.pop().expect("no fork was begun");
         if !self.is_recording() {
             memory.cached_mappings.watch_stores(false);
         }
         pages
+    }
+
+    /// Comes before the page is fetched for a store, which hides that it is clean.
+    pub fn note_clean(&mut self, page: Page) {
+        self.0.iter_mut().for_each(|level| _ = level.entry(page).or_insert(Before::File));
     }
 
     /// The page is pinned.
@@ -41,7 +53,7 @@ impl UndoLog {
                 level.entry(page).or_insert_with(|| {
                     let mut bytes = vec![0; PAGE_SIZE as usize];
                     memory.window.copy_out(page.addr(), &mut bytes);
-                    bytes
+                    Before::Bytes(bytes)
                 });
             }
             memory.cached_mappings.allow_stores(page);

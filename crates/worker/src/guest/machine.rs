@@ -6,7 +6,9 @@ use std::time::Duration;
 use tessellate_allocator::Advice;
 use tessellate_figures::Doing;
 use tessellate_linux::calls::{Call, Caller, Layout, Located, Reply};
-use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
+use tessellate_linux::{
+    Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd, WakeStep, wake_op_in_steps,
+};
 use tessellate_protocol::coherence::Goal;
 use tessellate_protocol::futex::Requeue;
 use tessellate_types::{
@@ -155,7 +157,38 @@ impl Machine for Guest {
         deadline: Option<JobTime>,
     ) -> Result<WaitEnd, Errno> {
         self.team.on_sleep();
-        self.futexes().wait_on(word, expected, bitset, deadline)
+        self.futexes().wait_on(word, expected, bitset, deadline, &mut || false)
+    }
+
+    fn futex_sleep(
+        &mut self,
+        word: Addr,
+        expected: u32,
+        bitset: u32,
+        deadline: Option<JobTime>,
+    ) -> Result<WaitEnd, Errno> {
+        self.team.on_sleep();
+        let (services, mailbox, tid) = (self.services, self.mailbox.clone(), self.tid);
+        let (mut has_left_work, mut must_park) = (self.mappings.has_left_work(), false);
+        let end = self.futexes().wait_on(word, expected, bitset, deadline, &mut || {
+            if !mailbox.status.is_raised(Interrupt::Stop) || services.threads.is_halted() {
+                return false;
+            }
+            must_park = !mailbox.block_on(|| {
+                if std::mem::take(&mut has_left_work) {
+                    // The thread's own mailbox is for the futex's answers.
+                    services.faults.mappings.await_sweeper(&services.mailboxes.open());
+                }
+                services.threads.doze(&mailbox, tid)
+            });
+            !must_park
+        });
+        self.must_park = must_park;
+        end
+    }
+
+    fn futex_wake_op(&mut self, words: [Addr; 2], step: &WakeStep) -> Result<u32, Errno> {
+        self.futexes().wake_op(words, step).map_or_else(|| wake_op_in_steps(self, words, step), Ok)
     }
 
     fn futex_wake(&mut self, word: Addr, count: u32, bitset: u32) -> u32 {
@@ -241,7 +274,13 @@ impl Machine for Guest {
     }
 
     fn take_poke(&mut self) -> bool {
-        self.mailbox.status.take(Interrupt::Poke)
+        !self.must_park && self.mailbox.status.take(Interrupt::Poke)
+    }
+
+    fn poke_later(&mut self) -> bool {
+        const RESPITE: Duration = Duration::from_millis(10);
+        self.poke_at = Some(self.thread_cpu_time() + RESPITE);
+        true
     }
 
     fn stop_others(&mut self) -> Result<(), Interrupted> {
@@ -253,7 +292,7 @@ impl Machine for Guest {
 
     fn resume_others(&mut self) {
         if !self.faults.is_forked_child() {
-            self.services.forks.resume_other_threads();
+            self.services.forks.resume_other_threads(self.tid);
         }
     }
 

@@ -86,6 +86,10 @@ struct Guest {
     /// The CPU time of all other threads is known to be no less.
     cpu_time_of_others: Duration,
     moves: u64,
+    /// A fork takes it to have stopped already, so no signal's frame may be written yet.
+    must_park: bool,
+    /// By its CPU time. See [`Machine::poke_later`].
+    poke_at: Option<Duration>,
 }
 
 impl Guest {
@@ -127,6 +131,8 @@ impl Guest {
             cpu_time_elsewhere: Duration::ZERO,
             cpu_time_of_others: Duration::ZERO,
             moves,
+            must_park: false,
+            poke_at: None,
         }
     }
 
@@ -190,6 +196,7 @@ impl Guest {
                 self.mappings.await_sweeper();
                 *self.handle.home.lock() = self.traveller.stay.as_ref().map(|it| it.pass.home);
                 threads.park(&self.mailbox, self.capture(thread.clone()));
+                self.must_park = false;
             }
             if let Some(to) = self.destination(&thread) {
                 return self.depart(thread, to, Guest::migrate);
@@ -282,6 +289,10 @@ impl Guest {
     }
 
     fn on_trap(&mut self, thread: &mut Thread, let_go: Registers, trap: Trap) -> Flow {
+        if self.poke_at.is_some_and(|at| trap == Trap::Syscall || at <= self.thread_cpu_time()) {
+            self.poke_at = None;
+            self.mailbox.status.raise(Interrupt::Poke);
+        }
         match trap {
             Trap::Syscall => thread.on_syscall(self),
             Trap::Exception(exception) => thread.on_exception(self, exception),

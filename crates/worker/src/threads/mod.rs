@@ -6,6 +6,7 @@ mod handle;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 pub use fork::Forks;
@@ -47,10 +48,19 @@ struct State {
     in_children: FxHashSet<Tid>,
     /// Those of `threads` that have stopped, as they now are.
     parked: FxHashMap<Tid, ThreadImage>,
-    /// Those that were too late for a checkpoint, and have not stopped since.
-    late: FxHashSet<Tid>,
+    /// Those that sit out a fork in a futex's queue.
+    dozing: FxHashSet<Tid>,
     /// The runtime's threads that are fetching pages for visitors.
-    errands: usize,
+    errands: FxHashSet<ThreadId>,
+    /// Those that were too late for a stop, and have not stopped since.
+    late: FxHashSet<Actor>,
+}
+
+/// Whatever may use the program's memory.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Actor {
+    Guest(Tid),
+    Errand(ThreadId),
 }
 
 struct Fork {
@@ -92,7 +102,7 @@ impl ThreadTable {
         let cpu_time = state.threads.remove(&tid).expect("it joined").cpu_time();
         state.departed_cpu_time += cpu_time;
         state.in_children.remove(&tid);
-        state.late.remove(&tid);
+        state.late.remove(&Actor::Guest(tid));
         self.note_fewer_running(&mut state);
     }
 
@@ -158,25 +168,33 @@ impl ThreadTable {
 
     pub fn freeze(&self, asker: Asker, forker: Tid) {
         let mut state = self.state.lock();
+        if state.late.iter().any(|&it| !state.spares(forker, it)) {
+            return self.link.reply(asker, PeerReply::Late);
+        }
         state.fork = Some(Fork { forker, confirm_to: Some(asker) });
         state.summon();
         self.note_fewer_running(&mut state);
     }
 
-    /// Has a freeze wait for `errand` as for a guest thread. During one, it is not done at all.
-    pub fn unless_frozen<T>(&self, errand: impl FnOnce() -> T) -> Option<T> {
-        let mut state = self.state.lock();
-        state.fork.is_none().then(|| {
-            state.errands += 1;
+    /// Has any stop wait for `errand` as for a guest thread. During one, it is not done at all.
+    pub fn unless_stopping<T>(&self, errand: impl FnOnce() -> T) -> Option<T> {
+        let (mut state, id) = (self.state.lock(), thread::current().id());
+        (state.fork.is_none() && !state.halted).then(|| {
+            state.errands.insert(id);
             let result = MutexGuard::unlocked(&mut state, errand);
-            state.errands -= 1;
+            state.errands.remove(&id);
+            state.late.remove(&Actor::Errand(id));
             self.note_fewer_running(&mut state);
             result
         })
     }
 
     pub fn thaw(&self) {
-        self.state.lock().fork = None;
+        let mut state = self.state.lock();
+        if let Some(Fork { forker, confirm_to: Some(_) }) = state.fork.take() {
+            let late = Vec::from_iter(state.active().filter(|&it| !state.spares(forker, it)));
+            state.late.extend(late);
+        }
         self.may_run.notify_all();
     }
 
@@ -185,6 +203,9 @@ impl ThreadTable {
         let mut state = self.state.lock();
         state.halted = true;
         state.summon();
+        if !state.dozing.is_empty() {
+            self.may_run.notify_all();
+        }
     }
 
     /// Waits until no thread runs here, and returns how many this node has sent to each node.
@@ -194,21 +215,21 @@ impl ThreadTable {
         }
         self.halt();
         let (mut state, patience) = (self.state.lock(), patience.unwrap_or(Duration::MAX));
-        self.fewer_running.wait_while_for(&mut state, |state| !state.all_parked(), patience);
-        let State { threads, parked, late, .. } = &mut *state;
-        late.extend(threads.keys().filter(|tid| !parked.contains_key(tid)));
-        state.all_parked().then(|| state.sent.clone()).ok_or(Busy::Late)
+        self.fewer_running.wait_while_for(&mut state, |state| !state.is_quiet(None), patience);
+        let late = Vec::from_iter(state.active());
+        state.late.extend(late);
+        state.is_quiet(None).then(|| state.sent.clone()).ok_or(Busy::Late)
     }
 
     /// Threads that arrive during a stop park before they run.
     pub fn await_arrivals(&self, arrivals: u64) {
-        let done = |state: &State| state.arrivals == arrivals && state.all_parked();
+        let done = |state: &State| state.arrivals == arrivals && state.is_quiet(None);
         self.fewer_running.wait_while(&mut self.state.lock(), |state| !done(state));
     }
 
     pub fn parked_threads(&self) -> Vec<ThreadImage> {
         let state = self.state.lock();
-        assert!(state.all_parked());
+        assert!(state.is_quiet(None));
         state.parked.values().cloned().collect()
     }
 
@@ -222,7 +243,7 @@ impl ThreadTable {
         mailbox.block_on(|| {
             let (mut state, tid) = (self.state.lock(), image.thread.tid);
             state.parked.insert(tid, image);
-            state.late.remove(&tid);
+            state.late.remove(&Actor::Guest(tid));
             self.note_fewer_running(&mut state);
             self.may_run.wait_while(&mut state, |state| state.stops(tid));
             state.parked.remove(&tid);
@@ -230,18 +251,28 @@ impl ThreadTable {
         });
     }
 
+    /// As [`ThreadTable::park`], for a thread that stays in a futex's queue. That will do for a fork,
+    /// but not for a checkpoint. If this returns false, the thread must park, and may not touch the
+    /// program's memory before that. It must have given up its core.
+    pub fn doze(&self, mailbox: &Mailbox, tid: Tid) -> bool {
+        let mut state = self.state.lock();
+        if state.halted {
+            return false;
+        }
+        state.dozing.insert(tid);
+        state.late.remove(&Actor::Guest(tid));
+        self.note_fewer_running(&mut state);
+        self.may_run.wait_while(&mut state, |state| state.stops(tid) && !state.halted);
+        state.dozing.remove(&tid);
+        !state.halted && mailbox.status.take(Interrupt::Stop)
+    }
+
     fn note_fewer_running(&self, state: &mut State) {
-        if state.all_parked() {
+        if state.is_quiet(None) {
             self.fewer_running.notify_all();
         }
-        let State { fork: Some(fork), threads, parked, in_children, errands, .. } = state else {
-            return;
-        };
-        let spared = in_children.iter().chain([&fork.forker]);
-        let running = spared.filter(|tid| threads.contains_key(tid) && !parked.contains_key(tid));
-        if parked.len() + running.count() == threads.len()
-            && *errands == 0
-            && let Some(asker) = fork.confirm_to.take()
+        if state.fork.as_ref().is_some_and(|fork| state.is_quiet(Some(fork.forker)))
+            && let Some(asker) = state.fork.as_mut().and_then(|fork| fork.confirm_to.take())
         {
             self.link.reply(asker, PeerReply::Ack);
         }
@@ -254,8 +285,26 @@ impl State {
         self.halted || !self.fork.as_ref().is_none_or(is_spared)
     }
 
-    fn all_parked(&self) -> bool {
-        self.starting == 0 && self.parked.len() == self.threads.len()
+    /// Whether a fork need not wait for it.
+    fn spares(&self, forker: Tid, actor: Actor) -> bool {
+        matches!(actor, Actor::Guest(tid)
+            if tid == forker || self.in_children.contains(&tid) || self.dozing.contains(&tid))
+    }
+
+    fn active(&self) -> impl Iterator<Item = Actor> {
+        let guests = self.threads.keys().filter(|tid| !self.parked.contains_key(tid));
+        guests.copied().map(Actor::Guest).chain(self.errands.iter().copied().map(Actor::Errand))
+    }
+
+    /// Whether nothing here uses the program's memory, but for this thread that forks.
+    fn is_quiet(&self, forker: Option<Tid>) -> bool {
+        // Or each of a thousand threads would look at the others as it stops.
+        let at_most = self.parked.len() + self.dozing.len() + self.in_children.len() + 1;
+        self.threads.len() <= at_most
+            && match forker {
+                Some(forker) => self.active().all(|it| self.spares(forker, it)),
+                None => self.starting == 0 && self.active().next().is_none(),
+            }
     }
 
     fn summon(&self) {

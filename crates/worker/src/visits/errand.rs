@@ -13,6 +13,8 @@ use tessellate_types::{Access, Addr, Span, Tid};
 use super::{Visits, Work, is_fixed_code, is_plain, locate};
 use crate::faults::{Faults, fetch_bare};
 
+/// The origin takes a thread's call for the end of its last, so errands borrow no thread's name.
+const NOBODY: Caller = Caller { process: Tid(0), thread: Tid(0) };
 const THREADS: usize = 32;
 /// Between two looks at what somebody else has to change. It grows by this much each time.
 const PAUSE: Duration = Duration::from_micros(100);
@@ -35,12 +37,12 @@ pub struct Errands(OnceLock<Sender<Order>>);
 pub type Order = (Errand, u32);
 
 impl Errands {
-    pub fn send(&self, visits: &'static Visits, process: Tid, order: Order) {
+    pub fn send(&self, visits: &'static Visits, order: Order) {
         let start = || {
             let (sender, orders) = mpsc::channel();
             let orders = Arc::new(Mutex::new(orders));
             for orders in std::iter::repeat_n(orders, THREADS) {
-                visits.parts.link.spawn("errands", move || serve(visits, process, &orders));
+                visits.parts.link.spawn("errands", move || serve(visits, &orders));
             }
             sender
         };
@@ -48,9 +50,9 @@ impl Errands {
     }
 }
 
-fn serve(visits: &'static Visits, process: Tid, orders: &Mutex<Receiver<Order>>) {
-    let (mailbox, caller) = (Rc::new(visits.mailboxes.open()), Caller { process, thread: process });
-    let mut faults = Faults::new(&visits.parts, mailbox.clone(), caller);
+fn serve(visits: &'static Visits, orders: &Mutex<Receiver<Order>>) {
+    let mailbox = Rc::new(visits.mailboxes.open());
+    let mut faults = Faults::new(&visits.parts, mailbox.clone(), NOBODY);
     loop {
         let (errand, repeats) = orders.lock().recv().expect("the sender lasts for ever");
         thread::sleep(LONGEST_PAUSE.min(PAUSE * repeats));
@@ -70,7 +72,8 @@ fn serve(visits: &'static Visits, process: Tid, orders: &Mutex<Receiver<Order>>)
             Errand::AwaitLock(_) | Errand::AwaitFile => true,
         };
         // Its visitors may have been called back, and have stopped already.
-        let is_possible = visits.parts.origin.threads.unless_frozen(attempt).unwrap_or(false);
+        let threads = visits.parts.origin.threads;
+        let is_possible = threads.unless_stopping(attempt).unwrap_or_else(|| !threads.is_forking());
         visits.inbox.push(Work::FinishErrand(errand, is_possible));
         visits.work();
     }

@@ -21,6 +21,8 @@ use crate::messages::{Homecoming, Peer, PeerReply, Summons, Visit, VisitEnd};
 const GUARDED_BYTES: u64 = 128;
 /// A visitor that still lacks something after so many comes in person.
 const MOST_ATTEMPTS: u32 = 8;
+/// A kept page is a block of the worker's heap, which does not shrink when the page is mapped again.
+const MOST_KEPT: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct Host {
@@ -46,6 +48,10 @@ impl Host {
         let (Host { runner, kept, crowds, waiting, .. }, parts) = (self, &visits.parts);
         if batch.is_empty() {
             return;
+        }
+        if kept.len() >= MOST_KEPT {
+            visits.map_kept();
+            kept.clear();
         }
         if runner.is_none() {
             *runner = Runner::new().ok();
@@ -114,7 +120,7 @@ fn enqueue(
     visit: Visit,
 ) {
     let queue = waiting.entry(errand).or_insert_with(|| {
-        visits.errands.send(visits, visit.process, order);
+        visits.errands.send(visits, order);
         Queue { visits: Vec::new(), repeats }
     });
     queue.visits.push(visit);

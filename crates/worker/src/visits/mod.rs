@@ -193,7 +193,14 @@ impl Visits {
     /// For a cut, once all threads have stopped. Returns whether nothing is left of any visit.
     pub fn settle(&'static self) -> bool {
         self.work();
-        let (host, memory) = (self.host.lock(), self.parts.memory);
+        let host = self.host.lock();
+        self.map_kept();
+        host.is_idle()
+    }
+
+    /// No visit is being served.
+    fn map_kept(&self) {
+        let memory = self.parts.memory;
         for index in 0..SHARDS {
             for extent in memory.with_shard(index, |it| Vec::from_iter(it.extents_with_kept())) {
                 memory.as_handler(|actions| {
@@ -201,7 +208,6 @@ impl Visits {
                 });
             }
         }
-        host.is_idle()
     }
 
     /// Returns whether threads are to obey it.

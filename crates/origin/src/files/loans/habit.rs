@@ -1,6 +1,7 @@
 //! Whether a description is used in a way that a loan would speed up.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
 
 use tessellate_linux::calls::Fd;
 use tessellate_types::NodeId;
@@ -15,6 +16,8 @@ const MOST_STREAK: u32 = 1024;
 const CALLS_THAT_PAY: u64 = 8;
 /// How many of the latest writes show which files are written together.
 const RECENT_WRITES: usize = 64;
+/// An offer asks the file's server, and no call must wait for one that the program is not using.
+const RECENTLY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Use {
@@ -31,13 +34,22 @@ pub struct Habit {
     streak: u32,
     needed: u32,
     pub has_written: bool,
+    /// By a child, whose descendants may share its offset for as long as they live.
+    pub is_inherited: bool,
     /// While the file has this, nobody has stored to it.
     pub vetted: Option<Stamp>,
 }
 
 impl Default for Habit {
     fn default() -> Habit {
-        Habit { expected: None, streak: 0, needed: FIRST_STREAK, has_written: false, vetted: None }
+        Habit {
+            expected: None,
+            streak: 0,
+            needed: FIRST_STREAK,
+            has_written: false,
+            is_inherited: false,
+            vetted: None,
+        }
     }
 }
 
@@ -67,16 +79,20 @@ impl Habit {
 /// The latest writes that were not served on loan. Each such write ends every loan for writing, so
 /// the files that a node writes by turns are lent together.
 #[derive(Default)]
-pub struct RecentWrites(VecDeque<(NodeId, Fd)>);
+pub struct RecentWrites(VecDeque<(NodeId, Fd, Instant)>);
 
 impl RecentWrites {
     pub fn note(&mut self, node: NodeId, fd: Fd) {
         self.0.truncate(RECENT_WRITES - 1);
-        self.0.push_front((node, fd));
+        self.0.push_front((node, fd, Instant::now()));
     }
 
     /// What the node has written since another last wrote.
     pub fn take(&mut self, node: NodeId) -> BTreeSet<Fd> {
-        self.0.drain(..).take_while(|it| it.0 == node).map(|it| it.1).collect()
+        self.0
+            .drain(..)
+            .take_while(|it| it.0 == node && it.2.elapsed() < RECENTLY)
+            .map(|it| it.1)
+            .collect()
     }
 }

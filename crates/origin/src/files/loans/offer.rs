@@ -180,6 +180,10 @@ impl Lending<'_> {
             inode: file.inode.key(),
             writes: purpose == Use::Write,
         };
+        let is_inherited = file.habit.lock().is_inherited;
+        if !pledge.writes && is_inherited && self.job.has_descendant() {
+            return None;
+        }
         // This may take a while, so it comes before the lock.
         let status = fstat(&file).ok()?;
         let vetted = Stamp::of(&status);

@@ -55,6 +55,10 @@ impl Baselines {
         self.of(file, at).all(|it| it.is(&padded(theirs)))
     }
 
+    pub fn are_few(&self) -> bool {
+        self.pages.len() <= MOST_COPIES
+    }
+
     pub fn first_page(&self, file: FileId, from: u64) -> Option<u64> {
         self.pages.range((file, from, 0)..(file, u64::MAX, 0)).next().map(|(key, _)| key.1)
     }

@@ -11,7 +11,7 @@ use tessellate_linux::calls::{Copies, Fd, FileReply, Occasion, Overlap, Position
 use tessellate_types::{FileId, Sharing, Tid};
 
 use super::baselines::PAGE;
-use super::copies::changed_under_job;
+use super::copies::{changed_under_job, is_memory_file};
 use super::{Known, Mapped, WRITE_SEALS, direct};
 use crate::files::Description;
 use crate::files::read::read_once;
@@ -33,9 +33,13 @@ impl Request<'_> {
         if !shared {
             self.settle(file.kind, false, || Ok(0..u64::MAX))?;
         }
+        let is_first = mapped.shared(file.kind).is_none();
         let reply = mapped.map(self.caller.thread, &file, shared, write, len)?;
-        if shared && matches!(reply, FileReply::Mappable { file: Some(_), writable: true }) {
+        if shared && let FileReply::Mappable { file: Some(id), writable: true } = reply {
             self.job.table.lock().saves_at_end = true;
+            if is_first && !mapped.is_direct(id) && !is_memory_file(&file) {
+                self.job.look_for_sharers(id);
+            }
         }
         // Changes that began earlier will not bring the mapping up to date, so they must end first.
         let mut changing = mapped.changing.lock();
@@ -168,6 +172,12 @@ impl Request<'_> {
                     && fstat(&it.reader).is_ok_and(|status| is_settled_at(&status, it.since));
                 !is_quiet && since.is_none_or(|since| self.job.has_had_descendant_since(since))
             }),
+            Copies::AlsoPrivate => copies
+                .retain(|(id, it)| it.writer.is_some() && mapped.watch.lock().may_be_private(*id)),
+            Copies::Awaited => {
+                let awaited = std::mem::take(&mut mapped.watch.lock().awaited);
+                copies.retain(|(id, _)| awaited.contains(id));
+            }
             Copies::Open(fd) => {
                 let open = self.with_table(|table| table.get(fd)).ok();
                 copies.retain(|(_, it)| {

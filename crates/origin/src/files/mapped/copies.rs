@@ -15,9 +15,9 @@ use tessellate_types::FileId;
 use super::MappedFiles;
 use super::baselines::PAGE;
 use crate::OriginState;
-use crate::files::Description;
 use crate::files::read::read_once;
 use crate::files::request::{DONE, Outcome, Request, Stop};
+use crate::files::{Description, Files};
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
@@ -66,6 +66,36 @@ impl OriginState {
         let mut unsaved = self.files.mapped.unsaved.lock().clone();
         unsaved.retain(|_, is_memory_file| !*is_memory_file || self.has_descendant());
         unsaved.into_keys().collect()
+    }
+
+    /// Returns whether another process has the file mapped.
+    pub(super) fn look_for_sharers(&self, id: FileId) -> bool {
+        let Files { mapped, sharers, .. } = &self.files;
+        let Some(inode) = mapped.reader(id).map(|it| it.inode) else { return false };
+        match sharers.storers(inode).is_empty() {
+            true => mapped.watch.lock().stored_by_others.remove(&id),
+            false => mapped.watch.lock().stored_by_others.insert(id),
+        };
+        sharers.has_any(inode)
+    }
+
+    /// Lists the files whose stores a poller may be waiting for, and returns whether there are any.
+    /// One that polls by `read` cannot be seen, so a few pages are always saved.
+    pub(super) fn find_awaited(&self) -> bool {
+        let mapped = &self.files.mapped;
+        let are_few = mapped.baselines.lock().are_few();
+        let mut awaited = self.unsaved_files();
+        awaited.retain(|&id| self.look_for_sharers(id) || are_few);
+        let mut watch = mapped.watch.lock();
+        for &id in &awaited {
+            // Its answer may be a store to a page that the job holds.
+            if are_few && watch.stored_by_others.contains(&id) {
+                watch.expect_change(id);
+            } else {
+                watch.awaited.insert(id);
+            }
+        }
+        !awaited.is_empty()
     }
 
     /// Whether the call must go back to its thread, which will save the copies and make it again.

@@ -29,6 +29,7 @@ const LARGEST_IN_DEMAND: u64 = 16 << 20;
 /// After so many accesses it is asked whether the file may be copied, and then ever less often.
 const FIRST_REVIEW: u64 = 1024;
 const LONGEST_REVIEW_GAP: u64 = 64 << 10;
+const REMINDERS: u64 = 64;
 const POLLS_PER_ACCESS: u64 = 32;
 /// So many accesses have taken ten seconds at least.
 const COSTLY: u64 = 500_000;
@@ -68,7 +69,13 @@ impl Direct {
         self.polls += u64::from(is_polling);
         self.total += 1;
         self.accesses += u64::from(!is_polling || self.polls.is_multiple_of(POLLS_PER_ACCESS));
-        self.accesses >= self.reviewed_at + self.reviewed_at.clamp(FIRST_REVIEW, LONGEST_REVIEW_GAP)
+        let gap = self.reviewed_at.clamp(FIRST_REVIEW, LONGEST_REVIEW_GAP);
+        let is_due = self.accesses >= self.reviewed_at + gap;
+        // The thread may have a reason of its own to make no review.
+        if self.accesses >= self.reviewed_at + gap + REMINDERS {
+            self.reviewed_at = self.accesses;
+        }
+        is_due
     }
 }
 
@@ -239,8 +246,8 @@ impl Request<'_> {
     fn warn_of_cost(&self, id: FileId, file: &Description) {
         if file.len().is_ok_and(|len| !self.files.mapped.is_for_locking(id, len)) {
             self.job.events.warn(&format!(
-                "each access to the mapped file {} is slow, since another program may be using \
-                 it. If none is, make the file and its mapping larger than 256 KiB",
+                "each access to the mapped file {} is slow, since another program or a private \
+                 mapping may be using it. If none is, make the file and its mapping larger than 256 KiB",
                 file.path().unwrap_or_default().escape_ascii()
             ));
         }

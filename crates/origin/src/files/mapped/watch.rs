@@ -34,6 +34,8 @@ const REST_PER_WORK: u32 = 10;
 /// the period, the program would never run, unless the periodic looks pause for it.
 const RESPITE_PER_ERRAND: u32 = 3;
 const LONGEST_RESPITE: Duration = Duration::from_secs(2);
+/// For a store that another process may be polling for.
+const LONGEST_UNSAVED: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Watch {
@@ -45,6 +47,10 @@ pub struct Watch {
     /// Who is doing the latest errand, and since when.
     errand: Option<(Tid, Instant)>,
     respite_ends: Option<Instant>,
+    /// Those whose stores are to be saved, though the program has told nobody of them.
+    pub awaited: BTreeSet<FileId>,
+    /// Those that another process was last seen to have mapped for writing.
+    pub stored_by_others: BTreeSet<FileId>,
 }
 
 struct Watched {
@@ -98,6 +104,16 @@ impl Watch {
 
     pub fn retain(&mut self, is_kept: impl Fn(&FileId) -> bool) {
         self.files.retain(|id, _| is_kept(id));
+        self.stored_by_others.retain(is_kept);
+    }
+
+    /// Has the file made direct, as if another process had changed it already.
+    pub fn expect_change(&mut self, id: FileId) {
+        self.files.entry(id).and_modify(|it| it.is_changed = true);
+    }
+
+    pub fn may_be_private(&self, id: FileId) -> bool {
+        self.files.get(&id).is_some_and(|it| it.may_be_private)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -307,7 +323,8 @@ impl OriginState {
         news: Option<News>,
     ) -> Option<Relevance> {
         use FileCall::{LockFile, LockRange, WriteMapped};
-        if caller.process != self.pid || self.files.mapped.watch.lock().is_idle() {
+        let is_idle = self.files.mapped.watch.lock().is_idle();
+        if is_idle || caller.process != self.pid && !self.table.lock().is_separate(caller.process) {
             return None;
         }
         match call {
@@ -338,7 +355,11 @@ impl OriginState {
         };
         if let Some(depth) = depth {
             let files = Vec::from_iter(mapped.watch.lock().files.keys().copied());
-            files.into_iter().for_each(|id| mapped.look(id, depth));
+            for id in files {
+                // Its change may have been undone by the next periodic look.
+                let is_in_doubt = mapped.watch.lock().stored_by_others.contains(&id);
+                mapped.look(id, if is_in_doubt { Depth::AllPages } else { depth });
+            }
         }
         let mut watch = mapped.watch.lock();
         if taken.is_some() {
@@ -376,7 +397,7 @@ impl OriginState {
 
     /// Makes the periodic looks, until the job ends.
     pub(crate) fn watch_mapped_files(job: Weak<OriginState>) {
-        let mut rest = PERIOD;
+        let (mut rest, mut last_offer) = (PERIOD, Instant::now());
         loop {
             thread::sleep(rest);
             let Some(job) = job.upgrade().filter(|it| !it.table.lock().is_finished) else { return };
@@ -391,7 +412,11 @@ impl OriginState {
             }
             rest = PERIOD.max(start.elapsed() * REST_PER_WORK);
 
-            if mapped.watch.lock().is_due() {
+            let is_offer_due = last_offer.elapsed() >= LONGEST_UNSAVED;
+            if is_offer_due {
+                last_offer = Instant::now();
+            }
+            if is_offer_due && job.find_awaited() || mapped.watch.lock().is_due() {
                 let table = job.table.lock();
                 // One that has not answered may be waiting for a child of `vfork`.
                 let threads = table.processes.get(&job.pid).map(|it| it.threads.keys());

@@ -11,6 +11,7 @@
 
 mod areas;
 mod cache;
+mod contest;
 mod machine;
 mod runner;
 mod shared;

@@ -10,6 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::thread::{CpuSet, Pid, sched_setaffinity};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -17,6 +19,7 @@ use tessellate_linux::Cluster;
 use tessellate_sys::{self as sys, CpuTicker, Trap, Vcpu, Window};
 use tessellate_types::{Addr, Prot, Registers, Span, USER_SPACE, VectorState};
 
+use crate::cores::Wake;
 use crate::link::Link;
 use crate::mailbox::Mailbox;
 use crate::memory::Memory;
@@ -124,6 +127,12 @@ impl Socket {
         self.to.write_all(&bytes)
     }
 
+    fn answers_soon(&mut self) -> io::Result<bool> {
+        const SOON: Timespec = Timespec { tv_sec: 0, tv_nsec: 500_000 };
+        self.to.flush()?;
+        Ok(poll(&mut [PollFd::new(&self.from.get_ref().stream, PollFlags::IN)], Some(&SOON))? > 0)
+    }
+
     fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         self.to.flush()?;
         let mut len = [0; size_of::<usize>()];
@@ -137,6 +146,9 @@ impl Socket {
 pub struct Runner {
     socket: Socket,
     process: process::Child,
+    allowed: Vec<usize>,
+    /// The core that it has been lent, and keeps to.
+    core: Option<usize>,
 }
 
 impl Runner {
@@ -149,7 +161,8 @@ impl Runner {
             let mut command = Command::new("/proc/self/exe");
             command.arg("forked-child").stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
             let socket = Socket::new(ours, Some((link, memory)))?;
-            let mut runner = Runner { socket, process: command.spawn()? };
+            let allowed = sys::thread::allowed_cores()?;
+            let mut runner = Runner { socket, process: command.spawn()?, allowed, core: None };
             drop((command, turn));
             runner.socket.send(&link.plan.cluster)?;
             runner.socket.receive::<Result<(), String>>()?.map_err(io::Error::other)?;
@@ -164,7 +177,26 @@ impl Runner {
 
     pub fn ask<T: DeserializeOwned>(&mut self, mailbox: &Mailbox, order: Order) -> T {
         self.tell(order);
-        mailbox.block_on(|| self.socket.receive()).unwrap_or_else(|_| share_its_fate())
+        // Most answers take far less time than either side would wait for a busy core.
+        self.lend(Some(sys::thread::current_core()));
+        let answer = match self.socket.answers_soon() {
+            Ok(true) => self.socket.receive(),
+            _ => {
+                self.lend(None);
+                mailbox.admission().without_core(Wake::Reply, || self.socket.receive())
+            }
+        };
+        answer.unwrap_or_else(|_| share_its_fate())
+    }
+
+    fn lend(&mut self, core: Option<usize>) {
+        if std::mem::replace(&mut self.core, core) != core {
+            let cores = if core.is_some() { core.as_slice() } else { &self.allowed };
+            let mut set = CpuSet::new();
+            cores.iter().filter(|&&it| it < CpuSet::MAX_CPU).for_each(|&it| set.set(it));
+            // It fails only if those have been taken from the job, and then the kernel chooses.
+            let _ = sched_setaffinity(Some(Pid::from_child(&self.process)), &set);
+        }
     }
 }
 

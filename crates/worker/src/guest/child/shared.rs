@@ -112,6 +112,12 @@ impl Copies {
     }
 }
 
+/// Whether `code` starts with a compare-and-swap.
+pub fn is_swap(code: &[u8]) -> bool {
+    let instruction = Decoder::new(64, code, DecoderOptions::NONE).decode();
+    matches!(instruction.mnemonic(), Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b)
+}
+
 /// The instruction starts `code`.
 pub fn commit(guest: &mut Guest, stores: &[Store], code: &[u8]) -> Commit {
     let Some((first, rest)) = stores.split_first() else { return Commit::Done };

@@ -13,12 +13,17 @@ use tessellate_types::{
 use super::areas::{Areas, new_area};
 use super::ask_origin;
 use super::cache::Cache;
+use super::contest::{Contest, Swap};
 use super::runner::{CpuState, Order, Ran, Runner};
 use super::shared::{self, Commit, Copies, Found};
+use crate::discard::file_changes;
 use crate::faults::{Originals, Refusal};
 use crate::guest::Guest;
 
+const ZERO_FLAG: u64 = 1 << 6;
 const CPU_REPORT: Duration = Duration::from_millis(250);
+/// How long the job stands still for a compare-and-swap, in accesses or time slices.
+const LONGEST_ATTEMPT: usize = 16;
 
 pub struct Space {
     id: Tid,
@@ -28,6 +33,9 @@ pub struct Space {
     /// How many threads are in calls that the child's code must not see half done.
     pub pauses: u32,
     cache: Cache,
+    contest: Contest,
+    /// As of the pages of files that are in the cache.
+    file_changes: u64,
 }
 
 impl Space {
@@ -37,7 +45,16 @@ impl Space {
         layout.areas.into_iter().for_each(|area| areas.insert(area));
         let memory = guest.services.faults.memory;
         let cache = Cache::new(guest.mailbox.block_on(|| Runner::start(guest.link, memory)));
-        Space { id, areas, heap: layout.heap, cpu_time: layout.cpu_time, pauses: 0, cache }
+        Space {
+            id,
+            areas,
+            heap: layout.heap,
+            cpu_time: layout.cpu_time,
+            pauses: 0,
+            cache,
+            contest: Contest::default(),
+            file_changes: 0,
+        }
     }
 
     /// The origin must know at once what is shared. The rest it needs only for a checkpoint.
@@ -53,8 +70,38 @@ impl Space {
 
     /// Runs the thread for a time slice at most. Faults are served, and never returned.
     pub fn run(&mut self, guest: &mut Guest, registers: &mut Registers) -> Trap {
+        let goes_on = |trap| matches!(trap, Trap::Stepped | Trap::Kicked);
+        let (mut trap, mut swap) = self.run_to_access(guest, registers);
+        let is_due = swap.take().is_some_and(|it| self.contest.on_swap(it));
+        if is_due && goes_on(trap) && guest.stop_others().is_ok() {
+            let mut has_won = false;
+            for _ in 0..LONGEST_ATTEMPT {
+                (trap, swap) = self.run_to_access(guest, registers);
+                has_won |= swap == Some(Swap::Won);
+                if swap == Some(Swap::Lost) || !goes_on(trap) || has_won && trap == Trap::Kicked {
+                    break;
+                }
+            }
+            guest.resume_others();
+            self.contest.on_attempt_alone(has_won);
+        }
+        trap
+    }
+
+    /// It ends after one access to shared memory. Says how that went, if it was a compare-and-swap.
+    fn run_to_access(
+        &mut self,
+        guest: &mut Guest,
+        registers: &mut Registers,
+    ) -> (Trap, Option<Swap>) {
         if self.cache.is_full(guest) {
             self.write_back(guest, USER_SPACE);
+        }
+        if std::mem::replace(&mut self.file_changes, file_changes()) != self.file_changes {
+            let regions = self.areas.within(USER_SPACE).into_iter().map(|it| it.region);
+            for region in regions.filter(|it| it.mapping.is_private_file()) {
+                self.write_back(guest, region.span);
+            }
         }
         let mut copies = Copies::default();
         let mut state = CpuState { registers: *registers, vectors: guest.vector_state() };
@@ -67,20 +114,23 @@ impl Space {
                 Ok(()) => self.run_once(guest, &mut state, true),
             };
         }
+        let has_accessed = !copies.is_empty() && state.registers.rip != before.registers.rip;
         let stores = copies.take_back(guest, &mut self.cache.runner);
         let mut code = [0; LONGEST_INSTRUCTION];
-        if !stores.is_empty() {
+        if has_accessed || !stores.is_empty() {
             // Its mapping may end sooner than the longest would.
             let _ = self.read(guest, Addr(before.registers.rip), &mut code);
         }
+        let mut has_won = false;
         match shared::commit(guest, &stores, &code) {
-            Commit::Done => {}
+            Commit::Done => has_won = state.registers.rflags & ZERO_FLAG != 0,
             Commit::Failed => (state, trap) = (before, Trap::Kicked),
             Commit::Overtaken(found) => state = self.run_again(guest, before, found),
         }
         *registers = state.registers;
         guest.set_vector_state(&state.vectors).expect("it came from this machine");
-        trap
+        let swap = if has_won { Swap::Won } else { Swap::Lost };
+        (trap, (has_accessed && shared::is_swap(&code)).then_some(swap))
     }
 
     /// Returns the registers after an instruction that has had its effect on memory already.
