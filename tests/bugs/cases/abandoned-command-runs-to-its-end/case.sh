@@ -1,22 +1,19 @@
 # Class: wrong answer
 # Promise: as on Linux, where a pipe holds 64 KiB
 # Shows: the program reads one line of `seq 1000000 && touch done`, a checkpoint is taken, and the program closes the pipe.
-#   On Linux, and at b3363f6, the command dies of SIGPIPE. Here it has made its file. If it is traced the job halts, but only at the close.
-#   If it is not, or has changed no file by then, the program goes on, and gets the command's status of 0.
-# Cause: the fix of no-checkpoint-while-child-runs lets such a command finish (crates/origin/src/files/feeds).
-# Tried: no fix keeps the checkpoint. A program that will read on and one that will not are the same until then, a checkpoint cannot hold a running
-#   command, and this one has not ended until it has made its file. The halt was built: see tests/bugs/cases/command-that-ran-ahead-halts-the-job/fix.md.
-#   - The tracer could hold a command that has run ahead at its first change to a file. By then `seq` has ended with 0, and `seq && touch` and `seq; touch` have
-#     made the same calls, though Linux makes the file only for the second. So the job would still have to halt at the close.
-#     And `sort`, which deletes its scratch files as it writes, would keep every checkpoint from being taken.
-#   - To report SIGPIPE would be a guess. Linux gives signal 13 for `exec seq`, status 141 for `seq && :`, and 0 for `seq; :`.
-#   - Without the spool, every job that reads from a command is lost with its first node. pipe(7) tells programs not to rely on a pipe's capacity.
+#   On Linux the command dies of SIGPIPE. The checkpoint let it make its file, and the program got its status of 0.
+#   Once `seq` has been let finish, Linux's outcome cannot be known, so the job may halt. It must do so before the file is made.
+# Control: No checkpoint.
 # Limit: 120
 build job; mv "$dir/job" "$dir/program"
-"$ts" run -n 2 --job-dir "$dir/job" -- "$dir/program" "$dir/go" >out & job=$!
+"$dir/program" "$dir/program" >"$dir/native" && rm ready && [ ! -e done ] || unsure "it fails natively"
+"$ts" run -n 2 --job-dir "$dir/job" -- "$dir/program" "$dir/go" >out 2>"$dir/err" & job=$!
 within 30 test -e ready || unsure "it did not start"
-checkpoint; touch "$dir/go"
+[ -n "${CONTROL:-}" ] || checkpoint
+touch "$dir/go"
 ends 30 $job || unsure "it did not end"
+cat "$dir/err"
 [ -e done ] && bug "the command ran to its end, and the job gave status $status"
-[ $status = 0 ] || unsure "status $status"
+[ $status = 125 ] && grep -q SIGPIPE "$dir/err" && holds "the job halted before the command could act"
+[ $status = 0 ] && cmp out "$dir/native" || bug "status $status, and pclose gave $(cat out)"
 holds "the command was cut short"
