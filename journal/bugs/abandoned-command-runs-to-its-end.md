@@ -4,8 +4,10 @@
 
 **Cause.** the fix of no-checkpoint-while-child-runs lets such a command finish (crates/origin/src/files/feeds).
 
-**Tried.** no fix keeps the checkpoint. A program that will read on and one that will not are the same until then, a checkpoint cannot hold a running command, and this one has not ended until it has made its file. The halt was built: see tests/bugs/cases/command-that-ran-ahead-halts-the-job/fix.md. - The tracer could hold a command that has run ahead at its first change to a file. By then `seq` has ended with 0, and `seq && touch` and `seq; touch` have made the same calls, though Linux makes the file only for the second. So the job would still have to halt at the close. And `sort`, which deletes its scratch files as it writes, would keep every checkpoint from being taken. - To report SIGPIPE would be a guess. Linux gives signal 13 for `exec seq`, status 141 for `seq && :`, and 0 for `seq; :`. - Without the spool, every job that reads from a command is lost with its first node. pipe(7) tells programs not to rely on a pipe's capacity.
+**Tried.** no fix keeps the checkpoint. A program that will read on and one that will not are the same until then, a checkpoint cannot hold a running command, and this one has not ended until it has made its file. The halt was built: see [its page](command-that-ran-ahead-halts-the-job.md). - The tracer could hold a command that has run ahead at its first change to a file. By then `seq` has ended with 0, and `seq && touch` and `seq; touch` have made the same calls, though Linux makes the file only for the second. So the job would still have to halt at the close. And `sort`, which deletes its scratch files as it writes, would keep every checkpoint from being taken. - To report SIGPIPE would be a guess. Linux gives signal 13 for `exec seq`, status 141 for `seq && :`, and 0 for `seq; :`. - Without the spool, every job that reads from a command is lost with its first node. pipe(7) tells programs not to rely on a pipe's capacity.
 
-**Open.** A fix is left to try.
+**Fix.** The tracer holds a command that is further than its pipe would have let it get, before it changes a file or sends a signal. It goes on once the program has read enough. If the program closes the pipe instead, the job halts, and the act has not happened. To remove a file that the command made itself is no act, so `sort` needs no exception. A command that cannot be traced, or that has been held for ten minutes with nothing read, goes on, and the job halts if its pipe is then closed unread. `--rerun-children` lets any command run to its end.
 
 **Test.** `tests/bugs/cases/abandoned-command-runs-to-its-end`.
+
+**Cost.** A command that changes a file after its output delays checkpoints until the program has read that. A job with no directory now traces children while it has a pipe of its own. A command that only writes can still give `pclose` a 0, as with a very large pipe. `SavedFeed` has a new field.

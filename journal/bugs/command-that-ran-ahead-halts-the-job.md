@@ -4,4 +4,4 @@
 
 **Cause.** That halt was meant to keep the command's act from passing in silence. But it came after the act, missed any command that was not traced, and needed an exception for `sort`.
 
-**Fix.** It is gone. pipe(7) promises no capacity, and Linux gives the same outcome with a larger pipe.
+**Fix.** It was removed, which left [a wrong answer](abandoned-command-runs-to-its-end.md). The halt that has taken its place comes before the act.

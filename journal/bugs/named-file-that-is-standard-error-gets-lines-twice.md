@@ -6,6 +6,6 @@
 
 **Cause.** crates/origin/src/files/guard.rs:166 goes by the inode, so no descriptor of that file is tracked. Read; the outcome fits it.
 
-**Open.** No fix has been tried yet.
+**Fix.** As for [standard error itself](results-on-standard-error-come-twice.md): the notes go by the inode, so they have every descriptor's writes.
 
 **Test.** `tests/bugs/cases/named-file-that-is-standard-error-gets-lines-twice`.

@@ -60,6 +60,7 @@ kinds! {
     IMPRINTS: "(Key, Imprint)" in "imprints",
     OUTPUT_NOTE: "Note" in "output-progress",
     TRANSCRIPT: "Mark" in "transcript",
+    ERROR_ENTRY: "Entry" in "errors",
 }
 
 /// The value, after a label with its format.

@@ -16,7 +16,9 @@ use tessellate_protocol::loan::Scope;
 use tessellate_rollback::{
     FilesCut, Library, Observer, Plan, SavedLibraries, Sink, Source, begin_log, discard_undone,
 };
-use tessellate_streams::{Doubts, FeedCut, HeldOutput, SavedInput, SavedStreams, Streams};
+use tessellate_streams::{
+    Doubts, ErrorFile, FeedCut, HeldOutput, SavedInput, SavedStreams, Streams,
+};
 use tessellate_sys::Disk;
 use tessellate_types::{Epoch, JobTime, Segment};
 
@@ -183,6 +185,12 @@ impl Origin {
             ));
         }
         let tracker = restored.tracker.clone();
+        let cut = image.map(|it| it.files.mark.to_string());
+        if let Err(error) = ErrorFile::take_back(host, &fence, cut) {
+            events
+                .warn(&format!("standard error may repeat, since it cannot be written: {error:#}"));
+        }
+        host.streams.errors.begin(&tracker);
         let origin = match image.zip(pipes) {
             None => {
                 host.given.conform(host.is_only_launcher()?, &|text| events.warn(text))?;
@@ -258,6 +266,7 @@ impl Origin {
         let sparse = tracker.ledger.lock().sparse.clone();
         let libraries = (libraries, job.files.saved_libraries.lock().clone(), sparse);
         let files = tracker.cut(open)?;
+        host.streams.errors.begin(tracker);
         host.streams.let_flow(false);
         Ok(Cut { doubts: host.streams.doubts(), process, files, outputs, inputs, feeds, libraries })
     }
@@ -315,6 +324,8 @@ impl Origin {
         if let Err(error) = tracker.committed(&image.files, image.blocks()) {
             self.0.events.warn(&format!("cannot discard old undo records: {error:#}"));
         }
+        // The next commit tries again.
+        let _ = ErrorFile::discard_before(&tracker.fence, image.files.mark.to_string());
         host.streams.commit(&image.outputs, &image.inputs);
         host.streams.pass_closes_on(host, |number| image.process.descriptors.uses_stream(number));
         self.0.files.feeds.committed(&image.feeds);

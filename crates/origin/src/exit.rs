@@ -72,6 +72,7 @@ impl Origin {
         self.end_calls();
         self.0.files.ask_writers().inspect_err(|_| self.retire())?;
         self.0.files.close_descriptors();
+        self.0.files.feeds.catch_up();
         Ok(self.0.await_descendants(status, may_kill_idle, is_to_stop))
     }
 

@@ -31,6 +31,22 @@ const LEN_BYTES: u64 = size_of::<u32>() as u64;
 const LEAST_PAUSE: Duration = Duration::from_micros(100);
 const MOST_PAUSE: Duration = Duration::from_millis(50);
 
+pub const RAN_AHEAD: &str = "the program has given up a command's output, which was taken early for a \
+    checkpoint, so the command has outlived the SIGPIPE that Linux would have sent: if it does no harm for \
+    it to run to its end, go on with --rerun-children";
+
+/// By how much a feed's writer is further than its own pipe would have let it get.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Lead {
+    /// Or else nothing keeps it from acting any more.
+    None,
+    Of(u64),
+    /// The guest has closed its pipe meanwhile.
+    Abandoned,
+    /// The epoch has ended meanwhile.
+    Void,
+}
+
 /// Positions are the spool's.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SavedFeed {
@@ -38,6 +54,7 @@ pub struct SavedFeed {
     pub pipe: u64,
     piece: ByteBuf,
     taken: u64,
+    is_unseen: bool,
     /// Where the blocks begin. They go on to the end.
     start: u64,
     pub blocks: Vec<Block>,
@@ -49,6 +66,9 @@ pub struct Feed {
     /// `None` once it is over, which closes both pipes.
     state: Mutex<Option<State>>,
     is_over: AtomicBool,
+    lead: Mutex<Lead>,
+    /// Its writer may have done anything while it was ahead.
+    is_unseen: AtomicBool,
     /// A save may outlast the state.
     stock: Mutex<Stock>,
 }
@@ -65,6 +85,8 @@ struct State {
 struct Stock {
     spool: Spool,
     taken: u64,
+    /// How many of those that are left were added in this epoch.
+    new_pieces: u64,
     is_being_saved: bool,
     /// As the last checkpoint has it.
     base: Option<SavedFeed>,
@@ -110,18 +132,25 @@ impl LoadedFeed {
         self.saved.pipe
     }
 
+    /// For a user who lets commands run to their ends.
+    pub fn excuse(&mut self) {
+        self.saved.is_unseen = false;
+    }
+
     pub fn start(self, pipe: Inode, writer: OwnedFd, tracker: &Arc<Tracker>) -> Arc<Feed> {
         let LoadedFeed { source, most_bytes, spool, saved } = self;
-        let SavedFeed { piece, taken, .. } = saved;
+        let SavedFeed { piece, taken, is_unseen, .. } = saved;
         let state =
             State { source: source.map(Arc::new), writer, piece: piece.into_vec(), most_bytes };
-        let stock = Stock { spool, taken, is_being_saved: false, base: None };
+        let stock = Stock { spool, taken, new_pieces: 0, is_being_saved: false, base: None };
         let (tracker, is_over) = (tracker.clone(), false.into());
         let feed = Arc::new(Feed {
             pipe,
             tracker,
             state: Some(state).into(),
             is_over,
+            lead: Lead::None.into(),
+            is_unseen: is_unseen.into(),
             stock: stock.into(),
         });
         let own = feed.clone();
@@ -138,6 +167,29 @@ impl Feed {
     pub fn close(&self) {
         self.is_over.store(true, Relaxed);
         *self.state.lock() = None;
+        if let lead @ Lead::Of(_) = &mut *self.lead.lock() {
+            *lead = Lead::Void;
+        }
+    }
+
+    pub fn lead(&self) -> Lead {
+        self.pump();
+        match *self.lead.lock() {
+            Lead::Of(_) if self.is_unseen.load(Relaxed) => Lead::None,
+            lead => lead,
+        }
+    }
+
+    /// From now on the job halts if the guest abandons it.
+    pub fn lose_sight(&self) {
+        self.is_unseen.store(true, Relaxed);
+        self.check();
+    }
+
+    fn check(&self) {
+        if *self.lead.lock() == Lead::Abandoned && self.is_unseen.load(Relaxed) {
+            self.tracker.halt(RAN_AHEAD.into());
+        }
     }
 
     fn run(&self) {
@@ -167,7 +219,14 @@ impl Feed {
             false
         });
         let is_done = state.source.is_none() && state.piece.is_empty() && stock.left() == 0;
-        if is_done || state.has_no_reader() {
+        let (ahead, has_no_reader) = (state.bytes_ahead(stock), state.has_no_reader());
+        *self.lead.lock() = match ahead {
+            0 => Lead::None,
+            _ if has_no_reader => Lead::Abandoned,
+            _ => Lead::Of(ahead),
+        };
+        self.check();
+        if is_done && ahead == 0 || has_no_reader {
             self.is_over.store(true, Relaxed);
             *guard = None;
         }
@@ -196,6 +255,7 @@ impl Feed {
             pipe: self.pipe.number,
             piece: piece.into(),
             taken: stock.taken,
+            is_unseen: self.is_unseen.load(Relaxed),
             start,
             blocks,
         };
@@ -218,6 +278,7 @@ impl State {
             count => {
                 stock.spool.add(&(count? as u32).to_le_bytes());
                 stock.spool.add(&piece);
+                stock.new_pieces += 1;
             }
         }
         Ok(())
@@ -242,6 +303,14 @@ impl State {
             }
             has_written = true;
         }
+    }
+
+    fn bytes_ahead(&self, stock: &Stock) -> u64 {
+        // The guest's pipe has four times the size of the first: Linux rounds `size_to_hold` up.
+        let capacity = fcntl_getpipe_size(&self.writer).unwrap_or(0) as u64 / 4;
+        let pipes = self.source.as_deref().into_iter().chain([&self.writer]);
+        let spooled = stock.left() - stock.new_pieces * LEN_BYTES + self.piece.len() as u64;
+        (spooled + pipes.flat_map(ioctl_fionread).sum::<u64>()).saturating_sub(capacity)
     }
 
     fn has_no_reader(&self) -> bool {
@@ -270,6 +339,7 @@ impl Stock {
         ensure!(LEN_BYTES + len <= self.left(), "its spool is damaged");
         let piece = self.spool.read(self.taken + LEN_BYTES, len)?;
         self.taken += LEN_BYTES + len;
+        self.new_pieces = self.new_pieces.saturating_sub(1);
         if !self.is_being_saved && (self.left() == 0 || self.taken - self.spool.start() >= BLOCK) {
             self.spool.forget_before(self.taken);
         }

@@ -8,11 +8,13 @@
 //! - Input is looked at through a `tap`, and `replayed` after a rollback. So is a `named` pipe. A new
 //!   launcher reads it `again`.
 //! - A `feed` spools what a child writes to the guest, so that the child can finish before a checkpoint.
+//! - Standard error is not held. If it is a file, a rollback takes the guest's `errors` back.
 //! - What a stop may have done to any of them is among the `breaks`.
 
 mod again;
 mod archive;
 mod breaks;
+mod errors;
 mod feed;
 mod held;
 mod log;
@@ -34,7 +36,8 @@ use std::time::Duration;
 pub use again::SavedInput;
 use anyhow::{Error, Result};
 pub use breaks::{Break, Breaks, Doubts, SIGNAL_SPREAD};
-pub use feed::{Feed, FeedCut, LoadedFeed, SavedFeed, size_to_hold};
+pub use errors::ErrorFile;
+pub use feed::{Feed, FeedCut, Lead, LoadedFeed, RAN_AHEAD, SavedFeed, size_to_hold};
 pub use held::{HeldOutput, SavedOutput};
 use parking_lot::Mutex;
 pub use release::Undelivered;
@@ -72,6 +75,7 @@ pub struct Streams {
     numbers: Mutex<BTreeMap<Inode, i32>>,
     alarm: Mutex<Alarm>,
     pub breaks: Arc<Breaks>,
+    pub errors: ErrorFile,
     /// Says whether the launcher has been told to end.
     pub hurry: Mutex<Option<Box<dyn Fn() -> bool + Send>>>,
 }

@@ -13,6 +13,7 @@ use tessellate_formats::Kind;
 use tessellate_hostfs::{Location, disk, reopen};
 use tessellate_rollback::{Fence, frame, unframe};
 
+use crate::errors::are_still;
 use crate::log::{find, read};
 
 pub const PREFIX: &str = "logged-";
@@ -93,7 +94,7 @@ impl Transcript {
             return Ok(0);
         };
         let given = end.saturating_sub(first);
-        let has_mark = read(&self.log, offset, bytes.len() as u64)? == *bytes;
+        let has_mark = are_still(&read(&self.log, offset, bytes.len() as u64)?, bytes);
         let shortfall = (offset + given).saturating_sub(self.log.metadata()?.len());
         if given == 0 || is_settled && has_mark {
             return Ok(0);

@@ -23,6 +23,7 @@ pub const STEPS: &[Step] = &[
     Zeroes("Schedule", &["is_span", "head_start"]),
     // Held output.
     Zeroes("SavedOutput", &["archived"]),
+    Zeroes("SavedFeed", &["is_unseen"]),
     Step::Add("Note", "may_end_reader", || Bool(false)),
     Step::In("transcript", &Zeroes("Mark", &["name"])),
     // Signals.

@@ -42,6 +42,11 @@ impl Files {
             Position::Current => io::write(file, bytes),
             Position::At(offset) => pwrite(file, bytes, offset),
         };
+        let host = self.rollback.as_ref().map(|it| &it.host).filter(|_| file.file_type.is_file());
+        let write = || match host.filter(|it| it.given.passed(file.inode).is_some()) {
+            Some(host) => host.streams.errors.write(host, (file, offset), bytes, write),
+            None => write(),
+        };
         self.on_content(file, || extent(file, offset, bytes.len()), || Ok(write()? as u64))
     }
 

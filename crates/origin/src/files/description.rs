@@ -48,6 +48,8 @@ pub struct Description {
     /// For a directory: whether it is clear of the trees in which names are made up.
     pub is_ordinary: OnceLock<bool>,
     pub named_pipe: OnceLock<OpenPipe>,
+    /// The named pipe for which it stands in, if a feed fills it.
+    pub real_pipe: OnceLock<OwnedFd>,
     pub former: OnceLock<Former>,
     /// Last, so that the tracker lets go of the inode before its number is free.
     real: OwnedFd,
@@ -116,6 +118,7 @@ impl Description {
             unused_input: Mutex::default(),
             is_ordinary: OnceLock::new(),
             named_pipe: OnceLock::new(),
+            real_pipe: OnceLock::new(),
         })
     }
 

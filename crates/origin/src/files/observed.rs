@@ -11,10 +11,11 @@ use tessellate_hostfs::{Inode, Location, start_thread, world};
 use tessellate_identity::{ANY_CHILD, Finding, Look, Usage, links_along};
 use tessellate_linux::Errno;
 use tessellate_rollback::Disks;
-use tessellate_sys::child::{Observer, Sighting, Use};
+use tessellate_sys::child::{Observer, Sighting, Use, kill};
 
 use super::Rollback;
 use super::abroad::{GO_HOME, child_may};
+use super::feeds::Command;
 use super::inputs::{mark, named_places, note_input};
 use crate::OriginState;
 
@@ -24,13 +25,16 @@ const OF_THE_MACHINE: &str = "/bin /dev /etc /lib /lib32 /lib64 /proc /run /sbin
 
 impl OriginState {
     /// Follows a process that is about to get its program. Only a job with a directory can be given
-    /// its command again, so no other pays for that.
+    /// its command again, so any other pays for that only if the child may get ahead of a feed.
     pub(crate) fn observe(self: &Arc<OriginState>, pid: i32) {
         let Some(Rollback { tracker, .. }) = &self.files.rollback else {
             return self.files.disks.lose_sight();
         };
         if !tracker.fence.is_durable {
-            return tracker.ledger.lock().inputs.lose_sight("no child is followed".into());
+            tracker.ledger.lock().inputs.lose_sight("no child is followed".into());
+            if !self.files.has_own_pipe() {
+                return;
+            }
         }
         // It, or the one that it was forked from, may have tried another program first.
         if Observer::is_on(pid) {
@@ -50,9 +54,18 @@ impl OriginState {
                 tracker.ledger.lock().inputs.lose_sight(format!("one of its children {why}"))
             };
             let observer = Observer::new(pid, is_of_interest).inspect_err(lose_sight);
+            let mut command = Command::new(pid);
+            let feeds_of = |command: &Command| {
+                job.upgrade().map_or(Vec::new(), |it| it.files.feeds.written_by(command))
+            };
             drop(attached);
             let mut replaced = None;
             let see = |sighting: Sighting| {
+                if command.will_act(&sighting)
+                    && !command.await_readers(feeds_of(&command), &tracker)
+                {
+                    return drop(kill(sighting.thread, libc::SIGKILL));
+                }
                 if let (Use::Signal, Some(job)) = (sighting.usage, job.upgrade()) {
                     return job.expect_signal(sighting.thread);
                 }
@@ -82,8 +95,10 @@ impl OriginState {
                 let has_ended = || job.upgrade().is_some_and(|job| job.has_program_gone());
                 let _ = observer
                     .watch(see, has_ended, deliver, || events.lease_left())
-                    .inspect_err(lose_sight);
+                    .inspect_err(lose_sight)
+                    .inspect_err(|_| feeds_of(&command).iter().for_each(|it| it.lose_sight()));
             }
+            job.upgrade().inspect(|it| it.files.feeds.forget(&command));
             tracker.with_inputs(|inputs, doings| inputs.child_ends(doings));
             let _ = observer.map(Observer::let_go);
         });

@@ -64,6 +64,7 @@ impl Request<'_> {
                 };
                 if !how.contains(OFlags::WRONLY) {
                     self.files.has_reached(&name, &file);
+                    self.files.check_is_not_fed(&file)?;
                 }
                 if how.intersects(OFlags::ACCMODE) && !how.contains(OFlags::TRUNC) {
                     self.files.will_build_on(&file)?;

@@ -53,6 +53,7 @@ fn move_back(file: &Description, len: u64) {
 
 impl Request<'_> {
     pub fn read(&self, fd: Fd, at: Position, len: u64) -> Outcome {
+        self.follow_later_writer(fd)?;
         let file = self.file(fd)?;
         // Unlike `recv`, a read of nothing leaves a datagram where it is.
         if file.file_type.is_socket() && at == Position::Current && len > 0 {

@@ -12,6 +12,7 @@ use super::request::{Outcome, Request, done};
 
 impl Request<'_> {
     pub fn poll(&self, watched: &[(Fd, u16)], timeout: Option<Duration>) -> Outcome {
+        watched.iter().try_for_each(|it| self.follow_later_writer(it.0))?;
         let files: Vec<Option<Arc<Description>>> = self
             .with_table(|table| Ok(watched.iter().map(|&(fd, _)| table.get(fd).ok()).collect()))?;
         let mut found = vec![PollFlags::empty(); watched.len()];
@@ -42,6 +43,7 @@ impl Request<'_> {
     }
 
     pub fn epoll_control(&self, set: Fd, operation: i32, fd: Fd, event: EpollEvent) -> Outcome {
+        self.follow_later_writer(fd)?;
         let (set, file) = (self.file(set)?, self.file(fd)?);
         self.files.will_read(&file)?;
         done(set.control_watch(operation, &file, event))

@@ -11,6 +11,14 @@ use tessellate_sys::process::FdInfo;
 
 use crate::files::Description;
 
+/// Those that have it open.
+pub fn of(pipe: &Description, mark: Mark) -> io::Result<Vec<i32>> {
+    let path = pipe.path()?;
+    // One that cannot be looked at may have it.
+    let has_it = |&pid: &i32| ends_of(pid).map_or(true, |all| all.iter().any(|it| it.0 == path));
+    Ok(mark.living()?.into_iter().filter(has_it).collect())
+}
+
 /// Keeps the pipes that one of them writes, not in packets, and that none can read.
 pub fn keep_only_written(pipes: &mut Vec<Arc<Description>>, mark: Mark) -> io::Result<()> {
     if pipes.is_empty() {

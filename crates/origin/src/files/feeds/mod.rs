@@ -3,9 +3,11 @@
 //! No checkpoint can hold a running program. But one that only waits for room in such a pipe can be
 //! let finish: when it first holds up a checkpoint, the guest gets a new pipe, and a spool is put
 //! between the two. Then checkpoints hold what the guest has yet to read. To both ends it is as if
-//! the pipe were very large.
+//! the pipe were very large, but that a command does nothing for good while it is `ahead`.
 
+mod ahead;
 mod holders;
+mod named;
 
 use std::collections::BTreeMap;
 use std::os::fd::AsFd;
@@ -22,6 +24,7 @@ use tessellate_rollback::OpenFile;
 use tessellate_streams::{Feed, FeedCut, LoadedFeed, SavedFeed, size_to_hold};
 use tessellate_sys::child::Mark;
 
+pub use self::ahead::Command;
 use super::description::Former;
 use super::{Description, Files, Rollback};
 
@@ -33,6 +36,7 @@ pub struct Feeds {
     /// By a number that lasts through a restore.
     all: Mutex<BTreeMap<u32, Arc<Feed>>>,
     next: AtomicU32,
+    by_tracer: Mutex<ahead::ByTracer>,
 }
 
 impl Feeds {
@@ -53,6 +57,11 @@ impl Feeds {
         }
     }
 
+    /// For when the guest's ends have been closed, which the feeds would hear of only later.
+    pub fn catch_up(&self) {
+        self.running().iter().for_each(|(_, feed)| _ = feed.pump());
+    }
+
     pub fn take_room(&self) -> bool {
         !self.running().is_empty()
     }
@@ -71,10 +80,13 @@ impl Feeds {
     /// `reader` is of the pipe that has been made again.
     pub fn restore(
         &self,
-        (number, loaded): (u32, LoadedFeed),
+        (number, mut loaded): (u32, LoadedFeed),
         reader: &Description,
-        Rollback { tracker, .. }: &Rollback,
+        Rollback { host, tracker }: &Rollback,
     ) -> Result<()> {
+        if host.settings.rerun_children {
+            loaded.excuse();
+        }
         let writer = reopen(reader, OFlags::WRONLY | OFlags::NONBLOCK)?;
         self.next.fetch_max(number + 1, Relaxed);
         self.all.lock().insert(number, loaded.start(reader.inode, writer, tracker));
@@ -91,18 +103,30 @@ impl Files {
     pub fn let_writers_finish(&self, mark: Mark, most_bytes: u64) -> Result<()> {
         let mut pipes = self.pipes_only_read()?;
         holders::keep_only_written(&mut pipes, mark)?;
-        pipes.chunk_by(is_same_pipe).try_for_each(|olds| self.feed(olds, most_bytes))
+        pipes.chunk_by(is_same_pipe).try_for_each(|olds| self.feed(olds, mark, most_bytes))
     }
 
-    /// Those of the job's own that it has open only for reading, and in no epoll set, by inode.
-    fn pipes_only_read(&self) -> Result<Vec<Arc<Description>>> {
-        let Rollback { host, tracker } = self.rollback.as_ref().expect("checkpoints are on");
+    pub(super) fn has_own_pipe(&self) -> bool {
+        let Rollback { host, .. } = self.rollback.as_ref().expect("checkpoints are on");
+        let is_own = |pipe| !host.given.has(pipe) && host.streams.number_of(pipe).is_none();
+        self.all_open().iter().any(|it| it.file_type.is_fifo() && is_own(it.inode))
+    }
+
+    /// By inode.
+    fn all_open(&self) -> Vec<Arc<Description>> {
         let mut open = Vec::new();
         for table in self.tables.read().values() {
             open.extend(table.lock().iter().map(|(_, slot)| slot.file.clone()));
         }
         open.sort_by_key(|it| (it.inode, Arc::as_ptr(it)));
         open.dedup_by(|a, b| Arc::ptr_eq(a, b));
+        open
+    }
+
+    /// Those of the job's own that it has open only for reading, and in no epoll set, by inode.
+    fn pipes_only_read(&self) -> Result<Vec<Arc<Description>>> {
+        let Rollback { host, tracker } = self.rollback.as_ref().expect("checkpoints are on");
+        let open = self.all_open();
         let watched =
             open.iter().map(|it| it.watched_inodes()).collect::<Result<Vec<_>>>()?.concat();
         let is_meant = |file: &Description| {
@@ -119,9 +143,9 @@ impl Files {
     }
 
     /// `olds` are of one pipe. There are several if the guest has opened it again, as `/dev/fd/N`.
-    fn feed(&self, olds: &[Arc<Description>], most_bytes: u64) -> Result<()> {
+    fn feed(&self, olds: &[Arc<Description>], mark: Mark, most_bytes: u64) -> Result<()> {
         let old = &olds[0];
-        let Rollback { tracker, .. } = self.rollback.as_ref().expect("checkpoints are on");
+        let Rollback { host, tracker } = self.rollback.as_ref().expect("checkpoints are on");
         let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
         // One read must get all that the old pipe could hold. If it cannot, checkpoints have to wait.
         if fcntl_setpipe_size(&reader, size_to_hold(fcntl_getpipe_size(old)?)).is_err() {
@@ -132,6 +156,8 @@ impl Files {
         let most_bytes = most_bytes.min(disk.f_bavail * disk.f_frsize / DISK_SHARE);
         let source = reopen(old, OFlags::RDONLY | OFlags::NONBLOCK)?;
 
+        let writers = holders::of(old, mark)?;
+
         let copy = |old: &Arc<Description>| {
             let end = reopen(&reader, OFlags::RDONLY | OFlags::NONBLOCK)?;
             fcntl_setfl(&end, fcntl_getfl(old)?)?;
@@ -139,6 +165,9 @@ impl Files {
             *new.unread.lock() = old.unread.lock().clone();
             let path = Some(old.shown_path()?.into());
             let _ = new.former.set(Former { flags: old.shown_flags()?, path });
+            if Location::of(old).is_some() {
+                let _ = new.real_pipe.set(old.as_fd().try_clone_to_owned()?);
+            }
             Ok(new)
         };
         let news = olds.iter().map(copy).collect::<Result<Vec<_>>>()?;
@@ -148,8 +177,13 @@ impl Files {
         for (old, new) in olds.iter().zip(&news) {
             self.tables.read().values().for_each(|table| table.lock().replace_all(old, new));
         }
+        // No command may get ahead before it is known to write to this feed.
+        let mut by_tracer = self.feeds.by_tracer.lock();
         let feed =
             LoadedFeed::fresh(spool, source, most_bytes).start(news[0].inode, writer, tracker);
+        if !host.settings.rerun_children {
+            ahead::note_writers(&mut by_tracer, &feed, &writers);
+        }
         self.feeds.all.lock().insert(self.feeds.next.fetch_add(1, Relaxed), feed);
         Ok(())
     }

@@ -178,6 +178,7 @@ impl Capture<'_> {
             (FileType::RegularFile, name) => self.regular(file, name),
             (FileType::Fifo, Some(name)) => bail!("the named pipe {} is open", name.display()),
             (FileType::Fifo, None) if file.path()?.starts_with(b"pipe:") => {
+                ensure!(!file.has_later_writer()?, "a named pipe has a new writer");
                 self.pipes.insert(file.inode.number, SavedPipe::of(file)?);
                 Ok(Object::Pipe(file.inode.number))
             }

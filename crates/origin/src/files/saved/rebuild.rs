@@ -303,6 +303,9 @@ impl SavedDescription {
             | Object::MadeUp { .. } => {}
         }
         let _ = file.former.set(self.former.clone());
+        if let Object::Pipe(_) = self.object {
+            file.reopen_real_pipe()?;
+        }
         let flags = OFlags::from_bits_retain(self.former.flags);
         if flags.contains(OFlags::PATH) {
             return Ok(());

@@ -1,0 +1,199 @@
+//! Takes back what the guest has written to a file that is its standard error.
+//!
+//! That file is also ours, the script's and the scheduler's, so it is neither cut nor replaced. Each
+//! write is noted first, without a sync, and a rollback overwrites those very bytes with spaces.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use anyhow::Result;
+use blake3::Hasher;
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags, fcntl_getfl, fstat, tell};
+use serde::{Deserialize, Serialize};
+use tessellate_formats::Kind;
+use tessellate_hostfs::{Location, inode_of, reopen};
+use tessellate_rollback::{Fence, Launch, Tracker, frame, unframe};
+
+use crate::log::{find, read};
+
+/// The mark of the undo log follows.
+const PREFIX: &str = "errors-";
+const MOST_JOINED: u64 = 64 << 10;
+const BLANK: u8 = b' ';
+
+#[derive(Serialize, Deserialize)]
+enum Entry {
+    /// It comes first.
+    File(Option<Location>),
+    Written {
+        at: u64,
+        len: u64,
+        hash: [u8; 32],
+    },
+}
+
+#[derive(Default)]
+pub struct ErrorFile(Mutex<Option<Notes>>);
+
+/// Those since one cut.
+struct Notes {
+    fence: Arc<Fence>,
+    name: String,
+    file: Option<File>,
+    /// Where the entry of `last` belongs.
+    place: u64,
+    /// Writes that follow each other share an entry.
+    last: Stretch,
+}
+
+#[derive(Default)]
+struct Stretch {
+    at: u64,
+    hasher: Hasher,
+}
+
+impl ErrorFile {
+    /// For when the tracker has just been restored or cut.
+    pub fn begin(&self, tracker: &Tracker) {
+        let (fence, name) =
+            (tracker.fence.clone(), format!("{PREFIX}{}", tracker.ledger.lock().log.mark));
+        *self.0.lock() =
+            Some(Notes { fence, name, file: None, place: 0, last: Stretch::default() });
+    }
+
+    /// `write` is to put `bytes` in `file`, at `offset` or else at its own.
+    pub fn write(
+        &self,
+        launch: &Launch,
+        (file, offset): (impl AsFd, Option<u64>),
+        bytes: &[u8],
+        write: impl FnOnce() -> rustix::io::Result<usize>,
+    ) -> rustix::io::Result<usize> {
+        let mut notes = self.0.lock();
+        let notes = notes.as_mut().expect("an epoch has begun");
+        let appends = fcntl_getfl(&file)?.contains(OFlags::APPEND);
+        let place_after = |count: usize| match offset {
+            _ if appends => fstat(&file).map(|it| it.st_size as u64),
+            Some(offset) => Ok(offset + count as u64),
+            None => tell(&file),
+        };
+        let at = place_after(0)?;
+        notes.save(&file, &Stretch::of(at, bytes));
+        let outcome = write();
+        let written = &bytes[..outcome.unwrap_or(0)];
+        let is_alone = place_after(written.len()) == Ok(at + written.len() as u64);
+        let found = || find(&*open_again(launch, &file, OFlags::RDONLY)?, at, written).ok()?;
+        if let Some(at) = if is_alone { Some(at) } else { found() } {
+            notes.add(at, written);
+        }
+        if !is_alone || written.len() < bytes.len() {
+            notes.save(&file, &Stretch::default());
+        }
+        outcome
+    }
+
+    /// All that was written since the cut with that `mark`, or ever. It can be tried again.
+    pub fn take_back(launch: &Launch, fence: &Fence, mark: Option<String>) -> Result<()> {
+        for name in fence.list(PREFIX)?.into_iter().filter(|it| Some(it) >= mark.as_ref()) {
+            let path = fence.own(format!("{PREFIX}{name}"));
+            let notes = fs::read(&path)?;
+            let (mut rest, mut file) = (&notes[..], None);
+            while let Some((entry, more)) = unframe(Kind::ERROR_ENTRY, rest) {
+                match (entry, &file) {
+                    (Entry::File(name), _) => {
+                        let found = find_file(launch, name);
+                        file = found.and_then(|it| open_again(launch, it, OFlags::RDWR));
+                    }
+                    (Entry::Written { at, len, hash }, Some(file)) => blank(file, at, len, hash)?,
+                    (Entry::Written { .. }, None) => {}
+                }
+                rest = more;
+            }
+            file.iter().try_for_each(|it| it.sync_data())?;
+            fs::remove_file(path)?;
+        }
+        Ok(())
+    }
+
+    pub fn discard_before(fence: &Fence, mark: String) -> io::Result<()> {
+        let mut names = fence.list(PREFIX)?.into_iter().filter(|it| *it < mark);
+        names.try_for_each(|name| fs::remove_file(fence.own(format!("{PREFIX}{name}"))))
+    }
+}
+
+impl Notes {
+    /// A full disk must not keep the program from saying so.
+    fn save(&mut self, written: impl AsFd, next: &Stretch) {
+        if self.file.is_none() {
+            let head = frame(&Entry::File(Location::of(written)));
+            let file = File::create(self.fence.own(&self.name)).ok();
+            self.file = file.filter(|it| it.write_all_at(&head, 0).is_ok());
+            self.place = head.len() as u64;
+        }
+        let both = [self.last.entry(), next.entry()].concat();
+        let _ = self.file.as_ref().map(|it| it.write_all_at(&both, self.place));
+    }
+
+    fn add(&mut self, at: u64, bytes: &[u8]) {
+        let len = self.last.hasher.count();
+        if at == self.last.at + len && len < MOST_JOINED {
+            self.last.hasher.update(bytes);
+        } else {
+            self.place += self.last.entry().len() as u64;
+            self.last = Stretch::of(at, bytes);
+        }
+    }
+}
+
+impl Stretch {
+    fn of(at: u64, bytes: &[u8]) -> Stretch {
+        let mut hasher = Hasher::new();
+        hasher.update(bytes);
+        Stretch { at, hasher }
+    }
+
+    fn entry(&self) -> Vec<u8> {
+        let (len, hash) = (self.hasher.count(), self.hasher.finalize().into());
+        frame(&Entry::Written { at: self.at, len, hash })
+    }
+}
+
+/// An earlier launcher may have had another than ours.
+fn find_file(launch: &Launch, name: Option<Location>) -> Option<OwnedFd> {
+    let open = |it: Location| rustix::fs::open(&*it, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let own = || reopen(launch.given.get(libc::STDERR_FILENO).ok()?.file, OFlags::PATH).ok();
+    let is_file =
+        |it: &OwnedFd| fstat(it).is_ok_and(|it| it.st_mode & libc::S_IFMT == libc::S_IFREG);
+    name.and_then(|it| open(it).ok()).or_else(own).filter(is_file)
+}
+
+/// To close it must not release the guest's locks.
+fn open_again(launch: &Launch, file: impl AsFd, access: OFlags) -> Option<Arc<File>> {
+    let file = Arc::new(File::from(reopen(file, access).ok()?));
+    launch.locks.close(inode_of(&file)?, file.clone());
+    Some(file)
+}
+
+/// Unless the file has other bytes there by now.
+fn blank(file: &File, at: u64, len: u64, hash: [u8; 32]) -> io::Result<()> {
+    let bytes = read(file, at, len)?;
+    if blake3::hash(&bytes) != hash {
+        return Ok(());
+    }
+    file.write_all_at(&vec![BLANK; bytes.strip_suffix(b"\n").unwrap_or(&bytes).len()], at)
+}
+
+/// Whether a log still has these bytes, but for any that were taken back.
+pub fn are_still(now: &[u8], then: &[u8]) -> bool {
+    now.len() == then.len() && now.iter().zip(then).all(|(now, then)| [then, &BLANK].contains(&now))
+}
+
+#[test]
+fn the_format_of_the_entries_changes_only_with_its_number() {
+    let saved = tessellate_harness::Format::default().of::<Entry>();
+    saved.check(tessellate_types::CHECKPOINT_FORMAT, "errors");
+}
