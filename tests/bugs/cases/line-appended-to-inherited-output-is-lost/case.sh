@@ -47,7 +47,7 @@ check "once it is closed" "a b next"
 # A recovery in the launcher that wrote it, with nobody else there, and with a reader.
 for reader in : "exec 5<results"; do
   start; inode=$(stat -c %i results); echo late >>results; eval "$reader"
-  kill -9 "$(worker 1)"; within 30 eval '[ "$(grep -cx two "$dir/err")" = 2 ]'; touch ../end
+  kill -9 "$(worker 1)"; within 30 eval 'sed "1,/lost node/d" "$dir/err" | grep -qx two'; touch ../end
   check "a recovery after '$reader'" "a b"
   [ "$reader" != : ] || [ "$(stat -c %i results)" = "$inode" ] || bug "the file lost its inode, though nobody else had it open"
 done
