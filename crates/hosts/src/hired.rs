@@ -161,9 +161,10 @@ fn open_store(
             let machine = host.machine.clone();
             let (place, credentials) = (PathBuf::from(path), credentials.clone());
             let domain = host.domain.clone().or_else(slurm::own_switch);
+            let is_trusted = env::var_os("TESSELLATE_TRUST_STORE").is_some_and(|it| it == "true");
             let open = move || {
                 place.parent().map_or(Ok(()), ours::check_place)?;
-                Ok(Store::open_on(&place, machine, false, credentials)?.in_domain(domain))
+                Ok(Store::open_on(&place, machine, is_trusted, credentials)?.in_domain(domain))
             };
             (path, unless_stuck(OPEN_PATIENCE, open).flatten())
         }
