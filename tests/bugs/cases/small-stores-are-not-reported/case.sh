@@ -8,6 +8,7 @@ needs unshare
 for disk in s0:4G s1:64M small:64M large:4G; do
   mkdir "$dir/${disk%:*}"; mount -t tmpfs -o "size=${disk#*:},mode=700" tmpfs "$dir/${disk%:*}" || unsure "cannot mount a file system"
 done
+export TESSELLATE_TRUST_STORE=true
 start_daemons 2
 me=${dir##*.}
 trap 'rm -rf {/var,}/tmp/tessellate-$UID-$me@*' EXIT
