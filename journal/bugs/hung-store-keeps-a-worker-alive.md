@@ -6,6 +6,6 @@
 
 **Cause.** crates/node/src/daemon.rs:238 and :250 read the store's ledger each second (crates/store/src/server.rs:102), on the one thread that ends the worker. That thread sticks, so it hears no order and counts no grace. Read, and the control confirms the trigger.
 
-**Open.** No fix has been tried yet.
+**Fix.** A thread of its own reads the fence for each worker, and sets a flag.
 
 **Test.** `tests/bugs/cases/hung-store-keeps-a-worker-alive`.

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::net::TcpListener;
 use std::process::{self, Child};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
@@ -52,6 +52,7 @@ struct Tenant {
     connections: AtomicU64,
     /// Since one was last opened, the seconds in which there was none.
     seconds_alone: AtomicU64,
+    is_fenced: AtomicBool,
 }
 
 /// Serves any number of jobs, one after another or at once, until the process is killed.
@@ -101,7 +102,7 @@ pub fn serve(
 
 impl Daemon {
     /// Serves one control connection. If that starts a worker, this thread must outlive it.
-    fn host(&self, mut session: Session) -> Result<()> {
+    fn host(self: &Arc<Self>, mut session: Session) -> Result<()> {
         session.keep_alive(SILENCE_LIMIT)?;
         session.send(&process::id())?;
         let claim: Claim = session.receive()?;
@@ -113,6 +114,9 @@ impl Daemon {
                 return Ok(session.send(&Some(Started::Err((node, format!("{error:#}")))))?);
             }
         };
+        if is_new {
+            self.watch_fence(&tenant).inspect_err(|_| drop(self.evict(&tenant)))?;
+        }
         tenant.connections.fetch_add(1, Ordering::SeqCst);
         tenant.seconds_alone.store(0, Ordering::SeqCst);
         let (daemon_pid, worker_pid) = (process::id(), tenant.pid);
@@ -123,13 +127,13 @@ impl Daemon {
             self.evict(&tenant);
             return Ok(session.send(&Some(started))?);
         }
-        if tenant.attend(&mut session, started, || self.has_fenced(&tenant)).is_ok() {
+        if tenant.attend(&mut session, started).is_ok() {
             return Ok(session.send(&self.evict(&tenant))?);
         }
         tenant.connections.fetch_sub(1, Ordering::SeqCst);
         drop(session);
         if is_new {
-            tenant.await_end_or_abandonment(limits.stretch(GRACE), || self.has_fenced(&tenant));
+            tenant.await_end_or_abandonment(limits.stretch(GRACE));
             self.evict(&tenant);
         }
         Ok(())
@@ -142,7 +146,7 @@ impl Daemon {
             |old: &&Arc<Tenant>| old.seat.job == seat.job && old.seat.epoch < seat.epoch;
         let outdated: Vec<_> = self.workers.lock().values().filter(is_outdated).cloned().collect();
         for tenant in outdated {
-            let _ = tenant.pidfd.kill();
+            let _ = tenant.pidfd.kill_and_free();
             let _ = poll(&mut [PollFd::new(&tenant.pidfd, PollFlags::IN)], Some(&EXIT_PATIENCE));
         }
     }
@@ -173,7 +177,7 @@ impl Daemon {
         let pidfd = Handle::open(Pid::from_child(&worker))
             .inspect_err(|_| drop(child::end(&mut worker)))?;
         let (pid, process) = (worker.id(), Mutex::new(worker));
-        let (connections, seconds_alone) = Default::default();
+        let (connections, seconds_alone, is_fenced) = Default::default();
         let tenant = Arc::new(Tenant {
             seat,
             token,
@@ -185,14 +189,28 @@ impl Daemon {
             levels: assignment.membership.tree().height(seat.node),
             connections,
             seconds_alone,
+            is_fenced,
         });
         workers.insert(seat, tenant.clone());
         Ok((tenant, true))
     }
 
     /// A launcher that took the job over by way of the stores has no other way to stop the old one.
-    fn has_fenced(&self, tenant: &Tenant) -> bool {
-        self.store.iter().any(|store| store.has_fenced(tenant.seat.job, tenant.seat.epoch))
+    /// The thread that looks may stick on the disk.
+    fn watch_fence(self: &Arc<Self>, tenant: &Arc<Tenant>) -> Result<()> {
+        let (daemon, seat, tenant) = (self.clone(), tenant.seat, Arc::downgrade(tenant));
+        let watch = move || {
+            while tenant.strong_count() > 0 {
+                thread::sleep(Duration::from_secs(1));
+                if daemon.store.iter().any(|store| store.has_fenced(seat.job, seat.epoch)) {
+                    tenant.upgrade().inspect(|it| it.is_fenced.store(true, Ordering::SeqCst));
+                }
+            }
+        };
+        if self.store.is_some() {
+            thread::Builder::new().name("fence".into()).spawn(watch)?;
+        }
+        Ok(())
     }
 
     /// Says how the worker ended. Callers are told that it is gone only once it is.
@@ -201,6 +219,7 @@ impl Daemon {
         if process.try_wait().is_ok_and(|status| status.is_some()) {
             tenant.wards.release();
         }
+        let _ = tenant.pidfd.kill_and_free();
         let how = child::end(&mut process);
         drop(process);
         let mut endings = self.endings.lock();
@@ -228,17 +247,12 @@ fn giving_signs<T>(session: &mut Session, work: impl FnOnce() -> T) -> T {
 
 impl Tenant {
     /// Returns when the worker has ended or is to be. Fails if the connection does.
-    fn attend(
-        &self,
-        session: &mut Session,
-        started: &Started,
-        is_fenced: impl Fn() -> bool,
-    ) -> Result<()> {
+    fn attend(&self, session: &mut Session, started: &Started) -> Result<()> {
         session.send(&Some(started))?;
         let mut either =
             [PollFd::new(session, PollFlags::IN), PollFd::new(&self.pidfd, PollFlags::IN)];
         while retry_on_intr(|| poll(&mut either, Some(&SECOND)))? == 0 {
-            if is_fenced() {
+            if self.is_fenced.load(Ordering::SeqCst) {
                 return Ok(());
             }
         }
@@ -249,8 +263,10 @@ impl Tenant {
     }
 
     /// Seconds are counted one by one, so that a pause of this daemon is not held against anyone.
-    fn await_end_or_abandonment(&self, grace: Duration, is_fenced: impl Fn() -> bool) {
-        while self.seconds_alone.load(Ordering::SeqCst) < grace.as_secs() && !is_fenced() {
+    fn await_end_or_abandonment(&self, grace: Duration) {
+        while self.seconds_alone.load(Ordering::SeqCst) < grace.as_secs()
+            && !self.is_fenced.load(Ordering::SeqCst)
+        {
             if poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&SECOND)) == Ok(1) {
                 return;
             }

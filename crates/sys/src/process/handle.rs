@@ -1,6 +1,6 @@
 //! A hold on one process, which cannot come to mean another that has the same pid.
 
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -50,6 +50,14 @@ impl Handle {
 
     pub fn kill(&self) -> rustix::io::Result<()> {
         pidfd_send_signal(&self.process, Signal::KILL)
+    }
+
+    /// A thread that is stuck on a disk would keep all of the memory. Linux before 5.15 only kills.
+    pub fn kill_and_free(&self) -> io::Result<()> {
+        self.kill()?;
+        let process = self.process.as_raw_fd();
+        // SAFETY: it takes only numbers, and touches only a process that has been killed.
+        crate::checked(unsafe { libc::syscall(libc::SYS_process_mrelease, process, 0) }).map(drop)
     }
 }
 
