@@ -6,6 +6,8 @@
 
 **Cause.** Each node runs two loaders for each core, and up to 96 more read a part that is shared out (crates/checkpoint/src/load.rs:11, 13). Each asks for 2 MiB. They queue at one disk, and each read is given 10 s, queueing included (crates/store/src/client/reader.rs:151, 157; client/mod.rs:28). The first that is late fails the load if there is no other copy (reader.rs:117). So the job's own queue makes a busy disk look hung. The node that was reading is blamed (crates/launcher/src/epoch/start/mod.rs:163). The launcher's reads wait in the same queue, and halt at once: see failure-while-files-are-restored-halts-the-job. Confirmed: with one core a node (CORES=1) the same drive loads the same checkpoint.
 
-**Open.** No fix has been tried yet.
+**Fix.** A reader asks each store for 4 MiB at once, and for more only while answers take under 2 s (`store/src/client/peer.rs`). A store that was silent is asked again after the others, and then has 70 s if its daemon greets us.
 
 **Test.** `tests/bugs/cases/slow-disk-fails-every-load`.
+
+**Cost.** If the only copy really hangs, the load fails after 80 s and not 10.

@@ -1,6 +1,7 @@
 //! Calls to stores. Each has a connection of its own, so a dead store holds up only its callers.
 
 mod copy;
+mod peer;
 mod reader;
 mod relay;
 mod silence;

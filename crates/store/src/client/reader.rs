@@ -6,19 +6,18 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_net::Session;
 use tessellate_types::{Block, Segment};
 
-use super::{ATTEMPTS, Client, ask};
+use super::peer::Peer;
+use super::{ATTEMPTS, Client, ask, wait_up_to};
 use crate::disk::{Directory, Fetched};
 use crate::request::{Answer, Request};
 use crate::{Cause, Error, Inventory};
 
-/// For this long after a store failed to answer, it is asked last.
-const SUSPICION: Duration = Duration::from_secs(60);
 /// Copies share the reading, in stretches long enough for their disks to read ahead.
 const STRETCH_BYTES: u64 = 64 << 20;
 
@@ -48,6 +47,8 @@ pub struct Reader {
     catalog: Catalog,
     own: Option<(String, Directory)>,
     peers: Mutex<HashMap<String, Peer>>,
+    /// Of `peers`, when a read has ended.
+    has_room: Condvar,
     idle_threads: Mutex<Vec<DiskThread>>,
     damaged: Mutex<BTreeSet<(Segment, String)>>,
 }
@@ -76,12 +77,6 @@ impl DiskThread {
     }
 }
 
-#[derive(Default)]
-struct Peer {
-    idle: Vec<Session>,
-    failed_at: Option<Instant>,
-}
-
 impl Reader {
     /// For a process with no store of its own.
     pub fn new(client: Client, catalog: Catalog) -> Reader {
@@ -93,26 +88,36 @@ impl Reader {
         catalog: Catalog,
         own: Option<(String, Directory)>,
     ) -> Reader {
-        let (peers, idle_threads, damaged) = Default::default();
-        Reader { client, catalog, own, peers, idle_threads, damaged }
+        let (peers, has_room, idle_threads, damaged) = Default::default();
+        Reader { client, catalog, own, peers, has_room, idle_threads, damaged }
     }
 
     /// The very bytes that were appended, or an error that says what became of each copy.
     pub fn read(&self, block: &Block) -> Result<Vec<u8>, Error> {
-        let mut attempts = Vec::new();
-        for store in self.sources(block) {
-            let cause = match self.fetch(store, block) {
-                Ok(bytes) if blake3::hash(&bytes) == block.blake3 => return Ok(bytes),
-                Ok(_) => Cause::Damaged,
-                Err(cause) => cause,
-            };
-            match cause {
-                Cause::Damaged | Cause::Missing | Cause::Disk(_) => {
-                    self.damaged.lock().insert((block.segment, store.into()));
+        let (mut attempts, began) = (Vec::new(), Instant::now());
+        while let Some((store, patience)) = self.await_turn(block, began, &mut attempts) {
+            let (asked_at, fetched) = (Instant::now(), self.fetch(store, block, patience));
+            let is_sound = |it: &Vec<u8>| blake3::hash(it) == block.blake3;
+            let outcome = fetched.and_then(|it| Some(it).filter(is_sound).ok_or(Cause::Damaged));
+            let is_last_try = patience > self.client.patience;
+            self.with_peer(store, |peer| {
+                peer.end_read(block.len, asked_at.elapsed());
+                match outcome {
+                    Ok(_) => {}
+                    Err(Cause::Damaged | Cause::Missing | Cause::Disk(_)) => {
+                        self.damaged.lock().insert((block.segment, store.into()));
+                    }
+                    Err(Cause::Silent) if is_last_try => peer.give_up(),
+                    Err(_) => peer.suspect(),
                 }
-                _ => self.with_peer(store, |peer| peer.failed_at = Some(Instant::now())),
+            });
+            self.has_room.notify_all();
+            match outcome {
+                Ok(bytes) => return Ok(bytes),
+                // It may only be busy, so it is asked again once the others have failed.
+                Err(Cause::Silent) if !is_last_try => {}
+                Err(cause) => attempts.push((store.into(), cause)),
             }
-            attempts.push((store.into(), cause));
         }
         Err(Error::NoCopy { segment: block.segment, attempts })
     }
@@ -122,39 +127,52 @@ impl Reader {
         self.damaged.lock().clone()
     }
 
-    /// Best first.
-    fn sources(&self, block: &Block) -> Vec<&str> {
-        let mut stores: Vec<_> =
-            self.catalog.holders(block.segment).iter().map(|it| &**it).collect();
+    /// Waits until the best store that is not among the `attempts` can take another read. Also says
+    /// how long it may be silent.
+    fn await_turn(
+        &self,
+        block: &Block,
+        began: Instant,
+        attempts: &mut Vec<(String, Cause)>,
+    ) -> Option<(&str, Duration)> {
+        let mut stores = Vec::from_iter(self.catalog.holders(block.segment));
         let turn = ((block.offset / STRETCH_BYTES) as usize).checked_rem(stores.len());
         stores.rotate_left(turn.unwrap_or(0));
-        stores.sort_by_cached_key(|store| {
-            let failed_at = self.with_peer(store, |peer| peer.failed_at);
-            let is_suspect = failed_at.is_some_and(|time| time.elapsed() < SUSPICION);
-            (
-                is_suspect,
-                self.catalog.outsiders.contains(*store),
-                self.directory_of(store).is_none(),
-            )
-        });
-        stores
+        stores.retain(|store| attempts.iter().all(|(tried, _)| tried != *store));
+        let mut peers = self.peers.lock();
+        stores.iter().for_each(|&store| _ = peers.entry(store.clone()).or_default());
+        loop {
+            let hung = stores.extract_if(.., |store| peers[*store].was_given_up_since(began));
+            attempts.extend(hung.map(|store| (store.clone(), Cause::Silent)));
+            let &best = stores.iter().min_by_key(|&&store| {
+                let is_outsider = self.catalog.outsiders.contains(store);
+                (peers[store].suspicion(), is_outsider, self.directory_of(store).is_none())
+            })?;
+            let peer = peers.get_mut(best).expect("it was just added");
+            if peer.begin_read(block.len) {
+                let more = peer.suspicion().map(|_| self.client.transfer_patience);
+                return Some((best, self.client.patience + more.unwrap_or_default()));
+            }
+            self.has_room.wait(&mut peers);
+        }
     }
 
     fn directory_of(&self, store: &str) -> Option<&Directory> {
         self.own.as_ref().filter(|(own, _)| own == store).map(|(_, directory)| directory)
     }
 
-    fn fetch(&self, store: &str, block: &Block) -> Answer<Vec<u8>> {
+    fn fetch(&self, store: &str, block: &Block, patience: Duration) -> Answer<Vec<u8>> {
         if let Some(directory) = self.directory_of(store) {
             let idle = self.idle_threads.lock().pop();
             let thread = idle.map_or_else(|| DiskThread::start(directory.0.clone()), Ok)?;
-            let read = thread.read(*block, self.client.patience).ok_or(Cause::Silent)?;
+            let read = thread.read(*block, patience).ok_or(Cause::Silent)?;
             self.idle_threads.lock().push(thread);
             return read;
         }
-        let mut idle = self.with_peer(store, |peer| peer.idle.pop());
+        let mut idle = self.with_peer(store, |peer| peer.take_session());
         for _ in 0..ATTEMPTS {
             let mut session = idle.take().map_or_else(|| self.client.dial(store), Ok)?;
+            wait_up_to(&session, patience)?;
             match download(&mut session, block) {
                 Err(Cause::Dropped) => continue,
                 Ok(bytes) => {
