@@ -58,6 +58,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [same-command](failures/same-command.md): what a repeated command is held to
 - [reruns](failures/reruns.md): the differences that it missed, and an oracle for them
 - [failed-disks](failures/failed-disks.md): leaving out a dead, stuck or slow store
+- [renewing-the-rolls](failures/renewing-the-rolls.md): which stores a successor needs, after a dead disk, a drain or a loss
 - [sound-stores](failures/sound-stores.md): finding a drive that hangs or spoils, between checkpoints
 - [upgrades](failures/upgrades.md): reading old formats by their recorded schemas
 - [nobody there](failures/nobody-there.md): waiting, taking machines back, warnings, the default standby and slow nodes

@@ -6,6 +6,8 @@
 
 **Cause.** The roll shrinks only with a commit (crates/protocol/src/commit/leader.rs:125, 256), and `inspect` only asks for a checkpoint (crates/launcher/src/epoch/rounds/mod.rs:272). Confirmed by the message.
 
-**Open.** No fix has been tried yet.
+**Fix.** Once the copies are made again, the inspection *renews* the checkpoint, which swaps the smaller roll in with no cut. See [the rolls](../failures/renewing-the-rolls.md). The job then halted at its end, since the dead disk is on the launcher's machine too, and a child might have written to it. A file system that had turned read-only before the child began now counts as one that took no write.
 
 **Test.** `tests/bugs/cases/dead-disk-then-lost-node-strands-a-whole-copy`.
+
+**Cost.** Each renewal uses up a checkpoint's number.

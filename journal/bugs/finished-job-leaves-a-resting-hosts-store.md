@@ -6,6 +6,6 @@
 
 **Cause.** `recall_former_stores` (crates/launcher/src/pool/hired.rs:222) passes over any name that has an address, even that of a dead daemon. Only read.
 
-**Open.** No fix has been tried yet.
+**Fix.** If a hired host refuses the call that empties its store, a new daemon is started there and asked. One that is silent is not called on.
 
 **Test.** `tests/bugs/cases/finished-job-leaves-a-resting-hosts-store`.

@@ -6,6 +6,8 @@
 
 **Cause.** The marks point to a copy of the record that lists the former roll as well (crates/protocol/src/commit/leader.rs:211). Only the record itself drops that roll (:264). No new copy is published until the next commit, and a job on one machine makes none. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** After an opening that changed the roll, a renewal points the marks to a copy of the record that has only the new one. `drain` answers after that. See [the rolls](../failures/renewing-the-rolls.md).
 
 **Test.** `tests/bugs/cases/from-copies-needs-a-drained-node`.
+
+**Cost.** The renewal uses up a checkpoint's number.

@@ -4,8 +4,8 @@
 
 **Showed.** A job stops on hosts 0, 1 and 2. A `resume` on hosts 0, 1 and 3 is refused for a changed input. The job's directory is then lost. `--from-copies` on the job's own three hosts is refused: it wants the disk of host 3, where the job never ran, or `--trust-copy`. ssh is imitated.
 
-**Cause.** The refused launcher marks the mirrors with its own set of stores. `give_back` (crates/launcher/src/commit/opening.rs:151) does not get the old set back. Only read.
+**Cause.** `give_back` did nothing, since only the mirrors were new and not the stores in the job's directory. Had it run, it would have named the present mirrors.
 
-**Open.** No fix has been tried yet.
+**Fix.** A new mirror now counts as a newcomer. `give_back` uses only former mirrors, and its copy of the record names all of those, even ones that it cannot reach.
 
 **Test.** `tests/bugs/cases/refused-resume-changes-the-hosts-that-from-copies-needs`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/launcher/src/resume.rs:273 clears `failed_with` before the inputs are checked, and `give_back` (crates/launcher/src/commit/opening.rs:157) puts back only the recipe. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** `failed_with` is cleared only when the restore has succeeded, just before threads run.
 
 **Test.** `tests/bugs/cases/refused-resume-stops-a-failed-jobs-fresh-start`.

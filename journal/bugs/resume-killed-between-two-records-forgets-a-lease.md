@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/resume.rs:252 to 268. One write drops the node from the record, and only a later one sets `may_have_rival`. Confirmed by the place of the kill.
 
-**Open.** No fix has been tried yet.
+**Fix.** The opening sets `may_have_rival` before the swap that drops an absent node.
 
 **Test.** `tests/bugs/cases/resume-killed-between-two-records-forgets-a-lease`.
+
+**Cost.** If that opening fails, the next `resume` waits 10 s.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/launcher/src/pool/mod.rs:295 only adds to the hosts that the record keeps. It never takes out those that are no candidates any more. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** The record moves a host that is no longer a candidate to `former_hosts`.
 
 **Test.** `tests/bugs/cases/resume-takes-a-drained-host-back`.

@@ -6,6 +6,8 @@
 
 **Cause.** An epoch on one machine makes that machine the record's only roll (crates/protocol/src/commit/leader.rs:264), though it can commit nothing. leader.rs:256 then asks for that one store, which an empty disk no longer is. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** An epoch on one machine leaves the rolls as they were, if another of their stores was lost and not drained. See [the rolls](../failures/renewing-the-rolls.md).
 
 **Test.** `tests/bugs/cases/whole-copy-on-a-restarted-node-cannot-be-resumed`.
+
+**Cost.** While that other node is down, each `resume` waits 8 s for its lease.

@@ -330,16 +330,9 @@ impl Claim {
             let opened = opened.context("cannot resume").map_err(Unrestorable)?;
             let left =
                 predecessor.time_left(made_at, opened.are_all_within_reach, opened.deserted_epoch);
-            if !left.is_zero() {
-                let end = Instant::now() + left;
-                // The record no longer names the absent nodes, so it must tell a successor to wait.
-                keeper.update(|record| record.may_have_rival = true)?;
-                sleep(end.saturating_duration_since(Instant::now()));
-            }
+            sleep(left);
             let recipe = Recipe { nodes: pool.nodes(), ..*recipe };
-            keeper.update(|record| {
-                (record.recipe, record.may_have_rival, record.failed_with) = (recipe, false, None)
-            })?;
+            keeper.update(|record| (record.recipe, record.may_have_rival) = (recipe, false))?;
             Ok(opened)
         })
     }

@@ -13,6 +13,8 @@ pub struct Mount {
     /// The same, with the kernel's escapes.
     pub spelling: Vec<u8>,
     pub is_writable_disk: bool,
+    /// Its file system takes no write, however it is mounted, as after an error.
+    pub refuses_writes: bool,
     pub kind: Vec<u8>,
     pub source: Vec<u8>,
     /// The directory of its file system that it shows.
@@ -52,6 +54,7 @@ fn mount(line: &[u8]) -> Option<Mount> {
     let (root, place, options) = (words.next()?, words.next()?, words.next()?);
     let mut words = words.skip_while(|word| *word != b"-");
     let (kind, source) = (words.nth(1)?, words.next()?);
+    let mut state = words.next().unwrap_or_default().split(|&it| it == b',');
     let is_disk = !device.starts_with(b"0:") || matches!(kind, b"btrfs" | b"zfs" | b"overlay");
     let (high, low) = str::from_utf8(device).ok()?.split_once(':')?;
     Some(Mount {
@@ -59,6 +62,7 @@ fn mount(line: &[u8]) -> Option<Mount> {
         place: unescape(place),
         spelling: place.into(),
         is_writable_disk: is_disk && options.starts_with(b"rw"),
+        refuses_writes: state.any(|it| matches!(it, b"ro" | b"emergency_ro")),
         kind: kind.into(),
         source: source.into(),
         root: root.into(),

@@ -14,6 +14,7 @@ use tessellate_sys::ours;
 use tessellate_types::{Checkpoint, JobId};
 
 use super::opening::{client, try_reopen};
+use super::roll_call::is_silence;
 use super::{Ending, Opened, Stage, Stored, Unrestorable};
 use crate::job_dir::{JobDir, is_local};
 use crate::options::Name;
@@ -190,8 +191,20 @@ fn shut_successors_out(pool: &Pool, record: &JobRecord) -> Result<()> {
 /// Empties these stores of the job for good. Returns those that did not answer.
 pub fn forget<'a>(pool: &mut Pool, record: &JobRecord, stores: Vec<&'a Name>) -> Vec<&'a Name> {
     pool.recall_former_stores(&stores);
-    let answers = ask_briefly::<()>(pool, record, stores.iter().copied(), Routine::Forget);
-    stores.into_iter().zip(answers).filter(|(_, answer)| answer.is_err()).map(|it| it.0).collect()
+    let failures = |pool: &Pool, stores: Vec<&'a Name>| {
+        let answers = ask_briefly::<()>(pool, record, stores.iter().copied(), Routine::Forget);
+        Vec::from_iter(
+            stores.into_iter().zip(answers).filter_map(|(it, answer)| Some((it, answer.err()?))),
+        )
+    };
+    // A host that is down would take long to call on.
+    let (silent, dead): (Vec<_>, Vec<_>) =
+        failures(pool, stores).into_iter().partition(|(_, error)| is_silence(error));
+    let dead = Vec::from_iter(dead.into_iter().map(|it| it.0));
+    if !dead.is_empty() {
+        pool.recall_dead_stores(&dead);
+    }
+    silent.into_iter().chain(failures(pool, dead)).map(|it| it.0).collect()
 }
 
 pub fn warn_of_leftovers(record: &JobRecord, left: Vec<&Name>) {

@@ -15,7 +15,7 @@ use super::{Coordinator, Ending, Manifest, Stage};
 use crate::deputy::commission;
 use crate::job_dir::is_local;
 use crate::pool::{Member, Pool};
-use crate::record::{Deposed, JobRecord, Keeper, encode};
+use crate::record::{Deposed, JobRecord, Keeper, Standing, encode};
 use crate::witness::{self, Outdated};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -149,11 +149,9 @@ pub fn give_back(keeper: &Arc<Keeper>, pool: &mut Pool, former: &JobRecord) -> R
     if former.standing.saved.is_none() {
         return Ok(());
     }
-    let stores = former.standing.stores();
     let reopened = match pool.has_tried_newcomers {
-        true => {
-            open(keeper, pool, 0, Some(&stores), false).and_then(|mut it| it.coordinator.mend())
-        }
+        true => open(keeper, pool, 0, Some(&former.standing), false)
+            .and_then(|mut it| it.coordinator.mend()),
         false => Ok(()),
     };
     keeper.update(|record| record.recipe = former.recipe.clone()).and(reopened)
@@ -163,7 +161,7 @@ pub fn give_back(keeper: &Arc<Keeper>, pool: &mut Pool, former: &JobRecord) -> R
 pub fn peek(record: &JobRecord, pool: &mut Pool) -> Option<Stage> {
     let mut catalog = Catalog::default();
     let (saved, client) = (record.standing.saved?, client(pool, record));
-    let answers = roll_call(&client, pool, &(&record.stores | &pool.names()));
+    let answers = roll_call(&client, pool, &(&record.stores | &pool.names()), false);
     answers.present.values().for_each(|(store, inventory)| catalog.add(&store.address, inventory));
     Stage::read(&Reader::new(client, catalog), &saved.manifest).ok()
 }
@@ -173,19 +171,19 @@ pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
     open(keeper, pool, 0, None, true)
 }
 
-/// Its members are those of `stores` that answer, or else the pool's choice.
+/// Its members and mirrors are the `former` ones, or else the pool's choice.
 fn open(
     keeper: &Arc<Keeper>,
     pool: &mut Pool,
     attempt: usize,
-    stores: Option<&BTreeSet<String>>,
+    former: Option<&Standing>,
     has_run: bool,
 ) -> Result<Opened> {
     pool.absent.clear();
     let record = keeper.update(|record| record.standing = record.standing.successor())?;
     pool.take_on_new_daemons();
     let (mut client, names) = (client(pool, &record), &record.stores | &pool.names());
-    let Answers { present, mut diskless } = roll_call(&client, pool, &names);
+    let Answers { present, mut diskless } = roll_call(&client, pool, &names, has_run);
     let _silences = client.remember_silences(client.limits.stretch(PATIENCE));
     if !keeper.is_trusted() {
         let witnessed = present.values().map(|(_, inventory)| inventory.ledger.witnessed);
@@ -197,7 +195,8 @@ fn open(
     }
     ensure!(present.values().all(|(_, it)| it.ledger.admit(client.epoch).is_ok()), Deposed);
     let answered = || present.values().map(|(member, _)| member);
-    let members: Vec<_> = match stores {
+    let stores = former.map(Standing::stores);
+    let members: Vec<_> = match &stores {
         Some(stores) => answered().filter(|it| stores.contains(&it.store)).cloned().collect(),
         None => {
             let by_itself = answered().filter(|it| it.address == pool.locate(&it.name).address);
@@ -254,7 +253,11 @@ fn open(
     let formers: Vec<_> = formers.filter(|store| !members.contains(store)).collect();
     catalog.outsiders = formers.iter().map(|store| store.address.clone()).collect();
     let machines = present.values().map(|(_, it)| (it.identity.clone(), it.machine.clone()));
-    let (machines, mirrors) = (machines.collect(), pool.mirrors(&members));
+    let (machines, mut mirrors) = (machines.collect(), pool.mirrors(&members));
+    if let Some((mirrors, former)) = mirrors.as_mut().zip(former) {
+        let identity = |mirror: &Member| present.get(&mirror.name).map(|(it, _)| &it.store);
+        mirrors.retain(|(_, it)| identity(it).is_some_and(|it| former.mirrors.contains(it)));
+    }
     let (stores, left_out) = ((members, formers), pool.left_out.clone());
     let mut coordinator =
         Coordinator::new(client, keeper.clone(), stores, machines, needs, left_out);
@@ -263,11 +266,22 @@ fn open(
     coordinator.left_behind = pool.stores_left_behind(&coordinator.members);
     let answer = |mirror: &Member| present.get(&mirror.name).map(|(_, it)| it.clone());
     mirrors.into_iter().for_each(|mirrors| coordinator.use_mirrors(mirrors, answer));
+    former.inspect(|it| coordinator.return_to_mirrors(&it.mirrors));
     catalog.outsiders.extend(coordinator.each_left_out().into_iter().map(|store| store.address));
     let known = record.standing.stores();
     let has_newcomers = coordinator.in_use().any(|it| !known.contains(&it.store));
-    pool.has_tried_newcomers |= has_newcomers;
-    coordinator.open(has_newcomers && !has_run && manifest.is_some())?;
+    pool.has_tried_newcomers |= coordinator
+        .holders()
+        .any(|it| !known.contains(&it.store) && !record.standing.mirrors.contains(&it.store));
+    if !keeper.is_trusted() && !are_all_within_reach && !record.may_have_rival {
+        // The record may cease to name the absent nodes, so it must tell a successor to wait.
+        keeper.update(|record| record.may_have_rival = true)?;
+    }
+    // One in the job's directory is not lost with its node.
+    let mut lost = known.iter().filter(|it| !is_local(it)).collect::<BTreeSet<_>>();
+    let drained = present.values().map(|it| &it.0).filter(|it| !pool.is_candidate(&it.name));
+    drained.chain(coordinator.in_use()).for_each(|it| _ = lost.remove(&it.store));
+    coordinator.open(has_newcomers && !has_run && manifest.is_some(), !lost.is_empty())?;
     keeper.trust();
     Ok(Opened {
         coordinator,

@@ -88,7 +88,7 @@ pub fn ask_during<T>(client: Client, pool: &mut Pool, wait: impl FnOnce() -> T) 
             at_each(&stores, |store| {
                 let mut client = client.clone();
                 client.patience = client.limits.stretch(PATIENCE);
-                let _ = client.list_or_find_stuck(store).map_err(|error| tell.send(error));
+                let _ = client.list_or_find_stuck(store, true).map_err(|error| tell.send(error));
                 Ok::<(), Error>(())
             });
         }
@@ -105,7 +105,13 @@ pub fn ask_during<T>(client: Client, pool: &mut Pool, wait: impl FnOnce() -> T) 
     outcome
 }
 
-pub fn roll_call(client: &Client, pool: &mut Pool, names: &BTreeSet<Name>) -> Answers {
+/// Until the job `has_run` here, it leaves nothing at a store that does not know it.
+pub fn roll_call(
+    client: &Client,
+    pool: &mut Pool,
+    names: &BTreeSet<Name>,
+    has_run: bool,
+) -> Answers {
     let just_waited_for = std::mem::take(&mut pool.just_waited_for);
     let mut names = Vec::from_iter(names);
     names.sort_by_key(|name| !pool.is_candidate(name));
@@ -118,7 +124,7 @@ pub fn roll_call(client: &Client, pool: &mut Pool, names: &BTreeSet<Name>) -> An
         let usual = client.limits.stretch(PATIENCE);
         client.patience = if is_doubtful && pool.is_in_haste { HASTE } else { usual };
         let ask = |address: String| {
-            mend_ledger(&client, &address, client.list_or_find_stuck(&address)?)
+            mend_ledger(&client, &address, client.list_or_find_stuck(&address, has_run)?)
                 .map(|it| (address, it))
         };
         let store = pool.locate(&name).address;
@@ -173,7 +179,7 @@ pub fn mend_ledger(client: &Client, store: &str, inventory: Inventory) -> Result
 }
 
 /// As opposed to a machine that answers, and has no daemon or no store.
-fn is_silence(error: &Error) -> bool {
+pub(super) fn is_silence(error: &Error) -> bool {
     match error {
         Error::At { cause: Cause::Silent | Cause::Stuck, .. } => true,
         Error::At { cause: Cause::Unreachable(why), .. } => {

@@ -239,6 +239,11 @@ impl Hired {
         Ok(())
     }
 
+    /// Returns those that had one.
+    pub fn forget_addresses<'a>(&mut self, stores: &[&'a Name]) -> Vec<&'a Name> {
+        stores.iter().copied().filter(|name| self.addresses.remove(*name).is_some()).collect()
+    }
+
     /// The roll call will show whether enough have answered.
     fn serve(&mut self, names: Vec<Name>, absent: &BTreeSet<Name>) -> Result<Vec<(Name, String)>> {
         let Some(job_dir) = &self.job_dir else { return Ok(Vec::new()) };

@@ -217,6 +217,14 @@ impl Pool {
         }
     }
 
+    /// The same, for stores whose daemons have ended.
+    pub fn recall_dead_stores(&mut self, stores: &[&Name]) {
+        if let (Some(hired), Nodes::Hired(venue)) = (&mut self.hired, &self.nodes) {
+            let stores = hired.forget_addresses(stores);
+            let _ = hired.recall_former_stores(venue, &stores);
+        }
+    }
+
     pub fn locate(&self, name: &Name) -> Member {
         let address =
             self.locals.addresses.get(name).cloned().or_else(|| self.hired.as_ref()?.address(name));
@@ -295,6 +303,8 @@ impl Pool {
             Nodes::Hired(venue) => {
                 let hired = self.hired.as_ref().expect("they were started");
                 let hosts = Vec::from_iter(self.candidates.iter().filter_map(|it| hired.host(it)));
+                let drained = venue.hosts.extract_if(.., |it| !hosts.contains(&&*it));
+                venue.former_hosts.extend(drained);
                 venue.hosts.extend(Vec::from_iter(
                     hosts.into_iter().filter(|it| !venue.hosts.contains(it)).cloned(),
                 ));

@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 use std::mem;
 
-use tessellate_types::{Checkpoint, Segment};
+use tessellate_types::{Author, Checkpoint, Segment};
 
 use super::copies::{dispersals, errands, machines};
 use super::{Errand, Mark, Record, Roll, Saved, Shelves, Sweep};
 
 /// Decides what is written where, and in which order, for one epoch.
 ///
-/// Begin a task with [`open`](Leader::open), [`commit`](Leader::commit) or [`mend`](Leader::mend).
-/// Each returns a [`Step`]. Carry it out and give its [`Outcome`] to [`advance`](Leader::advance),
-/// until that says `Done` or fails. A step that seemed to fail may still take effect at any time.
+/// Begin a task with [`open`](Leader::open), [`commit`](Leader::commit), [`mend`](Leader::mend) or
+/// [`renew`](Leader::renew). Each returns a [`Step`]. Carry it out and give its [`Outcome`] to
+/// [`advance`](Leader::advance), until that says `Done` or fails. A step that seemed to fail may still
+/// take effect at any time.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Leader<Store: Ord, Block> {
     /// As last swapped, but with the roll of each swap that has been tried since.
@@ -20,12 +21,18 @@ pub struct Leader<Store: Ord, Block> {
     members: Roll<Store>,
     /// Set if the members count as one machine, and these as another.
     mirrors: Option<Roll<Store>>,
+    /// The record names these too, so that a salvage asks them. They are sent nothing.
+    pub absent_mirrors: Roll<Store>,
     /// What the record's checkpoint is made of.
     kept: BTreeSet<Segment>,
     /// What failed commits are made of. A mark may point to one, so it must stay whole.
     doubtful: BTreeSet<Segment>,
     /// Whether a survey has found all that is kept on two of the members' machines.
     is_secure: bool,
+    /// Whether the marks point to a copy of the record that lists former rolls.
+    has_stale_marks: bool,
+    /// Whether the last swap may yet take effect. Only a later checkpoint's outranks it.
+    has_stray_swap: bool,
     task: Option<Task<Block>>,
 }
 
@@ -41,15 +48,19 @@ struct Task<Block> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Kind {
-    Open,
+    Open {
+        keeps_rolls: bool,
+    },
     Commit,
     Mend,
+    /// With the number of its marks.
+    Renew(Checkpoint),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Step<Store: Ord, Block> {
-    /// Write this to two members on different machines, if there are two.
-    Publish(Record<Store, Block>),
+    /// Write this under that number, to two members on different machines if there are two.
+    Publish(Checkpoint, Record<Store, Block>),
     /// Ask the members, and any former ones that can be reached, what they have.
     Survey,
     Copy(Vec<Errand<Store>>),
@@ -100,9 +111,12 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
             record,
             members,
             mirrors: None,
+            absent_mirrors: Roll::new(),
             kept: needs,
             doubtful: BTreeSet::new(),
             is_secure: false,
+            has_stale_marks: false,
+            has_stray_swap: false,
             task: None,
         }
     }
@@ -146,9 +160,12 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
     /// Fences older epochs, and marks the record's checkpoint again so that it outranks any that
     /// they had begun to mark. Until it is done, no epoch but the first may run threads or sweep.
     /// It may restore once only the swap is left.
-    pub fn open(&mut self) -> Step<Store, Block> {
-        self.begin(Kind::Open, self.record.saved, self.kept.clone());
-        Step::Publish(self.proposal())
+    ///
+    /// Members that can commit nothing need not become the roll. With `keeps_rolls` they do not, so
+    /// the others can go on without them.
+    pub fn open(&mut self, keeps_rolls: bool) -> Step<Store, Block> {
+        self.begin(Kind::Open { keeps_rolls }, self.record.saved, self.kept.clone());
+        Step::Publish(self.number(), self.proposal())
     }
 
     /// Once it is done the checkpoint may be confirmed, and its output released.
@@ -159,7 +176,27 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
             |it: &Segment| (it.epoch, it.checkpoint) == (self.record.epoch, saved.checkpoint);
         assert!(needs.difference(&self.kept).all(is_new), "it builds on an uncommitted checkpoint");
         self.begin(Kind::Commit, Some(saved), needs);
-        Step::Publish(self.proposal())
+        Step::Publish(self.number(), self.proposal())
+    }
+
+    /// Whether a successor or a salvage would ask for former members, and a renewal can end that.
+    pub fn wants_renewal(&self) -> bool {
+        let has_new_roll = !self.record.rolls.iter().eq([&self.members]);
+        (has_new_roll || self.has_stale_marks)
+            && !self.has_stray_swap
+            && self.record.saved.is_some()
+    }
+
+    /// Commits the record's checkpoint again, which needs no cut. The first renewal drops the former
+    /// rolls from the record, and the second from its copy. Each uses up the number of an `attempt`.
+    pub fn renew(&mut self, attempt: Checkpoint) -> Step<Store, Block> {
+        assert!(
+            self.wants_renewal() && attempt > self.record.checkpoint(),
+            "a renewal out of turn"
+        );
+        let needs = self.kept.iter().copied().filter(|it| it.author != Author::Record).collect();
+        self.begin(Kind::Renew(attempt), self.record.saved, needs);
+        Step::Publish(self.number(), self.proposal())
     }
 
     /// Makes lost copies again.
@@ -206,11 +243,22 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         self.task.as_mut().expect("an outcome follows a step")
     }
 
+    fn number(&mut self) -> Checkpoint {
+        match self.task().kind {
+            Kind::Renew(attempt) => attempt,
+            Kind::Open { .. } | Kind::Commit | Kind::Mend => self.proposal().checkpoint(),
+        }
+    }
+
+    fn new_roll(&mut self) -> Option<Roll<Store>> {
+        (self.task().kind != Kind::Open { keeps_rolls: true }).then(|| self.members.clone())
+    }
+
     /// It lists the former rolls too. Until the swap, a successor will mark only half of those.
     fn proposal(&mut self) -> Record<Store, Block> {
         let mut rolls = self.record.rolls.clone();
-        rolls.insert(self.members.clone());
-        let mirrors = self.mirrors.clone().unwrap_or_default();
+        rolls.extend(self.new_roll());
+        let mirrors = self.mirrors.iter().flatten().chain(&self.absent_mirrors).cloned().collect();
         Record { epoch: self.record.epoch, rolls, mirrors, saved: self.task().saved }
     }
 
@@ -219,7 +267,7 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         task.published = Some(block);
         task.needs.insert(segment);
         // An opening confirms nothing new, so threads need not wait for copies to be made.
-        if task.kind == Kind::Open { self.mark() } else { Step::Survey }
+        if matches!(task.kind, Kind::Open { .. }) { self.mark() } else { Step::Survey }
     }
 
     fn on_surveyed(&mut self, mut shelves: Shelves<Store>) -> Next<Store, Block> {
@@ -258,7 +306,7 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         let (proposal, task) = (self.proposal(), self.task().clone());
         self.doubtful.extend(task.needs);
         let manifest = task.published.expect("the record is published first");
-        let mark = Mark { epoch: proposal.epoch, checkpoint: proposal.checkpoint(), manifest };
+        let mark = Mark { epoch: proposal.epoch, checkpoint: self.number(), manifest };
         Step::Mark(&proposal.stores() | &(&proposal.mirrors | &self.record.mirrors), mark)
     }
 
@@ -270,19 +318,24 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
             return Err(Setback::NoQuorum);
         }
         // A swap that seems to fail may yet give a successor this roll, so later marks must name it.
-        self.record.rolls.insert(self.members.clone());
+        self.record.rolls = self.proposal().rolls;
+        self.has_stray_swap = true;
         Ok(Step::Swap(self.next_record()))
     }
 
     fn next_record(&mut self) -> Record<Store, Block> {
-        Record { rolls: [self.members.clone()].into(), ..self.proposal() }
+        match self.new_roll() {
+            Some(roll) => Record { rolls: [roll].into(), ..self.proposal() },
+            None => self.proposal(),
+        }
     }
 
     fn on_swapped(&mut self) -> Step<Store, Block> {
+        (self.has_stale_marks, self.has_stray_swap) = (self.proposal().rolls.len() > 1, false);
         self.record = self.next_record();
         self.kept = mem::take(&mut self.task().needs);
         self.doubtful.clear();
-        self.is_secure = self.task().kind == Kind::Commit;
+        self.is_secure |= self.task().kind == Kind::Commit;
         Step::Done
     }
 }

@@ -16,7 +16,9 @@
 //!    members. An epoch may begin without any of them, so 3 holds for a salvage from the mirrors
 //!    alone only if every later epoch could mark half of them. They cannot know that themselves.
 //! 7. A member whose disk has failed is no member here. A commit may change the roll as an opening
-//!    does, by marking all of the new one and half of each before it.
+//!    does, by marking all of the new one and half of each before it. So may a *renewal*, which commits
+//!    the last checkpoint again.
+//! 8. An epoch that can commit nothing may leave the rolls as they were.
 
 mod copies;
 mod leader;

@@ -42,7 +42,9 @@ impl Outset {
         };
         let disks = writable_disks().unwrap_or_default().into_iter();
         let broken = disks.filter(|(_, paths)| paths.iter().any(is_broken));
-        Outset { at, broken: broken.map(|(device, _)| device).collect() }
+        let read_only = mounts().unwrap_or_default().into_iter().filter(|it| it.refuses_writes);
+        let devices = broken.map(|(device, _)| device).chain(read_only.map(|it| it.device));
+        Outset { at, broken: devices.collect() }
     }
 
     /// Whether anything at or below `top` that we may write has changed since.

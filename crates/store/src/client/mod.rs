@@ -69,8 +69,20 @@ impl Client {
     }
 
     /// The same, but silence from a daemon that has taken the call is put down to its disk.
-    pub fn list_or_find_stuck(&self, store: &str) -> Result<Inventory, Error> {
-        let attempt = || match ask(&mut self.dial(store)?, &Request::List(self.job)) {
+    /// A stuck one can still say that it has nothing of the job, so with `may_write` it must make its folder.
+    pub fn list_or_find_stuck(&self, store: &str, may_write: bool) -> Result<Inventory, Error> {
+        let list = |mut session| {
+            let inventory: Inventory = ask(&mut session, &Request::List(self.job))?;
+            let touch = Request::Witness(self.job, Epoch(0), 0);
+            match may_write
+                && inventory.ledger.fence.is_none()
+                && ask::<()>(&mut session, &touch) == Err(Cause::Silent)
+            {
+                true => Err(Cause::Silent),
+                false => Ok(inventory),
+            }
+        };
+        let attempt = || match list(self.dial(store)?) {
             Err(Cause::Silent) => Err(Cause::Stuck),
             answer => answer,
         };

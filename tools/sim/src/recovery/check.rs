@@ -30,6 +30,8 @@ const NOTHING: Budget = Budget {
     old_disks: 0,
     lost_directories: 0,
     store_changes: 0,
+    renewals: 0,
+    lone_epochs: 0,
 };
 
 const fn scenario(name: &'static str, stores: u8, members: u8, budget: Budget) -> Scenario {
@@ -46,7 +48,11 @@ const MIRRORED: Budget = Budget { lost_directories: 1, salvages: 1, ..TWO };
 
 const CHANGING: Budget = Budget { store_changes: 2, ..TWO };
 
-pub const SCENARIOS: [Scenario; 18] = [
+const RENEWING: Budget = Budget { store_changes: 1, renewals: 2, ..TWO };
+
+const LONELY: Budget = Budget { lone_epochs: 1, partitions: 1, ..RENEWING };
+
+pub const SCENARIOS: [Scenario; 24] = [
     scenario("lost-disk", 3, 3, Budget { checkpoints: 3, timeouts: 1, lost_disks: 1, ..NOTHING }),
     scenario("two-launchers", 2, 2, Budget { takeovers: 1, timeouts: 1, ..TWO }),
     scenario("salvage-meets-commit", 3, 3, Budget { salvages: 1, timeouts: 1, ..TWO }),
@@ -75,6 +81,27 @@ pub const SCENARIOS: [Scenario; 18] = [
     large("rival-salvages", 3, 3, Budget { salvages: 2, partitions: 1, ..TWO }),
     large("salvage-after-moving", 3, 2, Budget { salvages: 1, takeovers: 1, partitions: 1, ..TWO }),
     large("second-recovery", 3, 2, Budget { takeovers: 2, ..TWO }),
+    scenario("renewal", 3, 3, Budget { timeouts: 1, lost_disks: 1, ..RENEWING }),
+    large(
+        "renewal-and-recovery",
+        3,
+        3,
+        Budget { checkpoints: 1, takeovers: 1, timeouts: 1, ..RENEWING },
+    ),
+    large("renewal-and-salvage", 3, 3, Budget { salvages: 1, timeouts: 1, ..RENEWING }),
+    large(
+        "salvage-after-a-drain",
+        2,
+        2,
+        Budget { salvages: 1, takeovers: 1, partitions: 1, ..RENEWING },
+    ),
+    large(
+        "alone-and-recovery",
+        3,
+        2,
+        Budget { takeovers: 1, checkpoints: 1, renewals: 0, ..LONELY },
+    ),
+    large("alone-and-salvage", 3, 2, Budget { salvages: 1, ..LONELY }),
 ];
 
 struct Search(World);
@@ -120,15 +147,16 @@ pub enum Verdict {
 
 /// Runs one random job in several ways. With sound disks a salvage has the user's word, and does without some.
 pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<Verdict, String> {
-    run_job(seed, seed.is_multiple_of(2), 6, bug)?;
-    run_job(seed, false, 0, bug)?;
-    run_job(seed, true, 0, bug)
+    run_job(seed, seed.is_multiple_of(2), (6, 0), bug)?;
+    run_job(seed, seed.is_multiple_of(2), (6, 8), bug)?;
+    run_job(seed, false, (0, 0), bug)?;
+    run_job(seed, true, (0, 0), bug)
 }
 
 fn run_job(
     seed: u64,
     may_disk_fail: bool,
-    store_changes: u8,
+    (store_changes, renewals): (u8, u8),
     bug: Option<Bug>,
 ) -> Result<Verdict, String> {
     let rng = &mut Pcg64::seed_from_u64(seed);
@@ -143,6 +171,8 @@ fn run_job(
         old_disks: (may_disk_fail && is_old).into(),
         lost_directories: 0,
         store_changes,
+        renewals,
+        lone_epochs: renewals / 4,
     };
     let mut world = World::new(stores, rng.random_range(2..=stores), budget, bug);
     let (mut trace, mut events, mut favourite) = (Vec::new(), Vec::new(), 0);
@@ -181,6 +211,7 @@ fn weight(event: &Event, favourite: usize, stores: u8) -> f64 {
         Event::Serve(_) | Event::Cut(_) | Event::ServeLate(_) => 3.0,
         Event::TimeOut(index) if index == favourite => 3.0,
         Event::UseStores(index, _) if index == favourite => 200.0 / f64::from(1 << stores),
+        Event::Renew(index) if index == favourite => 200.0,
         Event::TakeOver { .. } => 1.0 / f64::from(1 << stores),
         _ => 0.1,
     }
@@ -311,6 +342,35 @@ mod tests {
         settle(&mut world, Event::Cut(0));
         assert!(world.history.confirmed != first && world.history.violation.is_none());
         assert_eq!(world.stores.directories[0].stores(), [0, 2, 3].into());
+    }
+
+    /// Whether the last launcher has opened its epoch.
+    fn opens_after(stores: u8, events: impl IntoIterator<Item = Event>) -> bool {
+        let budget = Budget { takeovers: 2, salvages: 1, lost_disks: 2, ..LONELY };
+        let mut world = World::new(stores, stores, budget, None);
+        [Event::Cut(0)].into_iter().chain(events).for_each(|it| settle(&mut world, it));
+        assert_eq!(world.history.violation, None);
+        world.launchers.last().unwrap().can_cut()
+    }
+
+    fn lead_on_first(directory: usize) -> Event {
+        Event::TakeOver { directory, members: [0].into(), cut_off_from: None }
+    }
+
+    #[test]
+    fn after_a_renewal_no_former_store_is_needed() {
+        use Event::{Kill, Renew, Salvage, UseStores};
+        let dead_disk = || [Kill(1), UseStores(0, [0, 2].into())].into_iter();
+        assert!(!opens_after(3, dead_disk().chain([Kill(2), lead_on_first(0)])));
+        assert!(opens_after(3, dead_disk().chain([Renew(0), Kill(2), lead_on_first(0)])));
+        let salvage = Salvage { cut_off_from: None };
+        assert!(opens_after(2, [lead_on_first(0), Renew(1), Kill(1), salvage, lead_on_first(1)]));
+    }
+
+    #[test]
+    fn a_store_that_went_on_alone_is_not_needed() {
+        let alone = Event::GoOnAlone { directory: 0, store: 1, cut_off_from: Some(0) };
+        assert!(opens_after(2, [alone, Event::Kill(1), lead_on_first(0)]));
     }
 
     /// A swap that seemed to fail gives a successor a roll, on which the job then goes on.

@@ -54,6 +54,7 @@ enum Task {
     Mend,
     Save,
     Commit,
+    Renew,
     Sweep,
 }
 
@@ -66,7 +67,12 @@ pub struct Around<'a> {
 
 impl Launcher {
     /// For one that has just swapped in the directory's record.
-    pub fn lead(directory: usize, members: Roll, around: &mut Around) -> Launcher {
+    pub fn lead(
+        directory: usize,
+        members: Roll,
+        keeps_rolls: bool,
+        around: &mut Around,
+    ) -> Launcher {
         let record = around.stores.directories[directory].clone();
         let (memory, attempt, is_first) =
             (state_of(&record), record.checkpoint(), record.epoch.0 == 0);
@@ -91,7 +97,7 @@ impl Launcher {
         if !is_first && around.bug == Some(Bug::NoOpening) {
             requests = epoch.sweep(around);
         } else if !is_first {
-            let step = epoch.leader.open();
+            let step = epoch.leader.open(keeps_rolls);
             requests = epoch.begin(Task::Open, step, around);
         }
         Launcher::new(Role::Leading(epoch.into()), requests, around)
@@ -138,6 +144,17 @@ impl Launcher {
         around.history.ran(epoch.memory.replace(part), state_of(epoch.leader.record()), part);
         epoch.task = Task::Save;
         self.requests = epoch.put_twice(part).into();
+    }
+
+    pub fn can_renew(&self) -> bool {
+        self.can_cut() && matches!(&self.role, Role::Leading(it) if it.leader.wants_renewal())
+    }
+
+    pub fn renew(&mut self, around: &mut Around) {
+        let Role::Leading(epoch) = &mut self.role else { unreachable!("only leaders renew") };
+        epoch.attempt.0 += 1;
+        let step = epoch.leader.renew(epoch.attempt);
+        self.requests = epoch.begin(Task::Renew, step, around).into();
     }
 
     /// Which stores are left out is policy, so every choice of two or more is tried.
@@ -252,8 +269,8 @@ impl Epoch {
         };
         let published = self.segment(Author::Record);
         match &self.step {
-            Step::Publish(_) | Step::Swap(_) if has_failed => Outcome::Failed,
-            Step::Publish(_) => Outcome::Published(published, published),
+            Step::Publish(..) | Step::Swap(_) if has_failed => Outcome::Failed,
+            Step::Publish(..) => Outcome::Published(published, published),
             Step::Swap(_) => Outcome::Swapped,
             Step::Survey => Outcome::Surveyed(answered.map(shelf).collect()),
             Step::Copy(_) => Outcome::Copied,
@@ -272,7 +289,7 @@ impl Epoch {
         (self.task, self.step) = (task, step.clone());
         let (by, is_asked) = (self.leader.record().epoch, |&it: &Store| !self.is_left_out(it));
         match step {
-            Step::Publish(record) => {
+            Step::Publish(_, record) => {
                 around.stores.published.insert(self.segment(Author::Record), record);
                 self.put_twice(self.segment(Author::Record))
             }

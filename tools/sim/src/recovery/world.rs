@@ -26,6 +26,10 @@ pub struct Budget {
     pub lost_directories: u8,
     /// Launchers that leave some of their members' stores out in mid-epoch, or take them back.
     pub store_changes: u8,
+    /// Commits of the last checkpoint again, to drop former rolls.
+    pub renewals: u8,
+    /// New epochs on one store, which leave the rolls as they were.
+    pub lone_epochs: u8,
 }
 
 /// A mistake made on purpose, to show that the checks would catch it.
@@ -56,6 +60,8 @@ pub enum Event {
     ServeLate(usize),
     Cut(usize),
     UseStores(usize, Roll),
+    Renew(usize),
+    GoOnAlone { directory: usize, store: Store, cut_off_from: Option<Store> },
     TakeOver { directory: usize, members: Roll, cut_off_from: Option<Store> },
     Salvage { cut_off_from: Option<Store> },
     Kill(Store),
@@ -102,7 +108,7 @@ impl World {
             backup: None,
             bug,
         };
-        world.start(None, |around| Launcher::lead(0, (0..members).collect(), around));
+        world.start(None, |around| Launcher::lead(0, (0..members).collect(), false, around));
         world
     }
 
@@ -125,6 +131,9 @@ impl World {
             events.extend(
                 (launcher.can_cut() && budget.checkpoints > 0).then_some(Event::Cut(index)),
             );
+            events.extend(
+                (launcher.can_renew() && budget.renewals > 0).then_some(Event::Renew(index)),
+            );
             if budget.store_changes > 0 {
                 events.extend(
                     launcher
@@ -140,6 +149,14 @@ impl World {
         for cut_off_from in cuts.chain([None]) {
             events.extend((budget.salvages > 0).then_some(Event::Salvage { cut_off_from }));
             let directories = self.stores.is_directory_lost.into()..self.stores.directories.len();
+            for directory in directories.clone().filter(|_| budget.lone_epochs > 0) {
+                let stores = alive.iter().filter(|&&it| Some(it) != cut_off_from);
+                events.extend(stores.map(|&store| Event::GoOnAlone {
+                    directory,
+                    store,
+                    cut_off_from,
+                }));
+            }
             for directory in directories.filter(|_| budget.takeovers > 0) {
                 let take_over = |members| Event::TakeOver { directory, members, cut_off_from };
                 events.extend(memberships(&alive, cut_off_from).filter(has_member).map(take_over));
@@ -186,7 +203,19 @@ impl World {
                 self.budget.takeovers -= 1;
                 let record = &mut self.stores.directories[directory];
                 *record = record.successor();
-                self.start(cut_off_from, |around| Launcher::lead(directory, members, around));
+                self.start(cut_off_from, |around| {
+                    Launcher::lead(directory, members, false, around)
+                });
+            }
+            Event::GoOnAlone { directory, store, cut_off_from } => {
+                self.budget.lone_epochs -= 1;
+                let record = &mut self.stores.directories[directory];
+                *record = record.successor();
+                self.start(cut_off_from, |it| Launcher::lead(directory, [store].into(), true, it));
+            }
+            Event::Renew(index) => {
+                self.budget.renewals -= 1;
+                self.with(index, Launcher::renew);
             }
             Event::Salvage { cut_off_from } => {
                 self.budget.salvages -= 1;

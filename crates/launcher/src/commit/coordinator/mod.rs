@@ -140,6 +140,11 @@ impl Coordinator {
         self.choose_mirrors(ask);
     }
 
+    /// For an epoch in which no thread will run. The record is to name just these mirrors again.
+    pub fn return_to_mirrors(&mut self, roll: &BTreeSet<Identity>) {
+        self.leader.absent_mirrors = roll - &self.leader.holders();
+    }
+
     /// How much memory each member may hold, for the mirrors to have room for its checkpoints.
     pub fn room_in_mirrors(&mut self) -> Option<u64> {
         // Any other has had a roll call, and its opening may not be over.
@@ -186,9 +191,14 @@ impl Coordinator {
         self.members.len() > 2 && self.in_use().filter(|it| it.name != name).count() < 2
     }
 
-    /// Whether the record names other stores than those in use.
+    /// Whether the record names other stores than those in use, and should not.
     pub fn has_new_roll(&self) -> bool {
-        self.leader.record().stores() != *self.leader.members()
+        self.leader.record().stores() != *self.leader.members() && !self.keeps_rolls()
+    }
+
+    /// One machine can commit nothing, so it must not come to be needed in place of the others.
+    fn keeps_rolls(&self) -> bool {
+        self.is_on_one_machine() && self.leader.record().stores() != *self.leader.members()
     }
 
     fn choose_mirrors(&mut self, ask: impl Fn(&Member) -> Option<Inventory>) {
@@ -274,7 +284,7 @@ impl Coordinator {
         self.ours().chain(&self.formers)
     }
 
-    fn holders(&self) -> impl Iterator<Item = &Member> {
+    pub(super) fn holders(&self) -> impl Iterator<Item = &Member> {
         self.in_use().chain(self.mirrors.iter().flat_map(Mirrors::chosen))
     }
 }

@@ -24,11 +24,15 @@ const COPIES_PER_STORE: usize = 4;
 impl Coordinator {
     /// On trial, the record still names the former members, until [`settle`](Self::settle). So a job
     /// does not come to need nodes on which it never ran.
-    pub fn open(&mut self, is_on_trial: bool) -> Result<()> {
+    ///
+    /// One machine does not come to be needed in place of others that are `lost`, and may come back.
+    pub fn open(&mut self, is_on_trial: bool, lost: bool) -> Result<()> {
         self.is_on_trial = is_on_trial;
         // No thread runs meanwhile, and the record is no larger a write than the marks after it.
         let usual = mem::replace(&mut self.client.transfer_patience, self.client.patience);
-        let step = self.leader.open();
+        let (record, members) = (self.leader.record(), self.leader.members());
+        let is_enough = record.has_half_in(members) && members.is_subset(&record.stores());
+        let step = self.leader.open(lost && is_enough && self.is_on_one_machine());
         let opened = self.follow(step, 0);
         self.client.transfer_patience = usual;
         opened
@@ -39,6 +43,10 @@ impl Coordinator {
         if self.in_use().count() < self.members.len() {
             self.warn_successors()?;
         }
+        // Not before, so that a refused `resume` leaves a failed job as it was.
+        if self.keeper.record().failed_with.is_some() {
+            self.keeper.update(|record| record.failed_with = None)?;
+        }
         self.is_on_trial = false;
         self.last_step.take().map_or(Ok(()), |step| self.follow(step, 0))
     }
@@ -46,6 +54,17 @@ impl Coordinator {
     pub fn mend(&mut self) -> Result<()> {
         let step = self.leader.mend();
         self.follow(step, 0)
+    }
+
+    /// So that neither a recovery nor a salvage needs a store that the job has left. It uses up
+    /// numbers after `attempt`.
+    pub fn renew(&mut self, attempt: &mut Checkpoint) -> Result<()> {
+        while self.leader.wants_renewal() && !self.keeps_rolls() {
+            attempt.0 += 1;
+            let step = self.leader.renew(*attempt);
+            self.follow(step, 0)?;
+        }
+        Ok(())
     }
 
     /// Once it returns, the checkpoint may be confirmed.
@@ -92,7 +111,9 @@ impl Coordinator {
         loop {
             let outcome = match step {
                 Step::Done => return Ok(()),
-                Step::Publish(standing) => self.publish(standing, checkpoints_added),
+                Step::Publish(number, standing) => {
+                    self.publish(number, standing, checkpoints_added)
+                }
                 Step::Survey => Ok(self.survey()),
                 Step::Copy(errands) => self.copy(&errands).map(|()| Outcome::Copied),
                 Step::Mark(names, mark) => {
@@ -131,10 +152,10 @@ impl Coordinator {
 
     fn publish(
         &self,
+        checkpoint: Checkpoint,
         standing: Standing,
         checkpoints_added: u64,
     ) -> Result<Outcome<Identity, Block>> {
-        let checkpoint = standing.checkpoint();
         let mut copy = JobRecord { standing, ..self.keeper.record() };
         copy.checkpoints_committed += checkpoints_added;
         let bytes = record::encode(&copy);

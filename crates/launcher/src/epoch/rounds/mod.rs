@@ -123,7 +123,7 @@ impl Rounds {
         if mended.as_ref().is_err_and(|error| self.coordinator.leave_out_culprit(error)) {
             mended = self.coordinator.mend();
         }
-        match mended {
+        match mended.and_then(|()| self.coordinator.renew(&mut self.attempt)) {
             Err(error) => {
                 // A commit makes whatever copies it lacks.
                 self.job.wants_checkpoint.store(true, Ordering::Relaxed);
@@ -277,11 +277,12 @@ impl Rounds {
                 .mend()
                 .inspect_err(|it| _ = self.coordinator.leave_out_culprit(it));
         }
-        // A commit makes whatever copies it lacks, or says why it cannot. And until there is one, a
-        // recovery needs half of the stores that were in use before.
+        // A commit makes whatever copies it lacks, or says why it cannot.
         if (mended.is_err() || self.coordinator.has_new_roll()) && self.job.is_current() {
             self.job.wants_checkpoint.store(true, Ordering::Relaxed);
         }
+        // It may be long in coming. If this fails, the next inspection tries again.
+        let _ = mended.and_then(|()| self.coordinator.renew(&mut self.attempt));
         self.follow_stores();
         self.show_stores();
     }

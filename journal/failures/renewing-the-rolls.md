@@ -1,0 +1,31 @@
+# Renewing the rolls
+
+A *roll* is the set of stores of which a successor must fence half, and a salvage all. It changed only at an opening or a commit, and three whole copies could not be resumed:
+
+- A disk died while a child put checkpoints off. The roll still had it, so one more lost node left no half.
+- After a drain, the marks pointed to a copy of the record that still listed the drained node. One machine never commits, so that lasted.
+- A job that had lost one node of two made the other its whole roll, though it could commit nothing there.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Let `--trust-copy` open an epoch without a quorum | Not built. It helps no unattended job, and asks the user for what the job could have known |
+| Mark the same checkpoint again under its own number | Not built. A ledger ignores a mark of the same rank, a segment's name is written once, and a late sweep would take the new copy of the record |
+| Commit the same manifest under a new attempt's number | Chosen, as `Leader::renew` |
+| Never shrink the roll to one machine | Not built. A drained node would be needed by `--from-copies` for good |
+| Keep the rolls only if the other store was lost | Chosen, as `Leader::open(true)` |
+
+A renewal has the steps of a commit, so the same argument covers it. Its marks and its copy of the record take a new number, and the record keeps the old one.
+That is where it differs: the record cannot refuse a late swap by its number. So there is no renewal after a swap that seemed to fail, until a commit succeeds.
+
+It takes two renewals to drop a roll in mid-epoch. The first copy must still list the old roll, since a successor may find the record unswapped.
+
+## Checks
+
+The recovery model has both events, in six exhaustive scenarios and in its random jobs. It lets any lone store keep the rolls, which is more than the launcher does.
+The seeded bugs are `renewal-after-a-stray-swap`, `renewal-keeps-its-number` and `commit-keeps-the-rolls`.
+
+## What is left
+
+If one of two nodes is lost for good, and then the job's directory is too, `--from-copies` is refused. The survivor cannot know that the other did not go on without it.
