@@ -63,6 +63,13 @@ impl Run {
         self
     }
 
+    /// Has another program start it, which gets its command as arguments.
+    pub fn behind(mut self, starter: Run) -> Self {
+        let program = std::mem::replace(&mut self.program, starter.program);
+        self.args.splice(..0, starter.args.into_iter().chain([program]));
+        self
+    }
+
     pub fn env(mut self, name: impl AsRef<OsStr>, value: impl AsRef<OsStr>) -> Self {
         self.env.push((name.as_ref().into(), value.as_ref().into()));
         self
@@ -88,6 +95,12 @@ impl Run {
     /// Runs it. A program that fails or runs out of time is an [`Outcome`], not an error.
     /// A panic in Tessellate is an error, even if the job got over it.
     pub fn finish(&self) -> Result<Outcome> {
+        self.finish_with(|_| Ok(()), |_| None)
+    }
+
+    /// The same, with something to do `meanwhile` to its process. If there is a `sequel` to its status,
+    /// that command goes on with the same directory and streams.
+    pub fn finish_with(&self, meanwhile: impl FnOnce(Pid) -> Result<()>, sequel: impl FnOnce(Status) -> Option<Command>) -> Result<Outcome> {
         let scratch = tempfile::Builder::new().prefix("tessellate-test-").tempdir()?;
         let at = |name| scratch.path().join(name);
         fs::create_dir(at(WORKING_DIRECTORY))?;
@@ -96,19 +109,28 @@ impl Run {
         }
         fs::write(at("stdin"), &self.stdin)?;
 
-        let mut command = self.command(&at(STATS_FILE))?;
+        let command = self.command(&at(STATS_FILE))?;
         let command_line = format!("{command:?}");
         // Files, unlike pipes, never fill up, and a stray grandchild cannot hold them open on us.
-        command
-            .stdin(File::open(at("stdin"))?)
-            .stdout(File::create(at("stdout"))?)
-            .stderr(File::create(at("stderr"))?)
-            .current_dir(at(WORKING_DIRECTORY))
-            .process_group(0);
+        let (stdout, stderr) = (File::create(at("stdout"))?, File::create(at("stderr"))?);
+        let start = |mut command: Command| {
+            command
+                .stdin(File::open(at("stdin"))?)
+                .stdout(stdout.try_clone()?)
+                .stderr(stderr.try_clone()?)
+                .current_dir(at(WORKING_DIRECTORY))
+                .process_group(0);
+            command.spawn().with_context(|| format!("cannot start {command:?}"))
+        };
 
         let started = Instant::now();
-        let child = command.spawn().with_context(|| format!("cannot start {command_line}"))?;
-        let status = wait_then_kill_group(child, self.timeout)?;
+        let child = start(command)?;
+        let done = meanwhile(Pid::from_child(&child));
+        let mut status = wait_then_kill_group(child, if done.is_ok() { self.timeout } else { Duration::ZERO })?;
+        done?;
+        if let Some(command) = sequel(status) {
+            status = wait_then_kill_group(start(command)?, self.timeout)?;
+        }
         let wall = started.elapsed();
         let (stdout, stderr) = (read_text(&at("stdout"))?, read_text(&at("stderr"))?);
         ensure_no_panic(&stderr).with_context(|| format!("a panic in {command_line}"))?;

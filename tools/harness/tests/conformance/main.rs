@@ -3,7 +3,10 @@
 
 mod cluster;
 mod guest;
+mod handover;
 mod recovery;
+
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use libtest_mimic::{Arguments, Trial};
@@ -26,6 +29,15 @@ const MIGHT_NOTICE_TRANSLATION: [&str; 9] = [
     "straddle",
 ];
 
+type Check = fn(&Guest) -> Result<()>;
+const HANDOVERS: [(&str, Check); 3] = [
+    ("resumed", |it| compare(it, &handover::resumed(it.run()?, None)?, &on_linux(it)?)),
+    ("cut", survives_a_stop),
+    ("adopted", |it| compare(it, &handover::adopted(it.run()?)?, &on_linux(it)?)),
+];
+/// Most guests end sooner.
+const LATEST_CUT_MS: u64 = 100;
+
 fn main() -> Result<()> {
     let mut trials = cluster::trials();
     for guest in Guest::all()? {
@@ -42,6 +54,10 @@ fn main() -> Result<()> {
             add(trial(format!("translated::{}", guest.name), move || {
                 agrees_when_translated(&guest)
             }));
+        }
+        for (name, check) in HANDOVERS {
+            let guest = guest.clone();
+            add(trial(format!("{name}::{}", guest.name), move || check(&guest)));
         }
         add(trial(format!("recovery::{}", guest.name), move || survives(&guest)));
     }
@@ -75,10 +91,19 @@ fn agrees_when_translated(guest: &Guest) -> Result<()> {
     compare(guest, &run.finish()?, &on_linux(guest)?)
 }
 
-/// Going back past the start of a child process, or past traffic on a socket, halts the job. Nothing else may.
 fn survives(guest: &Guest) -> Result<()> {
+    agrees_or_halts(guest, recovery::under_fire(guest.run()?, None)?)
+}
+
+fn survives_a_stop(guest: &Guest) -> Result<()> {
+    let head_start = Duration::from_millis(rand::random_range(0..LATEST_CUT_MS));
+    agrees_or_halts(guest, handover::resumed(guest.run()?, Some(head_start))?)
+}
+
+/// Going back past the start of a child process, or past traffic on a socket, halts the job. Nothing else may.
+fn agrees_or_halts(guest: &Guest, actual: Outcome) -> Result<()> {
     const HALTED: Status = Status::Exited(125);
-    let (native, actual) = (on_linux(guest)?, recovery::under_fire(guest.run()?, None)?);
+    let native = on_linux(guest)?;
     if (guest.starts_children || guest.uses_network) && actual.status == HALTED {
         let reason = actual.stderr.lines().last().unwrap_or_default();
         let option = if guest.uses_network { "--reset-connections" } else { "--rerun-children" };
