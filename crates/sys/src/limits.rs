@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use procfs::{FromRead, ProcessCGroup, ProcessCGroups};
+use procfs::{Current, FromRead, LoadAverage, ProcessCGroup, ProcessCGroups};
 
 use crate::mapped::Mapped;
 
@@ -33,6 +33,18 @@ pub fn guest_threads() -> u32 {
     // Those are this process's alone, and the rest are for the guest's own regions.
     let mapped = most_mappings() / 8 * 7 / MAPPINGS_PER_THREAD;
     u32::try_from(mapped.min(most - most / 4)).unwrap_or(u32::MAX)
+}
+
+/// Whether our user may start so many more threads or processes, by `ulimit -u`.
+pub fn has_room_for_tasks(count: u64) -> bool {
+    let user = rustix::process::getuid();
+    let most = of_process(0)[libc::RLIMIT_NPROC as usize][0].saturating_sub(count);
+    if user.is_root() || LoadAverage::current().is_ok_and(|all| u64::from(all.max) <= most) {
+        return true;
+    }
+    let all = procfs::process::all_processes().into_iter().flatten().flatten();
+    let own = all.filter(|it| it.uid().is_ok_and(|it| it == user.as_raw()));
+    own.flat_map(|it| it.stat()).map(|it| it.num_threads as u64).sum::<u64>() <= most
 }
 
 pub fn descriptors() -> u64 {

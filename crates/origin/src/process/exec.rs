@@ -20,6 +20,9 @@ use crate::OriginState;
 use crate::cancel::Cancel;
 use crate::files::{Description, Exclusion};
 
+/// The launcher and local nodes cannot do without the threads that they have yet to start.
+const SPARE_TASKS: u64 = 24;
+
 /// Makes a child for `parent` to play. Its id is that of a real process, in which its program will
 /// run, so it is the same before and after `execve`, to the guest and to the kernel.
 pub fn fork(
@@ -36,6 +39,10 @@ pub fn fork(
         job.events.warn(&format!(
             "fork: there is room for only {most} forked children: raise `ulimit -Hn` or `ulimit -u`"
         ));
+        return Err(Errno::EAGAIN);
+    }
+    if !tessellate_sys::limits::has_room_for_tasks(SPARE_TASKS) {
+        job.events.warn("fork: there is no room for another process: raise `ulimit -u`");
         return Err(Errno::EAGAIN);
     }
     loop {
