@@ -16,6 +16,7 @@ use procfs::process::Process;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{Signal, kill_process};
+use tessellate_sys::child::Sent;
 use tessellate_sys::inbox::Inbox;
 use tessellate_sys::process::first_thread;
 use tessellate_types::OWN_FAILURE;
@@ -53,22 +54,26 @@ impl Proxy {
 
 impl Original {
     /// Frees its memory and closes its files. If this fails, it has been killed instead.
-    pub fn become_proxy(mut self) -> Result<Proxy> {
+    /// `keep` gets the signals that have just come for single threads.
+    pub fn become_proxy(mut self, keep: fn(Sent)) -> Result<Proxy> {
         let proxy = io::pipe().map_err(Into::into).and_then(|(reader, writer)| {
-            self.run_proxy(&reader).map(|()| Proxy { status: writer, is_finished: Arc::default() })
+            self.run_proxy(&reader, keep).map(|()| Proxy { status: writer, is_finished: Arc::default() })
         });
         proxy.inspect_err(|_| _ = kill_process(self.pid, Signal::KILL))
     }
 
-    fn run_proxy(&mut self, status: &PipeReader) -> Result<()> {
+    fn run_proxy(&mut self, status: &PipeReader, keep: fn(Sent)) -> Result<()> {
         self.threads[0].die_with_us()?;
-        kill_process(self.pid, Signal::CONT)?;
         let (errand, launcher) = (self.errand(), process::id() as i32);
         let original = Process::new(self.pid.as_raw_pid())?;
-        self.hand_over_signals(Relay::new(&original, launcher)?)?;
         // The job holds their robust mutexes now, which the kernel would mark as they end.
         for thread in &self.threads {
             thread.call_for_good(errand, libc::SYS_set_robust_list, &[0, ROBUST_LIST_HEAD_LEN])?;
+        }
+        self.hand_over_signals(Relay::new(&original, launcher)?, keep)?;
+        // Only if it must be, since this wipes out any signal that is to stop it.
+        if self.threads[0].is_suspended() {
+            kill_process(self.pid, Signal::CONT)?;
         }
         for thread in self.threads.drain(1..) {
             // It does not come back.

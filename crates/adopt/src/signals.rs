@@ -64,11 +64,11 @@ impl Original {
         pending
     }
 
-    /// The launcher cannot give a signal to one thread. And to hold the original back and let it go
-    /// takes `SIGSTOP` and `SIGCONT`, which wipe out signals of the opposite kind.
+    /// To hold the original back takes `SIGSTOP`, and to let it go again `SIGCONT`. Each wipes out
+    /// signals of the opposite kind.
     pub(crate) fn check_late_signals(&self) -> Result<()> {
-        for (thread, SigInfo { signal, .. }) in self.late(self.pending()?) {
-            if thread.is_some() || signal == SIGCONT || SigSet::STOPPING.contains(signal) {
+        for (_, SigInfo { signal, .. }) in self.late(self.pending()?) {
+            if signal == SIGCONT || SigSet::STOPPING.contains(signal) {
                 bail!("signal {signal} has just come, and cannot be carried over: try again");
             }
         }
@@ -76,7 +76,7 @@ impl Original {
     }
 
     /// Leaves the proxy none that the job has got.
-    pub(crate) fn hand_over_signals(&self, relay: Relay) -> Result<()> {
+    pub(crate) fn hand_over_signals(&self, relay: Relay, keep: fn(Sent)) -> Result<()> {
         let (pending, main) = (self.pending()?, &self.threads[0]);
         let scratch = self.scratch(0, size_of::<[u64; 3]>()).start;
         for (_, info) in pending.iter().filter(|(it, _)| it.is_none_or(|it| it.0 == main.id)) {
@@ -86,7 +86,12 @@ impl Original {
             // It may have been wiped out since.
             let _ = main.call_for_good(self.errand(), libc::SYS_rt_sigtimedwait, &arguments);
         }
-        self.late(pending).into_iter().for_each(|(_, info)| relay.pass_on(sent(info)));
+        for (thread, info) in self.late(pending) {
+            match thread {
+                Some(Tid(id)) => keep(Sent { thread: Some(id), ..sent(info) }),
+                None => relay.pass_on(sent(info)),
+            }
+        }
         Ok(())
     }
 }
@@ -99,5 +104,6 @@ fn sent(info: SigInfo) -> Sent {
         sender: ids as i32,
         uid: (ids >> 32) as u32,
         value,
+        thread: None,
     }
 }

@@ -46,7 +46,7 @@ impl Adoptee {
         let parts = &mut *self.0.lock();
         parts.original.as_mut().expect("it is handed over once").hold_back()?;
         commit()?;
-        match parts.original.take().expect("it was there").become_proxy() {
+        match parts.original.take().expect("it was there").become_proxy(crate::signals::keep) {
             Ok(proxy) => parts.proxy = Some(proxy),
             Err(error) => warn_user(&format!(
                 "the process could not wait for the job, and was killed: {error:#}"

@@ -119,6 +119,11 @@ pub fn hold() {
     LISTENER.lock().stage = Stage::Holding;
 }
 
+/// The same for one that has come by another way.
+pub fn keep(sent: Sent) {
+    LISTENER.lock().early.push(sent);
+}
+
 /// From now on, signals are for this job.
 pub fn listen(board: Arc<Board>, rule: Option<StopRule>) {
     catch_up();

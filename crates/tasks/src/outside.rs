@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tessellate_linux::Errno;
 use tessellate_linux::calls::{Ending, FIRST_REALTIME_SIGNAL, LAST_SIGNAL, SigInfo, SigSet};
 use tessellate_sys::child::Sent;
 use tessellate_types::{JobTime, Tid};
@@ -62,7 +63,7 @@ pub fn is_ending(signal: i32) -> bool {
     [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM].contains(&signal)
 }
 
-fn pending(Sent { signal, code, sender, uid, value }: Sent) -> Pending {
+fn pending(Sent { signal, code, sender, uid, value, .. }: Sent) -> Pending {
     Pending::new(SigInfo::from_process(signal, code, Tid(sender), uid).with_value(value), None)
 }
 
@@ -75,8 +76,8 @@ impl Process {
         !self.awaited.contains(signal) && self.actions.get(signal).ignores(signal)
     }
 
-    fn would_merge(&self, signal: i32) -> bool {
-        signal < FIRST_REALTIME_SIGNAL && self.pending.signals().contains(signal)
+    fn would_merge(&self, Sent { signal, thread, .. }: Sent) -> bool {
+        thread.is_none() && signal < FIRST_REALTIME_SIGNAL && self.pending.signals().contains(signal)
     }
 
     /// Whether it waits for no signal of another number. The process might never get to that one.
@@ -90,7 +91,7 @@ impl Process {
         let (mut held, mut is_barred) = (SigSet::EMPTY, false);
         self.repeats.iter().position(|repeat| {
             let signal = repeat.sent.signal;
-            if self.would_merge(signal) || repeat.is_withstood && !self.withstands(signal) {
+            if self.would_merge(repeat.sent) || repeat.is_withstood && !self.withstands(signal) {
                 held |= SigSet::of(&[signal]);
                 is_barred |= repeat.welcome == Welcome::Ready;
             }
@@ -101,14 +102,14 @@ impl Process {
 
 impl Table {
     /// For a signal that is about to be posted. `None` if it will merge with one that is pending.
-    pub fn welcome(&self, id: Tid, signal: i32) -> Option<Welcome> {
+    pub fn welcome(&self, id: Tid, sent @ Sent { signal, .. }: Sent) -> Option<Welcome> {
         let Some(process) = self.processes.get(&id).filter(|it| it.fate.is_none()) else {
             return Some(Welcome::Unknown);
         };
         let action = process.actions.get(signal);
         let may_merge = signal < FIRST_REALTIME_SIGNAL
             && process.repeats.iter().any(|it| it.sent.signal == signal);
-        if process.would_merge(signal) && !may_merge {
+        if process.would_merge(sent) && !may_merge {
             return None;
         }
         Some(match action.is_handler() || process.awaited.contains(signal) {
@@ -138,6 +139,11 @@ impl Table {
         self.post_from_outside(id, new.sent)
     }
 
+    fn post_sent(&mut self, id: Tid, sent: Sent) -> Result<(), Errno> {
+        let find = |thread| self.processes[&id].find_thread(id, Tid(thread)).ok_or(Errno::ESRCH);
+        self.post(id, sent.thread.map(find).transpose()?, pending(sent))
+    }
+
     /// For a process that ends of its own accord.
     pub(crate) fn check_nothing_owed(&mut self, id: Tid) {
         let owed = self.processes[&id].repeats.iter().find(|it| it.welcome == Welcome::Ready);
@@ -163,9 +169,9 @@ impl Table {
             process.repeats.push_back(Repeat { is_withstood: earlier.is_withstood, ..sent.into() });
             return true;
         }
-        let is_new = !process.would_merge(sent.signal);
+        let is_new = !process.would_merge(sent);
         // A full queue loses it, as on Linux.
-        self.post(id, None, pending(sent)).is_ok() && is_new
+        self.post_sent(id, sent).is_ok() && is_new
     }
 
     /// Of each forked child that lives, and as `None` of the program.
@@ -193,7 +199,7 @@ impl Table {
             }
             process.last_repeat = now;
             let repeat = process.repeats.remove(index).expect("it was found");
-            let _ = self.post(id, None, pending(repeat.sent));
+            let _ = self.post_sent(id, repeat.sent);
         };
         owed.into_iter().filter_map(post_due).min()
     }

@@ -35,7 +35,7 @@ impl Origin {
     /// repeated, unless it has made no difference.
     pub fn signal(&self, child: Option<Tid>, mut new: Repeat) -> Option<Repeat> {
         let id = child.unwrap_or(self.0.pid);
-        new.welcome = self.0.table.lock().welcome(id, new.sent.signal)?;
+        new.welcome = self.0.table.lock().welcome(id, new.sent)?;
         new.is_withstood |= new.welcome != Welcome::Unknown;
         self.log_signal(child, new);
         self.0.update(|table| table.post_in_turn(id, new)).then_some(new)

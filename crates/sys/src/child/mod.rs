@@ -41,6 +41,8 @@ pub struct Sent {
     pub sender: i32,
     pub uid: u32,
     pub value: u64,
+    /// If it is for one thread of an adopted process.
+    pub thread: Option<i32>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

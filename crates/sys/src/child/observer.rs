@@ -133,7 +133,7 @@ fn life(socket: &UnixStream, child: i32, matters: fn(&Sighting) -> bool) -> io::
 fn signal_in(call: &Call, sender: Tracee) -> Option<Report> {
     let Call::Native(libc::SYS_kill, [pid, signal, ..]) = *call else { return None };
     let (pid, signal, uid) = (pid as i32, signal as i32, rustix::process::getuid().as_raw());
-    let sent = Sent { signal, code: libc::SI_USER, sender: sender.0, uid, value: 0 };
+    let sent = Sent { signal, code: libc::SI_USER, sender: sender.0, uid, ..Sent::default() };
     (pid > 0 && (0..=libc::SIGRTMAX()).contains(&signal)).then_some(Report::Sends(pid, sent))
 }
 

@@ -4,6 +4,7 @@
 
 mod rest;
 
+use std::cell::Cell;
 use std::mem::MaybeUninit;
 use std::{io, ptr};
 
@@ -65,6 +66,7 @@ pub enum Restart {
 pub struct Frozen {
     pub id: i32,
     registers: user_regs_struct,
+    is_suspended: Cell<bool>,
 }
 
 /// A thread that has been told to stop. It must get a core to do so.
@@ -74,7 +76,8 @@ impl Freezing {
     pub fn begin(id: i32) -> io::Result<Freezing> {
         Tracee(id).request(libc::PTRACE_SEIZE, libc::PTRACE_O_TRACESYSGOOD)?;
         // SAFETY: it holds only numbers.
-        let thread = Frozen { id, registers: unsafe { MaybeUninit::zeroed().assume_init() } };
+        let registers = unsafe { MaybeUninit::zeroed().assume_init() };
+        let thread = Frozen { id, registers, is_suspended: false.into() };
         thread.request(libc::PTRACE_INTERRUPT, 0).map(|()| Freezing(thread))
     }
 
@@ -117,8 +120,17 @@ impl Frozen {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => self.next_stop(),
             Err(error) => Err(error),
             Ok(_) if !libc::WIFSTOPPED(status) => Err(io::Error::from_raw_os_error(libc::ESRCH)),
-            Ok(_) => Ok((status >> 16 == 0).then_some(libc::WSTOPSIG(status))),
+            Ok(_) if status >> 16 == 0 => Ok(Some(libc::WSTOPSIG(status))),
+            Ok(_) => {
+                self.is_suspended.set(libc::WSTOPSIG(status) != libc::SIGTRAP);
+                Ok(None)
+            }
         }
+    }
+
+    /// Whether a signal has stopped its process, so that it needs `SIGCONT` to run on.
+    pub fn is_suspended(&self) -> bool {
+        self.is_suspended.get()
     }
 
     #[rustfmt::skip]
@@ -219,7 +231,7 @@ impl Frozen {
         arguments: &[u64],
     ) -> io::Result<u64> {
         let mask = self.signal_mask()?;
-        let result = self.call_on(errand, stack, number, arguments);
+        let result = self.call_on((errand, stack), number, arguments, 0);
         // The mask goes first: only the errand would mend that.
         self.set_signal_mask(mask)?;
         self.set_registers(&self.registers)?;
@@ -230,12 +242,13 @@ impl Frozen {
         result
     }
 
-    /// It is left at the end of that call, with all signals blocked, and has no way back.
+    /// It is left at the end of that call, with all signals blocked, and has no way back. A pending
+    /// `SIGSTOP` is dropped.
     pub fn call_for_good(&self, errand: Addr, number: i64, arguments: &[u64]) -> io::Result<u64> {
-        self.call_on(errand, Addr(self.registers.rsp), number, arguments)
+        self.call_on((errand, Addr(self.registers.rsp)), number, arguments, libc::SIGSTOP)
     }
 
-    fn call_on(&self, code: Addr, stack: Addr, number: i64, arguments: &[u64]) -> io::Result<u64> {
+    fn call_on(&self, (code, stack): (Addr, Addr), number: i64, arguments: &[u64], dropped: c_int) -> io::Result<u64> {
         let (rip, rsp, rax) = (code.0, stack.0, number as u64);
         let mut r = user_regs_struct { rip, rsp, rax, orig_rax: u64::MAX, ..self.registers };
         let slots = [&mut r.rdi, &mut r.rsi, &mut r.rdx, &mut r.r10];
@@ -248,7 +261,7 @@ impl Frozen {
             self.request(libc::PTRACE_SYSCALL, signal)?;
             (stops, signal) = match self.next_stop()? {
                 Some(SYSCALL_STOP) => (stops + 1, 0),
-                other => (stops, other.unwrap_or(0)),
+                other => (stops, other.filter(|&it| it != dropped).unwrap_or(0)),
             };
         }
         // SAFETY: the kernel fills the structure.
