@@ -99,6 +99,7 @@ pub(crate) struct OriginState {
     reserved: Mutex<HashMap<Tid, Arc<process::Placeholder>>>,
     /// The processes of children that have ended, and have yet to be waited for.
     zombies: Mutex<HashMap<Tid, Arc<Process>>>,
+    remains: process::Remains,
     family: process::Family,
     senders: Mutex<Vec<process::Sender>>,
 }
@@ -138,6 +139,7 @@ impl Origin {
             pool: Arc::default(),
             reserved: Mutex::default(),
             zombies: Mutex::default(),
+            remains: Default::default(),
             family: process::Family::new(mark),
             senders: Mutex::default(),
         });

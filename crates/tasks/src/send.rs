@@ -1,13 +1,18 @@
 //! Finds whom a signal is for: the job, a child, or some other process of the launching machine.
 
+use std::collections::BTreeSet;
+
+use rustix::process::{Pid, getpgid};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Caller, Message, SigInfo, Target};
 use tessellate_sys::child::kill;
 use tessellate_types::Tid;
 
-use crate::children::Child;
 use crate::signals::Pending;
 use crate::table::{Fate, Notice, Table};
+
+/// The pid of a forked child's placeholder.
+pub type Placeholders<'a> = &'a dyn Fn(Tid) -> Option<i32>;
 
 /// Returns whether it was for the sender's own process as a whole.
 pub fn send(
@@ -15,7 +20,11 @@ pub fn send(
     from: Caller,
     mut to: Target,
     message: Message,
+    placeholders: Placeholders,
 ) -> Result<bool, Errno> {
+    if let Target::Process(Tid(id @ ..=0)) = to {
+        return send_to_group(table, from, id, message, placeholders).map(|()| false);
+    }
     if let Target::Process(id) = &mut to {
         *id = process_named(table, *id);
     }
@@ -31,7 +40,6 @@ fn process_named(table: &Table, id: Tid) -> Tid {
 
 fn send_to(table: &mut Table, from: Caller, to: Target, message: Message) -> Result<(), Errno> {
     let (process, thread) = match to {
-        Target::Process(Tid(id @ ..=0)) => return send_to_group(table, from, id, message),
         Target::Process(id) if id == table.job && table.grace.is_some() => {
             return Err(Errno::ESRCH);
         }
@@ -80,24 +88,38 @@ fn post(
     table.post(process, thread, Pending::new(info, None))
 }
 
-/// `id` is as for `kill`.
-fn send_to_group(table: &mut Table, from: Caller, id: i32, message: Message) -> Result<(), Errno> {
+/// `id` is as for `kill`. The table reaches the forked members, and the kernel all others, whom we
+/// may not know. A placeholder is in the real group too, but what it gets from us is not passed on.
+fn send_to_group(table: &mut Table, from: Caller, id: i32, message: Message, placeholders: Placeholders) -> Result<(), Errno> {
     let group = group_named(table, from, id);
     if is_refused(table, group) {
         return refuse(table, "for the program's own process group, or for all processes,");
     }
     let members = table.children.iter().filter(|(_, child)| child.group == group);
     let members = Vec::from_iter(members.map(|(&member, _)| member));
+    let pid_of = |id| table.children.get(&id)?.real_pid.or_else(|| placeholders(id));
     if members.is_empty() {
-        return send_real(table, -group.0, message);
+        return send_real(table, -pid_of(group).unwrap_or(group.0), message);
     }
-    members.into_iter().try_for_each(|member| match table.children.get(&member) {
-        _ if table.is_guest(member) => post(table, from, member, None, message),
-        // The kernel knows only of groups that a real process leads.
-        Some(&Child { real_pid: Some(pid), .. }) => {
-            send_real(table, if member == group { -pid } else { pid }, message)
+    // After a resume a group has another real id, and its own may be a stranger's.
+    let theirs = members.iter().filter_map(|&id| getpgid(Pid::from_raw(pid_of(id)?)).ok());
+    let mut real = BTreeSet::from_iter(theirs.map(|it| it.as_raw_pid()));
+    if let Some(only) = pid_of(group).or(real.get(&group.0).copied()) {
+        real = [only].into();
+    }
+    real.remove(&crate::host::process_group().0);
+    for group in real {
+        match send_real(table, -group, message) {
+            Ok(()) | Err(Errno::ESRCH) => {}
+            failed => return failed,
         }
-        _ => Ok(()),
+    }
+    let forked = Vec::from_iter(members.into_iter().filter(|&it| table.is_guest(it)));
+    forked.into_iter().try_for_each(|member| {
+        if let Some(pid) = placeholders(member).filter(|_| message.signal() == libc::SIGSTOP) {
+            let _ = kill(pid, libc::SIGCONT);
+        }
+        post(table, from, member, None, message)
     })
 }
 

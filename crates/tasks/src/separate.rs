@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use tessellate_linux::calls::{Caller, Errand, Layout, NewThread, SigInfo};
+use tessellate_linux::calls::{Caller, Errand, Layout, NewThread, SigInfo, SigSet};
 use tessellate_types::{Addr, JobTime, Span, Tid};
 
 use crate::signals::Pending;
@@ -88,7 +88,7 @@ impl Table {
         (process.main, process.role) = (tid, Role::Separate(layout));
         let own = self.children.values_mut().filter(|it| it.parent == Some(caller.process));
         own.for_each(|child| child.maker = tid);
-        NewThread { tid, ordinal: 0, threads: 1, affinity: None }
+        NewThread { tid, ordinal: 0, threads: 1, affinity: None, pending: SigSet::EMPTY }
     }
 
     pub fn is_separate(&self, child: Tid) -> bool {

@@ -154,7 +154,7 @@ impl Process {
     /// What `thread` could take if it blocked nothing.
     pub fn offered_to(&self, thread: Tid) -> SigSet {
         let Some(own) = self.threads.get(&thread) else { return SigSet::EMPTY };
-        let is_stopped = self.stopped_by.is_some();
+        let is_stopped = self.must_stand_still(thread);
         let has_errand = self.errands.contains_key(&thread) && !is_stopped;
         // No mask blocks all of these, so the thread keeps asking until it is told.
         if self.is_doomed(thread) || self.is_out_of_step(thread) || has_errand {
@@ -318,14 +318,18 @@ impl Table {
     }
 
     /// Sends those of `signals` that are pending to the real process that takes the caller's place.
-    pub fn hand_signals_over(&mut self, caller: Caller, signals: SigSet, pid: i32) {
+    /// Returns their numbers.
+    pub fn hand_signals_over(&mut self, caller: Caller, signals: SigSet, pid: i32) -> Vec<i32> {
+        let mut sent = Vec::new();
         let process = self.processes.get_mut(&caller.process).expect("a caller's process exists");
         let own = process.threads.get_mut(&caller.thread);
         for queue in own.into_iter().chain([&mut process.pending]) {
             while let Some(pending) = queue.take(signals, |it| !it.is_from_posix_timer()) {
                 self.outbox.push(Notice::Signal(pid, pending.info.signal));
+                sent.push(pending.info.signal);
             }
         }
+        sent
     }
 
     /// Opens to every thread those of `signals` that were kept for this one.

@@ -3,12 +3,16 @@
 use tessellate_linux::calls::{Caller, ChildEvent, Errand};
 use tessellate_types::Tid;
 
-use crate::table::{Process, Table};
+use crate::table::{Notice, Process, Table};
 
 impl Process {
-    /// Whether the thread runs though the process is stopped, or the other way round.
+    pub(crate) fn must_stand_still(&self, thread: Tid) -> bool {
+        self.stopped_by.is_some() || self.held_by.is_some_and(|holder| holder != thread)
+    }
+
+    /// Whether the thread runs though it must not, or the other way round.
     pub fn is_out_of_step(&self, thread: Tid) -> bool {
-        self.stopped_by.is_some() != self.stopped_threads.contains(&thread)
+        self.must_stand_still(thread) != self.stopped_threads.contains(&thread)
     }
 }
 
@@ -28,10 +32,33 @@ impl Table {
         }
     }
 
+    /// Stops the other threads of a child that tries `execve`. Returns whether they all stand still.
+    pub fn hold_others(&mut self, Caller { process: id, thread }: Caller) -> bool {
+        let others = Vec::from_iter(self.process(id).threads.keys().copied().filter(|&it| it != thread));
+        if self.process(id).held_by.is_none() {
+            self.process(id).held_by = Some(thread);
+            self.outbox.extend(others.iter().copied().map(Notice::Poke));
+        }
+        let process = &self.processes[&id];
+        let is_still = |&it: &Tid| process.stopped_threads.contains(&it) || self.is_away(id, it);
+        process.held_by == Some(thread) && others.iter().all(is_still)
+    }
+
+    pub fn let_others_go(&mut self, Caller { process: id, thread }: Caller) {
+        let Some(process) = self.processes.get_mut(&id) else { return };
+        if process.held_by.take_if(|it| *it == thread).is_some() {
+            self.outbox.extend(process.stopped_threads.iter().copied().map(Notice::Poke));
+        }
+    }
+
     /// What the caller must do before it takes any signal.
     pub fn errand_for(&mut self, Caller { process: id, thread }: Caller) -> Option<Errand> {
         let process = self.process(id);
         match process.stopped_by {
+            None if process.must_stand_still(thread) => {
+                process.stopped_threads.insert(thread);
+                Some(Errand::Stop)
+            }
             None => {
                 process.stopped_threads.remove(&thread);
                 process.errands.remove(&thread)

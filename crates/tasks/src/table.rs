@@ -104,6 +104,9 @@ pub struct Process {
     /// Why all of its threads must go.
     pub fate: Option<Fate>,
     pub stopped_by: Option<i32>,
+    /// The thread of a child that is trying `execve`. Its others stand still meanwhile.
+    #[serde(skip)]
+    pub held_by: Option<Tid>,
     /// Those that have been told to stop, and not yet to go on.
     pub stopped_threads: BTreeSet<Tid>,
     pub errands: BTreeMap<Tid, Errand>,
@@ -161,6 +164,7 @@ impl Process {
             departing: 0,
             fate: None,
             stopped_by: None,
+            held_by: None,
             stopped_threads: BTreeSet::new(),
             errands: BTreeMap::new(),
         }
@@ -262,11 +266,11 @@ impl Table {
         process.names.insert(tid, name);
         let affinity = process.affinities.get(&creator.thread).cloned();
         process.affinities.extend(affinity.clone().map(|it| (tid, it)));
-        let threads = process.threads.len();
+        let (threads, pending) = (process.threads.len(), process.offered_to(tid));
         process.timers.values_mut().for_each(Timer::note_new_thread);
         // A child's threads are not dealt round the nodes.
         self.threads_made += u64::from(creator.process == self.job);
-        Ok(NewThread { tid, ordinal: self.threads_made, threads, affinity })
+        Ok(NewThread { tid, ordinal: self.threads_made, threads, affinity, pending })
     }
 
     /// For a thread that says later when it has gone.

@@ -201,6 +201,8 @@ pub struct NewThread {
     pub threads: usize,
     /// The mask that it inherits, if it may remember that.
     pub affinity: Option<Vec<u8>>,
+    /// The signals that wait for it already.
+    pub pending: SigSet,
 }
 
 /// A thread's list of the robust mutexes that it holds.

@@ -36,9 +36,11 @@ pub fn mprotect(cx: &mut Context, start: Addr, len: u64, flags: u64) -> SysResul
     })
 }
 
-/// As on Linux, what lies before a hole is changed although the call fails.
+/// As on Linux, what lies before a hole or a forbidden part is changed although the call fails.
 fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
-    let changing = contents.leading();
+    let is_forbidden = |it: &Region| prot.covers(Prot::WRITE) && it.mapping.sharing == Sharing::SharedReadOnly;
+    let forbidden = contents.leading().iter().position(is_forbidden);
+    let changing = forbidden.map_or(contents.leading(), |at| &contents.leading()[..at]);
     if changing.iter().any(|region| !prot.covers(region.mapping.prot)) {
         children::refuse_if_shared(cx, changing)?;
     }
@@ -60,7 +62,7 @@ fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
     {
         cx.machine.protect(Span { end: last.span.end, ..contents.span }, prot)?;
     }
-    contents.verdict()
+    forbidden.map_or(contents.verdict(), |_| Err(Errno::EACCES.into()))
 }
 
 fn gains_writes(old: Mapping, prot: Prot) -> bool {
@@ -96,8 +98,5 @@ fn bottom_of_stack(cx: &mut Context, inside: Addr) -> Result<Addr, Errno> {
 }
 
 fn check_writable(cx: &mut Context, Region { span, mapping }: Region) -> SysResult<()> {
-    if mapping.sharing == Sharing::SharedReadOnly {
-        return Err(Errno::EACCES.into());
-    }
     shared_files::refuse_alias(cx, Mapping { prot: Prot::WRITE, ..mapping }, span.len(), Some(span))
 }

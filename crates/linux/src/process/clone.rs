@@ -121,10 +121,11 @@ fn start_thread(cx: &mut Context, request: Request) -> SysResult {
     if cx.thread.child.is_some() {
         return cx.refuse("a thread in a child of vfork", Errno::EPERM);
     }
-    let NewThread { tid, ordinal, threads, affinity } = cx.query(ProcessCall::NewThread)?;
+    let NewThread { tid, ordinal, threads, affinity, pending } = cx.query(ProcessCall::NewThread)?;
     let id = Caller { process: cx.thread.pid, thread: tid };
     let registers = request.child_registers(cx.thread.registers);
     let mut thread = Thread::new(id, registers, cx.thread.signals.inherited());
+    thread.signals.expect(pending);
     thread.is_one_of_few = threads <= tessellate_allocator::FEW_THREADS;
     // One that is pinned must still ask, to be confined.
     thread.affinity = affinity.filter(Vec::is_empty);

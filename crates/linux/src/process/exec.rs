@@ -6,6 +6,7 @@ use super::exit;
 use crate::calls::{Command, HANDED_BACK, ProcessCall};
 use crate::context::{Context, Stop, SysResult};
 use crate::loader::Executable;
+use crate::restart::Restart;
 use crate::{Errno, Machine, Thread, files, memory};
 
 // Linux's limits, with the usual 8 MiB stack.
@@ -13,9 +14,23 @@ const MAX_STRING_BYTES: usize = 128 << 10;
 const MAX_TOTAL_BYTES: usize = 2 << 20;
 
 pub fn execve(cx: &mut Context, path: Addr, args: Addr, env: Addr) -> SysResult {
+    execveat(cx, libc::AT_FDCWD, path, args, env, 0)
+}
+
+pub fn execveat(cx: &mut Context, from: i32, path: Addr, args: Addr, env: Addr, flags: i32) -> SysResult {
+    if flags & !libc::AT_EMPTY_PATH != 0 {
+        return cx.refuse(&format!("flags {flags:#x}"), Errno::EINVAL);
+    }
+    let path = cx.machine.read_path(path)?;
+    // Linux gives a script's interpreter the same names.
+    let path = match path.first() {
+        None if flags != 0 => format!("/dev/fd/{from}").into_bytes(),
+        Some(&first) if first != b'/' && from != libc::AT_FDCWD => [format!("/dev/fd/{from}/").into_bytes(), path].concat(),
+        _ => path,
+    };
     let mut room = MAX_TOTAL_BYTES;
     let command = Command {
-        path: cx.machine.read_path(path)?,
+        path,
         args: read_strings(cx.machine, args, &mut room)?,
         env: read_strings(cx.machine, env, &mut room)?,
     };
@@ -24,7 +39,18 @@ pub fn execve(cx: &mut Context, path: Addr, args: Addr, env: Addr) -> SysResult 
     }
     memory::share_small_files(cx)?;
     memory::save_shared_files(cx);
-    cx.query::<()>(ProcessCall::Spawn { command, blocked: cx.thread.signals.mask })?;
+    let spawn = ProcessCall::Spawn { command, blocked: cx.thread.signals.mask };
+    if cx.thread.child.is_some() {
+        cx.query::<()>(spawn)?;
+        // A child that is being played never gets to `leave`.
+        exit::release_locks(cx);
+    } else {
+        // It waits for its other threads to stop, and something else may have stopped them first.
+        cx.query_blocking::<()>(spawn).map_err(|stop| match stop {
+            Stop::Interrupted(_) => Stop::Interrupted(Restart::Always),
+            stop => stop,
+        })?;
+    }
     Err(Stop::Exit)
 }
 

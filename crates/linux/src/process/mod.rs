@@ -25,6 +25,7 @@ crate::table::syscall_table! {
     partial vfork => clone::vfork, "The child cannot make threads before it calls `execve`.";
     partial fork => clone::fork, "A child that neither calls `execve` nor ends at once gets a copy of all the program's memory, while the program waits. Its threads share one core, and it is killed, with a warning, if it idles after the program's end. See [children.md](children.md).";
     partial execve => exec::execve, "A child becomes an ordinary process of the launching machine. It cannot wait for children that it had before, which is named. The program itself is replaced in place, across the cluster.";
+    partial execveat => exec::execveat, "As `execve`. No flag but `AT_EMPTY_PATH`.";
     full exit => exit::exit;
     full exit_group => exit::exit_group;
     partial wait4 => wait::wait4, "Of a child's resources, only CPU time.";

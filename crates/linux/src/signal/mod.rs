@@ -70,6 +70,11 @@ impl ThreadSignals {
         self.maybe_pending = SigSet::ALL;
     }
 
+    /// Makes the thread ask the origin as soon as it unblocks one of these.
+    pub fn expect(&mut self, pending: SigSet) {
+        self.maybe_pending |= pending;
+    }
+
     pub fn take_lasting_mask(&mut self) -> SigSet {
         self.awaited = SigSet::EMPTY;
         self.lasting_mask.take().unwrap_or(self.mask)

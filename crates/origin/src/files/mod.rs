@@ -282,7 +282,15 @@ impl Files {
 
     /// Closes everything and forgets the process.
     pub fn exit(&self, process: Tid) {
-        let Some(table) = self.tables.write().remove(&process) else { return };
+        let table = self.tables.write().remove(&process);
+        table.inspect(|table| self.close_for_child(table));
+    }
+
+    pub fn close_childs_descriptors(&self, child: Tid) {
+        self.table(child).iter().for_each(|table| self.close_for_child(table));
+    }
+
+    fn close_for_child(&self, table: &Mutex<Table>) {
         let closed = table.lock().remove_range(Fd(0)..=Fd(i32::MAX));
         closed.into_iter().for_each(|slot| drop(self.spare_locks(slot.file)));
     }

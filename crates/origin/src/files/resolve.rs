@@ -12,11 +12,13 @@ use std::sync::Arc;
 use rustix::fs::{AtFlags, Mode, OFlags, openat, readlink, readlinkat_raw};
 use tessellate_hostfs::{MOST_LINKS, magic_link, scratch};
 use tessellate_linux::Errno;
-use tessellate_linux::calls::{Fd, Path, Subject};
+use tessellate_linux::calls::{Caller, Fd, FileCall, Path, Subject};
+use tessellate_types::NodeId;
 
-use super::Description;
 use super::made_up::Node;
-use super::request::{Outcome, Request};
+use super::request::{Outcome, Request, Stop};
+use super::{Description, Files};
+use crate::OriginState;
 
 pub enum Target {
     Real(Name),
@@ -58,6 +60,35 @@ impl Name {
             None if self.flags.contains(AtFlags::EMPTY_PATH) => magic_link(&self.from).into(),
             None | Some(b'/') => self.path.clone(),
             Some(_) => [magic_link(&self.from).as_bytes(), b"/", &self.path].concat(),
+        }
+    }
+}
+
+impl Files {
+    /// The launcher's name for the program at a guest's path, and the descriptor that this goes through.
+    pub fn find_program(&self, job: &OriginState, caller: Caller, text: &[u8]) -> Result<(Vec<u8>, Option<Arc<Description>>), Errno> {
+        let request = Request {
+            files: self,
+            node: NodeId(0),
+            job,
+            caller,
+            cancel: &Default::default(),
+            may_wait: true,
+            exclusions: Default::default(),
+            settled: None,
+            survey: None,
+            deadline: None,
+            is_rest: false,
+            need: super::abroad::need_of(&FileCall::GiveUp),
+            kept: Default::default(),
+        };
+        match request.walk(&Path { from: Fd::CWD, text: text.to_vec().into() }, true) {
+            Ok(Target::Real(Name { from, path, .. })) => {
+                let is_descriptor = path == magic_link(&from).as_bytes();
+                Ok((path, is_descriptor.then_some(from)))
+            }
+            Err(Stop::Failed(errno) | Stop::Refused(_, errno)) => Err(errno),
+            Ok(Target::MadeUp(..)) | Err(_) => Err(Errno::EACCES),
         }
     }
 }

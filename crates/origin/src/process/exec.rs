@@ -1,17 +1,19 @@
 //! A child's real process, and the two kinds of `execve`: a child's, and the job's own.
 
-use std::ffi::{CString, OsStr};
+use std::ffi::{CString, OsStr, OsString};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::process::{Resource, getrlimit};
+use tessellate_hostfs::magic_link;
 use tessellate_hostfs::scratch::text_to_present;
 use tessellate_linux::calls::{Caller, Command, SigSet, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
 use tessellate_sys::child::{Failure, Recipe, Settings};
+use tessellate_sys::process::first_thread::holder_of_descriptors;
 use tessellate_tasks::{Table, longest_play};
 use tessellate_types::Tid;
 
@@ -78,7 +80,7 @@ pub fn spawn(
 ) -> Result<(), Errno> {
     let path = String::from_utf8_lossy(&command.path).into_owned();
     warn_of_names_of_descriptors(job, &command);
-    let recipe = recipe(job, caller.process, command, blocked)?;
+    let recipe = recipe(job, caller, command, blocked)?;
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
     job.files.will_start_child(recipe.settings.path.as_bytes(), &open)?;
     job.files.offer_input_of(job.pid);
@@ -122,15 +124,19 @@ fn start(
 
 pub(super) fn recipe(
     job: &OriginState,
-    played: Tid,
+    caller: Caller,
     command: Command,
     blocked: SigSet,
 ) -> Result<Recipe<Arc<Description>>, Errno> {
     let c_string = |bytes: Vec<u8>| {
         CString::new(text_to_present(bytes)).expect("it was read up to its first NUL")
     };
-    let path = c_string(real_path(job, &command.path).into_os_string().into_vec());
+    let played = caller.process;
     let inheritance = job.files.inheritance(played)?;
+    let path = c_string(match job.files.find_program(job, caller, &command.path)? {
+        (_, Some(file)) => name_for_child(&file, &inheritance.descriptors)?.into(),
+        (path, None) => path,
+    });
     let table = job.table.lock();
     let process = &table.processes[&played];
     let [_, session] = table.group_and_session(played);
@@ -154,9 +160,12 @@ pub(super) fn recipe(
     Ok(Recipe { settings, descriptors, cwd: inheritance.cwd })
 }
 
-/// To the kernel, `/proc/self/exe` is the launcher.
-fn real_path(job: &OriginState, path: &[u8]) -> PathBuf {
-    if path == b"/proc/self/exe" { job.program() } else { OsStr::from_bytes(path).into() }
+/// Its own number for the file, or the launcher's if `execve` closes that.
+fn name_for_child(file: &Arc<Description>, own: &[(i32, Arc<Description>)]) -> Result<String, Errno> {
+    if let Some((number, _)) = own.iter().find(|(_, it)| Arc::ptr_eq(it, file)) {
+        return Ok(format!("/dev/fd/{number}"));
+    }
+    Ok(format!("/proc/{}/fd/{}", holder_of_descriptors()?.display(), file.as_raw_fd()))
 }
 
 /// Clears the way for a program that the loader has already checked.
@@ -166,7 +175,7 @@ pub fn replace(
     path: &[u8],
     cancel: &Cancel,
 ) -> Result<Result<(), Errno>, Interrupted> {
-    let program = match locate(job, path) {
+    let program = match locate(job, caller, path) {
         Ok(program) => program,
         Err(errno) => return Ok(Err(errno)),
     };
@@ -179,8 +188,12 @@ pub fn replace(
     Ok(Ok(()))
 }
 
-pub(super) fn locate(job: &OriginState, path: &[u8]) -> Result<PathBuf, Errno> {
+pub(super) fn locate(job: &OriginState, caller: Caller, path: &[u8]) -> Result<PathBuf, Errno> {
+    let path = match job.files.find_program(job, caller, path)? {
+        // It may have no name any more.
+        (_, Some(file)) => return Ok(OsString::from_vec(file.path()?).into()),
+        (path, None) => path,
+    };
     let cwd = job.files.inheritance(job.pid)?.cwd;
-    let cwd_link = Path::new("/proc/thread-self/fd").join(cwd.as_raw_fd().to_string());
-    Ok(cwd_link.join(real_path(job, path)).canonicalize()?)
+    Ok(Path::new(&magic_link(&cwd)).join(OsStr::from_bytes(&path)).canonicalize()?)
 }

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tessellate_hostfs::Kind;
 use tessellate_linux::Interrupted;
-use tessellate_linux::calls::{Command, SigSet};
+use tessellate_linux::calls::{Caller, Command, SigSet};
 use tessellate_protocol::loan::Scope;
 use tessellate_sys::child::Recipe;
 
@@ -39,10 +39,11 @@ impl Origin {
 /// False if the job is to load the program as usual, as when it has what no real process could take over.
 pub(super) fn offer(
     job: &OriginState,
+    caller: Caller,
     command: Command,
     blocked: SigSet,
 ) -> Result<bool, Interrupted> {
-    let is_wanted = |test: &Test| locate(job, &command.path).is_ok_and(|it| test(&it));
+    let is_wanted = |test: &Test| locate(job, caller, &command.path).is_ok_and(|it| test(&it));
     // The launcher's names for descriptors are not the program's.
     let is_own_name = ["/proc", "/dev/fd"]
         .iter()
@@ -56,7 +57,7 @@ pub(super) fn offer(
         return Ok(false);
     }
     let _exclusion = job.files.loans.exclude(Scope::Everything)?;
-    let successor = recipe(job, job.pid, command, blocked).ok().and_then(|it| {
+    let successor = recipe(job, caller, command, blocked).ok().and_then(|it| {
         let real = |(number, file)| Some((number, real_file(job, &file)?));
         let descriptors = it.descriptors.into_iter().map(real).collect::<Option<_>>()?;
         Some(Recipe { settings: it.settings, descriptors, cwd: real_file(job, &it.cwd)? })

@@ -10,6 +10,7 @@ mod hand_back;
 mod orphans;
 mod outside;
 mod placeholder;
+mod remains;
 mod separate;
 
 use std::sync::Arc;
@@ -18,10 +19,11 @@ use std::time::Duration;
 pub(crate) use family::Family;
 pub(crate) use outside::Sender;
 pub(crate) use placeholder::Placeholder;
-use tessellate_linux::calls::{Caller, ProcessCall, ProcessReply, SemaphoreCall, TimerId};
+pub(crate) use remains::Remains;
+use tessellate_linux::calls::{Caller, ProcessCall, ProcessReply, SemaphoreCall, Target, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
-use tessellate_tasks::{Fate, Notice, Table, describe, effective_ids, random, send};
+use tessellate_tasks::{Fate, Notice, Table, describe, effective_ids, random};
 use tessellate_types::Tid;
 
 use crate::OriginState;
@@ -40,6 +42,7 @@ pub(crate) fn may_block(call: &ProcessCall) -> bool {
         ExitProcess(_)
             | AwaitReceiver(..)
             | AwaitAffinity(_)
+            | Send(Target::Process(Tid(..=0)), _)
             | BeginTurn
             | Fork { .. }
             | Spawn { .. }
@@ -83,11 +86,18 @@ pub(crate) fn serve(
             if let Some(tracker) = job.files.tracker() {
                 tracker.await_save(|| cancel.check())?;
             }
-            let exclusion = job.files.loans.exclude(Scope::Everything)?;
-            reply(exec::spawn(job, caller, command, blocked, exclusion))
+            let held = job.wait_until(cancel, |table| {
+                let are_still = table.hold_others(caller);
+                job.flush(table);
+                are_still.then_some(())
+            });
+            let exclusion = held.and_then(|()| job.files.loans.exclude(Scope::Everything));
+            let spawned = exclusion.map(|it| exec::spawn(job, caller, command, blocked, it));
+            job.update(|table| table.let_others_go(caller));
+            reply(spawned?)
         }
         ProcessCall::HandBack { command, blocked } => {
-            hand_back::offer(job, command, blocked)?.into()
+            hand_back::offer(job, caller, command, blocked)?.into()
         }
         ProcessCall::Exec(path) => reply(exec::replace(job, caller, &path, cancel)?),
         ProcessCall::ExitProcess(ending) => {
@@ -107,10 +117,7 @@ pub(crate) fn serve(
             job.files.take_kept(caller);
             job.update(|table| table.separate(caller, layout, job.events.now())).into()
         }
-        ProcessCall::Send(target, message) => reply(
-            outside::log_if_outside(job, caller, target, message)
-                .and_then(|()| job.update(|table| send(table, caller, target, message))),
-        ),
+        ProcessCall::Send(target, message) => reply(outside::send(job, caller, target, message)),
         ProcessCall::Segments(call) => {
             let (ids, now) = (tessellate_tasks::effective_ids(), job.events.now());
             let served = job.table.lock().segments.serve(call, caller.process, ids, now);
@@ -311,7 +318,10 @@ impl OriginState {
                      be given signal {signal} again; resume it and let it end only after that, or \
                      if it can do without, say so with --reset-connections"
                 )),
-                Notice::Reap(child) => drop(self.zombies.lock().remove(&child)),
+                Notice::Reap(child) => {
+                    drop(self.zombies.lock().remove(&child));
+                    self.remains.note(child);
+                }
                 Notice::Signal(pid, signal) => drop(tessellate_sys::child::kill(pid, signal)),
             }
         }

@@ -191,8 +191,21 @@ fn has_other_pids(thread: i32) -> bool {
     namespace(&thread.to_string()).zip(namespace("self")).is_some_and(|(its, ours)| its != ours)
 }
 
+/// Sends the guest's signal. Returns whether it was for its own process as a whole.
+pub fn send(job: &OriginState, from: Caller, to: Target, message: Message) -> Result<bool, Errno> {
+    if let Target::Process(id) = to && !is_known(&job.table.lock(), from, id) {
+        if job.remains.has(id) {
+            return Err(Errno::ESRCH);
+        }
+        job.remains.await_those_of(Tid(id.0.saturating_neg()));
+    }
+    log_if_outside(job, from, to, message)?;
+    let placeholders = |id| job.reserved.lock().get(&id).map(|it| it.pid);
+    job.update(|table| tessellate_tasks::send(table, from, to, message, &placeholders))
+}
+
 /// A signal for a process outside the job cannot be unsent, any more than a socket's traffic.
-pub fn log_if_outside(
+fn log_if_outside(
     job: &OriginState,
     from: Caller,
     to: Target,

@@ -66,12 +66,7 @@ impl OriginState {
     }
 
     pub(super) fn pass_on(&self, id: Tid, sent: Sent) {
-        if sent.sender == std::process::id() as i32 {
-            // That only wakes a placeholder which must answer.
-            if sent.signal != libc::SIGCONT {
-                self.update(|table| table.post_from_outside(id, sent));
-            }
-        } else if !self.claim_signal(Some(id), sent) {
+        if !self.claim_signal(Some(id), sent) {
             self.events.child_signalled(id, sent);
         }
     }

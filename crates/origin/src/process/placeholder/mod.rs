@@ -113,6 +113,8 @@ fn await_owner(owner: &Owner) -> Option<Arc<OriginState>> {
 
 fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>) {
     let pid = process.pid();
+    // The signals that were left for a program which then did not start.
+    let mut handed_over = Vec::new();
     loop {
         let news = process.listen();
         let Some(job) = await_owner(owner) else { return };
@@ -122,6 +124,13 @@ fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>
                 return job.pass_on(id, Sent { signal: libc::SIGKILL, ..Sent::default() });
             }
             None => return,
+            // Any other of ours has only woken it, or was for its group and is in the table already.
+            Some(News::Signal(sent)) if is_in_use && sent.sender == std::process::id() as i32 => {
+                if let Some(place) = handed_over.iter().position(|&it| it == sent.signal) {
+                    handed_over.remove(place);
+                    job.update(|table| table.post_from_outside(id, sent));
+                }
+            }
             Some(News::Signal(sent)) if is_in_use => job.pass_on(id, sent),
             // It is not repeated after a rollback, since the `SIGCONT` that follows may not be.
             Some(News::Stopped) if is_in_use => {
@@ -136,7 +145,7 @@ fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>
                 let Start { caller, recipe, exclusion, outcome } =
                     starts.recv().expect("it follows the bell");
                 let is_orphan = job.has_program_gone();
-                let started = match exec(&job, caller, &process, recipe) {
+                let started = match exec(&job, caller, &process, recipe, &mut handed_over) {
                     Ok(started) => started,
                     Err(failure) => {
                         let _ = outcome.send(Err(failure));
@@ -181,11 +190,12 @@ fn exec(
     caller: Caller,
     process: &Reserved,
     recipe: Recipe<Arc<Description>>,
+    handed_over: &mut Vec<i32>,
 ) -> Result<Started, Failure> {
     let (id, pid) = (caller.process, process.pid());
     // The new program finds these pending. If there is none, they come back as news.
     let blocked = SigSet(recipe.settings.blocked_signals);
-    job.update(|table| table.hand_signals_over(caller, blocked, pid));
+    handed_over.extend(job.update(|table| table.hand_signals_over(caller, blocked, pid)));
     job.note_sender(Sender { pid, id, ended: None });
     job.observe(pid);
     let started = process.exec(&recipe).inspect_err(|_| job.note_silent(pid))?;
@@ -194,6 +204,9 @@ fn exec(
     let is_played = job.table.lock().process(id).is_played();
     if is_played {
         job.release(id, None);
+    } else {
+        // Its threads have yet to save its mappings, and its program may end before that.
+        job.files.close_childs_descriptors(id);
     }
     job.update(|table| table.make_real(caller, pid));
     Ok(started)
