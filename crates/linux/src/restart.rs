@@ -34,7 +34,7 @@ pub(crate) struct Progress {
     pub done: u64,
     /// If `done` counts messages: the bytes of the next one that have gone.
     pub part: u64,
-    /// The origin may be keeping a file for it.
+    /// The origin may be keeping a file for it, or its place among a semaphore's waiters.
     pub is_cut_short: bool,
     pub deadline: Option<JobTime>,
     /// When the time-out of the socket that it waits for ends.

@@ -324,6 +324,9 @@ impl OriginState {
         {
             self.note_sweep(caller.process, fd);
         }
+        if let Call::File(FileCall::GiveUp) = call {
+            self.table.lock().semaphores.withdraw(caller.thread);
+        }
         let call = match call {
             Call::File(call) => return self.files.serve(self, asker, caller, call, None, cancel),
             Call::FileAgain(prerequisite, call) => {

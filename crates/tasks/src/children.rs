@@ -149,14 +149,13 @@ impl Table {
 
     /// A separate child's threads and memory have gone.
     pub fn bury(&mut self, id: Tid, cpu_time: Duration) {
-        let Process { fate, children_cpu, .. } = self.remove_process(id);
-        if let Some(Fate::Ends(ending)) = fate {
-            self.end_child(
-                id,
-                ending,
-                CpuTimes { user: children_cpu.user + cpu_time, ..children_cpu },
-            );
-        }
+        self.minding_groups(|table| {
+            let Process { fate, children_cpu, .. } = table.remove_process(id);
+            if let Some(Fate::Ends(ending)) = fate {
+                let cpu = CpuTimes { user: children_cpu.user + cpu_time, ..children_cpu };
+                table.end_child(id, ending, cpu);
+            }
+        });
     }
 
     /// Its own children become orphans.

@@ -177,12 +177,17 @@ impl Semaphores {
         }
     }
 
-    /// The caller must then wait for its [outcome](Semaphores::outcome), or withdraw.
+    /// The caller must then wait for its [outcome](Semaphores::outcome), or withdraw. If it has done
+    /// neither, this is the same call again.
     pub fn operate(&mut self, caller: Caller, id: i32, operations: Vec<Operation>, now: JobTime) {
+        if self.outcomes.contains_key(&caller.thread) {
+            return;
+        }
         let Some(set) = self.sets.get_mut(&id) else {
             self.outcomes.insert(caller.thread, Err(Errno::EINVAL));
             return;
         };
+        set.waiting.retain(|it| it.0.thread != caller.thread);
         // Those who were waiting already can go no further, so this does not overtake them.
         set.waiting.push((caller, operations));
         set.settle(&mut self.outcomes, now);
@@ -193,6 +198,7 @@ impl Semaphores {
     }
 
     pub fn withdraw(&mut self, thread: Tid) {
+        self.outcomes.remove(&thread);
         self.sets.values_mut().for_each(|set| set.waiting.retain(|it| it.0.thread != thread));
     }
 

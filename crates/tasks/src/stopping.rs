@@ -1,8 +1,11 @@
 //! Job control: stopping a process by a signal, and letting it go on.
 
-use tessellate_linux::calls::{Caller, ChildEvent, Errand};
+use std::collections::BTreeSet;
+
+use tessellate_linux::calls::{Caller, ChildEvent, Errand, SigInfo};
 use tessellate_types::Tid;
 
+use crate::signals::Pending;
 use crate::table::{Notice, Process, Table};
 
 impl Process {
@@ -18,10 +21,41 @@ impl Process {
 
 impl Table {
     pub fn stop(&mut self, id: Tid, signal: i32) {
+        if signal != libc::SIGSTOP && self.is_orphaned(self.group_and_session(id)[0]) {
+            return;
+        }
         self.process(id).stopped_by = Some(signal);
         self.poke_all(id);
         if id == self.job {
             self.warn(&format!("the program is stopped by signal {signal}, until it gets SIGCONT"));
+        }
+    }
+
+    /// Whether no member of a children's group has a parent in another group of its session, who
+    /// could let it go on.
+    fn is_orphaned(&self, group: Tid) -> bool {
+        let mut members = self.children.values().filter(|it| it.group == group && !it.has_ended());
+        group != self.group && !members.any(|member| {
+            let parents = member.parent.or(member.real_parent).map(|it| self.group_and_session(it));
+            parents.is_some_and(|[theirs, session]| theirs != group && session == member.session)
+        })
+    }
+
+    /// Makes a `change`. As on Linux, a group that it orphans is hung up on, if a member is stopped.
+    pub(crate) fn minding_groups(&mut self, change: impl FnOnce(&mut Table)) {
+        let stopped = self.processes.iter().filter(|(_, it)| it.stopped_by.is_some() && it.fate.is_none());
+        let mut groups = BTreeSet::from_iter(stopped.map(|(&id, _)| self.group_and_session(id)[0]));
+        groups.retain(|&it| !self.is_orphaned(it));
+        change(self);
+        groups.retain(|&it| self.is_orphaned(it));
+        let members = self.children.iter().filter(|(_, it)| groups.contains(&it.group));
+        for (id, pid) in Vec::from_iter(members.map(|(&id, it)| (id, it.running_pid()))) {
+            for signal in [libc::SIGHUP, libc::SIGCONT] {
+                self.outbox.extend(pid.map(|pid| Notice::Signal(pid, signal)));
+                if self.is_guest(id) {
+                    let _ = self.post(id, None, Pending::new(SigInfo::from_kernel(signal), None));
+                }
+            }
         }
     }
 

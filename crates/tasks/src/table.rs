@@ -310,6 +310,7 @@ impl Table {
         if !was_main {
             process.names.remove(&thread);
         }
+        self.semaphores.withdraw(thread);
         self.outbox.push(Notice::ThreadExited(thread));
         if was_last {
             return self.doom(id, Fate::Ends(Ending::Exited(code)));
@@ -324,8 +325,10 @@ impl Table {
     pub fn exit_process(&mut self, caller: Caller, ending: Ending) {
         let id = caller.process;
         if self.process(id).is_played() {
-            self.remove_process(id);
-            return self.end_child(id, ending, CpuTimes::default());
+            return self.minding_groups(|table| {
+                table.remove_process(id);
+                table.end_child(id, ending, CpuTimes::default());
+            });
         }
         self.doom(id, Fate::Ends(ending));
         if id != self.job || !self.is_finished {
@@ -396,7 +399,13 @@ impl Table {
     }
 
     /// Tells the job's other threads to go, unless one of them has got there first.
-    pub fn begin_exec(&mut self, thread: Tid) {
+    /// A child of `vfork` that keeps its thread past the `deadline` gets a copy of the old memory.
+    pub fn begin_exec(&mut self, thread: Tid, deadline: JobTime) {
+        for (id, child) in &mut self.processes {
+            if let Role::Played { deadline: own, .. } = &mut child.role && self.children[id].parent == Some(self.job) {
+                own.get_or_insert(deadline);
+            }
+        }
         let process = self.process(self.job);
         if process.survivor.is_none() {
             process.survivor = Some(thread);

@@ -70,7 +70,10 @@ pub fn semtimedop(
     let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
     let call = ProcessCall::Semaphores(SemaphoreCall::Operate { set, operations, deadline });
     match cx.query_blocking::<()>(call) {
-        Err(Stop::Interrupted(_)) => Err(Stop::Interrupted(Restart::Never)),
+        Err(Stop::Interrupted(_)) => {
+            cx.progress.is_cut_short = true;
+            Err(Stop::Interrupted(Restart::Never))
+        }
         result => result.and(Ok(0)),
     }
 }

@@ -180,7 +180,8 @@ pub fn replace(
         Err(errno) => return Ok(Err(errno)),
     };
     let _exclusion = job.files.loans.exclude(Scope::Everything)?;
-    job.update(|table| table.begin_exec(caller.thread));
+    let deadline = job.events.now() + longest_play(job.usage().resident_bytes);
+    job.update(|table| table.begin_exec(caller.thread, deadline));
     job.wait_until(cancel, |table| table.complete_exec(caller.thread))?;
     job.table.lock().process(job.pid).name_after(OsStr::from_bytes(path).as_ref());
     job.files.exec(job.pid);

@@ -242,6 +242,7 @@ fn serve_semaphores(
         SemaphoreCall::SetPermissions(set, new) => reply(semaphores.set_permissions(set, new, now)),
         SemaphoreCall::Remove(set) => reply(semaphores.remove(set)),
         SemaphoreCall::Operate { set, operations, deadline } => {
+            let only_waits = operations.iter().all(|it| it.change == 0);
             semaphores.operate(caller, set, operations, now);
             job.publish(&mut table);
             loop {
@@ -249,6 +250,10 @@ fn serve_semaphores(
                     return Ok(reply(outcome));
                 }
                 let left = deadline.map(|deadline| deadline.since(job.events.now()));
+                // A zero may pass while the thread is stopped. It comes back, or says that it gives up.
+                if only_waits {
+                    cancel.check()?;
+                }
                 if cancel.check().is_err() || left.is_some_and(|left| left.is_zero()) {
                     table.semaphores.withdraw(caller.thread);
                     return cancel.check().and(Ok(ProcessReply::Failed(Errno::EAGAIN)));
