@@ -29,6 +29,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [a-child-beside-its-parent](linux/a-child-beside-its-parent.md): a forked child that stays, and goes back to a checkpoint with its parent
 - [unlike-linux-in-silence](linux/unlike-linux-in-silence.md): children's ids and time-outs, late timers, wrappers, and the host's own limits
 - [old-c-libraries](linux/old-c-libraries.md): calls whose refusal a C library hides
+- [refusals](linux/refusals.md): which refused calls may return, and why the rest halt
 - [sharing-mapped-files](linux/sharing-mapped-files.md): halting on a changed page, saving before telling, and one queue for writes
 
 ## Connections and processes

@@ -6,6 +6,8 @@
 
 **Cause.** `complete_exec` (crates/tasks/src/table.rs:400) waits until only one thread is left, and a thread that is lent to a vfork child cannot go. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A child of `vfork` whose thread must go is made separate after a second, as a forked one would be.
 
 **Test.** `tests/bugs/cases/exec-waits-for-anothers-blocked-spawn`.
+
+**Cost.** That copies the old program's memory.

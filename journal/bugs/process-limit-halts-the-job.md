@@ -6,6 +6,8 @@
 
 **Tried.** only a command's second thread was made optional.
 
-**Open.** A fix is left to try.
+**Fix.** A fork fails with `EAGAIN` while there is still room for 24 threads of our own. The user's threads are counted only if the whole machine has more than the limit.
 
 **Test.** `tests/bugs/cases/process-limit-halts-the-job`.
+
+**Cost.** A program gets a few commands fewer. On a machine with more threads than `ulimit -u`, each fork looks through `/proc`.

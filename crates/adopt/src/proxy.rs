@@ -57,7 +57,8 @@ impl Original {
     /// `keep` gets the signals that have just come for single threads.
     pub fn become_proxy(mut self, keep: fn(Sent)) -> Result<Proxy> {
         let proxy = io::pipe().map_err(Into::into).and_then(|(reader, writer)| {
-            self.run_proxy(&reader, keep).map(|()| Proxy { status: writer, is_finished: Arc::default() })
+            self.run_proxy(&reader, keep)
+                .map(|()| Proxy { status: writer, is_finished: Arc::default() })
         });
         proxy.inspect_err(|_| _ = kill_process(self.pid, Signal::KILL))
     }

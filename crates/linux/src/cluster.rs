@@ -17,6 +17,8 @@ pub struct Cluster {
     pub realtime_at_zero: Duration,
     /// Whether ours takes the place of glibc's in the programs that are loaded.
     pub has_allocator: bool,
+    /// Whether every refused call simply fails.
+    pub allows_refusals: bool,
 }
 
 impl Cluster {

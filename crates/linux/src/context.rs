@@ -78,9 +78,10 @@ impl Context<'_> {
         Ok(answer(self.call_blocking(Call::Process(call))?)?)
     }
 
-    /// Tells the user that this call does not support `what`, and fails it.
+    /// Tells the user that this call does not support `what`, and fails it or halts the job.
     pub fn refuse<T>(&mut self, what: &str, errno: Errno) -> SysResult<T> {
-        self.machine.warn(&format!("{}: {what} is not supported", table::name(self.number())));
+        let what = format!("{}: {what}", table::name(self.number()));
+        table::refuse(self.machine, self.thread.caller(), &what);
         Err(errno.into())
     }
 

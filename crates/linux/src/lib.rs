@@ -40,5 +40,5 @@ pub use machine::{Interrupted, Machine, Place, WaitEnd, WakeStep, wake_op_in_ste
 pub use process::cores_in;
 pub use restart::Restart;
 pub use signal::StackRecord;
-pub use table::{compatibility_page, unsupported_call};
+pub use table::{ALLOW_REFUSALS, compatibility_page, unsupported_call};
 pub use thread::{Flow, Program, Thread};

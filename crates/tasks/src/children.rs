@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rustix::process::{Pid, getpgid, getsid};
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
@@ -97,6 +98,23 @@ impl Table {
 
     pub fn group_and_session(&self, id: Tid) -> [Tid; 2] {
         self.children.get(&id).map_or([self.group, self.session], |it| [it.group, it.session])
+    }
+
+    /// The same for any process of the machine. A command may have changed its own.
+    pub fn find_group_and_session(&self, id: Tid) -> Result<[Tid; 2], Errno> {
+        let id = crate::send::process_named(self, id);
+        let real = match self.children.get(&id) {
+            Some(child) => child.real_pid,
+            None => (id != self.job).then_some(id.0),
+        };
+        let Some(real) = real else { return Ok(self.group_and_session(id)) };
+        let pid = Some(Pid::from_raw(real.max(0)).ok_or(Errno::ESRCH)?);
+        let ask = |call: fn(Option<Pid>) -> rustix::io::Result<Pid>, launchers| match call(pid) {
+            found if found == call(None) => Ok(launchers),
+            Ok(found) if found.as_raw_pid() == real => Ok(id),
+            found => found.map(|it| Tid(it.as_raw_pid())).or(Err(Errno::ESRCH)),
+        };
+        Ok([ask(getpgid, self.group)?, ask(getsid, self.group_and_session(id)[1])?])
     }
 
     pub fn detach(&mut self, caller: Tid, id: Tid, how: Detachment) -> Result<(), Errno> {

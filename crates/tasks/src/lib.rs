@@ -32,7 +32,7 @@ pub use host::{
 pub use orphans::Descendants;
 pub use outside::{Repeat, Stance, Welcome, is_ending};
 pub use patience::{LOOK, Patience, Verdict, WAITING};
-pub use send::{is_known, send};
+pub use send::{RealProcesses, is_known, send};
 pub use separate::longest_play;
 pub use signals::{Pending, Queue};
 pub use table::{Fate, Notice, Process, Role, Table};

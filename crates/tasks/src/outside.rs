@@ -77,7 +77,9 @@ impl Process {
     }
 
     fn would_merge(&self, Sent { signal, thread, .. }: Sent) -> bool {
-        thread.is_none() && signal < FIRST_REALTIME_SIGNAL && self.pending.signals().contains(signal)
+        thread.is_none()
+            && signal < FIRST_REALTIME_SIGNAL
+            && self.pending.signals().contains(signal)
     }
 
     /// Whether it waits for no signal of another number. The process might never get to that one.

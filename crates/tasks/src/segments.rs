@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Permissions, SegmentCall, SharedSegment};
-use tessellate_sys::process::keys::SEGMENTS;
+use tessellate_sys::process::keys::{SEGMENTS, SEMAPHORES};
 use tessellate_types::{JobTime, Tid};
 
 /// `SHMMNI`.
@@ -56,6 +56,12 @@ impl Segments {
         } else if let SegmentCall::Add { key, .. } = call {
             self.reserve_keys(Some(key))?;
         }
+        if let Some(key) = SEGMENTS.misused().or_else(|| SEMAPHORES.misused()) {
+            bail!(
+                "another program has used the System V key {key:#010x} while this job had it, and a \
+                 job cannot share one: the results of both may be wrong"
+            );
+        }
         let answer = self.carry_out(call, process, ids, now);
         self.reserve_keys(None).map(|()| answer)
     }
@@ -85,6 +91,9 @@ impl Segments {
                     holders: [(process, 0)].into(),
                     is_removed: false,
                 })
+            }
+            SegmentCall::FindLeft => {
+                self.all.values_mut().find(|it| it.key != libc::IPC_PRIVATE).ok_or(Errno::ENOENT)?
             }
             SegmentCall::Describe(id) => self.get(id)?,
             SegmentCall::Attach(id) => {

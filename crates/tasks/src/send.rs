@@ -4,15 +4,20 @@ use std::collections::BTreeSet;
 
 use rustix::process::{Pid, getpgid};
 use tessellate_linux::Errno;
-use tessellate_linux::calls::{Caller, Message, SigInfo, Target};
+use tessellate_linux::calls::{CANNOT_SEND, Caller, Message, SigInfo, Target};
 use tessellate_sys::child::kill;
 use tessellate_types::Tid;
 
 use crate::signals::Pending;
 use crate::table::{Fate, Notice, Table};
 
-/// The pid of a forked child's placeholder.
-pub type Placeholders<'a> = &'a dyn Fn(Tid) -> Option<i32>;
+/// What the table does not know of the job's real processes.
+pub trait RealProcesses {
+    /// The pid of a forked child's placeholder.
+    fn placeholder(&self, child: Tid) -> Option<i32>;
+    /// The commands and all their descendants.
+    fn commands(&self) -> Vec<i32>;
+}
 
 /// Returns whether it was for the sender's own process as a whole.
 pub fn send(
@@ -20,10 +25,10 @@ pub fn send(
     from: Caller,
     mut to: Target,
     message: Message,
-    placeholders: Placeholders,
+    real: &dyn RealProcesses,
 ) -> Result<bool, Errno> {
     if let Target::Process(Tid(id @ ..=0)) = to {
-        return send_to_group(table, from, id, message, placeholders).map(|()| false);
+        return send_to_group(table, from, id, message, real).map(|()| false);
     }
     if let Target::Process(id) = &mut to {
         *id = process_named(table, *id);
@@ -33,7 +38,7 @@ pub fn send(
 }
 
 /// `kill` takes the id of any thread for its process.
-fn process_named(table: &Table, id: Tid) -> Tid {
+pub(crate) fn process_named(table: &Table, id: Tid) -> Tid {
     let mut all = table.processes.iter().filter(|_| !table.children.contains_key(&id));
     all.find(|&(&own, it)| it.find_thread(own, id).is_some()).map_or(id, |(&own, _)| own)
 }
@@ -66,7 +71,9 @@ pub fn is_known(table: &Table, from: Caller, id: Tid) -> bool {
         1.. => id == table.job || table.is_guest(id) || table.children.contains_key(&id),
         _ => {
             let group = group_named(table, from, id.0);
-            is_refused(table, group) || table.children.values().any(|child| child.group == group)
+            group == Tid(1)
+                || is_launchers(table, group)
+                || table.children.values().any(|child| child.group == group)
         }
     }
 }
@@ -90,33 +97,59 @@ fn post(
 
 /// `id` is as for `kill`. The table reaches the forked members, and the kernel all others, whom we
 /// may not know. A placeholder is in the real group too, but what it gets from us is not passed on.
-fn send_to_group(table: &mut Table, from: Caller, id: i32, message: Message, placeholders: Placeholders) -> Result<(), Errno> {
+fn send_to_group(
+    table: &mut Table,
+    from: Caller,
+    id: i32,
+    message: Message,
+    real: &dyn RealProcesses,
+) -> Result<(), Errno> {
     let group = group_named(table, from, id);
-    if is_refused(table, group) {
-        return refuse(table, "for the program's own process group, or for all processes,");
+    if group == Tid(1) {
+        return Err(CANNOT_SEND);
     }
     let members = table.children.iter().filter(|(_, child)| child.group == group);
     let members = Vec::from_iter(members.map(|(&member, _)| member));
-    let pid_of = |id| table.children.get(&id)?.real_pid.or_else(|| placeholders(id));
+    if is_launchers(table, group) {
+        // The kernel would also reach the launcher and its nodes.
+        let own = getpgid(None);
+        for pid in real.commands().into_iter().filter(|&it| getpgid(Pid::from_raw(it)) == own) {
+            let _ = send_real(pid, message);
+        }
+        table.warn("kill: a signal for the program's own group reaches only the job's processes");
+        let program = table.grace.is_none().then_some(table.job);
+        return post_to_forked(table, from, members.into_iter().chain(program), message, real);
+    }
+    let pid_of = |id| table.children.get(&id)?.real_pid.or_else(|| real.placeholder(id));
     if members.is_empty() {
-        return send_real(table, -pid_of(group).unwrap_or(group.0), message);
+        return send_real(-pid_of(group).unwrap_or(group.0), message);
     }
     // After a resume a group has another real id, and its own may be a stranger's.
     let theirs = members.iter().filter_map(|&id| getpgid(Pid::from_raw(pid_of(id)?)).ok());
-    let mut real = BTreeSet::from_iter(theirs.map(|it| it.as_raw_pid()));
-    if let Some(only) = pid_of(group).or(real.get(&group.0).copied()) {
-        real = [only].into();
+    let mut groups = BTreeSet::from_iter(theirs.map(|it| it.as_raw_pid()));
+    if let Some(only) = pid_of(group).or(groups.get(&group.0).copied()) {
+        groups = [only].into();
     }
-    real.remove(&crate::host::process_group().0);
-    for group in real {
-        match send_real(table, -group, message) {
+    groups.remove(&crate::host::process_group().0);
+    for group in groups {
+        match send_real(-group, message) {
             Ok(()) | Err(Errno::ESRCH) => {}
             failed => return failed,
         }
     }
-    let forked = Vec::from_iter(members.into_iter().filter(|&it| table.is_guest(it)));
+    post_to_forked(table, from, members.into_iter(), message, real)
+}
+
+fn post_to_forked(
+    table: &mut Table,
+    from: Caller,
+    members: impl Iterator<Item = Tid>,
+    message: Message,
+    real: &dyn RealProcesses,
+) -> Result<(), Errno> {
+    let forked = Vec::from_iter(members.filter(|&it| table.is_guest(it)));
     forked.into_iter().try_for_each(|member| {
-        if let Some(pid) = placeholders(member).filter(|_| message.signal() == libc::SIGSTOP) {
+        if let Some(pid) = real.placeholder(member).filter(|_| message.signal() == libc::SIGSTOP) {
             let _ = kill(pid, libc::SIGCONT);
         }
         post(table, from, member, None, message)
@@ -128,36 +161,27 @@ fn group_named(table: &Table, from: Caller, id: i32) -> Tid {
     if id == 0 { own } else { Tid(id.saturating_neg()) }
 }
 
-/// These would reach the launcher, and local nodes, as well as the program.
-fn is_refused(table: &Table, group: Tid) -> bool {
-    [Tid(1), table.group, crate::host::process_group()].contains(&group)
+/// The program stays in that, even if it has asked to lead one.
+fn is_launchers(table: &Table, group: Tid) -> bool {
+    [table.job, table.group, crate::host::process_group()].contains(&group)
 }
 
 /// The table is locked meanwhile, so a child's pid cannot be freed and reused.
 fn send_outside(table: &mut Table, id: Tid, message: Message) -> Result<(), Errno> {
     match table.children.get(&id).map_or(Some(id.0), |child| child.real_pid) {
-        Some(pid) => send_real(table, pid, message),
+        Some(pid) => send_real(pid, message),
         None => Ok(()), // It has ended, and its pid may be another's.
     }
 }
 
-fn send_real(table: &mut Table, pid: i32, message: Message) -> Result<(), Errno> {
+fn send_real(pid: i32, message: Message) -> Result<(), Errno> {
     match message {
         Message::Plain { signal, .. } => Ok(kill(pid, signal)?),
         Message::Queued(info) => {
             kill(pid, 0)?;
-            if info.signal == 0 {
-                Ok(())
-            } else {
-                refuse(table, "with a value, for another process,")
-            }
+            if info.signal == 0 { Ok(()) } else { Err(CANNOT_SEND) }
         }
     }
-}
-
-fn refuse(table: &mut Table, what: &str) -> Result<(), Errno> {
-    table.warn(&format!("kill: a signal {what} is not supported"));
-    Err(Errno::EPERM)
 }
 
 impl Table {

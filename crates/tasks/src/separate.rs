@@ -13,6 +13,8 @@ use crate::table::{Notice, Process, Role, Table};
 const LEAST_PLAY: Duration = Duration::from_millis(50);
 /// How much longer a child is played if its copy would not fit, and so would halt the job.
 const CRAMPED_PATIENCE: Duration = Duration::from_secs(60);
+/// For a child of `vfork` whose thread must go. Most need no copy by then.
+const LAST_PLAY: Duration = Duration::from_secs(1);
 /// No snapshot is faster than this.
 const COPIED_BYTES_PER_S: f64 = 1e9;
 
@@ -37,6 +39,7 @@ impl Process {
 impl Table {
     /// Tells the threads that have played a child for too long. Returns when to look again.
     pub fn watch_stand_ins(&mut self, now: JobTime, has_room: bool) -> Option<JobTime> {
+        self.limit_plays_of_doomed_threads(now);
         let deadlines = self.processes.values_mut().filter_map(|process| {
             let Role::Played { deadline: Some(deadline), .. } = process.role else { return None };
             let deadline = if has_room { deadline } else { deadline + CRAMPED_PATIENCE };
@@ -46,6 +49,24 @@ impl Table {
             (deadline > now).then_some(deadline)
         });
         deadlines.min()
+    }
+
+    /// A child of `vfork` outlives its parent's thread, and may be waiting for that to go.
+    fn limit_plays_of_doomed_threads(&mut self, now: JobTime) {
+        let is_awaited = |id: &Tid, child: &Process| {
+            let parent =
+                self.children.get(id).and_then(|it| it.parent).map(|it| &self.processes[&it]);
+            // The program's own end does not wait for it.
+            parent.is_some_and(|it| {
+                it.is_doomed(child.main) && (it.fate.is_none() || !matches!(it.role, Role::Job))
+            })
+        };
+        let awaited = self.processes.iter().filter(|(id, it)| it.is_played() && is_awaited(id, it));
+        for id in Vec::from_iter(awaited.map(|(&id, _)| id)) {
+            if let Role::Played { deadline, .. } = &mut self.process(id).role {
+                deadline.get_or_insert(now + LAST_PLAY);
+            }
+        }
     }
 
     /// They end with the job. The threads that play them could otherwise keep it waiting for ever.

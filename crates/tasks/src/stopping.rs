@@ -35,15 +35,19 @@ impl Table {
     /// could let it go on.
     fn is_orphaned(&self, group: Tid) -> bool {
         let mut members = self.children.values().filter(|it| it.group == group && !it.has_ended());
-        group != self.group && !members.any(|member| {
-            let parents = member.parent.or(member.real_parent).map(|it| self.group_and_session(it));
-            parents.is_some_and(|[theirs, session]| theirs != group && session == member.session)
-        })
+        group != self.group
+            && !members.any(|member| {
+                let parents =
+                    member.parent.or(member.real_parent).map(|it| self.group_and_session(it));
+                parents
+                    .is_some_and(|[theirs, session]| theirs != group && session == member.session)
+            })
     }
 
     /// Makes a `change`. As on Linux, a group that it orphans is hung up on, if a member is stopped.
     pub(crate) fn minding_groups(&mut self, change: impl FnOnce(&mut Table)) {
-        let stopped = self.processes.iter().filter(|(_, it)| it.stopped_by.is_some() && it.fate.is_none());
+        let stopped =
+            self.processes.iter().filter(|(_, it)| it.stopped_by.is_some() && it.fate.is_none());
         let mut groups = BTreeSet::from_iter(stopped.map(|(&id, _)| self.group_and_session(id)[0]));
         groups.retain(|&it| !self.is_orphaned(it));
         change(self);
@@ -68,7 +72,8 @@ impl Table {
 
     /// Stops the other threads of a child that tries `execve`. Returns whether they all stand still.
     pub fn hold_others(&mut self, Caller { process: id, thread }: Caller) -> bool {
-        let others = Vec::from_iter(self.process(id).threads.keys().copied().filter(|&it| it != thread));
+        let others =
+            Vec::from_iter(self.process(id).threads.keys().copied().filter(|&it| it != thread));
         if self.process(id).held_by.is_none() {
             self.process(id).held_by = Some(thread);
             self.outbox.extend(others.iter().copied().map(Notice::Poke));

@@ -53,8 +53,8 @@ pub struct Table {
     pub abandoned: Vec<Range<Addr>>,
     pub semaphores: Semaphores,
     pub segments: Segments,
-    /// A file has been mapped for writing. So the job ends as a separate child does: its threads are
-    /// told to go, and the last saves the mappings.
+    /// A file has been mapped for writing, or a System V key used. So the job ends as a separate child
+    /// does: its threads are told to go, and the last saves the mappings and segments.
     pub saves_at_end: bool,
     pub left_locks: Vec<RobustLocks>,
     /// Set once the program has ended, if forked children have not.
@@ -399,13 +399,7 @@ impl Table {
     }
 
     /// Tells the job's other threads to go, unless one of them has got there first.
-    /// A child of `vfork` that keeps its thread past the `deadline` gets a copy of the old memory.
-    pub fn begin_exec(&mut self, thread: Tid, deadline: JobTime) {
-        for (id, child) in &mut self.processes {
-            if let Role::Played { deadline: own, .. } = &mut child.role && self.children[id].parent == Some(self.job) {
-                own.get_or_insert(deadline);
-            }
-        }
+    pub fn begin_exec(&mut self, thread: Tid) {
         let process = self.process(self.job);
         if process.survivor.is_none() {
             process.survivor = Some(thread);

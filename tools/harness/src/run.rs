@@ -100,7 +100,11 @@ impl Run {
 
     /// The same, with something to do `meanwhile` to its process. If there is a `sequel` to its status,
     /// that command goes on with the same directory and streams.
-    pub fn finish_with(&self, meanwhile: impl FnOnce(Pid) -> Result<()>, sequel: impl FnOnce(Status) -> Option<Command>) -> Result<Outcome> {
+    pub fn finish_with(
+        &self,
+        meanwhile: impl FnOnce(Pid) -> Result<()>,
+        sequel: impl FnOnce(Status) -> Option<Command>,
+    ) -> Result<Outcome> {
         let scratch = tempfile::Builder::new().prefix("tessellate-test-").tempdir()?;
         let at = |name| scratch.path().join(name);
         fs::create_dir(at(WORKING_DIRECTORY))?;
@@ -126,7 +130,8 @@ impl Run {
         let started = Instant::now();
         let child = start(command)?;
         let done = meanwhile(Pid::from_child(&child));
-        let mut status = wait_then_kill_group(child, if done.is_ok() { self.timeout } else { Duration::ZERO })?;
+        let mut status =
+            wait_then_kill_group(child, if done.is_ok() { self.timeout } else { Duration::ZERO })?;
         done?;
         if let Some(command) = sequel(status) {
             status = wait_then_kill_group(start(command)?, self.timeout)?;

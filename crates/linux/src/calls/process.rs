@@ -121,6 +121,17 @@ pub enum ProcessCall {
     Abandon(Span),
     /// Answers the spans that were abandoned and are shared no longer. The caller must unmap them.
     TakeAbandoned,
+    /// Answers its id. Zero is the caller.
+    GroupOf {
+        process: Tid,
+        wants_session: bool,
+    },
+    /// Puts a part of one of the job's keyed segments in a real one, which the first part makes.
+    LeaveSegment {
+        segment: SharedSegment,
+        offset: u64,
+        bytes: serde_bytes::ByteBuf,
+    },
     /// Puts a child in another process group, or in a new session.
     Detach(Tid, Detachment),
     /// Turns the caller, a child, into a real process.

@@ -17,6 +17,8 @@ pub enum SegmentCall {
         bytes: Span,
         mode: u32,
     },
+    /// For the program's end. Any that still has a key.
+    FindLeft,
     Describe(i32),
     /// Fails with `EACCES` if the caller's process lacks its mapping.
     Attach(i32),

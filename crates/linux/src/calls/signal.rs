@@ -221,3 +221,6 @@ impl Ending {
         }
     }
 }
+
+/// The answer for a signal that Linux would send, and we cannot. It is never Linux's.
+pub const CANNOT_SEND: crate::Errno = crate::Errno::EOPNOTSUPP;

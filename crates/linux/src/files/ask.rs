@@ -45,7 +45,7 @@ pub fn conclude(
     match answer!(sequel(machine, reply), Reply::File(reply) => reply) {
         FileReply::Failed(errno) => Err(errno),
         FileReply::Refused { what, errno } => {
-            machine.warn(&format!("{what} is not supported"));
+            crate::table::refuse(machine, caller, &what);
             Err(errno)
         }
         FileReply::Overlaps(overlap, call) => mapped::turn(machine, caller, |machine| {

@@ -70,6 +70,9 @@ pub fn ioctl(cx: &mut Context, fd: Fd, request: u32, at: Addr) -> SysResult {
         FIONCLEX => return fcntl(cx, fd, F_SETFD, 0),
         // Only ever tried before an ordinary copy.
         FICLONE => return Err(Errno::EOPNOTSUPP.into()),
+        FIOASYNC if cx.machine.read_value::<i32>(at)? != 0 => {
+            return cx.refuse("O_ASYNC", Errno::ENOTTY);
+        }
         TCGETS => (0, TERMIOS),
         TCSETS | TCSETSW | TCSETSF => (TERMIOS, 0),
         TCGETS2 => (0, TERMIOS2),

@@ -38,7 +38,8 @@ pub fn transfer(
         let errno = match next.first() {
             Some(region) if region.mapping.prot.allows(access) => Errno::EFAULT,
             Some(_) => {
-                cx.machine.warn("/proc/self/mem: going past a page's protection is not supported");
+                let what = "going past a page's protection in /proc/self/mem";
+                crate::table::refuse(cx.machine, cx.thread.caller(), what);
                 Errno(libc::EIO)
             }
             None => Errno(libc::EIO),

@@ -12,7 +12,7 @@ mod map;
 mod numa;
 mod protect;
 mod remap;
-mod segments;
+pub(crate) mod segments;
 mod shared_files;
 
 pub use children::{own_regions, unmap_abandoned, unmap_program};
@@ -36,7 +36,7 @@ crate::table::syscall_table! {
     declined pkey_alloc => ENOSPC, "As on a CPU without protection keys.";
     declined pkey_free => EINVAL, "As on a CPU without protection keys.";
     declined mseal => ENOSYS, "As before Linux 6.10.";
-    partial shmget => segments::shmget, "The segments belong to the job and end with it. Other programs cannot see them, which is named if a key is used. The key is reserved on the launching machine, and the job halts if that has it already.";
+    partial shmget => segments::shmget, "The segments belong to the job. Other programs cannot see them, which is named if a key is used. The key is reserved on the launching machine, and the job halts if that has it already. When the program ends, a segment that still has its key is left there as a real one, and any other goes.";
     partial shmat => segments::shmat, "A segment has one address, and is always writable. Only the process that made it, and children that it has forked since, can attach it.";
     partial shmdt => segments::shmdt, "The memory stays mapped until the segment is removed.";
     partial shmctl => segments::shmctl, "Not the commands that list the machine's segments.";

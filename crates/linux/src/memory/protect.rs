@@ -38,7 +38,8 @@ pub fn mprotect(cx: &mut Context, start: Addr, len: u64, flags: u64) -> SysResul
 
 /// As on Linux, what lies before a hole or a forbidden part is changed although the call fails.
 fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
-    let is_forbidden = |it: &Region| prot.covers(Prot::WRITE) && it.mapping.sharing == Sharing::SharedReadOnly;
+    let is_forbidden =
+        |it: &Region| prot.covers(Prot::WRITE) && it.mapping.sharing == Sharing::SharedReadOnly;
     let forbidden = contents.leading().iter().position(is_forbidden);
     let changing = forbidden.map_or(contents.leading(), |at| &contents.leading()[..at]);
     if changing.iter().any(|region| !prot.covers(region.mapping.prot)) {

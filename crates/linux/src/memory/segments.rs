@@ -9,11 +9,13 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::map::{mmap, munmap};
 use crate::Errno;
-use crate::calls::{Description, Permissions, ProcessCall, SegmentCall, SharedSegment};
+use crate::calls::{CHUNK, Description, Permissions, ProcessCall, SegmentCall, SharedSegment};
 use crate::context::{Context, SysResult};
 
 /// Old C libraries add this to a command.
 const IPC_64: i32 = 0x100;
+/// `IPC_INFO`, `SHM_STAT`, `SHM_INFO` and `SHM_STAT_ANY`.
+const LISTING: [i32; 4] = [3, 13, 14, 15];
 const SHM_DEST: u32 = 0o1000;
 
 /// `struct shmid64_ds`.
@@ -39,8 +41,8 @@ fn ask(cx: &mut Context, call: SegmentCall) -> Result<SharedSegment, Errno> {
 pub fn shmget(cx: &mut Context, key: i32, len: u64, flags: i32) -> SysResult {
     if key != IPC_PRIVATE {
         cx.machine.warn(
-            "shmget: sharing memory with other programs is not supported: only this job knows its \
-             keys, and its segments end with it",
+            "shmget: sharing memory with other programs is not supported: they get a segment \
+             only when this job ends",
         );
         match ask(cx, SegmentCall::Find { key }) {
             Ok(_) if flags & IPC_CREAT != 0 && flags & IPC_EXCL != 0 => {
@@ -99,8 +101,44 @@ pub fn shmctl(cx: &mut Context, id: i32, command: i32, place: Addr) -> SysResult
             cx.machine.write_value(place, &record)?;
             Ok(0)
         }
+        _ if LISTING.contains(&(command & !IPC_64)) => {
+            cx.refuse("listing the machine's segments", Errno::EINVAL)
+        }
         _ => Err(Errno::EINVAL.into()),
     }
+}
+
+/// For the program's end. On Linux, a later program can find a segment by its key.
+pub fn leave_keyed_segments(cx: &mut Context) {
+    while let Ok(segment) = ask(cx, SegmentCall::FindLeft) {
+        // This frees its key.
+        let left = ask(cx, SegmentCall::Remove(segment.id)).and_then(|_| leave(cx, &segment));
+        if let Err(errno) = left {
+            let what = format!(
+                "leaving the segment with key {:#010x} for later programs ({errno:?})",
+                segment.key
+            );
+            crate::table::refuse(cx.machine, cx.thread.caller(), &what);
+        }
+    }
+}
+
+fn leave(cx: &mut Context, segment: &SharedSegment) -> Result<(), Errno> {
+    segment.holders.get(&cx.caller().process).ok_or(Errno::EACCES)?;
+    let len = segment.bytes.len();
+    for offset in (0..len).step_by(CHUNK as usize) {
+        let bytes = cx
+            .machine
+            .read_bytes(segment.bytes.start + offset, CHUNK.min(len - offset) as usize)?;
+        if offset == 0 || bytes.iter().any(|&it| it != 0) {
+            cx.query::<()>(ProcessCall::LeaveSegment {
+                segment: segment.clone(),
+                offset,
+                bytes: bytes.into(),
+            })?;
+        }
+    }
+    Ok(())
 }
 
 fn change(cx: &mut Context, call: SegmentCall) -> SysResult {

@@ -121,7 +121,8 @@ fn start_thread(cx: &mut Context, request: Request) -> SysResult {
     if cx.thread.child.is_some() {
         return cx.refuse("a thread in a child of vfork", Errno::EPERM);
     }
-    let NewThread { tid, ordinal, threads, affinity, pending } = cx.query(ProcessCall::NewThread)?;
+    let NewThread { tid, ordinal, threads, affinity, pending } =
+        cx.query(ProcessCall::NewThread)?;
     let id = Caller { process: cx.thread.pid, thread: tid };
     let registers = request.child_registers(cx.thread.registers);
     let mut thread = Thread::new(id, registers, cx.thread.signals.inherited());

@@ -17,7 +17,14 @@ pub fn execve(cx: &mut Context, path: Addr, args: Addr, env: Addr) -> SysResult 
     execveat(cx, libc::AT_FDCWD, path, args, env, 0)
 }
 
-pub fn execveat(cx: &mut Context, from: i32, path: Addr, args: Addr, env: Addr, flags: i32) -> SysResult {
+pub fn execveat(
+    cx: &mut Context,
+    from: i32,
+    path: Addr,
+    args: Addr,
+    env: Addr,
+    flags: i32,
+) -> SysResult {
     if flags & !libc::AT_EMPTY_PATH != 0 {
         return cx.refuse(&format!("flags {flags:#x}"), Errno::EINVAL);
     }
@@ -25,7 +32,9 @@ pub fn execveat(cx: &mut Context, from: i32, path: Addr, args: Addr, env: Addr, 
     // Linux gives a script's interpreter the same names.
     let path = match path.first() {
         None if flags != 0 => format!("/dev/fd/{from}").into_bytes(),
-        Some(&first) if first != b'/' && from != libc::AT_FDCWD => [format!("/dev/fd/{from}/").into_bytes(), path].concat(),
+        Some(&first) if first != b'/' && from != libc::AT_FDCWD => {
+            [format!("/dev/fd/{from}/").into_bytes(), path].concat()
+        }
         _ => path,
     };
     let mut room = MAX_TOTAL_BYTES;

@@ -51,6 +51,7 @@ pub(crate) fn leave(cx: &mut Context) {
     }
     if !is_child {
         release_left_locks(cx);
+        memory::segments::leave_keyed_segments(cx);
     }
     memory::save_shared_files(cx);
     let cpu_time = cx.machine.usage().cpu;

@@ -133,13 +133,11 @@ pub fn getpgrp(cx: &mut Context) -> SysResult {
 }
 
 pub fn getpgid(cx: &mut Context, process: Tid) -> SysResult {
-    check_is_own_process(cx, process)?;
-    Ok(describe(cx)?.group.0 as u64)
+    Ok(cx.query::<Tid>(ProcessCall::GroupOf { process, wants_session: false })?.0 as u64)
 }
 
 pub fn getsid(cx: &mut Context, process: Tid) -> SysResult {
-    check_is_own_process(cx, process)?;
-    Ok(describe(cx)?.session.0 as u64)
+    Ok(cx.query::<Tid>(ProcessCall::GroupOf { process, wants_session: true })?.0 as u64)
 }
 
 pub fn setpgid(cx: &mut Context, process: Tid, group: Tid) -> SysResult {

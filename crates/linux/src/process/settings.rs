@@ -79,6 +79,34 @@ pub fn prctl(cx: &mut Context, option: i32, value: Addr) -> SysResult {
         libc::PR_SET_PTRACER | libc::PR_SET_THP_DISABLE | libc::PR_SET_TIMERSLACK => {}
         // Probes, for names on mappings and for capabilities, that older kernels fail too.
         libc::PR_SET_VMA | libc::PR_CAPBSET_READ => return Err(Errno::EINVAL.into()),
+        libc::PR_GET_KEEPCAPS
+        | libc::PR_GET_SECCOMP
+        | libc::PR_GET_TSC
+        | libc::PR_GET_SECUREBITS
+        | libc::PR_GET_TIMERSLACK
+        | libc::PR_MCE_KILL_GET
+        | libc::PR_GET_CHILD_SUBREAPER
+        | libc::PR_GET_NO_NEW_PRIVS
+        | libc::PR_GET_TID_ADDRESS
+        | libc::PR_GET_THP_DISABLE
+        | libc::PR_GET_SPECULATION_CTRL
+        | libc::PR_TASK_PERF_EVENTS_DISABLE
+        | libc::PR_TASK_PERF_EVENTS_ENABLE => {
+            return cx.refuse(&format!("the question {option}"), Errno::EINVAL);
+        }
+        libc::PR_SET_PDEATHSIG
+        | libc::PR_SET_KEEPCAPS
+        | libc::PR_SET_SECCOMP
+        | libc::PR_CAPBSET_DROP
+        | libc::PR_SET_SECUREBITS
+        | libc::PR_MCE_KILL
+        | libc::PR_SET_NO_NEW_PRIVS
+        | libc::PR_CAP_AMBIENT
+        | libc::PR_SET_SPECULATION_CTRL => {
+            return cx.refuse(&format!("the safeguard {option}"), Errno::EINVAL);
+        }
+        // Since Linux 5.0.
+        54.. => return cx.refuse(&format!("the recent option {option}"), Errno::EINVAL),
         _ => return cx.refuse(&format!("option {option}"), Errno::EINVAL),
     }
     Ok(0)

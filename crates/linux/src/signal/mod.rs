@@ -31,7 +31,7 @@ crate::table::syscall_table! {
     full rt_sigtimedwait => mask::sigtimedwait;
     full pause => mask::pause;
     full sigaltstack => stack::sigaltstack;
-    partial kill => send::kill, "Other processes are those of the launching machine. Not for the program's own process group, nor for all processes. A program that has been stopped by one of its own signals goes on when the launcher gets `SIGCONT`.";
+    partial kill => send::kill, "Other processes are those of the launching machine. Not for all processes. In the program's own process group it reaches only the job's. A program that has been stopped by one of its own signals goes on when the launcher gets `SIGCONT`.";
     full tkill => send::tkill;
     partial tgkill => send::tgkill, "Only for the threads of the program, and of children that have not called `execve`.";
     partial rt_sigqueueinfo => send::sigqueueinfo, "Only for the program, and for children that have not called `execve`.";

@@ -3,7 +3,7 @@
 use tessellate_types::{Addr, Tid};
 
 use crate::Errno;
-use crate::calls::{LAST_SIGNAL, Message, ProcessCall, SigInfo, Target};
+use crate::calls::{CANNOT_SEND, LAST_SIGNAL, Message, ProcessCall, SigInfo, Target};
 use crate::context::{Context, SysResult};
 
 impl Context<'_> {
@@ -75,7 +75,13 @@ fn send(cx: &mut Context, target: Target, message: Message) -> SysResult {
     }
     let was_sent = cx.progress.done > 0 && !to_self;
     if !was_sent {
-        to_own_process = cx.query(ProcessCall::Send(target, message))?;
+        to_own_process = match cx.query(ProcessCall::Send(target, message)) {
+            Err(CANNOT_SEND) => cx.refuse(
+                "a signal for all processes, or with a value for a real one,",
+                Errno::EPERM,
+            )?,
+            sent => sent?,
+        };
     }
     let is_for_another = match target {
         Target::Process(_) => was_sent || to_own_process && signal != 0 && !cx.thread.is_main,

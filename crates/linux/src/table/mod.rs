@@ -1,15 +1,18 @@
 //! The one table of system calls. Each family lists its own with [`syscall_table!`].
 //!
-//! A call that is not listed fails with `ENOSYS` and is named to the user. Nothing is ever passed
-//! through to the kernel underneath.
+//! A call that is not listed is refused: `harmless` says whether it fails with `ENOSYS`, or halts the
+//! job. Nothing is ever passed through to the kernel underneath.
 
 mod handler;
+mod harmless;
 mod page;
 mod refused;
 
 use std::sync::LazyLock;
 
 pub(crate) use handler::{Argument, Handler};
+pub use harmless::ALLOW_REFUSALS;
+pub(crate) use harmless::refuse;
 pub use page::compatibility_page;
 pub(crate) use syscalls::x86_64::Sysno;
 
@@ -102,6 +105,7 @@ pub(crate) fn dispatch(cx: &mut Context) -> SysResult {
         Some(Support::Refused(errno)) => *errno,
         None => Errno::ENOSYS,
     };
-    cx.machine.warn(&format!("system call {} is not supported", name(cx.number())));
+    let what = format!("system call {}", name(cx.number()));
+    refuse(cx.machine, cx.thread.caller(), &what);
     Err(errno.into())
 }

@@ -1,5 +1,6 @@
 //! `docs/compatibility.md`, made from the table.
 
+use super::harmless::{FOR_ALL, Group, UNLESS_ROOT};
 use super::{FAMILIES, Support, Syscall, Sysno, find};
 
 const INTRODUCTION: &str = "\
@@ -10,9 +11,30 @@ const INTRODUCTION: &str = "\
 Every system call of the program is answered by Tessellate; none is passed through to a node's kernel.
 
 - **full**: behaves as on Linux.
-- **partial**: the note says what differs. A use that cannot be honoured fails and is named on standard error.
-- **refused**: always fails, and is named on standard error.
+- **partial**: the note says what differs. A use that cannot be honoured is refused.
+- **refused**: it is named on standard error. It fails if [that changes no result](#refusals-that-let-the-program-go-on), and otherwise halts the job.
 - **declined**: always fails, in silence, because programs only try it and have a fallback.
+";
+
+const HARMLESS: &str = "
+## Refusals that let the program go on
+
+Any other refusal halts the job with status 125, before the call returns. If the program can do without, set
+`TESSELLATE_ALLOW_REFUSALS=1` for `run` or `resume`. Every refused call then fails, for the rest of that job.
+
+| Why its failure changes no result | Calls | Uses |
+|---|---|---|
+";
+
+const IGNORED: &str = "
+These are accepted, and named on standard error:
+
+| What is not done | Why that changes no result |
+|---|---|
+| Holding the program to the limits that `prlimit64` names | They are safeguards too. A program that allocates until it is refused halts the job when memory runs out |
+| Growing a `MAP_GROWSDOWN` mapping | An access below it raises `SIGSEGV` |
+| Receiving a descriptor | `MSG_CTRUNC` says so, as on Linux when there is no room for it |
+| Sharing a System V key with other programs | The key is reserved, and the job halts if another program has it or uses it |
 ";
 
 pub fn compatibility_page() -> String {
@@ -27,7 +49,17 @@ pub fn compatibility_page() -> String {
     let unlisted = Sysno::iter().filter(|call| find(call.id() as u64).is_none());
     let mut names: Vec<String> = unlisted.map(|call| format!("`{call}`")).collect();
     names.sort();
-    page + &format!("\n## Refused with `ENOSYS`\n\n{}, and anything newer.\n", names.join(", "))
+    page += &format!("\n## Refused with `ENOSYS`\n\n{}, and anything newer.\n", names.join(", "));
+    page += HARMLESS;
+    for Group { reason, calls, uses } in FOR_ALL.iter().chain([&UNLESS_ROOT]) {
+        let calls = Vec::from_iter(calls.split_whitespace().map(|it| format!("`{it}`")));
+        page += &format!(
+            "| {reason} | {} | {} |\n",
+            calls.join(", "),
+            uses.join("; ").replace('*', "...")
+        );
+    }
+    page + IGNORED
 }
 
 fn row(call: &Syscall) -> String {

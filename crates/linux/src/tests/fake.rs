@@ -37,6 +37,7 @@ impl Fake {
                 most_children: u32::MAX,
                 cpu_model,
                 realtime_at_zero,
+                allows_refusals: false,
                 has_allocator: false,
             },
             memory: vec![0; MEMORY_END as usize],

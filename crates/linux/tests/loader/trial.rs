@@ -24,6 +24,7 @@ pub fn try_to_load(file: &[u8]) -> bool {
         most_children: u32::MAX,
         cpu_model,
         realtime_at_zero,
+        allows_refusals: false,
         has_allocator: true,
     };
     let mut machine = Strict { cluster, file, open: 0, regions: Regions::default() };

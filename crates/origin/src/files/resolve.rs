@@ -66,7 +66,12 @@ impl Name {
 
 impl Files {
     /// The launcher's name for the program at a guest's path, and the descriptor that this goes through.
-    pub fn find_program(&self, job: &OriginState, caller: Caller, text: &[u8]) -> Result<(Vec<u8>, Option<Arc<Description>>), Errno> {
+    pub fn find_program(
+        &self,
+        job: &OriginState,
+        caller: Caller,
+        text: &[u8],
+    ) -> Result<(Vec<u8>, Option<Arc<Description>>), Errno> {
         let request = Request {
             files: self,
             node: NodeId(0),

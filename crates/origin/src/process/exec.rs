@@ -161,7 +161,10 @@ pub(super) fn recipe(
 }
 
 /// Its own number for the file, or the launcher's if `execve` closes that.
-fn name_for_child(file: &Arc<Description>, own: &[(i32, Arc<Description>)]) -> Result<String, Errno> {
+fn name_for_child(
+    file: &Arc<Description>,
+    own: &[(i32, Arc<Description>)],
+) -> Result<String, Errno> {
     if let Some((number, _)) = own.iter().find(|(_, it)| Arc::ptr_eq(it, file)) {
         return Ok(format!("/dev/fd/{number}"));
     }
@@ -180,8 +183,7 @@ pub fn replace(
         Err(errno) => return Ok(Err(errno)),
     };
     let _exclusion = job.files.loans.exclude(Scope::Everything)?;
-    let deadline = job.events.now() + longest_play(job.usage().resident_bytes);
-    job.update(|table| table.begin_exec(caller.thread, deadline));
+    job.update(|table| table.begin_exec(caller.thread));
     job.wait_until(cancel, |table| table.complete_exec(caller.thread))?;
     job.table.lock().process(job.pid).name_after(OsStr::from_bytes(path).as_ref());
     job.files.exec(job.pid);

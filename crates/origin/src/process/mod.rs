@@ -20,9 +20,12 @@ pub(crate) use family::Family;
 pub(crate) use outside::Sender;
 pub(crate) use placeholder::Placeholder;
 pub(crate) use remains::Remains;
-use tessellate_linux::calls::{Caller, ProcessCall, ProcessReply, SemaphoreCall, Target, TimerId};
+use tessellate_linux::calls::{
+    Caller, ProcessCall, ProcessReply, SegmentCall, SemaphoreCall, Target, TimerId,
+};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
+use tessellate_sys::process::keys;
 use tessellate_tasks::{Fate, Notice, Table, describe, effective_ids, random};
 use tessellate_types::Tid;
 
@@ -120,8 +123,16 @@ pub(crate) fn serve(
         ProcessCall::Send(target, message) => reply(outside::send(job, caller, target, message)),
         ProcessCall::Segments(call) => {
             let (ids, now) = (tessellate_tasks::effective_ids(), job.events.now());
+            job.table.lock().saves_at_end |= matches!(call, SegmentCall::Find { .. });
             let served = job.table.lock().segments.serve(call, caller.process, ids, now);
             reply(served.inspect_err(|why| job.events.halt(&why.to_string())).or(Err(Interrupted))?)
+        }
+        ProcessCall::LeaveSegment { segment, offset, bytes } => {
+            let (len, mode) = (segment.bytes.len() as usize, segment.permissions.mode);
+            reply(
+                keys::fill_segment(segment.key, (len, mode), offset as usize, &bytes)
+                    .map_err(Errno::from),
+            )
         }
         ProcessCall::Semaphores(call) => serve_semaphores(job, caller, call, cancel)?,
         ProcessCall::ProcessGone(_) if own == job.pid => {
@@ -169,6 +180,10 @@ fn serve_from_table(
         EndTurn => {
             table.end_turn(caller.thread);
             DONE
+        }
+        GroupOf { process, wants_session } => {
+            let found = table.find_group_and_session(if process == Tid(0) { own } else { process });
+            reply(found.map(|ids| ids[usize::from(wants_session)]))
         }
         Describe => describe(table, caller, job.usage()).into(),
         SwapName(new) => table.process(own).swap_name(caller.thread, new.as_deref()).into(),
@@ -227,6 +242,8 @@ fn serve_semaphores(
              start it again, under `tessellate run`",
         );
     }
+    table.saves_at_end |=
+        matches!(call, SemaphoreCall::Get { key, .. } if key != libc::IPC_PRIVATE);
     let semaphores = &mut table.semaphores;
     let answer = match call {
         SemaphoreCall::Get { key, count, flags } => {

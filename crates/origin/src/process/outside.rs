@@ -7,7 +7,7 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::{Caller, Message, SigSet, Target};
 use tessellate_rollback::LoggedSignal;
 use tessellate_sys::child::{Sent, kill};
-use tessellate_tasks::{Repeat, Stance, Welcome, is_ending, is_known};
+use tessellate_tasks::{RealProcesses, Repeat, Stance, Welcome, is_ending, is_known};
 use tessellate_types::Tid;
 
 use crate::{Origin, OriginState};
@@ -115,10 +115,24 @@ impl OriginState {
         own.or_else(|| self.running_sender(pid)).unwrap_or(Tid(pid))
     }
 
-    /// Takes a command's signal for the program or a forked child, if that has lost its real process,
-    /// and with it that pid.
+    /// Takes a command's signal for a forked child, whose placeholder would pass it on too late, or for
+    /// a program that has lost its real process, and with it that pid.
     pub(crate) fn signal_by_old_pid(&self, pid: i32, sent: Sent) -> bool {
         let id = Tid(pid);
+        if self.placeholder(id) == Some(pid) {
+            let is_taken = sent.signal != 0
+                && self
+                    .table
+                    .lock()
+                    .processes
+                    .get(&id)
+                    .is_some_and(|it| it.fate.is_none() && it.held_by.is_none())
+                && !has_other_pids(sent.sender);
+            if is_taken {
+                self.mirror_continuation(id, sent.signal);
+            }
+            return is_taken && self.claim_signal(Some(id), sent);
+        }
         let is_held = pid == std::process::id() as i32
             || self.reserved.lock().values().any(|it| it.pid == pid);
         if is_held || !self.table.lock().is_guest(id) || has_other_pids(sent.sender) {
@@ -136,6 +150,13 @@ impl OriginState {
             return true;
         }
         sent.signal == 0 || self.claim_signal(child, sent)
+    }
+
+    /// Another process may have stopped a child's placeholder, of which we have yet to hear.
+    fn mirror_continuation(&self, child: Tid, signal: i32) {
+        if let Some(pid) = self.placeholder(child).filter(|_| signal == libc::SIGCONT) {
+            let _ = kill(pid, signal);
+        }
     }
 
     pub(super) fn may_lose_signals(&self) -> bool {
@@ -193,15 +214,31 @@ fn has_other_pids(thread: i32) -> bool {
 
 /// Sends the guest's signal. Returns whether it was for its own process as a whole.
 pub fn send(job: &OriginState, from: Caller, to: Target, message: Message) -> Result<bool, Errno> {
-    if let Target::Process(id) = to && !is_known(&job.table.lock(), from, id) {
+    if let Target::Process(id) = to
+        && !is_known(&job.table.lock(), from, id)
+    {
         if job.remains.has(id) {
             return Err(Errno::ESRCH);
         }
         job.remains.await_those_of(Tid(id.0.saturating_neg()));
     }
     log_if_outside(job, from, to, message)?;
-    let placeholders = |id| job.reserved.lock().get(&id).map(|it| it.pid);
-    job.update(|table| tessellate_tasks::send(table, from, to, message, &placeholders))
+    if let Target::Process(id) = to
+        && job.table.lock().is_guest(id)
+    {
+        job.mirror_continuation(id, message.signal());
+    }
+    job.update(|table| tessellate_tasks::send(table, from, to, message, job))
+}
+
+impl RealProcesses for OriginState {
+    fn placeholder(&self, child: Tid) -> Option<i32> {
+        self.reserved.lock().get(&child).map(|it| it.pid)
+    }
+
+    fn commands(&self) -> Vec<i32> {
+        self.family.mark.living().into_iter().flatten().collect()
+    }
 }
 
 /// A signal for a process outside the job cannot be unsent, any more than a socket's traffic.

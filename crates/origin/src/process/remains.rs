@@ -25,7 +25,8 @@ impl Remains {
     /// They would keep their process group in being.
     pub fn await_those_of(&self, group: Tid) {
         let group_of = |id: Tid| rustix::process::getpgid(rustix::process::Pid::from_raw(id.0));
-        while self.left().iter().any(|it| group_of(it.0).is_ok_and(|it| it.as_raw_pid() == group.0)) {
+        while self.left().iter().any(|it| group_of(it.0).is_ok_and(|it| it.as_raw_pid() == group.0))
+        {
             std::thread::sleep(PAUSE);
         }
     }

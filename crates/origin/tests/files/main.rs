@@ -72,6 +72,7 @@ fn cluster() -> Cluster {
         most_children: u32::MAX,
         cpu_model: CpuModel::default(),
         realtime_at_zero: Duration::ZERO,
+        allows_refusals: false,
         has_allocator: false,
     }
 }

@@ -248,7 +248,13 @@ impl Frozen {
         self.call_on((errand, Addr(self.registers.rsp)), number, arguments, libc::SIGSTOP)
     }
 
-    fn call_on(&self, (code, stack): (Addr, Addr), number: i64, arguments: &[u64], dropped: c_int) -> io::Result<u64> {
+    fn call_on(
+        &self,
+        (code, stack): (Addr, Addr),
+        number: i64,
+        arguments: &[u64],
+        dropped: c_int,
+    ) -> io::Result<u64> {
         let (rip, rsp, rax) = (code.0, stack.0, number as u64);
         let mut r = user_regs_struct { rip, rsp, rax, orig_rax: u64::MAX, ..self.registers };
         let slots = [&mut r.rdi, &mut r.rsi, &mut r.rdx, &mut r.r10];

@@ -90,7 +90,10 @@ fn catchable() -> u64 {
 }
 
 /// Puts a signal in the inbox of a process, just as it was first sent. It is safe in a handler.
-pub fn forward(process: i32, Sent { signal, code, sender, uid, value, .. }: Sent) -> io::Result<()> {
+pub fn forward(
+    process: i32,
+    Sent { signal, code, sender, uid, value, .. }: Sent,
+) -> io::Result<()> {
     let carrier = libc::SIGRTMIN();
     let mut info = [0; size_of::<libc::siginfo_t>() / size_of::<i32>()];
     let [low, high] = [value as i32, (value >> 32) as i32];

@@ -57,7 +57,10 @@ extern "C" fn on_signal(signal: i32, info: &libc::siginfo_t, _: &libc::ucontext_
     // SAFETY: each thread has an `errno`, and these fields are plain numbers whatever the code is.
     let (errno, sent) = unsafe {
         let (sender, uid, value) = (info.si_pid(), info.si_uid(), info.si_value().sival_ptr as u64);
-        (*libc::__errno_location(), Sent { signal, code: info.si_code, sender, uid, value, thread: None })
+        (
+            *libc::__errno_location(),
+            Sent { signal, code: info.si_code, sender, uid, value, thread: None },
+        )
     };
     let own = process::id() as i32;
     match signal {

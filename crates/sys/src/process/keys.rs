@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Mutex, Once, PoisonError};
 
-pub use super::segment_keys::SEGMENTS;
+pub use super::segment_keys::{SEGMENTS, fill_segment};
 pub use super::semaphore_keys::SEMAPHORES;
 
 /// Gives a key up.
@@ -14,6 +14,7 @@ pub(super) type Release = Box<dyn FnOnce() + Send>;
 pub struct Kind {
     take: fn(i32) -> io::Result<Release>,
     is_taken: fn(i32) -> bool,
+    last_user: fn(i32) -> Option<i32>,
     held: Mutex<BTreeMap<i32, Release>>,
 }
 
@@ -21,8 +22,9 @@ impl Kind {
     pub(super) const fn new(
         take: fn(i32) -> io::Result<Release>,
         is_taken: fn(i32) -> bool,
+        last_user: fn(i32) -> Option<i32>,
     ) -> Kind {
-        Kind { take, is_taken, held: Mutex::new(BTreeMap::new()) }
+        Kind { take, is_taken, last_user, held: Mutex::new(BTreeMap::new()) }
     }
 
     /// Holds these keys and no others, until the process exits. Returns one that cannot be had, and why.
@@ -38,6 +40,13 @@ impl Kind {
             }
         }
         Ok(())
+    }
+
+    /// A key of ours that another process has used all the same, as root's may.
+    pub fn misused(&self) -> Option<i32> {
+        let held = self.held.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_another = |user| user != std::process::id() as i32;
+        held.keys().copied().find(|&key| (self.last_user)(key).is_some_and(is_another))
     }
 
     /// Whether the machine has something with this key that is in use.

@@ -11,7 +11,29 @@ use crate::checked;
 /// Nobody else makes a segment that others may only execute.
 const MODE: u16 = 0o401;
 
-pub static SEGMENTS: Kind = Kind::new(take, is_taken);
+pub static SEGMENTS: Kind = Kind::new(take, is_taken, last_user);
+
+fn last_user(key: i32) -> Option<i32> {
+    Some(describe(find(key).ok()?)?.shm_lpid)
+}
+
+/// Writes to an ordinary segment of this length and mode. At the offset zero, it makes that first.
+pub fn fill_segment(
+    key: i32,
+    (len, mode): (usize, u32),
+    offset: usize,
+    bytes: &[u8],
+) -> io::Result<()> {
+    assert!(offset.checked_add(bytes.len()).is_some_and(|end| end <= len));
+    let how = if offset == 0 { libc::IPC_CREAT | libc::IPC_EXCL | libc::SHM_NORESERVE } else { 0 };
+    // SAFETY: the segment has at least `len` bytes, at a free address to which nothing else refers.
+    unsafe {
+        let id = checked(libc::shmget(key, len, how | mode as i32 | 0o600))?;
+        let at = checked(libc::shmat(id, ptr::null(), 0) as i64)? as *mut u8;
+        ptr::copy_nonoverlapping(bytes.as_ptr(), at.add(offset), bytes.len());
+        checked(libc::shmdt(at.cast())).map(drop)
+    }
+}
 
 fn is_taken(key: i32) -> bool {
     find(key).is_ok_and(|id| holders(id) != Some(0))
@@ -46,11 +68,14 @@ fn find(key: i32) -> io::Result<i32> {
 
 /// `None` unless it is one of these.
 fn holders(id: i32) -> Option<u64> {
-    // SAFETY: it holds only numbers, and the kernel fills no more than it.
-    let record = unsafe {
-        let mut record: libc::shmid_ds = mem::zeroed();
-        checked(libc::shmctl(id, libc::IPC_STAT, &raw mut record)).ok()?;
-        record
-    };
+    let record = describe(id)?;
     (record.shm_perm.mode == MODE && record.shm_segsz == 1).then_some(record.shm_nattch)
+}
+
+fn describe(id: i32) -> Option<libc::shmid_ds> {
+    // SAFETY: it holds only numbers, and the kernel fills no more than it.
+    unsafe {
+        let mut record: libc::shmid_ds = mem::zeroed();
+        checked(libc::shmctl(id, libc::IPC_STAT, &raw mut record)).ok().map(|_| record)
+    }
 }

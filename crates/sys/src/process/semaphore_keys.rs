@@ -14,7 +14,13 @@ use crate::checked;
 const WHILE_TAKEN: u16 = 0o601;
 const WHILE_HELD: u16 = 0o401;
 
-pub static SEMAPHORES: Kind = Kind::new(take, is_taken);
+pub static SEMAPHORES: Kind = Kind::new(take, is_taken, last_user);
+
+fn last_user(key: i32) -> Option<i32> {
+    let set = find(key).ok()?;
+    // SAFETY: this command takes no pointer.
+    checked(unsafe { libc::semctl(set, 0, libc::GETPID) }).ok()
+}
 
 fn is_taken(key: i32) -> bool {
     find(key).is_ok_and(|set| !is_abandoned(set))

@@ -62,7 +62,9 @@ pub fn resumed(run: Run, head_start: Option<Duration>) -> Result<Outcome> {
         Ok(kill_process(launcher, Signal::TERM)?)
     };
     let run = run.under_tessellate([Mode::Spread.options(""), vec!["--job-dir", &job]].concat());
-    run.finish_with(stop, |status| (status == STOPPED && (head_start.is_some() || gate.open().is_ok())).then_some(resume))
+    run.finish_with(stop, |status| {
+        (status == STOPPED && (head_start.is_some() || gate.open().is_ok())).then_some(resume)
+    })
 }
 
 pub fn adopted(run: Run) -> Result<Outcome> {

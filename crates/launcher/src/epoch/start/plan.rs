@@ -90,6 +90,8 @@ fn make(
     };
     let can_reserve = reports.iter().all(|report| report.can_reserve);
     let present = Cluster {
+        allows_refusals: std::env::var_os(tessellate_linux::ALLOW_REFUSALS)
+            .is_some_and(|it| it == "1"),
         has_allocator: recipe.shortcuts.allocator && can_reserve,
         cpus: reports.iter().map(cpus).sum(),
         memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
@@ -103,6 +105,7 @@ fn make(
         cpu_model: present.cpu_model.clone(),
         most_threads: present.most_threads,
         most_children: present.most_children,
+        allows_refusals: present.allows_refusals || former.is_some_and(|it| it.allows_refusals),
         ..former.cloned().unwrap_or(present)
     };
 

@@ -1,0 +1,1 @@
+../keyed-segment-is-private-to-the-job/segment.c
