@@ -81,7 +81,7 @@ static void lower_in_child(void) {
 }
 
 static void leave_child(void) { start_sleeper(); }
-static void kill_group(void) { CHECK_EQ(kill(0, SIGCONT), -1); }
+static void kill_group(void) { OK(kill(0, SIGCONT)); }
 static void event_descriptors(void) { CHECK_FAILS(signalfd(-1, &(sigset_t){0}, 0), ENOSYS); }
 static void keyed_semaphores(void) {
     MUST(semctl(MUST(semget(0x7e << 24 | getpid(), 1, IPC_CREAT | 0600)), 0, IPC_RMID));

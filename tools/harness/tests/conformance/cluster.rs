@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use libtest_mimic::Trial;
-use tessellate_harness::{Mode, Outcome, Run, Stats};
+use tessellate_harness::{Mode, Outcome, Run, Stats, Status};
 
 use crate::guest::Guest;
 use crate::{recovery, trial};
@@ -20,9 +20,10 @@ pub fn trials() -> Vec<Trial> {
         trial("cluster::recovery_restores_all_state".into(), || recovery::restores("restored.c")),
         trial("cluster::recovery_restores_a_child".into(), || recovery::restores("watchdog.c")),
         trial("cluster::everyday_programs_are_quiet".into(), everyday_programs_are_quiet),
+        trial("cluster::halts_at_a_childs_lock".into(), halts_at_a_childs_lock),
         trial("cluster::small_blocks_are_set_apart".into(), small_blocks_are_set_apart),
     ];
-    for call in ["fcntl", "futex", "io_uring_setup", "userfaultfd"] {
+    for call in ["futex", "io_uring_setup", "userfaultfd"] {
         trials.push(trial(format!("cluster::refuses::{call}"), move || refuses_by_name(call)));
     }
     for (case, warning) in WARNINGS {
@@ -118,6 +119,20 @@ fn refuses_by_name(call: &str) -> Result<()> {
     let outcome = succeed(&guest, &Mode::Spread.options(&guest.memory), &[call])?;
     ensure!(outcome.stdout == "failed\n", "the call was let through: {outcome}");
     ensure!(outcome.stderr.contains(call), "the call was not named: {outcome}");
+    Ok(())
+}
+
+fn halts_at_a_childs_lock() -> Result<()> {
+    let run = Guest::named("refused.c")?
+        .run()?
+        .args(["fcntl"])
+        .under_tessellate(Mode::Spread.options(""));
+    let allowed = run.clone().env("TESSELLATE_ALLOW_REFUSALS", "1");
+    for (run, status, stdout) in [(run, 125, ""), (allowed, 0, "failed\n")] {
+        let outcome = run.finish()?;
+        ensure!(outcome.status == Status::Exited(status) && outcome.stdout == stdout, "{outcome}");
+        ensure!(outcome.stderr.contains("fcntl"), "the call was not named: {outcome}");
+    }
     Ok(())
 }
 
