@@ -6,6 +6,8 @@
 
 **Tried.** traced commands are told (tests/bugs/cases/watchdog-misses-programs-end/fix.md). To begin tracing the sleeping ones at the program's end was written, and this case then held. It was undone: a thread that woke just as it was seized had its `write` cut short, and the status was 0 (journal/reviews/children.md).
 
-**Open.** A fix is left to try.
+**Fix.** Commands are traced from their start in every job. Without a directory the tracer notes no file, and only tells of the program's end and passes signals on. A command that cannot be traced is as before.
 
 **Test.** `tests/bugs/cases/untraced-watchdog-misses-programs-end`.
+
+**Cost.** In such a job too, each system call of a command takes some tens of microseconds longer, and no debugger can attach to it from outside.

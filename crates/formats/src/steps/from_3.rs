@@ -30,7 +30,9 @@ pub const STEPS: &[Step] = &[
     Zeroes("Pending", &["aim", "shown_to", "was_ignored"]),
     Zeroes("ThreadSignals", &["awaited"]),
     Step::Add("Repeat", "welcome", || crate::value::variant("Unknown", [])),
+    Zeroes("Sent", &["thread"]),
     // What the program has been told.
+    Zeroes("Cluster", &["allows_refusals"]),
     Zeroes("NodeImage", &["peak_bytes", "earlier_peak_bytes"]),
     Zeroes("RestoredListing", &["sound"]),
 ];

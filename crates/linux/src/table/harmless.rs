@@ -32,7 +32,7 @@ pub const FOR_ALL: &[Group] = &[
                 memfd_secret open_tree pidfd_getfd pidfd_open pidfd_send_signal process_madvise process_mrelease \
                 quotactl_fd removexattrat set_mempolicy_home_node setxattrat statmount",
         uses: &["system call number *", "arch_prctl: option *", "prctl: the recent option *",
-                "a descriptor table for one thread"],
+                "a descriptor table for one thread", "membarrier: a barrier on all threads"],
     },
     Group {
         reason: "Containers and security modules often refuse it too.",

@@ -28,12 +28,13 @@ impl OriginState {
     /// its command again, so any other pays for that only if the child may get ahead of a feed.
     pub(crate) fn observe(self: &Arc<OriginState>, pid: i32) {
         let Some(Rollback { tracker, .. }) = &self.files.rollback else {
-            return self.files.disks.lose_sight();
+            self.files.disks.lose_sight();
+            return self.tell_of_the_program(pid);
         };
         if !tracker.fence.is_durable {
             tracker.ledger.lock().inputs.lose_sight("no child is followed".into());
             if !self.files.has_own_pipe() {
-                return;
+                return self.tell_of_the_program(pid);
             }
         }
         // It, or the one that it was forked from, may have tried another program first.
@@ -101,6 +102,24 @@ impl OriginState {
             job.upgrade().inspect(|it| it.files.feeds.forget(&command));
             tracker.with_inputs(|inputs, doings| inputs.child_ends(doings));
             let _ = observer.map(Observer::let_go);
+        });
+        let _ = is_attached.recv();
+    }
+
+    /// Follows it only so that it finds the job's processes by their pids, and sees the program's end.
+    fn tell_of_the_program(self: &Arc<OriginState>, pid: i32) {
+        if Observer::is_on(pid) {
+            return;
+        }
+        let (job, (attached, is_attached)) = (Arc::downgrade(self), mpsc::channel::<()>());
+        start_thread("origin-observer", move || {
+            let Ok(observer) = Observer::new(pid, |_| false) else { return };
+            drop(attached);
+            let has_ended = || job.upgrade().is_some_and(|it| it.has_program_gone());
+            let deliver =
+                |pid, sent| job.upgrade().is_some_and(|it| it.signal_by_old_pid(pid, sent));
+            let _ = observer.watch(drop, has_ended, deliver, || std::time::Duration::MAX);
+            observer.let_go();
         });
         let _ = is_attached.recv();
     }
