@@ -134,6 +134,8 @@ impl OriginState {
             return is_taken && self.claim_signal(Some(id), sent);
         }
         let is_held = pid == std::process::id() as i32
+            // Its program may run before the table has heard that it has started.
+            || self.running_sender(pid) == Some(id)
             || self.reserved.lock().values().any(|it| it.pid == pid);
         if is_held || !self.table.lock().is_guest(id) || has_other_pids(sent.sender) {
             return false;
