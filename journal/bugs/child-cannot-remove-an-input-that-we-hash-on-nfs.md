@@ -6,6 +6,6 @@
 
 **Cause.** the hasher has the file open (crates/rollback/src/tracker/hasher.rs, `open_piece`), so NFS only hides it. The program's own `unlink` waits for that (tracker/renaming.rs:117), but a child's does not (crates/origin/src/files/observed.rs:126). Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A traced child that is about to change the input being hashed waits until we have closed it, and hashing pauses for a second.
 
 **Test.** `tests/bugs/cases/child-cannot-remove-an-input-that-we-hash-on-nfs`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/rollback/src/restore/shorten.rs:63. With no lease the file counts as in use, and `replace_file_in_use` cannot give a linked file a new inode. Confirmed by the message.
 
-**Open.** No fix has been tried yet.
+**Fix.** On a server, a file that must keep its inode is cut in place once it has stood still for 200 ms.
 
 **Test.** `tests/bugs/cases/linked-appended-file-halts-a-recovery-on-nfs`.

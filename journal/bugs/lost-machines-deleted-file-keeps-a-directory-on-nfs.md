@@ -6,6 +6,6 @@
 
 **Cause.** crates/origin/src/files/listing.rs:127 hides .nfs names, but crates/rollback/src/tracker/mod.rs:262 moves only set-aside names out of the way. No restore removes them. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** Hidden names that the program does not have open move up out of a directory that it removes, as what is set aside does.
 
 **Test.** `tests/bugs/cases/lost-machines-deleted-file-keeps-a-directory-on-nfs`.

@@ -6,6 +6,6 @@
 
 **Cause.** `drop_later_locks` in crates/origin/src/files/saved/locks.rs (2926b7c7) unlocks a stray and takes it again, which leaves a gap. Read; the control fits it.
 
-**Open.** No fix has been tried yet.
+**Fix.** The description that has the program's record locks is kept even if their ranges have changed, so no byte of the checkpoint's is ever unlocked.
 
 **Test.** `tests/bugs/cases/recovery-lets-go-of-a-record-lock`.

@@ -48,3 +48,18 @@ Older random tests then failed now and then, each for a fault of this design:
 - `state_of_every_kind_looks_the_same_after_a_restore`: a record lock that outlasted a recovery stayed listed under the last epoch's description, so the next checkpoint lacked it. It is now taken anew.
 - `state_of_every_kind_outlives_an_upgrade_and_the_next_checkpoint`: an older release's log does not name the files that the job made, and setting them aside kept a new directory from going. They now go to the job's directory.
 - `files_return_to_the_last_checkpoint_whatever_fails`, about once in 100 runs: one file came back with another's content. By reading, a rebuilt file had the other's old inode number and time, and was left alone without a comparison. A file that the job has touched now stays only if its birth proves it.
+
+## Locks that guard other files
+
+A model that tested this design found 30 more cases, about half of them with a lock that is not on the file which it guards: a lock file, a `mkdir`, an `O_EXCL` file.
+
+| Option | Why it was or was not taken |
+|---|---|
+| Count every lock as a guard | Not tried. HDF5 and SQLite lock their own files, and Python lists its script's directory, so any new file there would halt such a job |
+| Note which files were written under which lock | It is more exact, but each write would have to ask which locks are held, and a lock also goes with a `close`. Not tried |
+| Tell a guard by what it is: a directory or a short text | Taken. A halt also needs a change by others that the rollback would undo or build on, and the user can pass over it |
+
+A name that the job has given back is left to whoever has it, but only if the job made it by a call that fails when the name is taken. After a plain `open`, the repeated work would empty the other's file.
+The record is written after the removal. Written before, a launcher's death between the two would leave the job waiting for its own lock.
+
+We first took a time of change that had moved alone for another's write. `look-at-the-jobs-database-halts-a-recovery` then halted, so that now only sets bytes aside.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tessellate_hostfs::{boot_id, is_set_aside};
+use tessellate_hostfs::{Location, boot_id, is_set_aside};
 use tessellate_sys::child::Mark;
 use tessellate_sys::ours;
 use tessellate_types::Epoch;
@@ -37,6 +37,8 @@ pub struct Launch {
     pub(crate) late_warnings: Mutex<BTreeMap<(u32, u32), Vec<String>>>,
     /// Those that the last restore found in the log.
     pub logged_signals: Mutex<Vec<crate::LoggedSignal>>,
+    /// What a restore has left for the next epoch: see [`crate::SavedFiles::left_standing`].
+    pub(crate) left_standing: Mutex<BTreeSet<Location>>,
     last_tracker: Mutex<Option<Arc<Tracker>>>,
     _temporary: Option<TempDir>,
 }
@@ -90,6 +92,7 @@ impl Launch {
             earlier_signs,
             late_warnings: Mutex::default(),
             logged_signals: Mutex::default(),
+            left_standing: Mutex::default(),
             last_tracker: Mutex::default(),
             _temporary: temporary,
         })

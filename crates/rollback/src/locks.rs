@@ -15,6 +15,9 @@ use tessellate_hostfs::{Inode, Location, inode_of, reopen_as_owner};
 
 use crate::saved::{Key, Mark};
 
+/// A file that is a lock by being there says no more than who holds it.
+pub(crate) const LONGEST_IN_NAME_LOCK: u64 = 256;
+
 pub type Unclosed = Arc<dyn AsFd + Send + Sync>;
 
 #[derive(Clone, Default)]
@@ -28,9 +31,8 @@ pub struct LockedFile {
 #[derive(Clone, Default)]
 pub struct Locks {
     kept: Arc<Mutex<BTreeMap<Inode, LockedFile>>>,
-    /// A directory or an empty file whose lock the checkpoint has, and others may have had since.
-    /// With no content of its own, it stands for other files, and nothing says which.
-    pub lost_guard: Arc<Mutex<Option<Location>>>,
+    /// What the checkpoint has locks on, and others may have had locked since.
+    pub lost: Arc<Mutex<Vec<Location>>>,
     /// The checkpoint's files that the program has had wholly to itself ever since.
     pub exclusive: Arc<Mutex<BTreeSet<Key>>>,
 }

@@ -1,6 +1,6 @@
 //! How files and names are described, in the undo log and in images.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -102,6 +102,9 @@ pub struct SavedFiles {
     /// The first names in the working directory, with their inodes' numbers. If the undo log is
     /// lost, they show what has only been moved.
     pub at_home: BTreeMap<Location, u64>,
+    /// Directories that a rollback could not remove for others' files in them, and that the program
+    /// has yet to make again.
+    pub left_standing: BTreeSet<Location>,
     pub inputs: Inputs,
     pub absences: Absences,
     pub translation: Arc<Translation>,

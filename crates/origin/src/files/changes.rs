@@ -122,7 +122,9 @@ impl Request<'_> {
         for _ in 0..=MOST_LINKS {
             if flags.contains(OFlags::CREATE) {
                 let create = |[name]: [Name; 1]| self.open_as_is(&name, flags | OFlags::EXCL, mode);
-                match self.files.on_names([(name.clone(), Intent::Create)], create) {
+                let intent =
+                    if flags.contains(OFlags::EXCL) { Intent::Claim } else { Intent::Create };
+                match self.files.on_names([(name.clone(), intent)], create) {
                     Err(Stop::Failed(EXISTS)) if !flags.contains(OFlags::EXCL) => {}
                     created => return Ok(Description::new(created?)?),
                 }
@@ -157,10 +159,7 @@ impl Request<'_> {
 
     pub fn change(&self, change: &Change) -> Outcome {
         match *change {
-            Change::MakeDirectory { ref path, mode } => self
-                .create(path, |Name { from, path, .. }| {
-                    fs::mkdirat(from, path, Mode::from_raw_mode(mode))
-                }),
+            Change::MakeDirectory { ref path, mode } => self.make_directory(path, mode),
             Change::MakeNode { ref path, mode, device } => {
                 let kind = if mode & libc::S_IFMT == 0 { libc::S_IFREG } else { mode };
                 let (kind, mode) = (FileType::from_raw_mode(kind), Mode::from_raw_mode(mode));
@@ -250,7 +249,17 @@ impl Request<'_> {
 
     fn create(&self, path: &Path, make: impl FnOnce(Name) -> io::Result<()> + Send) -> Outcome {
         let create = |[name]: [Name; 1]| self.with_umask(|| done(make(name)));
-        self.files.on_names([(self.entry(path)?, Intent::Create)], create)
+        self.files.on_names([(self.entry(path)?, Intent::Claim)], create)
+    }
+
+    fn make_directory(&self, path: &Path, mode: u32) -> Outcome {
+        let name = self.entry(path)?;
+        if self.files.takes_back_directory(&name)? {
+            return Ok(DONE);
+        }
+        self.files.on_names([(name, Intent::MakeDirectory)], |[Name { from, path, .. }]| {
+            self.with_umask(|| done(fs::mkdirat(from, path, Mode::from_raw_mode(mode))))
+        })
     }
 
     fn alter(&self, subject: &Subject, alter: impl FnOnce(Name) -> io::Result<()>) -> Outcome {

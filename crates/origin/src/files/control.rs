@@ -16,6 +16,7 @@ use tessellate_linux::calls::{Fd, FileReply, RangeLock};
 use tessellate_sys::descriptor::{IOCTL_ROOM, lock_range, plain_ioctl};
 use tessellate_tasks::process_group;
 
+use super::guard::LockCall;
 use super::request::{Outcome, Request, done};
 
 impl Request<'_> {
@@ -91,7 +92,12 @@ impl Request<'_> {
         if let Some(tracker) = self.files.tracker().filter(|_| is_posix) {
             tracker.or_halt(|| file.will_lock(tracker))?;
         }
-        self.files.will_change_lock(&file)?;
+        let call = match i32::from(lock.kind) {
+            _ if matches!(command, libc::F_GETLK | libc::F_OFD_GETLK) => LockCall::Ask,
+            libc::F_UNLCK => LockCall::Release,
+            kind => LockCall::Take { is_whole: kind == libc::F_WRLCK && lock.start == 0 },
+        };
+        self.files.will_change_lock(&file, call)?;
         if lock.len != 0 {
             self.files.mapped.note_lock_bytes(&file);
         }
@@ -114,6 +120,10 @@ impl Request<'_> {
 
     pub fn lock_file(&self, fd: Fd, operation: i32) -> Outcome {
         self.files.has_locks.store(true, Relaxed);
+        let call = match operation & !libc::LOCK_NB {
+            libc::LOCK_UN => LockCall::Release,
+            kind => LockCall::Take { is_whole: kind == libc::LOCK_EX },
+        };
         let waits = operation & libc::LOCK_NB == 0;
         let operation = match (operation & !libc::LOCK_NB, waits) {
             (libc::LOCK_SH, true) => FlockOperation::LockShared,
@@ -124,7 +134,7 @@ impl Request<'_> {
             _ => return Err(Errno::EINVAL.into()),
         };
         let file = self.file(fd)?;
-        self.files.will_change_lock(&file)?;
+        self.files.will_change_lock(&file, call)?;
         done(self.blocking(|| fs::flock(&file, operation)))
     }
 

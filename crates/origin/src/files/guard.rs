@@ -26,6 +26,10 @@ use super::{Description, Files, Rollback};
 pub enum Intent {
     /// Makes something new there.
     Create,
+    /// The same, and the guest is told if the name is taken.
+    Claim,
+    /// The same, for a directory.
+    MakeDirectory,
     /// Makes it lead to a file that exists.
     Link,
     Remove,
@@ -35,6 +39,15 @@ pub enum Intent {
     Exchange,
     /// Changes the attributes or link count of what it leads to.
     Alter,
+}
+
+pub enum LockCall {
+    /// `is_whole` if it is exclusive, and begins at the file's start.
+    Take {
+        is_whole: bool,
+    },
+    Release,
+    Ask,
 }
 
 /// Which bytes a call changes.
@@ -112,12 +125,18 @@ impl Files {
         Ok(())
     }
 
-    /// Before a lock of any kind.
-    pub fn will_change_lock(&self, file: &Description) -> Result<(), Errno> {
-        let Some(tracker) = self.tracker().filter(|_| file.file_type.is_file()) else {
-            return Ok(());
-        };
-        tracker.or_halt(|| tracker.will_change_lock(file.hold(tracker)?))
+    /// Before a call about a lock of any kind.
+    pub fn will_change_lock(&self, file: &Description, call: LockCall) -> Result<(), Errno> {
+        let Some(tracker) = self.tracker() else { return Ok(()) };
+        tracker.or_halt(|| {
+            let held = file.file_type.is_file().then(|| file.hold(tracker)).transpose()?;
+            held.map(|it| tracker.will_change_lock(it)).transpose()?;
+            match call {
+                LockCall::Take { is_whole } => tracker.will_take_lock(file.as_fd(), is_whole),
+                LockCall::Release => held.map_or(Ok(()), |it| tracker.will_end_turn(it)),
+                LockCall::Ask => Ok(()),
+            }
+        })
     }
 
     /// Before each access to a direct mapping.
@@ -302,6 +321,12 @@ impl Files {
         self.on_length(&place, len, || truncate_by_path(&path, len))
     }
 
+    /// Returns whether a rollback has left the directory there, so that to make it must just succeed.
+    pub fn takes_back_directory(&self, name: &Name) -> Result<bool, Errno> {
+        let Some(tracker) = self.tracker() else { return Ok(false) };
+        tracker.or_halt(|| tracker.ledger.lock().takes_back(|| place(name, Intent::MakeDirectory)))
+    }
+
     /// Lets `change` alter names, which it must reach by the paths that it is given.
     pub fn on_names<const N: usize, T>(
         &self,
@@ -337,7 +362,7 @@ impl Files {
                 touch_nameless(&mut ledger, name)?;
             }
             if let [(Some(name), Intent::Remove)] | [_, (Some(name), Intent::Move)] = &usual[..] {
-                tracker.move_out_set_aside(name)?;
+                tracker.move_out_set_aside(&ledger, name)?;
             }
             let renaming = record(&mut ledger, &usual)?;
             ledger.log.flush().map(|()| (renaming, usual))
@@ -361,7 +386,14 @@ impl Files {
         }
         tracker.or_halt(|| match &usual[..] {
             [(Some(location), Intent::Create)] => ledger.has_made(location),
-            [_, (Some(location), Intent::Link)] => ledger.look(location).map(drop),
+            [(Some(location), Intent::Claim | Intent::MakeDirectory)] => {
+                ledger.has_claimed(location);
+                ledger.has_made(location)
+            }
+            [_, (Some(location), Intent::Link)] => {
+                ledger.has_claimed(location);
+                ledger.look(location).map(drop)
+            }
             all if all.iter().all(|(place, it)| place.is_some() || *it == Intent::Alter) => Ok(()),
             _ => {
                 ledger.irreversible("has changed a name whose whole path is unknown".into());
@@ -384,10 +416,13 @@ fn record(ledger: &mut Ledger, places: &[(Option<Location>, Intent)]) -> anyhow:
     for (location, intent) in places {
         let Some(location) = location else { continue };
         match intent {
-            Intent::Create | Intent::Link => ledger.will_make(location, &mut renaming)?,
+            Intent::Create | Intent::Claim | Intent::Link => {
+                ledger.will_make(location, &mut renaming)?
+            }
+            Intent::MakeDirectory => ledger.will_make_directory(location, &mut renaming)?,
             // The call will fail.
             _ if location.find()?.is_none() => {}
-            Intent::Remove => ledger.will_unlink(location, &mut renaming)?,
+            Intent::Remove => ledger.will_remove(location, &mut renaming)?,
             Intent::Alter => ledger.will_alter(location, places.len() > 1, &mut renaming)?,
             Intent::Move | Intent::Exchange => {}
         }

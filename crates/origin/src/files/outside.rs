@@ -3,7 +3,7 @@
 
 use rustix::fs::{FileType, tell};
 use rustix::termios::tcgetattr;
-use tessellate_hostfs::Kind;
+use tessellate_hostfs::{Kind, Location};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Fd;
 use tessellate_rollback::lacks;
@@ -30,6 +30,19 @@ impl Description {
             }
             _ => false,
         }
+    }
+
+    /// Whether it is a setting of the machine's, and not of a process or a log.
+    fn is_kernel_setting(&self) -> bool {
+        let is_of_process = |it: &Location| {
+            it.starts_with("/proc")
+                && it.iter().nth(2).is_some_and(|it| it.as_encoded_bytes()[0].is_ascii_digit())
+        };
+        self.file_type.is_file()
+            && self.tracked.get().is_none_or(Option::is_none)
+            && Location::of(self).is_some_and(|it| {
+                it.is_kernels() && !is_of_process(&it) && !it.ends_with("trace_marker")
+            })
     }
 }
 
@@ -99,6 +112,9 @@ impl Files {
         if file.keeps_writes() && !is_stderr() {
             let name = file.path().unwrap_or_default();
             tracker.unrepeatable(format!("has written to the device {}", name.escape_ascii()))?;
+        }
+        if file.is_kernel_setting() {
+            tracker.unrepeatable(format!("has written to {}", Location::shown(file).display()))?;
         }
         Ok(())
     }

@@ -57,6 +57,8 @@ pub struct State {
     pub was_read: bool,
     /// It was open at a cut by a name that had gone, so only an image can bring it back.
     pub is_orphan: bool,
+    /// The last committed image had to do without it, so it must be copied before the next write.
+    pub is_left_out: bool,
     /// Whether this generation's log has it.
     pub is_logged: bool,
     /// Whether all is ready for a write in this generation.

@@ -4,17 +4,21 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
+use rangemap::RangeSet;
 use rustix::fs::{AtFlags, Statx};
 use tessellate_hostfs::disk::may_be_remote;
 use tessellate_hostfs::{Time, examine_at, time};
 
 use super::{EVERYTHING, State};
+use crate::log::Deed;
 use crate::log::imprint::{Imprint, LARGEST_SUMMED, sum};
 use crate::saved::Mark;
 
 #[derive(Default)]
 pub struct Watch {
     pub imprint: Imprint,
+    /// Whether the log has that, and so must hear of the next write.
+    pub is_imprint_logged: bool,
     /// Its time of change, which unlike that of modification cannot be set back.
     changed: Time,
     is_remote: Option<bool>,
@@ -31,8 +35,12 @@ pub struct Watch {
     is_contended: bool,
     /// Others have written to it, and the log has yet to hear of that.
     pub has_news: bool,
+    /// The same, if they may have, and then put its time back.
+    pub has_doubt: bool,
     /// The generation in which they last did, while it may still have those bytes.
     pub others_wrote_in: Option<Mark>,
+    /// The bytes that the job has written over since then.
+    pub written_over: RangeSet<u64>,
 }
 
 impl State {
@@ -90,6 +98,9 @@ impl State {
                 self.others_have_written(status.stx_size > len);
             }
             Imprint::Dated(..) if self.watch.changed != time(status.stx_ctime) => {
+                self.watch.has_doubt |= self.is_written
+                    && self.given.is_none()
+                    && !self.deeds.iter().any(|it| it.moves_time_of_change());
                 self.mark_dirty(EVERYTHING);
             }
             Imprint::Measured(_) if self.is_settled() || self.is_dated(file) => {
@@ -118,6 +129,7 @@ impl State {
 
     fn others_have_written(&mut self, has_grown: bool) {
         self.watch.has_news = true;
+        self.watch.written_over.clear();
         self.mark_dirty(EVERYTHING);
         if !has_grown || self.watch.is_overwritten && self.given.is_none() {
             self.watch.is_contended = true;
@@ -142,6 +154,27 @@ impl State {
             }
             _ => self.accept(file, &status),
         }
+    }
+
+    /// Whether the job has written over a part of an older file, and the log lacks how it left that.
+    pub fn has_unlogged_turn(&self) -> bool {
+        self.is_writable
+            && self.watch.is_overwritten
+            && !self.is_own
+            && !self.watch.is_imprint_logged
+            && !self.watch.is_mapped
+    }
+
+    /// Whether a write to those bytes may hide some of others', unknown to a rollback.
+    pub fn covers_others_bytes(&self, bytes: &Range<u64>) -> bool {
+        let is_known = || match self.watch.takes_turns {
+            true => self.watch.is_mapped || self.deeds.contains(&Deed::Took),
+            false => self.watch.written_over.gaps(bytes).next().is_none(),
+        };
+        self.watch.others_wrote_in.is_some()
+            && !bytes.is_empty()
+            && self.given.is_none()
+            && !is_known()
     }
 
     /// Another's write may hide behind one of the job's: within a tick of the clock, or on a server.

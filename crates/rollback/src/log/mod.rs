@@ -26,6 +26,7 @@ use tessellate_formats::{self as formats, Kind};
 use tessellate_hostfs::Location;
 pub use upgrade::upgrade;
 
+use self::imprint::Imprint;
 use crate::saved::{Entry, Key, Mark, SavedFile};
 
 pub const PREFIX: &str = "log-";
@@ -43,7 +44,7 @@ pub enum Record {
     Times(Key),
     /// What the job did to that file.
     Did(Key, Deed),
-    /// The last record said that this name was absent, but the call that was to make it failed.
+    /// The call that was to change this name, for which it was last logged, has failed.
     NotMade(Location),
     /// The launcher's descriptor of this number was at this offset, which others may share.
     Offset(i32, u64),
@@ -62,6 +63,25 @@ pub enum Record {
     Signal(LoggedSignal),
     /// The signals of this number so far may have ended the program, and would do so again.
     SignalSpent(i32),
+    /// The job was about to lock this, and found it so.
+    Locked {
+        name: Location,
+        is_whole: bool,
+        found: Imprint,
+    },
+    /// How the job left that file as it released a lock.
+    Left(Key, Imprint),
+    /// The job has removed a name that may have served it as a lock.
+    Released(Location),
+    /// The job was about to make one by this name.
+    MadeDirectory(Location),
+    /// The job was about to remove a symbolic link that it had not made.
+    TookLink {
+        name: Location,
+        target: Location,
+    },
+    /// A restore has dealt with the locks and links so far.
+    TurnsUndone,
 }
 
 /// One from outside, which a later launcher must repeat.
@@ -95,8 +115,20 @@ pub enum Deed {
     Took,
     /// A restore has begun to write to it.
     Restored,
-    /// A restore has finished with it, so it has nothing that the job has written since the cut.
+    /// A restore has finished with it, or it is about to be copied. So it has nothing that the job has
+    /// written since the cut, and nothing of others' that going back would lose.
     Settled,
+    /// A child or another process may have written to it.
+    SomebodyWrote,
+    /// The job has changed the names of a file that it wrote, and so its time of change.
+    Relinked,
+}
+
+impl Deed {
+    /// Whether it does so without a write.
+    pub fn moves_time_of_change(self) -> bool {
+        matches!(self, Deed::Moved | Deed::Altered | Deed::Relinked)
+    }
 }
 
 pub struct Log {

@@ -4,7 +4,7 @@
 //! open. It gets a new one only if that has gone, if an earlier launcher might still write to it,
 //! or if it cannot be cut while others may be appending.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -95,7 +95,20 @@ impl Plan<'_> {
             anyhow::Ok(())
         });
         // All that is needed can be read, so now old content may go.
+        let mut withdrawn = BTreeSet::new();
         outcome = outcome.and_then(|()| {
+            // Nobody must open a file that is being cut by the name that said it was finished.
+            let published = staged.iter_mut().filter_map(|(&key, file)| {
+                let wanted = &self.files[&key];
+                let is_plain =
+                    !wanted.may_hold_others_writes() && !self.may_end_in_others_bytes(key, wanted);
+                let draft = self
+                    .draft(key, wanted)
+                    .filter(|_| is_plain && file.stray.is_some() && file.patch.is_some())?;
+                withdrawn.insert(key);
+                Some((file, draft))
+            });
+            self.gather_strays(published)?;
             self.files.iter().try_for_each(|(key, wanted)| {
                 match self.complete(*key, staged.get(key), source.as_deref_mut(), observer) {
                     Err(error) if error.is::<InUse>() => self
@@ -106,7 +119,9 @@ impl Plan<'_> {
                 .with_context(|| wanted.restoring())
             })
         });
-        for (&key, wanted) in self.files.iter().filter(|_| outcome.is_err()) {
+        for (&key, wanted) in
+            self.files.iter().filter(|it| outcome.is_err() && !withdrawn.contains(it.0))
+        {
             let _ = self.draft(key, wanted).map(|it| fs::remove_file(self.fence.through(&it)));
         }
         outcome.map(|()| staged)
@@ -268,7 +283,7 @@ impl Plan<'_> {
         if wanted.stays {
             return Ok(Some(staged));
         }
-        let is_safe = self.is_alone || !wanted.was_ever_written();
+        let is_safe = self.is_alone || self.is_out_of_reach(key);
         let open = |access| staged.way.open().and_then(|it| self.launch.locks.reopen(it, access));
         let (true, Ok(file)) = (is_safe, open(OFlags::RDONLY)) else { return Ok(None) };
         let patch = match self.compare(&file, key, wanted) {
@@ -280,7 +295,12 @@ impl Plan<'_> {
             // An attempt that was cut short may have written it.
             sync_restored(&file)?;
             return Ok(Some(staged));
-        } else if open(OFlags::RDWR).is_err() {
+        }
+        // Whoever has opened it by the name that the job then gave it takes it for finished.
+        let is_being_read = |name: &Location| {
+            !wanted.needs_own_inode() && !wanted.saved.takes_turns && self.is_open_in_others(name)
+        };
+        if open(OFlags::RDWR).is_err() || staged.stray.as_ref().is_some_and(is_being_read) {
             return Ok(None);
         }
         self.fetch(&patch, (key, wanted), source, |_, _| Ok(()))?;

@@ -19,10 +19,12 @@ mod reading;
 mod removal;
 mod restored;
 mod rivals;
+mod rotated;
 mod scratch;
 mod sharers;
 mod shorten;
 mod survey;
+mod turns;
 mod unlogged;
 mod unwitnessed;
 mod wanted;
@@ -46,6 +48,7 @@ use self::wanted::Wanted;
 use crate::bulk::Source;
 use crate::given::Trust;
 use crate::launch::Launch;
+use crate::locks::Opened;
 use crate::log::appends::Tail;
 use crate::log::imprint::Imprint;
 use crate::log::notes::Note;
@@ -69,6 +72,7 @@ pub struct Plan<'a> {
     known_nodes: BTreeMap<u64, Vec<Attributes>>,
     /// The names that it has touched since the cut.
     touched: BTreeSet<Location>,
+    turns: turns::Turns,
     /// Those that others have changed since, and that stay so.
     left_to_others: BTreeSet<Location>,
     /// The files that the job had open or mapped at the cut.
@@ -167,10 +171,11 @@ impl<'a> Plan<'a> {
         let locked = self.unlock_directories()?;
         let is_the_jobs = self.names_of_the_job();
         let comparer = Comparer::new(self.is_recovery, &is_the_jobs);
-        self.check(last.as_deref(), &comparer, &*observer).inspect_err(|_| {
+        let guards = self.check(last.as_deref(), &comparer, &*observer).inspect_err(|_| {
             locked.iter().for_each(|(name, mode)| _ = chmod(self.fence.through(name), *mode));
         })?;
 
+        self.log_claims()?;
         self.make_parents(&*observer)?;
         self.place_directories()?;
         self.place_adrift(&*observer)?;
@@ -181,7 +186,9 @@ impl<'a> Plan<'a> {
         let mut staged = self.stage_all(source, &*observer)?;
         self.place_all(&mut staged, &*observer)?;
         self.set_aside_taken(&*observer)?;
+        self.set_aside_taken_links(&*observer)?;
         self.log_outcome()?;
+        drop(guards);
         Tail::discard(self.fence)?;
         Imprint::discard(self.fence)?;
         self.drop_suspicion()?;
@@ -215,27 +222,32 @@ impl<'a> Plan<'a> {
         Ok(restored)
     }
 
-    /// Completes the plan, or refuses it.
+    /// Completes the plan, or refuses it. Returns the locks to hold while it is carried out.
     fn check(
         &mut self,
         last: Option<&Tracker>,
         comparer: &Comparer,
         observer: &dyn Observer,
-    ) -> Result<()> {
+    ) -> Result<Vec<Opened>> {
         self.check_mounts()?;
         self.lost_parents()?;
         self.check_for_new_links()?;
+        self.follow_rotated_files()?;
         self.survivors = self.survey(last)?;
         self.refuse_replaced_links()?;
+        self.find_new_files()?;
+        let guards = self.take_guards()?;
         self.regard_others(observer)?;
         self.refuse_new_input()?;
         let sight = self.foresee()?;
         self.check_inputs(comparer, |it| sight.may_change(it))?;
         self.files.iter().try_for_each(|(&key, wanted)| {
             self.check_given(key, wanted)
+                .and_then(|()| self.check_sharers(key, wanted))
                 .and_then(|()| self.check_only_copy(key, wanted))
                 .with_context(|| wanted.restoring())
-        })
+        })?;
+        Ok(guards)
     }
 
     fn absences(&self, last: Option<&Tracker>) -> Result<Absences> {

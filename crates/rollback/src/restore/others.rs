@@ -15,16 +15,17 @@ use rustix::fs::{OFlags, Statx};
 use tessellate_hostfs::{Attributes, FileIdentity, Inode, Location, Translation, examine, time};
 
 use super::survey::regular;
+use super::turns::is_log_of;
 use super::wanted::Writer;
 use super::{Plan, Wanted};
 use crate::locks::Opened;
-use crate::log::Deed;
 use crate::log::imprint::{Imprint, LARGEST_SUMMED, sum};
 use crate::log::notes::Note;
+use crate::log::{Deed, Record};
 use crate::observer::Observer;
 use crate::saved::{Entry, Key};
 
-const MOVE_IT: &str = "move it away, and the job goes on with its own version";
+pub const MOVE_IT: &str = "move it away, and the job goes on with its own version";
 const MIXED: &str = "both the job and another process have changed it since the last checkpoint, and the one \
     cannot be undone without the other";
 
@@ -33,6 +34,8 @@ enum Verdict {
     GoesBack,
     /// The same, once what it loses has been set aside.
     IsSpared,
+    /// The same, though it may well have nothing of others'.
+    IsDoubted,
     /// The same, for a mapped and locked file that indexes another, if others have only read that.
     IsSparedIndex,
     Stays {
@@ -65,12 +68,8 @@ impl Present<'_> {
 impl Plan<'_> {
     /// Fails if going back would undo changes of others' that depend on the job's, or it on them.
     pub(super) fn regard_others(&mut self, observer: &dyn Observer) -> Result<()> {
-        self.find_new_files()?;
-        let imprints = match self.has_log && !self.child_ran {
-            true => Imprint::read(self.fence)?,
-            false => BTreeMap::new(),
-        };
-        let mut indexes = BTreeMap::new();
+        let imprints = if self.has_log { Imprint::read(self.fence)? } else { BTreeMap::new() };
+        let (mut indexes, mut doubted) = (BTreeMap::new(), Vec::new());
         let old = self.survivors.iter().filter_map(|(key, it)| Some((*key, it.name.clone()?)));
         for (key, name) in Vec::from_iter(old.chain(self.made.values().cloned())) {
             let Some(found) = name.find()? else { continue };
@@ -93,6 +92,7 @@ impl Plan<'_> {
             match verdict {
                 Verdict::GoesBack => {}
                 Verdict::IsSpared => wanted.note(Deed::OthersWrote),
+                Verdict::IsDoubted => doubted.push(key),
                 Verdict::IsSparedIndex => {
                     wanted.note(Deed::OthersWrote);
                     indexes.insert(key, name);
@@ -109,9 +109,15 @@ impl Plan<'_> {
             }
         }
         self.check_related_files(&indexes, observer)?;
-        self.check_lost_guard()?;
+        self.check_turns()?;
+        for key in doubted {
+            let wanted = self.files.get_mut(&key).or(self.new_files.get_mut(&key));
+            wanted.into_iter().for_each(|it| it.note(Deed::OthersWrote));
+        }
+        self.leave_locks_to_others()?;
         self.follow_directories()?;
-        self.leave_names_to_others(observer)
+        self.leave_names_to_others(observer)?;
+        self.leave_live_files_to_others()
     }
 
     /// A database may be several files, and others may carry the job's changes from one to the next.
@@ -145,60 +151,29 @@ impl Plan<'_> {
         Ok(())
     }
 
-    /// The job would go on in the midst of its turn, with others' turns behind it.
-    fn check_lost_guard(&self) -> Result<()> {
-        let guard = self.launch.locks.lost_guard.lock().clone();
-        let Some((guard, image)) = guard
-            .zip(self.image)
-            .filter(|_| !self.launch.settings.keep_new_files || self.is_recovery)
-        else {
-            return Ok(());
-        };
-        let is_recent = |name: &Location| {
-            let directory = name.parent().and_then(|it| Location::from(it).examine().ok()?);
-            directory.is_some_and(|it| time(it.stx_ctime) >= image.cut_at)
-                && name.examine().ok().flatten().is_none_or(|it| time(it.stx_ctime) >= image.cut_at)
-        };
-        let is_the_jobs = |it: &Location| {
-            self.names.contains_key(it)
-                || self.changed_by_children.contains(it)
-                || self.launch.is_launchers(it)
-                || self.launch.given.slots().values().any(|slot| it.leads_to(slot.inode))
-        };
-        let listed = image.inputs.changed_entries().filter(|it| !is_the_jobs(it) && is_recent(it));
-        let written =
-            self.files.values().filter(|it| it.others_wrote() && it.stays && !it.is_appended);
-        match listed.chain(written.filter_map(|it| it.names.first().cloned())).next() {
-            None => Ok(()),
-            Some(name) => bail!(
-                "the job had {} locked at its checkpoint, but not ever since, and another process has \
-                 changed {}; if that lock does not guard it, add --keep-new-files to `tessellate resume`",
-                guard.display(),
-                name.display()
-            ),
-        }
-    }
-
     /// For when the files are back. The job may return to the same cut once more.
     pub(super) fn log_outcome(&self) -> Result<()> {
         let written =
             self.files.iter().filter(|(_, it)| it.last_writer.is_some() || it.others_wrote());
         let outcome = |it: &Wanted| if it.stays { Deed::OthersWrote } else { Deed::Settled };
+        if self.turns.need_undoing() {
+            self.scratch.add(Record::TurnsUndone);
+        }
         self.scratch.log_deeds(written.map(|(&key, it)| (key, outcome(it))))
     }
 
     /// Whether the log would show anything that the job has done to a name or a mode since the cut.
-    fn knows_every_change(&self) -> bool {
+    pub(super) fn knows_every_change(&self) -> bool {
         self.has_log && !self.child_ran
     }
 
     /// Whether the program will next run from its start, and may be meant for new inputs.
-    fn begins_anew(&self) -> bool {
+    pub(super) fn begins_anew(&self) -> bool {
         self.is_final || self.image.is_none() && !self.is_recovery
     }
 
     /// A later one may have got the number of an earlier one.
-    fn find_new_files(&mut self) -> Result<()> {
+    pub(super) fn find_new_files(&mut self) -> Result<()> {
         let mut by_number = BTreeMap::<u64, BTreeMap<Key, &Wanted>>::new();
         for (&key, wanted) in self.files.iter().chain(&self.new_files).filter(|it| it.1.is_new()) {
             by_number
@@ -240,7 +215,11 @@ impl Plan<'_> {
         {
             Ok(Verdict::GoesBack)
         } else if wanted.is_new() || wanted.last_writer.is_some() || self.child_ran {
-            self.judge_written(file, imprints.get(key).copied().unwrap_or_default())
+            let left = match wanted.is_new() || wanted.last_writer.is_some() {
+                true => imprints.get(key).copied().unwrap_or(wanted.left),
+                false => Imprint::Dated(wanted.saved.len, wanted.saved.attributes.modified),
+            };
+            self.judge_written(file, left)
         } else if file.may_be_mistaken() {
             Ok(Verdict::GoesBack)
         } else {
@@ -255,7 +234,11 @@ impl Plan<'_> {
         let is_emptied = len == 0 && saved.len > 0;
         let may_stay = saved.given.is_none() && self.knows_every_write(wanted);
         let has_lost_lock = self.lost_locks.contains(key);
-        if may_stay && self.is_recovery && !has_lost_lock && (!is_emptied || saved.takes_turns) {
+        if may_stay
+            && self.is_recovery
+            && !has_lost_lock
+            && (!is_emptied || saved.takes_turns || self.is_idle_queue(*key))
+        {
             let is_restamped =
                 (len, time(status.stx_mtime)) != (saved.len, saved.attributes.modified);
             let is_changed = match saved.takes_turns && len == saved.len && len <= LARGEST_SUMMED {
@@ -271,7 +254,7 @@ impl Plan<'_> {
         // One that is older has come from a snapshot, and lacks writes of the job's.
         let is_later = time(status.stx_mtime) >= saved.attributes.modified;
         let is_gone = is_emptied && (has_lost_lock || !saved.takes_turns);
-        let is_vouched_for = self.launch.settings.keep_new_files && !self.is_recovery;
+        let is_vouched_for = self.is_vouched_for();
         let has_only_grown = || anyhow::Ok(len > saved.len && !self.differs_in_front(file)?);
         if may_stay && wanted.is_appended && !has_lost_lock && has_only_grown()? {
             return Ok(Verdict::Stays { is_changed: true });
@@ -302,7 +285,16 @@ impl Plan<'_> {
                 Imprint::Unknown | Imprint::Dated(..) | Imprint::Measured(_) => true,
             };
         // An earlier launcher that is alive may have written since we read its note.
-        let others_wrote_last = !is_as_left && self.is_alone;
+        let is_note_old =
+            || anyhow::Ok(Imprint::read(self.fence)?.get(key).is_some_and(|it| *it != left));
+        let is_doubted = wanted.deeds.contains(&Deed::SomebodyWrote);
+        let has_stranger = !is_as_left || is_doubted && self.child_ran;
+        let is_childs = self.changed_by_children.contains(name);
+        // A child that has only inherited a database will not have written to it.
+        let may_be_childs =
+            self.child_ran && (is_childs || wanted.is_own() || !wanted.saved.takes_turns);
+        let others_wrote_last =
+            has_stranger && !may_be_childs && (self.is_alone || !is_note_old()?);
         let is_locked_output = wanted.is_own() && self.launch.locks.exclusive.lock().contains(key);
         let is_common = wanted.is_common() && !is_locked_output;
         let takes_turns = is_common && wanted.saved.takes_turns;
@@ -316,12 +308,28 @@ impl Plan<'_> {
         if others_wrote_last && self.begins_anew() && is_older && !takes_turns && is_replaced()? {
             return Ok(Verdict::IsGivenUp);
         }
-        let is_lock_file =
-            wanted.is_new() && status.stx_size == 0 && !wanted.deeds.contains(&Deed::Took);
-        if takes_turns && is_lock_file && self.names.get(name) == Some(&Entry::Absent) {
-            // Whoever holds its lock would not keep the job out of a new one.
-            let is_held = self.is_in_use_by_others(name, status);
-            return Ok(if is_held { Verdict::IsGivenUp } else { Verdict::GoesBack });
+        // Our copy has lines of others', which a rollback of theirs may have taken out.
+        let is_joint = is_older && wanted.is_appended && !wanted.is_own() && status.stx_size > 0;
+        ensure!(
+            !(is_joint
+                && (others_wrote_last || wanted.others_wrote())
+                && !self.is_vouched_for()
+                && self.differs_in_front(file)?),
+            "another process has cut or rewritten it since the checkpoint, and to go back would bring back lines that \
+             are not the job's; add --keep-new-files to `tessellate resume` to have them, or else {MOVE_IT}"
+        );
+        if takes_turns && wanted.is_new() && self.names.get(name) == Some(&Entry::Absent) {
+            // Whoever holds its lock, or waits for it, would not keep the job out of a new one.
+            if status.stx_size == 0 && !wanted.deeds.contains(&Deed::Took) {
+                let is_used =
+                    self.is_open_in_others(name) || self.is_in_use_by_others(name, status);
+                return Ok(if is_used { Verdict::IsGivenUp } else { Verdict::GoesBack });
+            }
+            ensure!(
+                wanted.is_appended || !self.has_other_writer(name),
+                "the job has made and locked it since the last checkpoint, and another process has it \
+                 open; go on once that has closed it"
+            );
         }
         // An end that can be taken off and set aside is not mixed with anything.
         let is_mixed = || match wanted.is_new() {
@@ -347,7 +355,21 @@ impl Plan<'_> {
             );
         }
         let is_in_doubt = takes_turns && left == Imprint::Unknown && !wanted.is_new();
-        Ok(if !is_as_left || is_in_doubt { Verdict::IsSpared } else { Verdict::GoesBack })
+        // What a child has added to a file that the job was given is set aside as its end.
+        let is_explained =
+            is_childs && wanted.is_new() || self.child_ran && wanted.saved.given.is_some();
+        // A write gives both times one value, so another's may hide behind a time that was put back.
+        let may_be_backdated = matches!(left, Imprint::Dated(_, at) if at != time(status.stx_ctime))
+            && (wanted.last_writer.is_some() || wanted.is_new())
+            && !wanted.deeds.iter().any(|it| it.moves_time_of_change());
+        let may_be_others = has_stranger || is_doubted || may_be_backdated;
+        Ok(if !is_as_left && !may_be_childs || is_in_doubt {
+            Verdict::IsSpared
+        } else if may_be_others && !is_explained {
+            Verdict::IsDoubted
+        } else {
+            Verdict::GoesBack
+        })
     }
 
     pub(super) fn open_named(&self, name: &Location) -> Result<Opened> {
@@ -356,9 +378,18 @@ impl Plan<'_> {
 
     /// Whether going back would do more than to take its end off.
     fn differs_in_front(&self, file: &Present) -> Result<bool> {
-        let open: &File = &*self.open_named(file.name)?;
-        let patch = self.compare(open, file.key, file.wanted)?;
-        Ok(patch.first_change().is_some() || file.status.stx_size < file.wanted.saved.len)
+        self.has_other_front(file.name, file.key, file.wanted)
+    }
+
+    pub(super) fn has_other_front(
+        &self,
+        name: &Location,
+        key: Key,
+        wanted: &Wanted,
+    ) -> Result<bool> {
+        let open: &File = &*self.open_named(name)?;
+        let patch = self.compare(open, key, wanted)?;
+        Ok(patch.first_change().is_some() || open.metadata()?.len() < wanted.saved.len)
     }
 
     /// Those that the job has not touched since the cut keep the access that they have now.
@@ -381,6 +412,11 @@ impl Plan<'_> {
     /// Takes out of the plan those that others have changed, if the job can do without them.
     fn leave_names_to_others(&mut self, observer: &dyn Observer) -> Result<()> {
         let owners = self.owners();
+        let changed =
+            self.files.values().filter(|it| it.stays && it.others_wrote() && it.saved.takes_turns);
+        let changed = Vec::from_iter(changed.flat_map(|it| it.names.clone()));
+        // Its old pages would be laid over the database's newer ones.
+        let is_merged_log = |name: &Location| changed.iter().any(|it| is_log_of(name, it));
         for (name, entry) in self.names.clone() {
             let wanted = match entry {
                 Entry::File(key) => Some((key, &self.files[&key])),
@@ -405,6 +441,12 @@ impl Plan<'_> {
                 );
                 observer
                     .warn(&format!("{} has gone, and the job goes on without it", name.display()));
+            } else if is_untouched
+                && wanted.is_some_and(|it| self.is_idle_queue(it.0) || is_merged_log(&name))
+                && name.find()?.is_none()
+            {
+                observer
+                    .warn(&format!("{} has been taken away, and is not put back", name.display()));
             } else if !may_be_left || !self.has_anothers_file(&name, &owners)? {
                 continue;
             }
@@ -422,6 +464,12 @@ impl Plan<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the job has only added to it and closed it, so that whoever takes it away or empties
+    /// it under a running job may have used its lines.
+    fn is_idle_queue(&self, key: Key) -> bool {
+        self.is_recovery && self.files[&key].is_appended && !self.open.contains(&key)
     }
 
     fn give_up(&mut self, key: Key) {

@@ -11,7 +11,7 @@ use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, fstat, statx};
 use tessellate_hostfs::{Inode, Location, disk, inode_of};
 
 use super::removal::has_only_messages;
-use super::shorten::{shorten_beside_step, shorten_shared};
+use super::shorten::{shorten_beside_step, shorten_output, shorten_shared};
 use super::{Plan, Wanted};
 use crate::blocks::{BLOCK, block_len, each_block_with_data, read_block};
 use crate::bulk::Source;
@@ -166,11 +166,21 @@ impl Plan<'_> {
         let (len, slots) = (file.metadata()?.len(), self.launch.given.slots());
         let given = slots.values().find(|it| it.inode == inode && it.role == Role::Written);
         if patch.changes_len && wanted.is_appended && len > 0 && !is_locked_for_us() {
-            shorten_shared(file, given.map(|it| &*it.file), patch.len, &mut spare)?;
+            // A new inode would be lost on whoever gave us this one, and costs a copy.
+            let has_others =
+                wanted.others_wrote() || self.tails.get(&key).is_some_and(|it| it.is_shared(len));
+            let is_parents = || wanted.names.first().is_none_or(|it| self.is_written_by_parent(it));
+            let must_stay =
+                || wanted.needs_own_inode() || given.is_some() && (!has_others || is_parents());
+            shorten_shared(file, given.map(|it| &*it.file), patch.len, must_stay, &mut spare)?;
         } else if let Some(given) =
             given.filter(|_| wanted.has_live_sharer && patch.changes_len && len > patch.len)
         {
             shorten_beside_step(file, &given.file, patch.len, &mut spare)?;
+        } else if let Some(given) = given.filter(|_| {
+            patch.changes_len && len > patch.len && !self.launch.locks.are_kept_on(inode)
+        }) {
+            shorten_output(file, &given.file, patch.len, &mut spare)?;
         } else {
             spare(file)?;
             if patch.changes_len {
@@ -231,7 +241,13 @@ impl Plan<'_> {
             patch.and_then(Patch::first_change).filter(|&at| at < len && is_not_our_doing);
         let changed =
             changed.or((wanted.is_new() && wanted.others_wrote() && len > 0).then_some(0));
-        let start = changed.or((loses_end && tail.would_lose(len, end)).then_some(end));
+        // The notes begin with the job's first write of the epoch, and a copy may be older.
+        let is_unnoted = wanted.others_wrote()
+            && wanted.deeds.contains(&Deed::Settled)
+            && wanted.saved.given.is_none();
+        let start = changed
+            .or((loses_end && (tail.would_lose(len, end) || is_unnoted && len > end))
+                .then_some(end));
         let Some(start) = start.filter(|_| self.may_end_in_others_bytes(key, wanted)) else {
             return Ok(None);
         };

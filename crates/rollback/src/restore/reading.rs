@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 
 use super::scratch::Scratch;
+use super::turns::Turns;
 use super::wanted::Wanted;
 use super::{Plan, adrift};
 use crate::launch::Launch;
@@ -50,8 +51,8 @@ impl<'a> Plan<'a> {
         let mut offsets = BTreeMap::new();
         let (mut changed_attributes, mut signals) = (BTreeSet::new(), Vec::new());
         let mut changed_by_children = BTreeSet::new();
-        let mut last_new = BTreeSet::new();
-        let mut visits = adrift::Visits::default();
+        let (mut last_new, mut retracted) = (BTreeSet::new(), BTreeSet::new());
+        let (mut visits, mut turns) = (adrift::Visits::default(), Turns::default());
         let (mut touched, mut known_nodes) = (BTreeSet::new(), BTreeMap::<u64, Vec<_>>::new());
         let mut note_node = |entry: &Entry| {
             if let Entry::Symlink(_, it) | Entry::Special(_, it) = entry {
@@ -65,6 +66,7 @@ impl<'a> Plan<'a> {
                 note_node(entry);
             }
             visits.note(&record);
+            turns.note(&record);
             if let Record::Name(name, Entry::File(key)) = &record
                 && let Some(file) = files.get_mut(key)
                 && file.last_name.replace(name.clone()).is_none()
@@ -76,23 +78,50 @@ impl<'a> Plan<'a> {
                     last_new.remove(&location);
                 }
                 Record::Name(location, entry) => {
-                    last_new.extend((entry == Entry::Absent).then(|| location.clone()));
+                    last_new.insert(location.clone());
                     names.insert(location, entry);
                 }
                 Record::NotMade(location) => {
-                    last_new.take(&location).and_then(|location| names.remove(&location));
+                    let entry =
+                        last_new.take(&location).and_then(|location| names.remove(&location));
+                    if let Some(Entry::File(key)) = entry {
+                        files.entry(key).and_modify(|it| it.last_name = None);
+                        retracted.insert(key);
+                    }
                 }
                 Record::File(key, saved) => {
                     let (attributes, takes_turns) = (saved.attributes.clone(), saved.takes_turns);
+                    let len = saved.len;
                     let file = files.entry(key).or_insert(Wanted::new(saved));
+                    if file.is_only_copy() && file.saved.takes_turns && !file.is_logged {
+                        // Others' turns until now might as well have come before the cut.
+                        (file.saved.len, file.saved.attributes.modified) =
+                            (len, attributes.modified);
+                    }
                     if file.sightings().all(|it| it.real != attributes.real) {
                         file.later.push(attributes);
+                    }
+                    if file.has_copy()
+                        && file.saved.content.is_none()
+                        && file.deeds.contains(&log::Deed::Settled)
+                        && file.last_writer.is_none()
+                        && len > file.saved.len
+                        && !child_ran
+                    {
+                        // It has grown since an earlier rollback, and the copy is still the old one.
+                        file.note(log::Deed::OthersWrote);
                     }
                     file.saved.takes_turns |= takes_turns;
                     file.is_logged = true;
                 }
                 Record::Offset(number, offset) => _ = offsets.entry(number).or_insert(offset),
                 Record::Did(key, deed) => drop(files.entry(key).and_modify(|it| it.note(deed))),
+                Record::Left(key, left) => drop(files.entry(key).and_modify(|it| it.left = left)),
+                Record::Locked { .. }
+                | Record::Released(_)
+                | Record::MadeDirectory(_)
+                | Record::TookLink { .. }
+                | Record::TurnsUndone => {}
                 Record::Attribute(name) => drop(changed_attributes.insert(name)),
                 Record::Signal(signal) => signals.push(signal),
                 Record::SignalSpent(signal) => signals.retain(|it| it.sent.signal != signal),
@@ -137,6 +166,12 @@ impl<'a> Plan<'a> {
                 files.entry(*key).and_modify(|file| file.names.push(location.clone()));
             }
         }
+        for (_, file) in files.iter_mut().filter(|it| retracted.contains(it.0)) {
+            // Only a failed call has met it. The job may since know it by another key.
+            if file.names.is_empty() && file.last_name.is_none() && !file.was_ever_written() {
+                (file.is_logged, file.deeds) = Default::default();
+            }
+        }
         adrift.extend(adrift::displaced(&files));
         Ok(Plan {
             launch,
@@ -148,6 +183,7 @@ impl<'a> Plan<'a> {
             made: BTreeMap::new(),
             known_nodes,
             touched,
+            turns,
             left_to_others: BTreeSet::new(),
             open: BTreeSet::new(),
             lost_locks: BTreeSet::new(),

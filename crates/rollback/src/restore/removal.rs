@@ -1,16 +1,17 @@
 //! The one way in which a restore frees a name. What is not provably the job's is set aside.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use rustix::fs::{FileType, Statx};
 use rustix::io::Errno;
-use tessellate_hostfs::{DRAFT, Inode, Location};
+use tessellate_hostfs::{DRAFT, Inode, Location, is_silly_name};
 
-use super::Plan;
+use super::{Plan, Wanted};
 use crate::log::appends::Tail;
 use crate::log::kept::TAKEN;
 use crate::observer::Observer;
@@ -45,10 +46,10 @@ impl Plan<'_> {
         let inode = Inode::of_statx(status);
         if let Some((key, _)) = self.made.get(&inode) {
             // What others have added to one that the job appends to has been copied.
-            return Ok(self
-                .new_files
-                .get(key)
-                .is_none_or(|it| !it.others_wrote() || status.stx_size == 0));
+            let is_unshared = |it: &Wanted| {
+                (!it.others_wrote() || status.stx_size == 0) && !self.has_other_writer(name)
+            };
+            return Ok(self.new_files.get(key).is_none_or(is_unshared));
         } else if let Some(wanted) = owners.get(&inode).and_then(|it| self.files.get(it)) {
             return Ok(!wanted.names.is_empty() || wanted.saved.content.is_some());
         } else if status.stx_size == 0 && !self.is_recovery {
@@ -115,11 +116,24 @@ impl Plan<'_> {
             Err(Errno::NOTEMPTY) => {}
             removed => return Ok(removed?),
         }
+        if self.can_stand(location)? {
+            self.launch.left_standing.lock().insert(location.clone());
+            return Ok(());
+        }
         let aside = self.set_aside(location, false)?;
         let (location, aside) = (location.display(), aside.display());
         observer
             .warn(&format!("{location} held files that the job did not make, and is now {aside}"));
         Ok(())
+    }
+
+    /// Whether the job will make the directory again, and what is left in it is others' and not a child's.
+    fn can_stand(&self, directory: &Location) -> Result<bool> {
+        let is_others = |it: fs::DirEntry| !is_silly_name(&it.file_name());
+        Ok(self.knows_every_change()
+            && self.names.get(directory) == Some(&Entry::Absent)
+            && self.turns.made_directories.contains(directory)
+            && fs::read_dir(&**directory)?.flatten().any(is_others))
     }
 
     /// Returns its new name.
@@ -134,6 +148,27 @@ impl Plan<'_> {
         let aside = in_job_dir.flatten().map_or_else(|| move_beside(name), Ok)?;
         self.fence.sync_directories(&parents([&aside]).collect())?;
         Ok(aside)
+    }
+
+    /// Those that others made after the cut, and that the job has removed.
+    pub(super) fn set_aside_taken_links(&self, observer: &dyn Observer) -> Result<()> {
+        let target =
+            |it: &Entry| if let Entry::Symlink(to, _) = it { Some(to.clone()) } else { None };
+        let restored = BTreeSet::from_iter(self.names.values().filter_map(target));
+        for (name, target) in &self.turns.taken_links {
+            if restored.contains(target) || self.changed_by_children.contains(name) {
+                continue;
+            }
+            let stays = |it: &&Path| it.parent().is_some_and(Path::is_dir);
+            let beside = name.ancestors().find(stays).expect("the root is a directory");
+            let aside = self.scratch.aside(&beside.into(), self.scratch.next_label());
+            symlink(&**target, self.fence.through(&aside))?;
+            self.fence.sync_directories(&parents([&aside]).collect())?;
+            let (name, aside) = (name.display(), aside.display());
+            observer
+                .warn(&format!("the job had removed another's link {name}, which is now {aside}"));
+        }
+        Ok(())
     }
 
     /// What others had written to files that the job has since cut or deleted.

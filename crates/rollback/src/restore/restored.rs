@@ -108,6 +108,15 @@ impl Plan<'_> {
                 }
             }
         }
+        let mut standing = self.launch.left_standing.lock();
+        standing.extend(self.image.iter().flat_map(|it| it.left_standing.iter().cloned()));
+        standing.retain(|it| it.is_dir());
+        if !self.is_final {
+            ledger.turns.left_standing = std::mem::take(&mut standing);
+        }
+        // How the job made them is forgotten. A file may have been made by a call that replaces others'.
+        let claimed = ledger.names.iter().filter(|it| !matches!(it.1, Entry::File(_)));
+        ledger.turns.claimed = claimed.map(|it| it.0.clone()).collect();
         ledger.unsynced =
             self.names.keys().filter_map(|it| it.parent()).map(Location::from).collect();
         let others = self.names.iter().filter_map(|(location, entry)| match entry {

@@ -49,6 +49,11 @@ impl Scratch {
         log.flush()
     }
 
+    /// It is written with the next records.
+    pub fn add(&self, record: Record) {
+        self.log.lock().0.add(record);
+    }
+
     pub fn will_make(&self, names: impl IntoIterator<Item = Location>) -> Result<()> {
         let (log, logged) = &mut *self.log.lock();
         for name in names.into_iter().filter(|name| logged.insert(name.clone())) {

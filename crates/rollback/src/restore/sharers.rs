@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rustix::fs::{Statx, StatxAttributes};
 use rustix::process::{Pid, Signal, geteuid, pidfd_send_signal};
 use tessellate_hostfs::{Inode, Location, is_left_by_restore};
@@ -18,6 +18,7 @@ use tessellate_sys::process::Stat;
 
 use super::survey::regular;
 use super::{Plan, Wanted};
+use crate::log::Deed;
 use crate::observer::Observer;
 use crate::saved::Key;
 use crate::tracker::cut::parents;
@@ -131,9 +132,56 @@ impl Plan<'_> {
                     || it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
             })
         };
-        let is_shared = |name| wanted.is_appended && self.has_other_writer(name);
+        let is_shared = |name| {
+            wanted.is_appended && self.has_other_writer(name) || self.would_strand_others(key, name)
+        };
         !wanted.is_new() && wanted.needs_own_inode()
             || survivor.name.as_ref().is_some_and(|it| cannot_be_replaced(it) || is_shared(it))
+    }
+
+    /// Whether no earlier launcher can harm it. One must log a file before it first writes it after a cut.
+    pub(super) fn is_out_of_reach(&self, key: Key) -> bool {
+        let wanted = &self.files[&key];
+        let is_idle = !wanted.is_logged
+            && !wanted.deeds.contains(&Deed::Restored)
+            && !self.open.contains(&key);
+        let may_be_shared = wanted.is_common() || !wanted.is_own();
+        !wanted.was_ever_written() || may_be_shared && is_idle && self.knows_every_write(wanted)
+    }
+
+    /// Whether it is to get a new inode, while others would go on writing or locking the old one.
+    fn would_strand_others(&self, key: Key, name: &Location) -> bool {
+        let wanted = &self.files[&key];
+        let is_used = || match wanted.saved.takes_turns {
+            true => {
+                self.is_open_in_others(name)
+                    || regular(name)
+                        .ok()
+                        .flatten()
+                        .is_some_and(|it| self.is_in_use_by_others(name, &it))
+            }
+            false => !wanted.is_appended && self.has_other_writer(name),
+        };
+        wanted.saved.given.is_none() && !wanted.stays && !self.is_out_of_reach(key) && is_used()
+    }
+
+    /// A launcher on another machine cannot be ended.
+    pub(super) fn check_sharers(&self, key: Key, wanted: &Wanted) -> Result<()> {
+        let name = self.survivors.get(&key).and_then(|it| it.name.as_ref());
+        ensure!(
+            self.is_alone
+                || !name.is_some_and(|it| !wanted.is_new() && self.would_strand_others(key, it))
+                || !self.launch.other_launchers()?.contains(&false),
+            "another process has it open, and an earlier launcher may still write to it; go on once \
+             that process has closed it"
+        );
+        Ok(())
+    }
+
+    /// Whether a process on this machine has it open at all, other than launchers and their nodes.
+    pub(super) fn is_open_in_others(&self, name: &Location) -> bool {
+        let open = self.descriptors.get_or_init(Descriptors::list).0.get(&**name);
+        open.into_iter().flatten().any(|it| self.is_stranger(it.process))
     }
 
     /// Whether a process on this machine has it open to write, other than launchers and their nodes.

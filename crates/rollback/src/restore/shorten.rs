@@ -34,11 +34,13 @@ impl fmt::Display for InUse {
 }
 
 /// `spare` keeps what is worth keeping, up to the file's present end. `given` is the description
-/// that the launcher was started with, if it has one. It may fail with [`InUse`].
+/// that the launcher was started with, if it has one. It may fail with [`InUse`], but on a server
+/// not if the file `must_stay` in its inode.
 pub fn shorten_shared(
     file: &mut File,
     given: Option<&OwnedFd>,
     len: u64,
+    must_stay: impl Fn() -> bool,
     mut spare: impl FnMut(&File) -> Result<()>,
 ) -> Result<()> {
     if let Some(_lease) = given.is_none().then(|| have_alone(file)).flatten() {
@@ -49,11 +51,8 @@ pub fn shorten_shared(
         return Ok(());
     }
     match given {
-        // Nothing keeps other machines out, and a new inode would be lost on whoever gave us this one.
-        Some(_) if disk::may_be_remote(&*file) => {
-            spare(file)?;
-            Ok(file.set_len(len)?)
-        }
+        // Nothing keeps other machines out.
+        _ if disk::may_be_remote(&*file) && must_stay() => shorten_if_quiet(file, len, spare),
         Some(given) => shorten_given(file, given, len, &mut spare).or_else(|error| {
             // Something must stay, and a message of ours is in its place there.
             let is_our_log = len == 0 && inode_of(&*file) == inode_of(io::stderr());
@@ -78,14 +77,7 @@ pub fn shorten_beside_step(
         if len > 0 && take_out(file, len, b"", &mut spare)? {
             return Ok(());
         }
-        let end = file.metadata()?.len();
-        spare(file)?;
-        sleep(QUIET_TIME);
-        ensure!(
-            file.metadata()?.len() == end,
-            "another process is writing to it, so its end cannot be taken off; go on once that has finished"
-        );
-        Ok(file.set_len(len)?)
+        shorten_if_quiet(file, len, &mut spare)
     };
     let flags = fcntl_getfl(given)?;
     fcntl_setfl(given, flags | OFlags::APPEND)?;
@@ -93,6 +85,34 @@ pub fn shorten_beside_step(
     seek(given, rustix::fs::SeekFrom::End(0))?;
     fcntl_setfl(given, flags)?;
     outcome
+}
+
+/// For a description that is the job's alone, as after `>out`. Others may append by the file's name.
+pub fn shorten_output(
+    file: &mut File,
+    given: &OwnedFd,
+    len: u64,
+    mut spare: impl FnMut(&File) -> Result<()>,
+) -> Result<()> {
+    match shorten_given(file, given, len, &mut spare) {
+        Err(error) if error.is::<InUse>() => shorten_beside_step(file, given, len, spare),
+        cut => cut,
+    }
+}
+
+fn shorten_if_quiet(
+    file: &File,
+    len: u64,
+    mut spare: impl FnMut(&File) -> Result<()>,
+) -> Result<()> {
+    let end = file.metadata()?.len();
+    spare(file)?;
+    sleep(QUIET_TIME);
+    ensure!(
+        file.metadata()?.len() == end,
+        "another process is writing to it, so its end cannot be taken off; go on once that has finished"
+    );
+    Ok(file.set_len(len)?)
 }
 
 /// Puts `instead` in the place of the spared bytes from `len` on. Returns whether it could.
@@ -209,7 +229,7 @@ fn only_the_end_goes_whatever_the_lengths() {
             let mut other = tempfile::NamedTempFile::new().unwrap();
             other.write_all(&text[..end]).unwrap();
             let mut file = other.reopen().unwrap();
-            let left = match shorten_shared(&mut file, None, len as u64, |_| Ok(())) {
+            let left = match shorten_shared(&mut file, None, len as u64, || false, |_| Ok(())) {
                 Err(error) if error.is::<InUse>() && !disk::can_collapse(&file) => end,
                 cut => cut.map(|()| len).unwrap(),
             };

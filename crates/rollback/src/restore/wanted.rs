@@ -5,6 +5,7 @@ use std::cell::Cell;
 use tessellate_hostfs::{Attributes, Location};
 
 use crate::log::Deed;
+use crate::log::imprint::Imprint;
 use crate::saved::SavedFile;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +35,8 @@ pub struct Wanted {
     pub later: Vec<Attributes>,
     /// `None` if neither has written to it since the cut, or since it last went back to that.
     pub last_writer: Option<Writer>,
+    /// How the job left it, if the log says.
+    pub left: Imprint,
     /// Whether its content stays as it is, since only others can have changed that since the cut.
     pub stays: bool,
     /// So many of its first bytes stay, since the script's earlier steps have written them anew.
@@ -57,6 +60,7 @@ impl Wanted {
             deeds,
             later,
             last_writer: None,
+            left: Imprint::Unknown,
             stays: false,
             new_front: Cell::new(0),
             has_live_sharer: false,
@@ -67,15 +71,18 @@ impl Wanted {
         match deed {
             Deed::Appended | Deed::Wrote => {
                 (self.is_appended, self.last_writer) = (deed == Deed::Appended, Some(Writer::Job));
+                self.left = Imprint::Unknown;
             }
             Deed::Restored => self.last_writer = Some(Writer::Restore),
             Deed::Settled => {
                 self.last_writer = None;
-                self.deeds.retain(|it| !matches!(it, Deed::OthersWrote | Deed::Took));
+                self.deeds.retain(|it| {
+                    !matches!(it, Deed::OthersWrote | Deed::SomebodyWrote | Deed::Took)
+                });
             }
             Deed::TookTurns => self.saved.takes_turns = true,
-            Deed::Moved | Deed::Copied | Deed::Emptied | Deed::Altered => {}
-            Deed::OthersWrote | Deed::Took => {}
+            Deed::Moved | Deed::Copied | Deed::Emptied | Deed::Altered | Deed::Relinked => {}
+            Deed::OthersWrote | Deed::SomebodyWrote | Deed::Took => {}
         }
         if !self.deeds.contains(&deed) {
             self.deeds.push(deed);

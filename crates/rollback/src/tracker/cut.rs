@@ -118,6 +118,7 @@ impl Tracker {
                 files: described,
                 parents: BTreeMap::new(),
                 at_home,
+                left_standing: ledger.turns.left_standing.clone(),
                 inputs,
                 absences: ledger.absences.clone(),
                 translation: ledger.translation.clone(),
@@ -191,8 +192,10 @@ impl Tracker {
         ledger.sparse = sparse.map(|(segment, _)| segment).collect();
         for file in ledger.files.values().filter_map(Weak::upgrade) {
             let Some(saved) = image.files.get(&file.key) else { continue };
+            let mut state = file.state.lock();
+            state.is_left_out = saved.content.is_none() && state.is_written && !state.is_writable;
             if let Some(blocks) = saved.content.clone() {
-                file.state.lock().commit(image.mark, (saved.len, blocks), &ledger.sparse);
+                state.commit(image.mark, (saved.len, blocks), &ledger.sparse);
             }
         }
         if image.mark.epoch == self.fence.epoch.0 {
@@ -229,6 +232,12 @@ impl Ledger {
     /// Looks at every name, since others may have changed any, and keeps only the files that they lead to.
     fn refresh_names<'a>(&mut self, open: impl Iterator<Item = &'a Location>) -> Result<()> {
         let mut all = self.all_names();
+        for name in self.turns.released.iter().filter(|it| !self.inputs.is_childs(it)) {
+            for name in Vec::from_iter(all.range(name.below()).chain([name]).cloned()) {
+                self.names.remove(&name);
+                all.remove(&name);
+            }
+        }
         all.extend(open.cloned());
         let mut to_be_replaced = BTreeSet::new();
         for location in all {
@@ -279,10 +288,12 @@ impl Ledger {
         for file in self.files.values().filter_map(Weak::upgrade) {
             let mut state = file.state.lock();
             (state.generation, state.is_logged, state.is_writable) = (log.mark, false, false);
-            state.deeds = Vec::new();
+            (state.deeds, state.watch.is_imprint_logged) = (Vec::new(), false);
         }
         self.log = log;
         self.newborn.clear();
+        (self.turns.locked, self.turns.released) = Default::default();
+        self.turns.claimed.retain(|it| self.names.contains_key(it));
         let touched = std::mem::take(&mut self.touched);
         self.unsynced.extend(parents(&touched));
         (self.child_ran, self.is_irreversible, self.is_unrepeatable) = (false, false, false);

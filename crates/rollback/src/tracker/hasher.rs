@@ -5,16 +5,22 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::{Stat, fstat};
-use tessellate_hostfs::{Inode, Kind, Location, start_thread};
+use tessellate_hostfs::disk::may_be_remote;
+use tessellate_hostfs::{Inode, Kind, Location, inode_of, start_thread};
 use tessellate_identity::{Doings, Input, Inputs, Usage, regular_file_at};
 use tessellate_sys::descriptor::with_own_table;
 
 use super::Tracker;
 use super::busy::{Busy, InUse};
 use super::ledger::Ledger;
+
+/// We do not hear when a child's call has ended.
+const PAUSE_FOR_CHILD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Hasher {
@@ -28,6 +34,7 @@ struct Queue {
     names: VecDeque<Location>,
     done: usize,
     is_closed: bool,
+    paused_until: Option<Instant>,
 }
 
 /// For no longer than one piece takes, since the guest may be waiting to delete it.
@@ -95,6 +102,19 @@ impl Tracker {
         saved.learn_from(&self.ledger.lock().inputs);
     }
 
+    /// A server cannot delete a file that we have open, so we pause for a child that may want to.
+    pub(super) fn yield_to_child(&self, name: &Location) {
+        if self.hasher.queue.lock().names.front() != Some(name) {
+            return;
+        }
+        let found = name.find().ok().flatten().filter(|it| may_be_remote(it));
+        if let Some(inode) = found.and_then(inode_of) {
+            let ledger = self.ledger.lock();
+            self.hasher.queue.lock().paused_until = Some(Instant::now() + PAUSE_FOR_CHILD);
+            ledger.busy.await_close(inode);
+        }
+    }
+
     pub fn stop_hashing(&self) {
         self.hasher.queue.lock().is_closed = true;
         self.hasher.progress.notify_all();
@@ -145,7 +165,12 @@ impl Tracker {
         if self.hasher.queue.lock().is_closed {
             return Err(ErrorKind::Interrupted.into());
         }
-        let names_stand_still = self.ledger.lock();
+        let mut names_stand_still = self.ledger.lock();
+        let pause =
+            || self.hasher.queue.lock().paused_until?.checked_duration_since(Instant::now());
+        while let Some(pause) = pause() {
+            MutexGuard::unlocked(&mut names_stand_still, || sleep(pause));
+        }
         let _in_use = busy.begin(Inode::of(status));
         drop(names_stand_still);
         Ok(Opened { file: File::open(&**name)?, _in_use })

@@ -23,7 +23,7 @@ pub struct Kept {
     files: BTreeMap<Key, Item>,
     /// When each was last needed.
     nodes: BTreeMap<Inode, Mark>,
-    /// The special files that the job has made in this epoch, and their births.
+    /// The links and special files that the job has made in this epoch, and their births.
     pub own_nodes: BTreeMap<Inode, Time>,
 }
 

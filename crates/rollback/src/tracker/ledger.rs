@@ -15,6 +15,7 @@ use tessellate_types::Segment;
 
 use super::busy::Busy;
 use super::keeping::Kept;
+use super::turns::Turns;
 use crate::file::{Held, State, Tracked};
 use crate::log::appends::Tail;
 use crate::log::imprint::Imprint;
@@ -25,6 +26,7 @@ use crate::saved::{Absences, Entry, Key, Mark};
 pub struct Ledger {
     pub log: Log,
     pub kept: Kept,
+    pub(crate) turns: Turns,
     pub(super) imprints: Arc<Notes<Imprint>>,
     /// When another process may last have deleted or emptied one of the job's files.
     pub(super) last_loss: Option<Instant>,
@@ -71,6 +73,7 @@ impl Ledger {
             log: Log::new(fence.clone(), Mark { epoch: fence.epoch.0, cut: 0 }),
             kept: Kept::new(fence.clone()),
             imprints: Arc::new(Notes::new(fence.clone())),
+            turns: Turns::default(),
             last_loss: None,
             names: BTreeMap::new(),
             touched: BTreeSet::new(),
@@ -198,7 +201,8 @@ impl Ledger {
             let doings = Doings { touched: &self.touched, child_ran: self.child_ran };
             self.inputs.look_again(location, doings);
         }
-        if self.touched.insert(location.clone()) || is_new_to_log {
+        let was_released = self.turns.released.remove(location);
+        if self.touched.insert(location.clone()) || is_new_to_log || was_released {
             self.has_names_since_child = true;
             if !matches!(entry, Entry::Absent | Entry::File(_))
                 && !self.names.contains_key(location)
@@ -289,7 +293,16 @@ impl Ledger {
             self.touch(&name)?;
         }
         self.touch_file(&file);
-        if is_first {
+        let is_left_out = std::mem::take(&mut file.state.lock().is_left_out);
+        let is_new_copy = (is_first || is_left_out) && !self.kept.has_copy(file.key);
+        if is_new_copy && file.state.lock().watch.takes_turns {
+            // The copy will have what others have written so far.
+            let mut state = file.state.lock();
+            state.deeds.retain(|it| *it != Deed::OthersWrote);
+            state.watch.others_wrote_in = None;
+            self.log.add(Record::Did(file.key, Deed::Settled));
+        }
+        if is_first || is_new_copy {
             self.keep_copy(&file, open)?;
         }
         let mut state = file.state.lock();

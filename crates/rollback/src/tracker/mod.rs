@@ -11,6 +11,7 @@ pub mod ledger;
 pub mod others;
 pub mod renaming;
 mod syncing;
+mod turns;
 
 use std::collections::BTreeSet;
 use std::os::fd::AsFd;
@@ -23,7 +24,7 @@ use anyhow::{Result, bail, ensure};
 use parking_lot::{Condvar, Mutex, RwLock};
 use rustix::fs::{FileType, OFlags, Statx, fcntl_getfl, fstat, fstatfs};
 use rustix::io;
-use tessellate_hostfs::{Inode, Kind, Location, Translation, is_set_aside};
+use tessellate_hostfs::{Inode, Kind, Location, Translation, is_set_aside, is_silly_name};
 use tessellate_identity::{Doings, Inputs, Usage};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::JobTime;
@@ -224,6 +225,7 @@ impl Tracker {
 
     /// It is logged, so that a later launcher can tell it from a change by others.
     pub fn child_will_change(&self, name: Location, is_new: bool) {
+        self.yield_to_child(&name);
         if self.with_inputs(|inputs, doings| inputs.child_will_change(&name, is_new, doings)) {
             let _ = self.or_halt(|| {
                 let mut ledger = self.ledger.lock();
@@ -251,13 +253,22 @@ impl Tracker {
         Ok(status)
     }
 
-    /// The guest does not see what a restore has set aside, so that must not keep a directory from going.
-    pub fn move_out_set_aside(&self, directory: &Location) -> Result<()> {
+    /// The guest does not see what a restore has set aside, nor the hidden name of a file that a lost
+    /// machine had open, so those must not keep a directory from going.
+    pub fn move_out_set_aside(&self, ledger: &Ledger, directory: &Location) -> Result<()> {
         if !directory.status()?.is_some_and(|it| Kind::of(&it) == Kind::Directory) {
             return Ok(());
         }
         let names = std::fs::read_dir(&**directory).into_iter().flatten();
-        let aside = names.map(|it| it.ok().map(|it| it.file_name()).filter(|it| is_set_aside(it)));
+        let is_stale = |name: &std::ffi::OsStr| {
+            let is_ours =
+                |it| ledger.known(Inode::of(&it), None).is_some_and(|it| it.state.lock().is_held());
+            is_silly_name(name)
+                && rustix::fs::lstat(directory.join(name)).is_ok_and(|it| !is_ours(it))
+        };
+        let aside = names.map(|it| {
+            it.ok().map(|it| it.file_name()).filter(|it| is_set_aside(it) || is_stale(it))
+        });
         for name in aside.collect::<Option<Vec<_>>>().unwrap_or_default() {
             let (from, to) = (directory.join(&name), directory.with_file_name(&name));
             if std::fs::rename(self.fence.through(&from), self.fence.through(&to)).is_ok() {

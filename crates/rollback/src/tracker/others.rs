@@ -1,7 +1,7 @@
 //! Logs what other processes have done to the job's files, before the job's own changes hide it.
 
 use std::fs::{self, File};
-use std::io::{self, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::OpenOptionsExt;
@@ -53,12 +53,25 @@ impl Tracker {
             Part::Within(bytes) if bytes.end == EVERYTHING.end => Some(bytes.start),
             Part::Within(_) | Part::Appended => None,
         };
-        if state.watch.has_news || cut.and(state.watch.others_wrote_in).is_some() {
+        let within = match (&asked, &len) {
+            (Part::Within(bytes), &Ok(len)) if cut.is_none() => bytes.start..bytes.end.min(len),
+            _ => 0..0,
+        };
+        if state.covers_others_bytes(&within)
+            || state.watch.has_news
+            || state.watch.has_doubt
+            || state.watch.is_imprint_logged
+            || cut.and(state.watch.others_wrote_in).is_some()
+        {
             drop(state);
             let mut ledger = self.ledger.lock();
             self.or_halt(|| {
                 ledger.hear_of_others(file, open);
+                if std::mem::take(&mut file.state.lock().watch.is_imprint_logged) {
+                    ledger.log.add(Record::Left(file.key, Imprint::Unknown));
+                }
                 cut.map(|from| ledger.keep_others_bytes(file, open, from)).transpose()?;
+                ledger.keep_covered_bytes(file, open, within)?;
                 ledger.log.flush()
             })?;
             state = file.state.lock();
@@ -144,10 +157,20 @@ impl Tracker {
 impl Ledger {
     /// A child's writes cannot be told from others'.
     pub(super) fn hear_of_others(&mut self, file: &Tracked, open: BorrowedFd) {
+        if std::mem::take(&mut file.state.lock().watch.has_doubt) {
+            self.will_do(file, Deed::SomebodyWrote);
+        }
         let mut state = file.state.lock();
         let can_go_back = state.is_written || self.kept.has_copy(file.key);
-        if !std::mem::take(&mut state.watch.has_news) || !can_go_back || self.child_ran {
+        if !std::mem::take(&mut state.watch.has_news) || !can_go_back {
             return;
+        } else if self.child_ran {
+            // A child may fill a large scratch file of the job's, which is not worth a copy.
+            if !state.is_own && state.given.is_none() {
+                state.watch.others_wrote_in = Some(self.log.mark);
+            }
+            drop(state);
+            return self.will_do(file, Deed::SomebodyWrote);
         }
         state.watch.others_wrote_in = Some(self.log.mark);
         drop(state);
@@ -179,19 +202,51 @@ impl Ledger {
         {
             return Ok(());
         }
-        let fence = self.log.fence();
-        let path = fence.own(format!("{TAKEN}{}-{}", self.log.mark, file.key));
-        let keep = |mut original: &File| {
-            let mut kept = File::options().append(true).create(true).mode(0o600).open(path)?;
-            original.seek(SeekFrom::Start(from))?;
-            io::copy(&mut original, &mut kept)?;
-            fence.sync(&kept).and_then(|()| fence.sync_directory())
-        };
-        let name = || format!("keeping what others wrote to {}", Location::shown(open).display());
-        state.read(open, keep).with_context(name)?;
+        self.keep_taken(file, &mut state, open, from..EVERYTHING.end, true)?;
         state.watch.others_wrote_in.take_if(|_| from == 0);
         drop(state);
         self.will_do(file, Deed::Took);
         Ok(())
+    }
+
+    /// The job is about to write over those bytes. Of a file that it locks, a rollback need only know.
+    fn keep_covered_bytes(
+        &mut self,
+        file: &Tracked,
+        open: BorrowedFd,
+        bytes: Range<u64>,
+    ) -> Result<()> {
+        let mut state = file.state.lock();
+        if !state.covers_others_bytes(&bytes) {
+            return Ok(());
+        } else if !state.watch.takes_turns {
+            // There may be millions of such writes after a mere `touch`.
+            let is_synced = !state.deeds.contains(&Deed::Took);
+            self.keep_taken(file, &mut state, open, bytes.clone(), is_synced)?;
+            state.watch.written_over.insert(bytes);
+        }
+        drop(state);
+        self.will_do(file, Deed::Took);
+        Ok(())
+    }
+
+    fn keep_taken(
+        &self,
+        file: &Tracked,
+        state: &mut State,
+        open: BorrowedFd,
+        bytes: Range<u64>,
+        is_synced: bool,
+    ) -> Result<()> {
+        let fence = self.log.fence();
+        let path = fence.own(format!("{TAKEN}{}-{}", self.log.mark, file.key));
+        let keep = |mut original: &File| {
+            let mut kept = File::options().append(true).create(true).mode(0o600).open(path)?;
+            original.seek(SeekFrom::Start(bytes.start))?;
+            io::copy(&mut original.take(bytes.end - bytes.start), &mut kept)?;
+            if is_synced { fence.sync(&kept).and_then(|()| fence.sync_directory()) } else { Ok(()) }
+        };
+        let name = || format!("keeping what others wrote to {}", Location::shown(open).display());
+        state.read(open, keep).with_context(name)
     }
 }

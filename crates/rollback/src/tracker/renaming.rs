@@ -27,6 +27,12 @@ pub struct Renaming {
     subject: Option<(Arc<Tracked>, Location)>,
     /// The name that it makes, if that has just been logged as absent.
     new_name: Option<Location>,
+    /// Others that are not the job's, and are in the log only for this call.
+    strangers: Vec<Location>,
+    /// The name that it removes or moves, and whether that may be to release a lock.
+    old_name: Option<(Location, bool)>,
+    /// The name that it makes, if the job had released that.
+    retaken: Option<Location>,
 }
 
 impl Tracker {
@@ -56,6 +62,7 @@ impl Ledger {
         let is_first = !self.touched.contains(name);
         // A network file system remembers that a name was absent, until it looks at the directory.
         name.parent().filter(|_| is_first).inspect(|it| tessellate_sys::revalidate(it));
+        renaming.retaken = self.turns.released.get(name).cloned();
         if name.find()?.is_none() && self.touch(name)?.is_none() && is_first {
             renaming.new_name = Some(name.clone());
         }
@@ -68,7 +75,7 @@ impl Ledger {
         let Some(status) = name.examine()? else { return Ok(()) };
         let inode = Inode::of_statx(&status);
         match FileType::from_raw_mode(status.stx_mode.into()) {
-            FileType::Directory | FileType::Symlink => {}
+            FileType::Directory => {}
             FileType::RegularFile => {
                 self.known(inode, Some(name)).inspect(|it| it.state.lock().is_own = true);
             }
@@ -84,7 +91,9 @@ impl Ledger {
         renaming: &mut Renaming,
     ) -> Result<()> {
         renaming.subject = self.touch(name)?.map(|(file, _)| (file, name.clone()));
-        if let Some((file, _)) = renaming.subject.as_ref().filter(|_| !is_link) {
+        if let Some((file, _)) = renaming.subject.as_ref().filter(|_| is_link) {
+            self.will_do(file, Deed::Relinked);
+        } else if let Some((file, _)) = &renaming.subject {
             self.will_alter_file(file);
             if !file.state.lock().is_written {
                 self.log.want_spare(None);
@@ -107,8 +116,15 @@ impl Ledger {
         Ok(())
     }
 
-    pub fn will_unlink(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
-        let Some((file, found)) = self.will_lose(name)? else { return self.keep_node(name) };
+    pub fn will_remove(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
+        renaming.old_name = Some((name.clone(), self.may_release(name)?));
+        self.will_unlink(name, renaming)
+    }
+
+    fn will_unlink(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
+        let Some((file, found)) = self.will_lose(name, renaming)? else {
+            return self.keep_node(name);
+        };
         let state = file.state.lock();
         let is_known = |it: &&Location| self.touched.contains(it) || self.names.contains_key(it);
         let known = state.names.iter().filter(is_known).filter(|it| it.leads_to(file.inode));
@@ -151,6 +167,14 @@ impl Ledger {
                 ));
             }
         }
+        if file_type.is_symlink()
+            && self.kept.own_nodes.get(&inode) != Some(&time(status.stx_btime))
+        {
+            self.log.add(Record::TookLink {
+                name: name.clone(),
+                target: fs::read_link(&**name)?.into(),
+            });
+        }
         if status.stx_nlink == 1 {
             self.kept.own_nodes.remove(&inode);
         }
@@ -178,6 +202,7 @@ impl Ledger {
         renaming: &mut Renaming,
     ) -> Result<()> {
         self.will_make(to, renaming)?;
+        renaming.old_name = Some((from.clone(), false));
         renaming.subject = self.will_move(from, to, renaming)?.map(|it| (it, to.clone()));
         let mark = self.log.mark;
         let moved = renaming.gained.iter().filter(|(file, _)| !file.state.lock().is_written);
@@ -188,8 +213,15 @@ impl Ledger {
         }
     }
 
+    fn note_if_stranger(&self, name: &Location, renaming: &mut Renaming) {
+        if !self.touched.contains(name) && !self.names.contains_key(name) {
+            renaming.strangers.push(name.clone());
+        }
+    }
+
     /// The name is about to stop leading to what it does.
-    fn will_lose(&mut self, name: &Location) -> Result<Option<Found>> {
+    fn will_lose(&mut self, name: &Location, renaming: &mut Renaming) -> Result<Option<Found>> {
+        self.note_if_stranger(name, renaming);
         let Some((file, found)) = self.touch(name)? else { return Ok(None) };
         if file.state.lock().given.is_some() {
             let name = name.display();
@@ -204,6 +236,8 @@ impl Ledger {
             }
             self.log.want_spare(None);
             self.will_do(&file, Deed::Moved);
+        } else {
+            self.will_do(&file, Deed::Relinked);
         }
         Ok(Some((file, found)))
     }
@@ -225,8 +259,9 @@ impl Ledger {
                 }
             }
         }
+        self.note_if_stranger(to, renaming);
         self.touch(to)?;
-        let moved = self.will_lose(from)?.map(|(file, _)| file);
+        let moved = self.will_lose(from, renaming)?.map(|(file, _)| file);
         renaming.gained.extend(moved.clone().map(|file| (file, to.clone())));
         Ok(moved)
     }
@@ -240,7 +275,11 @@ impl Ledger {
     }
 
     pub fn has_renamed(&mut self, renaming: Renaming) -> Result<()> {
-        let Renaming { gained, loser, subject, .. } = renaming;
+        let Renaming { gained, loser, subject, old_name, .. } = renaming;
+        if let Some((name, is_released)) = old_name {
+            self.turns.claimed.remove(&name);
+            is_released.then(|| self.has_released(name)).transpose()?;
+        }
         for (file, name) in gained.into_iter().filter(|(file, name)| name.leads_to(file.inode)) {
             // Only to forget the name that it had.
             file.find();
@@ -275,11 +314,14 @@ impl Ledger {
         self.log.flush()
     }
 
-    /// The name may be somebody else's after all, and then a rollback must not remove it.
+    /// The names may be somebody else's after all, and then a rollback must leave them alone.
     pub fn has_failed(&mut self, renaming: Renaming) -> Result<()> {
-        if let Some(name) = renaming.new_name {
+        for name in renaming.new_name.into_iter().chain(renaming.strangers) {
             self.touched.remove(&name);
             self.log.add(Record::NotMade(name));
+        }
+        if let Some(name) = renaming.retaken.filter(|it| !self.turns.released.contains(it)) {
+            self.has_released(name)?;
         }
         self.log.flush()
     }

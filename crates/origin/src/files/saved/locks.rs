@@ -64,7 +64,12 @@ impl SavedDescriptors {
         for (index, saved) in locked {
             match saved.take_holder(&mut kept) {
                 Some((holder, locked_in)) => {
-                    lost.extend((locked_in >= Some(cut)).then_some(saved));
+                    let has_changed = locks_of(holder.as_fd()) != saved.locks;
+                    if has_changed {
+                        let taken = saved.locks.iter().try_for_each(|it| it.take(holder.as_fd()));
+                        taken.with_context(|| is_taken(&Location::shown(&holder)))?;
+                    }
+                    lost.extend((has_changed || locked_in >= Some(cut)).then_some(saved));
                     held.holders.insert(index, holder);
                 }
                 None => lacking.push((index, saved)),
@@ -90,10 +95,7 @@ impl SavedDescriptors {
         let whole = self.descriptions.iter().filter(|it| it.locks.iter().any(is_whole));
         *host.locks.exclusive.lock() =
             whole.filter_map(|it| it.key()).filter(|it| !held.lost.contains(it)).collect();
-        let is_guard =
-            |name: &&Location| name.metadata().is_ok_and(|it| it.is_dir() || it.len() == 0);
-        let mut unwritten = lost.iter().filter(|it| it.key().is_none()).filter_map(|it| it.name());
-        *host.locks.lost_guard.lock() = unwritten.find(is_guard).cloned();
+        *host.locks.lost.lock() = lost.iter().filter_map(|it| it.name()).cloned().collect();
         Ok(held)
     }
 
@@ -171,20 +173,28 @@ impl SavedDescription {
         OFlags::from_bits_retain(self.former.flags) & (OFlags::ACCMODE | OFlags::SYNC)
     }
 
-    /// One that is like this, locks and all, and when the program last changed a lock on its file.
+    /// One that is like this but for its record locks, and when the program last changed a lock on
+    /// its file. Those cannot pass to another description without a gap.
     fn take_holder(
         &self,
         kept: &mut BTreeMap<Inode, LockedFile>,
     ) -> Option<(Unclosed, Option<Mark>)> {
-        let is_alike = |it: &Unclosed| {
+        let is_record = |it: &Lock| it.command == Some(libc::F_SETLK);
+        let own = |all: &[Lock]| Vec::from_iter(all.iter().copied().filter(|it| !is_record(it)));
+        let likeness = |it: &Unclosed| {
             let access = fs::fcntl_getfl(it).map(|it| it & (OFlags::ACCMODE | OFlags::SYNC));
-            access == Ok(self.access()) && locks_of(it.as_fd()) == self.locks
+            let locks = locks_of(it.as_fd());
+            let is_alike =
+                access == Ok(self.access()) && !locks.is_empty() && own(&locks) == own(&self.locks);
+            is_alike.then(|| locks == self.locks)
         };
         let mut same = kept
             .values_mut()
             .filter(|it| it.unclosed.first().is_some_and(|it| self.is_of(it.as_fd())));
         same.find_map(|it| {
-            Some((it.unclosed.remove(it.unclosed.iter().position(is_alike)?), it.locked_in))
+            let alike =
+                it.unclosed.iter().enumerate().filter_map(|(at, it)| Some((likeness(it)?, at)));
+            Some((it.unclosed.remove(alike.max()?.1), it.locked_in))
         })
     }
 
@@ -203,12 +213,7 @@ impl SavedDescription {
         match taken {
             // An earlier launcher's lock stays behind with the old inode.
             Err(_) if host.given.came_locked(inode) || !host.is_only_launcher()? => Ok(None),
-            taken => taken.map(|()| Some(file)).with_context(|| {
-                format!(
-                    "{}: taking its lock again; go on once its holder has let go",
-                    name.display()
-                )
-            }),
+            taken => taken.map(|()| Some(file)).with_context(|| is_taken(name)),
         }
     }
 }
@@ -224,6 +229,10 @@ impl Lock {
             None => Ok(fs::flock(file, operation)?),
         }
     }
+}
+
+fn is_taken(name: &Location) -> String {
+    format!("{}: taking its lock again; go on once its holder has let go", name.display())
 }
 
 fn locks_of(file: BorrowedFd) -> Vec<Lock> {

@@ -1,0 +1,100 @@
+//! Logs the job's turns at what it shares with other processes: the kernel's locks, and names that
+//! serve as locks because only one process can make them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::BorrowedFd;
+
+use anyhow::Result;
+use rustix::fs::FileType;
+use tessellate_hostfs::{Location, examine, time};
+
+use super::Tracker;
+use super::ledger::Ledger;
+use super::renaming::Renaming;
+use crate::file::Tracked;
+use crate::locks::LONGEST_IN_NAME_LOCK;
+use crate::log::Record;
+use crate::log::imprint::Imprint;
+
+#[derive(Default)]
+pub struct Turns {
+    /// What this generation's log says was locked, and whether wholly.
+    pub(super) locked: BTreeMap<Location, bool>,
+    /// The names that the job has made by a call that fails if they are taken, and still has.
+    pub(crate) claimed: BTreeSet<Location>,
+    /// Those that it has given back in this generation. Whatever has one now is another's.
+    pub(super) released: BTreeSet<Location>,
+    /// See [`SavedFiles::left_standing`](crate::SavedFiles::left_standing).
+    pub(crate) left_standing: BTreeSet<Location>,
+}
+
+impl Tracker {
+    /// The guest is about to lock it. `is_whole` says that the lock is exclusive, and of no inner range.
+    pub fn will_take_lock(&self, open: BorrowedFd, is_whole: bool) -> Result<()> {
+        let Some(name) = Location::of(open).filter(|it| !it.is_kernels()) else { return Ok(()) };
+        if self.ledger.lock().turns.locked.get(&name) >= Some(&is_whole) {
+            return Ok(());
+        }
+        let status = examine(open)?;
+        let found = Imprint::Dated(status.stx_size, time(status.stx_mtime));
+        let mut ledger = self.ledger.lock();
+        ledger.turns.locked.insert(name.clone(), is_whole);
+        ledger.log.add(Record::Locked { name, is_whole, found });
+        ledger.log.flush()
+    }
+
+    /// The guest is about to release a lock. A launcher on another machine cannot trust our
+    /// notes, so the log must say how the job has left a file that is older than it.
+    pub fn will_end_turn(&self, file: &Tracked) -> Result<()> {
+        if !file.state.lock().has_unlogged_turn() {
+            return Ok(());
+        }
+        let mut ledger = self.ledger.lock();
+        let mut state = file.state.lock();
+        state.watch.is_imprint_logged = true;
+        ledger.log.add(Record::Left(file.key, state.watch.imprint));
+        drop(state);
+        ledger.log.flush()
+    }
+}
+
+impl Ledger {
+    /// The job has made the name by a call that fails if it is taken.
+    pub fn has_claimed(&mut self, name: &Location) {
+        self.turns.claimed.insert(name.clone());
+    }
+
+    /// The job is about to remove the name. Returns whether that may be to release a lock.
+    pub(super) fn may_release(&self, name: &Location) -> Result<bool> {
+        let status = self.turns.claimed.contains(name).then(|| name.examine()).transpose()?;
+        Ok(status.flatten().is_some_and(|it| match FileType::from_raw_mode(it.stx_mode.into()) {
+            // One file in it may name the holder.
+            FileType::Directory => self.touched.range(name.below()).nth(1).is_none(),
+            _ => it.stx_size <= LONGEST_IN_NAME_LOCK,
+        }))
+    }
+
+    pub(super) fn has_released(&mut self, name: Location) -> Result<()> {
+        self.turns.released.insert(name.clone());
+        self.log.add(Record::Released(name));
+        self.log.flush()
+    }
+
+    pub fn will_make_directory(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
+        if name.find()?.is_none() {
+            self.log.add(Record::MadeDirectory(name.clone()));
+        }
+        self.will_make(name, renaming)
+    }
+
+    /// Returns whether a rollback has left that directory standing. It is the job's again.
+    pub fn takes_back(&mut self, name: impl FnOnce() -> Option<Location>) -> Result<bool> {
+        let name = (!self.turns.left_standing.is_empty()).then(name).flatten();
+        let Some(name) = name.filter(|it| self.turns.left_standing.remove(it) && it.is_dir())
+        else {
+            return Ok(false);
+        };
+        self.touch(&name)?;
+        self.log.flush().map(|()| true)
+    }
+}
