@@ -8,11 +8,13 @@ use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use rustix::fs::{FileType, makedev};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, makedev};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tessellate_hostfs::disk::{is_lost_write, may_be_remote};
 use tessellate_hostfs::{Inode, Kind, Location, MEMORY_DEVICES, magic_link};
 use tessellate_rollback::{Held, OpenFile};
+use tessellate_sys::descriptor::{close, take_write_error};
 use tessellate_types::NodeId;
 
 use super::epoll::Disarmed;
@@ -150,11 +152,19 @@ impl Description {
     /// Linux flushes a file at every close, and not only the last. To do so takes a real close, which
     /// releases the `fcntl` locks on it.
     pub fn close(self: Arc<Description>, flushes: bool) -> io::Result<()> {
+        let is_file = self.file_type.is_file();
         let real = match Arc::try_unwrap(self) {
             Ok(last) => Some(last.real),
             Err(shared) => flushes.then(|| shared.real.try_clone().ok()).flatten(),
         };
-        real.map_or(Ok(()), tessellate_sys::descriptor::close)
+        let Some(real) = real else { return Ok(()) };
+        // FUSE tells of a lost write only at the first close of the file, which may have been ours.
+        let is_writer = || fcntl_getfl(&real).is_ok_and(|it| it.intersects(OFlags::ACCMODE));
+        let is_in_doubt = is_file && is_writer() && may_be_remote(&real);
+        let witness = is_in_doubt.then(|| real.try_clone().ok()).flatten();
+        let closed = close(real);
+        let lost = witness.and_then(|it| take_write_error(it.as_fd()).err().filter(is_lost_write));
+        closed.and(lost.map_or(Ok(()), Err))
     }
 }
 

@@ -14,8 +14,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, openat};
 use rustix::process::{Resource, getrlimit};
-use tessellate_hostfs::disk::is_full;
+use tessellate_hostfs::disk::{is_full, may_be_remote};
 use tessellate_hostfs::{Kind, Location};
+use tessellate_linux::Errno;
 use tessellate_linux::calls::{Change, FileCall};
 use tessellate_sys::Disk;
 
@@ -98,11 +99,28 @@ impl Files {
         if !matches!(file.kind, Kind::Regular(_)) {
             return change();
         }
-        let outcome = self.wait_for_room(change);
+        let mut has_failed = false;
+        let outcome = self.wait_for_room(|| {
+            if std::mem::replace(&mut has_failed, true) {
+                self.halt_if_write_was_lost(file)?;
+            }
+            change()
+        });
         if lacks_room(&outcome) {
             self.halt_if_crowded(file);
         }
         outcome
+    }
+
+    /// A server may tell of one write's failure at another. To repeat that would hide the loss.
+    fn halt_if_write_was_lost(&self, file: &Description) -> Result<(), Errno> {
+        let is_lost = || may_be_remote(file) && self.disks.may_have_lost_write(file.inode.device);
+        let Some(tracker) = self.tracker().filter(|_| is_lost()) else { return Ok(()) };
+        Err(tracker.halt(format!(
+            "there is no room for {}, and a write that the program was told had succeeded may have \
+             failed: make some, and go on",
+            Location::shown(file.as_fd()).display()
+        )))
     }
 
     /// As [`Room::wait_for`], but the spare undo log gives way first.
@@ -201,7 +219,7 @@ fn lacks_room<T>(outcome: &Outcome<T>) -> bool {
 #[test]
 fn a_call_that_finds_no_room_is_made_again_only_while_some_may_return() {
     let (room, calls) = (Room::default(), std::cell::Cell::new(0));
-    let full = || Err::<(), _>(Stop::Failed(tessellate_linux::Errno(libc::EDQUOT)));
+    let full = || Err::<(), _>(Stop::Failed(Errno(libc::EDQUOT)));
     assert!(room.wait_for(full).is_err());
     let mut borrowed = Some(room.borrow());
     let fourth_succeeds = || {

@@ -66,6 +66,8 @@ pub struct Disks {
     /// One on each local disk where the program has written, opened before it did. A closed file
     /// forgets a failed write once anybody has been told of it, or when it leaves the cache.
     own: Mutex<BTreeMap<u64, Option<Arc<File>>>>,
+    /// The same on each server, which may refuse other people's writes at any time.
+    remote: Mutex<BTreeMap<u64, Arc<File>>>,
     /// Where a child has been seen to write, or was given a file to.
     childrens: Mutex<BTreeMap<u64, Disk>>,
     /// A child has written by a path that we do not follow.
@@ -91,10 +93,21 @@ struct Doubt {
 impl Disks {
     /// `has_written` says whether the job may have written something before now.
     pub fn new(has_written: bool) -> Arc<Disks> {
-        let (names, places, own, childrens, has_strayed, doubt, lost) = Default::default();
+        let (names, places, own, remote, childrens, has_strayed, doubt, lost) = Default::default();
         let older = other::mounted_devices();
         let cleared = (!has_written).then(BTreeSet::new).into();
-        Arc::new(Disks { names, places, own, childrens, has_strayed, doubt, lost, cleared, older })
+        Arc::new(Disks {
+            names,
+            places,
+            own,
+            remote,
+            childrens,
+            has_strayed,
+            doubt,
+            lost,
+            cleared,
+            older,
+        })
     }
 
     /// For just before the job first writes there. A sync tells of any failure that none has told of,
@@ -120,10 +133,11 @@ impl Disks {
         if let Some(directory) = name.parent().filter(|_| !name.is_kernels()) {
             self.places.lock().entry(device).or_insert_with(|| directory.into());
             if !self.own.lock().contains_key(&device) {
+                let mut listener = open_place(directory).filter(|_| self.older.contains(&device));
                 // A server tells of its failures when the file is closed.
-                let is_of_use =
-                    |it: &File| self.older.contains(&device) && !disk::may_be_remote(it);
-                let mut listener = open_place(directory).filter(is_of_use);
+                if let Some(listener) = listener.take_if(|it| disk::may_be_remote(it)) {
+                    self.remote.lock().entry(device).or_insert(Arc::new(listener));
+                }
                 if let Some(listener) = listener.as_mut().filter(|_| is_synced_whole) {
                     let path = directory.to_owned();
                     self.clear_old_failures(device, listener, move || Ok(sync_place(&path)));
@@ -136,6 +150,12 @@ impl Disks {
     /// The program has been told of a failed write, so what to do about that is up to it.
     pub fn note_told(&self) {
         self.own.lock().values_mut().for_each(|it| *it = None);
+    }
+
+    /// For a file on a server, to which a write has failed. Whether that may have told of an earlier one.
+    pub fn may_have_lost_write(&self, device: u64) -> bool {
+        let listener = self.remote.lock().get(&device).cloned();
+        listener.is_none_or(|it| disk::sync_file_system(it).is_err())
     }
 
     /// Fails if any write has, on a local disk where the program has written.

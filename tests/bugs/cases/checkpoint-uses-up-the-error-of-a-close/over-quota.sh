@@ -1,0 +1,1 @@
+../../common/over-quota.sh
