@@ -209,6 +209,9 @@ pub fn other_start(former: &JobRecord, now: &Recipe, site: &Site) -> Result<Opti
     let umasks = former.recipe.umask.zip(now.umask).filter(|(old, new)| old != new);
     let umasks = umasks.map(|(old, new)| format!("had umask {old:03o}, and this has {new:03o}"));
     let descriptors = Originals::of_launcher(site.output_is_log)?;
+    if former.is_unfinished() && former.standing.saved.is_none() {
+        return Ok(former.originals.difference_in_offsets(&descriptors));
+    }
     Ok(umasks.or(former.originals.difference(&descriptors, site.output_is_log)))
 }
 

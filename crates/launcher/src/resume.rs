@@ -212,13 +212,13 @@ pub(crate) fn rerun(
     let has_other_output = parameters::has_other_output(&former.recipe, &now);
     let recipe = &mut record.recipe;
     let checkpoint_every = now.checkpoint_every.or(recipe.checkpoint_every);
-    if let Some(saved) = record.standing.saved {
-        if let Some(difference) = earlier::other_start(&former, &now, site)? {
-            bail!(
-                "the unfinished job in {job_dir} {difference}: give the command as it was, finish \
+    if let Some(difference) = earlier::other_start(&former, &now, site)? {
+        bail!(
+            "the unfinished job in {job_dir} {difference}: give the command as it was, finish \
                  that job with `tessellate resume`, or discard it with `tessellate remove`"
-            );
-        }
+        );
+    }
+    if let Some(saved) = record.standing.saved {
         (recipe.key, recipe.memory_per_node) = (now.key, now.memory_per_node);
         (recipe.checkpoint_every, recipe.rerun_children) = (checkpoint_every, now.rerun_children);
         (recipe.reset_connections, recipe.script) = (now.reset_connections, now.script);

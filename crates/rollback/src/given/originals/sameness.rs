@@ -45,6 +45,21 @@ impl Originals {
             },
         )
     }
+
+    /// The same, for a job that starts afresh. That takes any, but moves each of its files back.
+    pub fn difference_in_offsets(&self, now: &Originals) -> Option<String> {
+        let is_same_file = |number: &i32| {
+            let both = self.0.get(number).zip(now.0.get(number));
+            both.is_some_and(|(old, new)| {
+                old.name == new.name
+                    && [old, new].iter().all(|it| it.sort == Sort::File && it.can_be_read())
+            })
+        };
+        let [old, new] = [self, now].map(|all| {
+            Originals(all.0.clone().into_iter().filter(|it| is_same_file(&it.0)).collect())
+        });
+        old.difference(&new, false)
+    }
 }
 
 fn can_take_place(
@@ -72,8 +87,8 @@ fn can_take_place(
         // What was held is given again, or else the command is refused.
         (Stream | Terminal, Stream | WrittenFile | Terminal | Nothing) if is_output => true,
         (Nothing | WrittenFile, Stream) => is_log,
-        // What was read is compared, and the job halts if it wants more of a stream that it lacks.
-        (Stream, Stream | Nothing | Terminal) => true,
+        // What was read is compared.
+        (Stream, Stream) => true,
         _ => false,
     }
 }
