@@ -6,7 +6,7 @@
 
 **Cause.** crates/linux/src/signal/mask.rs:19 gives EINTR for a pending signal before any descriptor is looked at. Only read; the control fits.
 
-**Fix.** Every kind of `poll`, `select` and `epoll_wait` looks once more, without waiting, before it gives way to a signal. So a signal that comes during the wait does not overtake earlier data either.
+**Fix.** Before a thread takes a signal, an unfinished `poll`, `select` or `epoll_wait` of any kind is tried once more, without waiting (`finish_if_ready`). So a signal does not overtake earlier data, whatever wound the call back.
 
 **Test.** `tests/bugs/cases/ppoll-puts-a-signal-before-ready-data`.
 

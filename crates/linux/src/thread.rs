@@ -181,7 +181,7 @@ impl Thread {
         if self.is_main { self.pid } else { self.tid }
     }
 
-    fn end_call(&mut self, result: Result<u64, Errno>) {
+    pub(crate) fn end_call(&mut self, result: Result<u64, Errno>) {
         self.set_result(result);
         self.signals.mask = self.signals.take_lasting_mask();
     }

@@ -25,26 +25,9 @@ struct PollFd {
     found: u16,
 }
 
-/// What ends a wait in which nothing is ready.
-#[derive(Clone, Copy)]
-enum Until {
-    Deadline(Option<JobTime>),
-    PendingSignal,
-}
-
-impl Until {
-    /// Puts a call's own mask in force.
-    fn with_mask(self, cx: &mut Context, mask: Option<Addr>, size: u64) -> SysResult<Until> {
-        match cx.use_temporary_mask(mask, size) {
-            Err(Stop::Interrupted(_)) => Ok(Until::PendingSignal),
-            outcome => outcome.and(Ok(self)),
-        }
-    }
-}
-
 pub fn poll(cx: &mut Context, array: Addr, count: u32, timeout_ms: i32) -> SysResult {
     let deadline = deadline_in_ms(cx, timeout_ms);
-    poll_array(cx, array, count as usize, Until::Deadline(deadline))
+    poll_array(cx, array, count as usize, deadline)
 }
 
 pub fn ppoll(
@@ -56,19 +39,19 @@ pub fn ppoll(
     mask_size: u64,
 ) -> SysResult {
     counting_down(cx, timeout, TimeFormat::Timespec, |cx, deadline| {
-        let until = Until::Deadline(deadline).with_mask(cx, mask, mask_size)?;
-        poll_array(cx, array, count as usize, until)
+        cx.use_temporary_mask(mask, mask_size)?;
+        poll_array(cx, array, count as usize, deadline)
     })
 }
 
-fn poll_array(cx: &mut Context, array: Addr, count: usize, until: Until) -> SysResult {
+fn poll_array(cx: &mut Context, array: Addr, count: usize, deadline: Option<JobTime>) -> SysResult {
     if count > MOST_DESCRIPTORS {
         return Err(Errno::EINVAL.into());
     }
     let mut entries = vec![PollFd::new_zeroed(); count];
     cx.machine.read(array, entries.as_mut_bytes())?;
     let watched = entries.iter().map(|entry| (Fd(entry.fd), entry.wanted)).collect();
-    for (entry, found) in entries.iter_mut().zip(wait(cx, watched, until)?) {
+    for (entry, found) in entries.iter_mut().zip(wait(cx, watched, deadline)?) {
         entry.found = found;
     }
     cx.machine.write_value(array, &entries[..])?;
@@ -86,7 +69,7 @@ pub fn select(
     timeout: Option<Addr>,
 ) -> SysResult {
     counting_down(cx, timeout, TimeFormat::Timeval, |cx, deadline| {
-        select_sets(cx, count, [readable, writable, urgent], Until::Deadline(deadline))
+        select_sets(cx, count, [readable, writable, urgent], deadline)
     })
 }
 
@@ -101,13 +84,17 @@ pub fn pselect(
 ) -> SysResult {
     let [mask, size] = cx.machine.read_optional::<[u64; 2]>(mask_and_size)?.unwrap_or_default();
     counting_down(cx, timeout, TimeFormat::Timespec, |cx, deadline| {
-        let mask = (mask != 0).then_some(Addr(mask));
-        let until = Until::Deadline(deadline).with_mask(cx, mask, size)?;
-        select_sets(cx, count, [readable, writable, urgent], until)
+        cx.use_temporary_mask((mask != 0).then_some(Addr(mask)), size)?;
+        select_sets(cx, count, [readable, writable, urgent], deadline)
     })
 }
 
-fn select_sets(cx: &mut Context, count: i32, sets: [Set; 3], until: Until) -> SysResult {
+fn select_sets(
+    cx: &mut Context,
+    count: i32,
+    sets: [Set; 3],
+    deadline: Option<JobTime>,
+) -> SysResult {
     /// The events that put a descriptor in each of the three sets.
     const EVENTS: [i16; 3] = [POLLIN | POLLHUP | POLLERR, POLLOUT | POLLERR, POLLPRI];
     let count = usize::try_from(count).map_err(|_| Errno::EINVAL)?.min(MOST_DESCRIPTORS);
@@ -121,7 +108,7 @@ fn select_sets(cx: &mut Context, count: i32, sets: [Set; 3], until: Until) -> Sy
     }
     let ready: Vec<(usize, usize)> = loop {
         let watched = members.iter().map(|&(set, fd)| (Fd(fd as i32), EVENTS[set] as u16));
-        let found = wait(cx, watched.collect(), until)?;
+        let found = wait(cx, watched.collect(), deadline)?;
         if found.iter().any(|&events| events as i16 & POLLNVAL != 0) {
             return Err(Errno::EBADF.into());
         }
@@ -142,46 +129,44 @@ fn select_sets(cx: &mut Context, count: i32, sets: [Set; 3], until: Until) -> Sy
 }
 
 /// The events of each descriptor: none at all if time ran out.
-fn wait(cx: &mut Context, watched: Vec<(Fd, u16)>, until: Until) -> SysResult<Vec<u16>> {
+fn wait(
+    cx: &mut Context,
+    watched: Vec<(Fd, u16)>,
+    deadline: Option<JobTime>,
+) -> SysResult<Vec<u16>> {
     // Waiting for nothing is a common way to sleep, and needs no message.
-    if watched.is_empty() {
-        return sleep_out(cx, until).and(Ok(Vec::new()));
+    let found = if watched.is_empty() {
+        Vec::new()
+    } else {
+        let reply = ask_until(cx, deadline, |timeout| FileCall::Poll { watched, timeout })?;
+        answer!(reply, FileReply::Events(found) => found)
+    };
+    if found.iter().all(|&events| events == 0) {
+        sleep_out(cx, deadline)?;
     }
-    let reply =
-        ask_until(cx, until, |timeout| FileCall::Poll { watched: watched.clone(), timeout })?;
-    Ok(answer!(reply, FileReply::Events(found) => found))
+    Ok(found)
 }
 
-/// As in Linux, what is ready comes before a signal.
 fn ask_until(
     cx: &mut Context,
-    until: Until,
-    call: impl Fn(Option<Duration>) -> FileCall,
+    deadline: Option<JobTime>,
+    call: impl FnOnce(Option<Duration>) -> FileCall,
 ) -> SysResult<FileReply> {
-    let reply = match until {
-        Until::PendingSignal => cx.ask(call(Some(Duration::ZERO)))?,
-        Until::Deadline(deadline) => {
-            let timeout = deadline.map(|deadline| deadline.since(cx.machine.now()));
-            match cx.ask_blocking(call(timeout)) {
-                Err(Stop::Interrupted(_)) => return ask_until(cx, Until::PendingSignal, call),
-                reply => reply?,
-            }
-        }
-    };
-    let is_empty = match &reply {
-        FileReply::Events(found) => found.iter().all(|&events| events == 0),
-        reply => answer!(reply, FileReply::EpollEvents(found) => found.is_empty()),
-    };
-    if is_empty {
-        sleep_out(cx, until)?;
-    }
-    Ok(reply)
+    if cx.is_last_try() {
+ return Ok(cx.ask(call(Some(Duration::ZERO)))?);
+}
+    let timeout = deadline.map(|deadline| deadline.since(cx.machine.now()));
+    cx.ask_blocking(call(timeout)).map_err(|stop| match stop {
+        Stop::Interrupted(_) => Stop::Interrupted(Restart::Never),
+        stop => stop,
+    })
 }
 
 /// The origin timed the wait by its own clock, which may run a little faster than the guest's.
-fn sleep_out(cx: &mut Context, until: Until) -> SysResult<()> {
-    let Until::Deadline(deadline) = until else { return Err(Stop::Interrupted(Restart::Never)) };
-    if deadline.is_some_and(|deadline| deadline <= cx.machine.now()) {
+fn sleep_out(cx: &mut Context, deadline: Option<JobTime>) -> SysResult<()> {
+    if cx.is_last_try() {
+ return Err(Stop::Interrupted(Restart::Never));
+} else if deadline.is_some_and(|deadline| deadline <= cx.machine.now()) {
         return Ok(());
     }
     cx.machine.sleep_until(deadline).map_err(|Interrupted| Stop::Interrupted(Restart::Never))
@@ -236,7 +221,7 @@ pub fn epoll_ctl(cx: &mut Context, epoll: Fd, operation: i32, fd: Fd, event: Add
 
 pub fn epoll_wait(cx: &mut Context, epoll: Fd, to: Addr, most: i32, timeout_ms: i32) -> SysResult {
     let deadline = deadline_in_ms(cx, timeout_ms);
-    collect_events(cx, epoll, to, most, Until::Deadline(deadline))
+    collect_events(cx, epoll, to, most, deadline)
 }
 
 pub fn epoll_pwait(
@@ -248,8 +233,8 @@ pub fn epoll_pwait(
     mask: Option<Addr>,
     mask_size: u64,
 ) -> SysResult {
-    let until = Until::Deadline(deadline_in_ms(cx, timeout_ms)).with_mask(cx, mask, mask_size)?;
-    collect_events(cx, epoll, to, most, until)
+    cx.use_temporary_mask(mask, mask_size)?;
+    epoll_wait(cx, epoll, to, most, timeout_ms)
 }
 
 pub fn epoll_pwait2(
@@ -263,14 +248,23 @@ pub fn epoll_pwait2(
 ) -> SysResult {
     let timeout = timeout.map(|at| TimeFormat::Timespec.read(cx.machine, at)).transpose()?;
     let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
-    let until = Until::Deadline(deadline).with_mask(cx, mask, mask_size)?;
-    collect_events(cx, epoll, to, most, until)
+    cx.use_temporary_mask(mask, mask_size)?;
+    collect_events(cx, epoll, to, most, deadline)
 }
 
-fn collect_events(cx: &mut Context, epoll: Fd, to: Addr, most: i32, until: Until) -> SysResult {
+fn collect_events(
+    cx: &mut Context,
+    epoll: Fd,
+    to: Addr,
+    most: i32,
+    deadline: Option<JobTime>,
+) -> SysResult {
     let most = u32::try_from(most).ok().filter(|&most| most > 0).ok_or(Errno::EINVAL)?;
-    let reply = ask_until(cx, until, |timeout| FileCall::EpollWait { epoll, most, timeout })?;
+    let reply = ask_until(cx, deadline, |timeout| FileCall::EpollWait { epoll, most, timeout })?;
     let found = answer!(reply, FileReply::EpollEvents(found) => found);
+    if found.is_empty() {
+        sleep_out(cx, deadline)?;
+    }
     let pack = |&EpollEvent { events, data }| PackedEvent { events, data };
     cx.machine.write_value(to, &found.iter().map(pack).collect::<Vec<_>>()[..])?;
     Ok(found.len() as u64)

@@ -30,13 +30,17 @@ pub fn deliver_pending(cx: &mut Context) -> SysResult<()> {
 }
 
 fn deliver_all_but(cx: &mut Context, held_back: SigSet) -> SysResult<()> {
+    cx.notice_own_timer().map_err(|_| Stop::Exit)?;
+    let mut has_tried = false;
     loop {
         if cx.machine.take_poke() {
             cx.thread.signals.recheck();
         }
         if !cx.thread.signals.should_ask(held_back) {
             return Ok(());
-        }
+        } else if !std::mem::replace(&mut has_tried, true) && cx.finish_if_ready() {
+ continue;
+}
         let allowed = SigSet::ALL - cx.thread.signals.mask - held_back;
         let Taken { signal, left, errand } = cx
             .query(ProcessCall::Take { allowed, awaited: cx.thread.signals.awaited })

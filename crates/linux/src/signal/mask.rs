@@ -17,7 +17,7 @@ impl Context<'_> {
         check_set_size(size)?;
         self.thread.signals.set_temporary_mask(self.machine.read_value(from)?);
         // No new poke will come for a signal that was pending already.
-        if self.thread.signals.should_ask(SigSet::EMPTY) {
+        if self.thread.signals.should_ask(SigSet::EMPTY) && !self.is_last_try() {
             return Err(Stop::Interrupted(Restart::Never));
         }
         Ok(())
@@ -26,6 +26,12 @@ impl Context<'_> {
     /// Keeps handlers from running until this call ends, so that it can be interrupted half done.
     pub fn hold_signals(&mut self) {
         self.thread.signals.set_temporary_mask(SigSet::ALL);
+    }
+
+    /// The thread may know that its timer has expired before the poke for that has come.
+    pub fn notice_own_timer(&mut self) -> SysResult<()> {
+        let due = self.thread.signals.timer_due.take_if(|due| *due <= self.machine.now());
+        due.map_or(Ok(()), |_| look_for_pending(self).map(drop))
     }
 
     /// A sleep that any signal handler ends.
@@ -43,10 +49,7 @@ pub fn sigprocmask(
 ) -> SysResult {
     check_set_size(size)?;
     let previous = cx.thread.signals.mask;
-    // The thread may know that its timer has expired before the poke for that has come.
-    if cx.thread.signals.timer_due.take_if(|due| *due <= cx.machine.now()).is_some() {
-        look_for_pending(cx)?;
-    }
+    cx.notice_own_timer()?;
     if let Some(set) = cx.machine.read_optional(set)? {
         cx.thread.signals.set_mask(match how {
             libc::SIG_BLOCK => previous | set,
