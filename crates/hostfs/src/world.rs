@@ -110,14 +110,9 @@ impl World {
     /// Leaves a token beside one of the job's `paths` on each file system that nothing else would prove.
     /// A stand-in leaves its own only where it has found the launcher's.
     pub fn leave_tokens(&mut self, value: u64, paths: &[PathBuf]) {
-        self.tokens = Tokens { value, places: Vec::new() };
+        self.tokens = Tokens::new(value);
         if let Some(visit) = VISITED.get() {
-            return visit
-                .there
-                .tokens
-                .places
-                .iter()
-                .for_each(|it| self.tokens.leave_in(it.as_ref()));
+            return visit.there.tokens.places().for_each(|it| self.tokens.leave_in(it));
         }
         for path in paths.iter().filter(|it| it.is_absolute()) {
             let end = way_to(path).1;
@@ -136,7 +131,7 @@ impl World {
     }
 
     fn proofs(&self) -> impl Iterator<Item = &Path> {
-        self.tokens.places.iter().chain([&self.proven]).map(Path::new)
+        self.tokens.places().chain([Path::new(&self.proven)])
     }
 
     /// From now on this process stands in for that machine. It has found the token in `proven`.
@@ -146,7 +141,7 @@ impl World {
         }
         let here = volumes()?.into();
         let mut there = self.clone();
-        there.tokens.places = self.tokens.found().cloned().collect();
+        there.tokens = self.tokens.found();
         VISITED.get_or_init(|| Visit { there, here });
         Ok(())
     }

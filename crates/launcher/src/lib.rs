@@ -39,6 +39,7 @@ mod monitor;
 mod namesakes;
 mod options;
 mod order;
+mod outage;
 mod outlets;
 mod parameters;
 mod pool;

@@ -61,6 +61,7 @@ impl Outlets {
         record::leave_pointer(site)?;
         let board = Arc::new(Board::new(keeper.clone(), self.started));
         self.watchers.start(&board)?;
+        crate::outage::watch(site, &board)?;
         let credentials = pool.credentials.clone();
         let control =
             self.job_dir.map(|it| Control::serve(it, board.clone(), credentials)).transpose()?;

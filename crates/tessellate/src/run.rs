@@ -76,6 +76,11 @@ fn launch(arguments: RunArguments, run: Option<wrapper::Run>) -> Result<u8> {
     if !job_dir.exists() {
         jobs::warn_of_stopped_siblings(&job_dir, &recipe.args, is_one_of_many);
     }
+    if let Some((key, name)) = site.record.as_mut().zip(job_dir.file_name())
+        && is_one_of_many
+    {
+        *key += &format!("/{}", name.display());
+    }
     site.job_dir = Some(job_dir.clone());
     let status = tessellate_launcher::run(recipe, &site)?;
     // What follows may not return.

@@ -2,49 +2,86 @@
 //! attribute of a directory.
 
 use std::ffi::OsString;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::fs::{XattrFlags, getxattr, removexattr, setxattr};
+use rustix::fs::{Statx, XattrFlags, getxattr, removexattr, setxattr};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
-/// Launchers share so many names, since one that is killed never takes its own away.
+use crate::{FileIdentity, Location};
+
+/// Launchers share so many names, since one that is killed never takes its own away. Only if none
+/// is free is another's taken.
 const NAMES: u64 = 16;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tokens {
-    pub(super) value: u64,
+    value: u64,
+    left: Vec<Token>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Token {
     /// Without links.
-    pub(super) places: Vec<OsString>,
+    place: OsString,
+    name: String,
+    /// A copy of the directory has the token too, but not this.
+    directory: FileIdentity,
 }
 
 impl Tokens {
-    /// Does nothing unless the directory is the user's alone, and can have one.
-    pub(super) fn leave_in(&mut self, place: &Path) {
-        let is_own = |it: std::fs::Metadata| {
-            it.uid() == geteuid().as_raw() && it.mode() & libc::S_ISVTX == 0
-        };
-        if place.metadata().is_ok_and(is_own)
-            && setxattr(place, self.name(), &self.value.to_le_bytes(), XattrFlags::empty()).is_ok()
-        {
-            self.places.push(place.into());
-        }
+    pub(super) fn new(value: u64) -> Tokens {
+        Tokens { value, left: Vec::new() }
     }
 
-    /// The places that show theirs to this machine.
-    pub(super) fn found(&self) -> impl Iterator<Item = &OsString> {
-        self.places.iter().filter(|&place| {
-            let mut value = [0; 8];
-            getxattr(place, self.name(), &mut value).is_ok() && value == self.value.to_le_bytes()
-        })
+    /// Does nothing unless the directory is the user's alone, and can have one.
+    pub(super) fn leave_in(&mut self, place: &Path) {
+        let is_own = |it: &Statx| {
+            it.stx_uid == geteuid().as_raw() && u32::from(it.stx_mode) & libc::S_ISVTX == 0
+        };
+        let Some(status) = status_of(place).filter(is_own) else { return };
+        let free = (0..NAMES).map(|it| (it, XattrFlags::CREATE));
+        let name =
+            free.chain([(self.value % NAMES, XattrFlags::empty())]).find_map(|(slot, how)| {
+                let name = format!("user.tessellate.shared.{slot}");
+                setxattr(place, &name, &self.value.to_le_bytes(), how).ok().and(Some(name))
+            });
+        let directory = FileIdentity::of(&status);
+        self.left.extend(name.map(|name| Token { place: place.into(), name, directory }));
+    }
+
+    pub(super) fn places(&self) -> impl Iterator<Item = &Path> {
+        self.left.iter().map(|it| it.place.as_ref())
+    }
+
+    /// Those that this machine is shown.
+    pub(super) fn found(&self) -> Tokens {
+        let left = self.left.iter().filter(|it| it.has(self.value) && it.is_in_original());
+        Tokens { value: self.value, left: left.cloned().collect() }
     }
 
     pub fn remove(&self) {
-        self.found().for_each(|place| _ = removexattr(place, self.name()));
+        self.found().left.iter().for_each(|it| _ = removexattr(&it.place, &it.name));
+    }
+}
+
+impl Token {
+    fn has(&self, value: u64) -> bool {
+        let mut found = [0; 8];
+        getxattr(&self.place, &self.name, &mut found).is_ok() && found == value.to_le_bytes()
     }
 
-    fn name(&self) -> String {
-        format!("user.tessellate.shared.{}", self.value % NAMES)
+    /// A file server may show its clients no times of birth.
+    fn is_in_original(&self) -> bool {
+        let Some(status) = status_of(self.place.as_ref()) else { return false };
+        let (then, now) = (self.directory, FileIdentity::of(&status));
+        match [then.born, now.born].contains(&(0, 0)) {
+            true => then.inode.number == now.inode.number,
+            false => then.born == now.born,
+        }
     }
+}
+
+fn status_of(place: &Path) -> Option<Statx> {
+    Location::from(place).examine().ok()?
 }

@@ -182,7 +182,12 @@ pub fn holds(job_dir: &Path, record: &JobRecord) -> bool {
 
 /// Whether a deputy has finished it, and no command of the user's has learnt of that.
 pub fn has_ended(job_dir: &Path, record: &JobRecord) -> bool {
-    record.exit_status.is_some() && record.holder.iter().any(|it| is_deputy(job_dir, it.token))
+    match (record.exit_status, record.failed_with) {
+        (Some(_), _) => record.holder.iter().any(|it| is_deputy(job_dir, it.token)),
+        // Nobody holds a job that has failed.
+        (None, Some(_)) => notes(job_dir).join(SOURCES).exists(),
+        (None, None) => false,
+    }
 }
 
 /// Fails if our standard output is not the one that has had the job's, unless it is only a log.

@@ -153,8 +153,8 @@ fn ask_until(
     call: impl FnOnce(Option<Duration>) -> FileCall,
 ) -> SysResult<FileReply> {
     if cx.is_last_try() {
- return Ok(cx.ask(call(Some(Duration::ZERO)))?);
-}
+        return Ok(cx.ask(call(Some(Duration::ZERO)))?);
+    }
     let timeout = deadline.map(|deadline| deadline.since(cx.machine.now()));
     cx.ask_blocking(call(timeout)).map_err(|stop| match stop {
         Stop::Interrupted(_) => Stop::Interrupted(Restart::Never),
@@ -165,8 +165,8 @@ fn ask_until(
 /// The origin timed the wait by its own clock, which may run a little faster than the guest's.
 fn sleep_out(cx: &mut Context, deadline: Option<JobTime>) -> SysResult<()> {
     if cx.is_last_try() {
- return Err(Stop::Interrupted(Restart::Never));
-} else if deadline.is_some_and(|deadline| deadline <= cx.machine.now()) {
+        return Err(Stop::Interrupted(Restart::Never));
+    } else if deadline.is_some_and(|deadline| deadline <= cx.machine.now()) {
         return Ok(());
     }
     cx.machine.sleep_until(deadline).map_err(|Interrupted| Stop::Interrupted(Restart::Never))

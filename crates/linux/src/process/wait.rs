@@ -82,9 +82,9 @@ fn wait(
 
 fn ask(cx: &mut Context, children: Children, options: i32) -> SysResult<Option<Reaped>> {
     if cx.is_last_try() && options & libc::WNOHANG == 0 {
- let reaped = ask(cx, children, options | libc::WNOHANG)?;
- return reaped.map(Some).ok_or(Stop::Interrupted(Restart::IfAsked));
-}
+        let reaped = ask(cx, children, options | libc::WNOHANG)?;
+        return reaped.map(Some).ok_or(Stop::Interrupted(Restart::IfAsked));
+    }
     let call = ProcessCall::Wait { children, options };
     if options & libc::WNOHANG == 0 { cx.query_blocking(call) } else { Ok(cx.query(call)?) }
 }

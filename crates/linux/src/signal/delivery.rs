@@ -39,8 +39,8 @@ fn deliver_all_but(cx: &mut Context, held_back: SigSet) -> SysResult<()> {
         if !cx.thread.signals.should_ask(held_back) {
             return Ok(());
         } else if !std::mem::replace(&mut has_tried, true) && cx.finish_if_ready() {
- continue;
-}
+            continue;
+        }
         let allowed = SigSet::ALL - cx.thread.signals.mask - held_back;
         let Taken { signal, left, errand } = cx
             .query(ProcessCall::Take { allowed, awaited: cx.thread.signals.awaited })

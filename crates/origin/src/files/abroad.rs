@@ -91,10 +91,10 @@ struct Head {
 impl Heads {
     /// For when the files have just been restored.
     pub fn watch(&self, Rollback { host, tracker }: &Rollback) {
+        let is_unseen = world::is_visited() || host.settings.is_standby;
         let slots = host.given.slots().into_iter();
-        let outputs = slots.filter(|(number, it)| {
-            world::is_visited() && it.role == Role::Written && it.leader == *number
-        });
+        let outputs = slots
+            .filter(|(number, it)| is_unseen && it.role == Role::Written && it.leader == *number);
         let heads = outputs.map(|(_, slot)| Head {
             inode: slot.inode,
             reader: reopen(&slot.file, OFlags::RDONLY).map(File::from),
