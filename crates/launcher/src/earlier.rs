@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tessellate_record::Version;
-use tessellate_rollback::Originals;
+use tessellate_rollback::{Mark, Originals, Outputs, peek_since};
 use tessellate_rollback::{end_rivals, has_undo_log, rivals};
 use tessellate_store::Store;
 use tessellate_types::JobId;
@@ -18,7 +18,7 @@ use crate::discard::{Title, is_its_job, is_last_job};
 use crate::job_dir::{JobDir, is_local};
 use crate::record::{self, JobRecord, OtherFormat, Register};
 use crate::state_files::{Entry, StateFiles};
-use crate::status::State;
+use crate::status::{State, Status};
 use crate::{Recipe, Site, deputy, parameters, tell_user, warn_user};
 
 const IN_USE: &str = "another job is running with that record";
@@ -36,6 +36,7 @@ pub enum Way {
 /// Clears up after earlier jobs, unless one has a checkpoint to go on from or files to undo.
 pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Register, Way)> {
     let register = record::open(job_dir, site.record.as_deref())?;
+    record_late_exit(job_dir, &register)?;
     // One key has many spellings, since any of etcd's members may be left out.
     let is_own = record::read(&register).is_ok_and(|found| {
         site.record.is_some() && found.is_some_and(|(_, it)| is_last_job(job_dir, it.job))
@@ -140,6 +141,20 @@ fn former_job(job_dir: &Path, site: &Site) -> Result<Option<JobRecord>> {
     }
 }
 
+/// For a job that succeeded while its record could not be written. Says whether there was one.
+pub fn record_late_exit(job_dir: &Path, register: &Register) -> Result<bool> {
+    let has_succeeded = |it: &Status| it.state == State::Finished && it.exit_status == Some(0);
+    let Some(last) = last_status(job_dir).ok().filter(has_succeeded) else { return Ok(false) };
+    let is_behind = |it: &(Version, JobRecord)| last.is_of(it.1.job) && it.1.is_unfinished();
+    let Some((version, mut record)) = record::read(register).ok().flatten().filter(is_behind)
+    else {
+        return Ok(false);
+    };
+    (record.exit_status, record.outputs) = (Some(0), Outputs::new(Vec::new(), true));
+    register.swap(version, &record::encode(&record))?;
+    Ok(true)
+}
+
 fn vacant(register: &Register) -> Result<(Version, Option<JobRecord>)> {
     let (version, found) = record::look(register)?;
     let Some(found) = found else { return Ok((version, None)) };
@@ -235,9 +250,16 @@ fn refuse_past(job_dir: &Path, known: &[JobId]) -> Result<()> {
 /// Another job would destroy the checkpoints of one whose record is lost, or elsewhere.
 fn refuse_other_job(job_dir: &Path, known: &[JobId]) -> Result<()> {
     let Ok(last) = last_status(job_dir) else { return Ok(()) };
+    let has_changes = || {
+        let undo =
+            u64::from_str_radix(&last.job, 16).map(|it| JobDir::undo_directory(job_dir, JobId(it)));
+        undo.is_ok_and(|it| {
+            it.exists() && !peek_since(&it, Mark::default()).is_ok_and(|all| all.is_empty())
+        })
+    };
     ensure!(
         last.state == State::Finished
-            || last.checkpoints_committed == 0
+            || last.checkpoints_committed == 0 && (last.state == State::Stopped || !has_changes())
             || known.iter().any(|&job| last.is_of(job)),
         "{} holds an unfinished job that is not in that record: give `tessellate resume` its \
          --record or --from-copies, discard it with `tessellate remove`, or choose another directory",

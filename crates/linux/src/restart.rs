@@ -68,6 +68,28 @@ impl Context<'_> {
         self.thread.wind_back(restart, std::mem::take(&mut self.progress));
     }
 
+    /// As in Linux, a wait whose answer has come gives that before any signal. Says whether it has.
+    pub fn finish_if_ready(&mut self) -> bool {
+        use crate::table::Sysno::{self, *};
+        let waits =
+            [epoll_pwait, epoll_pwait2, epoll_wait, poll, ppoll, pselect6, select, wait4, waitid];
+        let is_wait = Sysno::new(self.number() as usize).is_some_and(|it| waits.contains(&it));
+        let Some(call) = self.thread.unfinished.as_ref().filter(|_| is_wait) else { return false };
+        self.progress = call.progress.clone();
+        let outcome = crate::process::dispatch(self);
+        self.progress = Progress::default();
+        let Ok(value) = outcome else { return false };
+        self.thread.unfinished = None;
+        self.thread.registers.rip += SYSCALL_INSTRUCTION_LEN;
+        self.thread.end_call(Ok(value));
+        true
+    }
+
+    /// Whether the call is being made by [`Self::finish_if_ready`], and so must not wait.
+    pub fn is_last_try(&self) -> bool {
+        self.thread.unfinished.is_some()
+    }
+
     /// Settles the interrupted call, if there is one, because a signal handler is about to run.
     pub fn end_unfinished_call(&mut self, handler_asks_restart: bool) {
         let Some(Unfinished { restart, progress }) = self.thread.unfinished.take() else { return };

@@ -113,6 +113,10 @@ impl Origin {
             files.disks.sync_own().context(SYNCING)?;
             outputs.extend(names.describe(&outputs)?);
         }
+        let lost = files.rollback.iter().flat_map(|it| &it.host.settings.lost_launchers_outputs);
+        for name in lost.flat_map(|it| it.values()) {
+            outputs.iter_mut().for_each(|it| it.note_given(name));
+        }
         let outputs = Outputs::new(outputs, names.is_incomplete);
         files.tracker().inspect(|tracker| outputs.keep_copies(&tracker.fence));
         Ok(outputs)

@@ -20,7 +20,7 @@ use tessellate_rollback::{Role, Tracker};
 use tessellate_sys::child::{Sighting, Use, kill};
 
 use super::guard::Extent;
-use super::request::{Outcome, Request};
+use super::request::{Outcome, Request, Stop};
 use super::resolve::Name;
 use super::{Description, Rollback};
 
@@ -48,17 +48,19 @@ impl Request<'_> {
     }
 
     fn check_path(&self, from: &Description, path: &[u8], need: Need) -> Outcome<()> {
-        let Some(tracker) = self.files.tracker().filter(|_| world::is_visited()) else {
+        if !world::is_visited() {
             return Ok(());
-        };
+        }
         let start =
             if path.starts_with(b"/") { Vec::new() } else { from.path().unwrap_or_default() };
         let whole = Path::new(OsStr::from_bytes(&start)).join(OsStr::from_bytes(path));
-        world::check(&whole, need).map_err(|doubt| {
-            let why = format!("{doubt}: {GO_HOME}");
-            tracker.halt(why.clone());
-            self.halt(&why)
-        })
+        world::check(&whole, need).map_err(|doubt| self.go_home(doubt))
+    }
+
+    pub(super) fn go_home(&self, doubt: impl std::fmt::Display) -> Stop {
+        let why = format!("{doubt}: {GO_HOME}");
+        self.files.tracker().inspect(|it| _ = it.halt(why.clone()));
+        self.halt(&why)
     }
 }
 

@@ -40,6 +40,11 @@ impl Output {
         Ok(Output { name, is_given, len, hash: hash(file, len)? })
     }
 
+    /// For a launcher that stands in for one which was given that file.
+    pub fn note_given(&mut self, name: &Path) {
+        self.is_given |= *self.name == *name;
+    }
+
     /// It may have grown, since a log is appended to by others too.
     fn check(&self) -> Result<()> {
         let is_whole = match File::open(&*self.name) {

@@ -77,6 +77,22 @@ impl Address {
         any
     }
 
+    /// Whether it means another socket on each machine, and is no path.
+    pub fn is_of_this_machine(&self) -> bool {
+        match self.internet().map(|it| it.ip().to_canonical()) {
+            Some(host) => host.is_loopback() || host.is_unspecified(),
+            None => self.family() == libc::AF_UNIX && self.path().is_none(),
+        }
+    }
+
+    /// For such a one: whether it leads to a socket that is `bound` so.
+    pub fn reaches(&self, bound: &Address) -> bool {
+        match self.internet().zip(bound.internet()) {
+            Some((to, own)) => to.port() == own.port() && bound.is_of_this_machine(),
+            None => **self == **bound,
+        }
+    }
+
     pub fn is_name_service(&self) -> bool {
         let is_one = |path| NAME_SERVICES.iter().any(|it| is_under(path, it));
         self.internet().is_some_and(|it| it.port() == DNS_PORT) || self.path().is_some_and(is_one)
