@@ -64,7 +64,7 @@ pub use client::{
     place, report, status,
 };
 pub use commit::room_in_mirrors;
-pub use deputy::serve_deputy;
+pub use deputy::{await_standby, serve_deputy};
 pub use earlier::{is_kept_for_retry, refuse_other_format};
 pub use job_dir::{DEFAULT_JOB_DIRS, DEPUTY_LOG, check_job_dir, is_job};
 pub use namesakes::{find_again, program_of_unknown_script, without_pids};

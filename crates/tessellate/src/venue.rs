@@ -123,6 +123,7 @@ pub fn discard(job_dir: &Path, status: Option<&u8>) {
     if tessellate_launcher::is_kept_for_retry(job_dir) {
         return;
     }
+    tessellate_launcher::await_standby(job_dir);
     // It may be the only copy of some of the program's output.
     let (log, kept) = (
         job_dir.join(DEPUTY_LOG),

@@ -27,7 +27,8 @@ use tessellate_node::lifeline::Terms;
 use self::brief::Brief;
 pub use self::brief::Will;
 pub use self::office::{
-    Commission, await_vacancy, catch_up_on_log, commission, has_ended, holds, sources,
+    Commission, ask_for_status, await_standby, await_vacancy, catch_up_on_log, commission,
+    has_ended, holds, sources,
 };
 use self::watch::{Sight, TURN, Verdict, Watch};
 use crate::client::last_status;

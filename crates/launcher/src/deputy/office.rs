@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, IsTerminal, Seek, SeekFrom, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -30,6 +30,10 @@ const REQUEST: &str = "request";
 const UNSEEN: &str = "unseen";
 /// What a job that a deputy finished was made from.
 const SOURCES: &str = "sources";
+/// A standby of the user's own is yet to learn how the job ends.
+const WATCHED: &str = "watched";
+/// It may have been killed.
+const WATCHER_PATIENCE: Duration = Duration::from_secs(20);
 /// An NFS client may show a file as it was a minute ago.
 const DISMISSAL_PATIENCE: Duration = Duration::from_secs(90);
 
@@ -206,6 +210,21 @@ pub fn sources(job_dir: &Path, output_is_log: bool) -> Result<Sources> {
         output.unwrap_or("a terminal".into()).display()
     );
     Ok(sources)
+}
+
+/// For a standby of the user's own. It may not share the directory, so this cannot fail.
+pub fn ask_for_status(job_dir: &Path) {
+    let _ = fs::DirBuilder::new().mode(0o700).create(notes(job_dir));
+    let _ = ours::check(&notes(job_dir)).map(|_| File::create_new(notes(job_dir).join(WATCHED)));
+}
+
+/// For before a finished job's directory is removed.
+pub fn await_standby(job_dir: &Path) {
+    let (began, mark) = (Instant::now(), notes(job_dir).join(WATCHED));
+    while mark.exists() && began.elapsed() < WATCHER_PATIENCE {
+        std::thread::sleep(WATCHER_PATIENCE / 100);
+        revalidate_paths([&*mark]);
+    }
 }
 
 pub fn is_deputy(job_dir: &Path, launcher: u64) -> bool {
