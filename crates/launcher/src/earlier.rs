@@ -176,6 +176,11 @@ fn clear_up(job_dir: &Path, earlier: &JobRecord) {
 }
 
 impl JobRecord {
+    /// Of a program that has ended, even if it can be tried again.
+    pub(crate) fn last_status(&self) -> Option<u8> {
+        self.exit_status.or(self.failed_with)
+    }
+
     fn is_cut_off(&self) -> bool {
         self.is_unfinished() && self.has_lost_reader
     }
@@ -183,9 +188,7 @@ impl JobRecord {
     fn is_unfinished(&self) -> bool {
         // An adoption that was cut short has done nothing.
         let has_begun = self.recipe.adopted_spans.is_none() || self.standing.saved.is_some();
-        has_begun
-            && self.recipe.checkpoint_every.is_some()
-            && self.exit_status.or(self.failed_with).is_none()
+        has_begun && self.recipe.checkpoint_every.is_some() && self.last_status().is_none()
     }
 }
 

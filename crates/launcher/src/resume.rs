@@ -119,6 +119,11 @@ fn take_over(resumption: &Resumption, site: &Site, has_waited: &mut bool) -> Res
         }
     };
     earlier::check_resumption(site, record.job)?;
+    if let Some(job_dir) = &site.job_dir
+        && earlier::record_late_exit(job_dir, &register)?
+    {
+        return take_over(resumption, site, has_waited);
+    }
     if let Some(status) = record.exit_status {
         // A standby sees the job end, and by then its output may rightly have been moved on.
         if !*has_waited {
@@ -170,7 +175,8 @@ fn hand_over_outputs(record: &JobRecord, status: u8, site: &Site) -> Result<()> 
 
 /// The command that began the job never returned, so this one is to finish it, and not to run it twice.
 pub(crate) fn answer_for_deputy(record: &JobRecord, now: &Recipe, site: &Site) -> Result<u8> {
-    let (job_dir, status) = site.job_dir.as_deref().zip(record.exit_status).expect("it has ended");
+    let (job_dir, status) =
+        site.job_dir.as_deref().zip(record.last_status()).expect("it has ended");
     let check_likeness = || {
         let others = parameters::that_differ(&record.recipe, now, site);
         others.iter().try_for_each(|name| Err(anyhow!("it had another ${}", name.display())))?;
@@ -192,7 +198,7 @@ pub(crate) fn answer_for_deputy(record: &JobRecord, now: &Recipe, site: &Site) -
             job_dir.display()
         );
     }
-    hand_over_outputs(record, status, site)?;
+    record.exit_status.map(|_| hand_over_outputs(record, status, site)).transpose()?;
     deputy::catch_up_on_log(job_dir)?;
     tell_user(finished);
     Ok(status)
@@ -381,7 +387,7 @@ fn stand_by(
     loop {
         let mut found = record::read(register);
         match &found {
-            Ok(Some((_, record))) if !*has_waited && record.exit_status.is_some() => {
+            Ok(Some((_, record))) if !*has_waited && record.last_status().is_some() => {
                 let (job, since) = *bygone.get_or_insert_with(|| {
                     tell_user("the job in the record has finished: waiting a little for another");
                     (record.job, Instant::now())
@@ -398,6 +404,9 @@ fn stand_by(
                 }
             }
             _ => *has_waited |= found.is_ok(),
+        }
+        if matches!(&found, Ok(Some((_, it))) if it.last_status().is_none()) {
+            site.job_dir.as_deref().map(deputy::ask_for_status);
         }
         if matches!(found, Ok(None))
             && let Ok(located) = locate(site)
