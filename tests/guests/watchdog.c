@@ -28,6 +28,12 @@ static void beat(void) {
     CHECK(answer == sum && *shared_sum == sum);
 }
 
+static _Atomic int is_done;
+
+static void keep_beating(void) {
+    while (!is_done) join(start(beat));
+}
+
 int main(void) {
     OK(pipe(beats) | pipe(answers));
     shared_sum = MUST(mmap(NULL, PAGE, READ_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
@@ -36,8 +42,11 @@ int main(void) {
     RUN(everywhere(beat));
     if (getenv("CUES")) {
         int directory = MUST(open(getenv("CUES"), O_PATH));
+        pthread_t beater = start(keep_beating);
         OK(symlinkat(".", directory, "ready"));
-        while (faccessat(directory, "done", F_OK, 0) != 0) join(start(beat));
+        while (faccessat(directory, "done", F_OK, 0) != 0) usleep(1000);
+        is_done = 1;
+        join(beater);
     }
     RUN(everywhere(beat));
     OK(close(beats[1]));

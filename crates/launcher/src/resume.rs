@@ -177,12 +177,15 @@ fn hand_over_outputs(record: &JobRecord, status: u8, site: &Site) -> Result<()> 
 pub(crate) fn answer_for_deputy(record: &JobRecord, now: &Recipe, site: &Site) -> Result<u8> {
     let (job_dir, status) =
         site.job_dir.as_deref().zip(record.last_status()).expect("it has ended");
-    let check_likeness = || {
+    let mut handed_over = None;
+    let mut check_likeness = || {
         let others = parameters::that_differ(&record.recipe, now, site);
         others.iter().try_for_each(|name| Err(anyhow!("it had another ${}", name.display())))?;
         earlier::other_start(record, now, site)?.map_or(Ok(()), |it| Err(anyhow!("it {it}")))?;
         let sources = deputy::sources(job_dir, site.output_is_log)?;
         sources.files().check_used_up(|_| Ok(false))?;
+        // Before the host takes our descriptors.
+        handed_over = record.exit_status.map(|_| hand_over_outputs(record, status, site));
         let host = outlets::host(
             &Site { is_rerun: true, ..site.clone() },
             record.clone(),
@@ -198,7 +201,7 @@ pub(crate) fn answer_for_deputy(record: &JobRecord, now: &Recipe, site: &Site) -
             job_dir.display()
         );
     }
-    record.exit_status.map(|_| hand_over_outputs(record, status, site)).transpose()?;
+    handed_over.transpose()?;
     deputy::catch_up_on_log(job_dir)?;
     tell_user(finished);
     Ok(status)
@@ -383,7 +386,15 @@ fn stand_by(
     has_waited: &mut bool,
 ) -> Result<(Version, JobRecord)> {
     let mut last_complaint = String::new();
-    let mut bygone = None;
+    let (mut bygone, mut own) = (None, None);
+    let mut follow = |record: &JobRecord| {
+        own = own.or(record.last_status().is_none().then_some(record.job));
+        ensure!(
+            own.is_none_or(|it| it == record.job),
+            "another job has taken the record of the one that this standby was waiting for"
+        );
+        Ok(())
+    };
     loop {
         let mut found = record::read(register);
         match &found {
@@ -405,6 +416,7 @@ fn stand_by(
             }
             _ => *has_waited |= found.is_ok(),
         }
+        found.iter().flatten().try_for_each(|it| follow(&it.1))?;
         if matches!(&found, Ok(Some((_, it))) if it.last_status().is_none()) {
             site.job_dir.as_deref().map(deputy::ask_for_status);
         }
@@ -414,7 +426,7 @@ fn stand_by(
             *register = located;
         }
         match found.and_then(|it| it.map_or(Ok(None), |it| record::await_vacancy(register, it))) {
-            Ok(Some(vacant)) => return Ok(vacant),
+            Ok(Some(vacant)) => return follow(&vacant.1).and(Ok(vacant)),
             Ok(None) => {}
             Err(error) if error.is::<record::OtherFormat>() => return Err(error),
             Err(error) if error.to_string() == last_complaint => {}

@@ -153,7 +153,7 @@ fn ask_until(
     call: impl FnOnce(Option<Duration>) -> FileCall,
 ) -> SysResult<FileReply> {
     if cx.is_last_try() {
-        return Ok(cx.ask(call(Some(Duration::ZERO)))?);
+        return cx.ask(call(Some(Duration::ZERO)));
     }
     let timeout = deadline.map(|deadline| deadline.since(cx.machine.now()));
     cx.ask_blocking(call(timeout)).map_err(|stop| match stop {

@@ -3,6 +3,7 @@
 //! A path may lead elsewhere on its machine. And the user may give the job's command again, whose
 //! shell then empties the output.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
@@ -93,13 +94,19 @@ struct Head {
 impl Heads {
     /// For when the files have just been restored.
     pub fn watch(&self, Rollback { host, tracker }: &Rollback) {
-        let is_unseen = world::is_visited() || host.settings.is_standby;
+        if !world::is_visited() && !host.settings.is_standby {
+            return;
+        }
         let slots = host.given.slots().into_iter();
-        let outputs = slots
-            .filter(|(number, it)| is_unseen && it.role == Role::Written && it.leader == *number);
-        let heads = outputs.map(|(_, slot)| Head {
-            inode: slot.inode,
-            reader: reopen(&slot.file, OFlags::RDONLY).map(File::from),
+        let given = slots.filter(|(number, it)| it.role == Role::Written && it.leader == *number);
+        let named = host.given.outputs_by_name().into_iter().filter_map(|name| {
+            let file = name.find().ok()??;
+            Some((Inode::of(&rustix::fs::fstat(&file).ok()?), Arc::new(file)))
+        });
+        let outputs = BTreeMap::from_iter(given.map(|(_, it)| (it.inode, it.file)).chain(named));
+        let heads = outputs.into_iter().map(|(inode, file)| Head {
+            inode,
+            reader: reopen(&file, OFlags::RDONLY).map(File::from),
             bytes: Mutex::default(),
             tracker: tracker.clone(),
         });

@@ -240,6 +240,14 @@ impl Given {
         Originals::of(&self.slots.lock())
     }
 
+    /// The files that its first launcher was given to write, and this one was not.
+    pub fn outputs_by_name(&self) -> Vec<Location> {
+        let (originals, slots) = (self.originals.lock().clone().unwrap_or_default(), self.slots());
+        let names =
+            originals.0.into_values().filter(|it| it.role == Role::Written).flat_map(|it| it.name);
+        names.filter(|it| slots.values().all(|slot| !it.leads_to(slot.inode))).collect()
+    }
+
     /// From now on the job is held only to what this launcher has.
     pub fn forget_originals(&self) {
         *self.originals.lock() = None;
