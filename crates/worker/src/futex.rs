@@ -133,9 +133,6 @@ impl Futexes<'_> {
             Err(Declined::NotDirect) => {}
             woken => return woken.unwrap_or(0) as u32,
         }
-        if self.is_childs_own(word) {
-            return 0;
-        }
         let _span = trace::span(|| Event::FutexWake { thread: self.tid, word });
         let _stalled = self.mailbox.status.stall();
         let _shown = self.mailbox.status.show(Doing::Page, word);
@@ -220,13 +217,7 @@ impl Futexes<'_> {
 
     /// Whether the word's waiters are those in its page's queue.
     fn has_queue(&mut self, word: Addr) -> bool {
-        !self.is_childs_own(word)
-            && access_directly(self.faults, word, DirectAccess::Load(4)).is_err()
-    }
-
-    /// Those that wait at such an address are its parent's threads.
-    fn is_childs_own(&self, word: Addr) -> bool {
-        self.faults.is_forked_child() && !self.faults.is_shared(word)
+        access_directly(self.faults, word, DirectAccess::Load(4)).is_err()
     }
 
     /// A waiter may always be woken early.

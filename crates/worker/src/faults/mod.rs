@@ -431,11 +431,6 @@ impl Faults {
         self.pinner.region_allowing(addr, Access::Read, false).map(drop).or(Err(Errno::EFAULT))
     }
 
-    pub fn is_shared(&self, addr: Addr) -> bool {
-        let region = self.pinner.region_allowing(addr, Access::Read, false);
-        region.is_ok_and(|it| it.mapping.sharing.is_shared())
-    }
-
     /// Makes this node the owner of the words' pages, for as long as the result is kept.
     pub fn own(&mut self, words: &[Addr]) -> Result<Pins, Errno> {
         let mut goal = Goal::Write;

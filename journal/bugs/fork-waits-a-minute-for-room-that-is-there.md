@@ -1,0 +1,11 @@
+# `fork-waits-a-minute-for-room-that-is-there`
+
+**Found by** the conformance guest `fork_shared`, once children read their own clean pages.
+
+**Showed.** A child that was forked just after much memory had been freed kept the job stopped for a minute.
+
+**Cause.** Whether there is room for a copy goes by the nodes' last reports, and was not asked again when newer ones came.
+
+**Fix.** Each report wakes the origin's timekeeper.
+
+**Test.** `tests/bugs/cases/fork-waits-a-minute-for-room-that-is-there`.
