@@ -6,6 +6,6 @@
 
 **Cause.** crates/linux/src/process/inheritance.rs:66-69 frees the word, and only wakes a waiter. The old owner has locked it again before that runs. By reading.
 
-**Open.** An unlock that left only `FUTEX_WAITERS` in the word, until the woken waiter took it, made this case hold. It was taken out: with musl, the guest `mutex_inheriting` then got `EOWNERDEAD`. The word needs the waiter's id, as on Linux.
+**Fix.** An unlock leaves an id in the word that no thread has, and only a thread that has been woken takes the lock from that. To leave only `FUTEX_WAITERS` was tried first, but musl takes that for a dead owner.
 
 **Test.** `tests/bugs/cases/inheriting-mutex-is-not-handed-to-its-waiter`.

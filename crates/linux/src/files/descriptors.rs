@@ -7,7 +7,7 @@ use super::ask::answer;
 use super::paths::allow_only;
 use crate::Errno;
 use crate::calls::{Fd, FileCall, FileReply};
-use crate::context::{Context, SysResult};
+use crate::context::{Context, Stop, SysResult};
 
 pub fn open(cx: &mut Context, path: Addr, flags: u32, mode: u32) -> SysResult {
     openat(cx, Fd::CWD, path, flags, mode)
@@ -19,7 +19,10 @@ pub fn creat(cx: &mut Context, path: Addr, mode: u32) -> SysResult {
 
 pub fn openat(cx: &mut Context, from: Fd, path: Addr, flags: u32, mode: u32) -> SysResult {
     let path = cx.path(from, path)?;
-    cx.forward_blocking(FileCall::Open { path, flags, mode })
+    let opened = cx.forward_blocking(FileCall::Open { path, flags, mode });
+    // The origin remembers who waits for a named pipe.
+    cx.progress.is_cut_short = matches!(opened, Err(Stop::Interrupted(_)));
+    opened
 }
 
 pub fn close(cx: &mut Context, fd: Fd) -> SysResult {

@@ -9,29 +9,35 @@ use crate::context::{Context, Stop, SysResult};
 use crate::restart::Restart;
 use crate::{Errno, WaitEnd};
 
+/// The owner of a lock that is on its way to a waiter. No thread has this id, and musl has a use for the next.
+const HANDED_OVER: u32 = FUTEX_TID_MASK - 1;
+
 /// Takes the lock if it is free. Either way its owner will come here to unlock it, since others may
 /// be waiting. Returns what the word holds if it was not free.
-fn contend(cx: &mut Context, word: Addr) -> Result<Option<u32>, Errno> {
+fn contend(cx: &mut Context, word: Addr, was_woken: bool) -> Result<Option<u32>, Errno> {
+    let is_free = |owner| owner == 0 || was_woken && owner == HANDED_OVER;
     let own = cx.thread.guest_tid().0 as u32;
     let found = update_word(cx.machine, word, |value| match value & FUTEX_TID_MASK {
-        0 => Some(value & FUTEX_OWNER_DIED | FUTEX_WAITERS | own),
+        owner if is_free(owner) => Some(value & FUTEX_OWNER_DIED | FUTEX_WAITERS | own),
         owner => (owner != own).then_some(value | FUTEX_WAITERS),
     })?;
     match found & FUTEX_TID_MASK {
-        0 => Ok(None),
+        owner if is_free(owner) => Ok(None),
         owner if owner == own => Err(Errno(libc::EDEADLK)),
         _ => Ok(Some(found | FUTEX_WAITERS)),
     }
 }
 
 pub fn try_lock(cx: &mut Context, word: Addr) -> SysResult {
-    contend(cx, word)?.map_or(Ok(0), |_| Err(Errno::EAGAIN.into()))
+    contend(cx, word, false)?.map_or(Ok(0), |_| Err(Errno::EAGAIN.into()))
 }
 
 pub fn lock(cx: &mut Context, word: Addr, deadline: Option<JobTime>) -> SysResult {
-    while let Some(held) = contend(cx, word)? {
+    let mut was_woken = false;
+    while let Some(held) = contend(cx, word, was_woken)? {
         match cx.machine.futex_wait(word, held, ANY_WAITER, deadline) {
-            Ok(WaitEnd::Woken) | Err(Errno::EAGAIN) => {}
+            Ok(WaitEnd::Woken) => was_woken = true,
+            Err(Errno::EAGAIN) => {}
             Ok(WaitEnd::TimedOut) => return Err(Errno::ETIMEDOUT.into()),
             Ok(WaitEnd::Interrupted) => return Err(Stop::Interrupted(Restart::Always)),
             Err(errno) => return Err(errno.into()),
@@ -62,10 +68,16 @@ pub fn wait_then_lock(
 
 pub fn unlock(cx: &mut Context, word: Addr) -> SysResult {
     let own = cx.thread.guest_tid().0 as u32;
+    let in_transit = HANDED_OVER | FUTEX_WAITERS;
     let is_own = |value| value & FUTEX_TID_MASK == own;
-    if !is_own(update_word(cx.machine, word, |value| is_own(value).then_some(0))?) {
+    if !is_own(update_word(cx.machine, word, |value| is_own(value).then_some(in_transit))?) {
         return Err(Errno::EPERM.into());
     }
-    cx.machine.futex_wake(word, 1, ANY_WAITER);
+    if cx.machine.futex_wake(word, 1, ANY_WAITER) == 0 {
+        // It fails only if a thread that woke early has had the lock, and has unmapped it.
+        let _ = cx.machine.compare_exchange(word, in_transit, 0);
+        // One may have come meanwhile.
+        cx.machine.futex_wake(word, 1, ANY_WAITER);
+    }
     Ok(0)
 }

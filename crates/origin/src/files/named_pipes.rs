@@ -1,18 +1,22 @@
 //! Named pipes. One that the job's command names is an input, which is replayed after a rollback.
 //! While any other is open, the job depends on whoever is at its other end.
 
-use std::os::fd::AsFd;
-use std::sync::Arc;
-use std::time::Instant;
+use std::collections::BTreeMap;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustix::fs::{FileType, OFlags, Stat, statat};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{FileType, Mode, OFlags, Stat, fcntl_setfl, openat, statat};
 use tessellate_hostfs::{Inode, Location};
+use tessellate_linux::Errno;
 use tessellate_streams::ReplayedInput;
+use tessellate_types::Tid;
 
 use super::description::Former;
 use super::inputs::named_places;
-use super::request::{Outcome, Request};
+use super::request::{Outcome, Request, Stop};
 use super::resolve::Name;
 use super::{Description, Files, Rollback, Table};
 use crate::Host;
@@ -42,7 +46,62 @@ impl Drop for OpenPipe {
     }
 }
 
+/// A process's threads that have been interrupted in an `open` of one for reading, and will make it
+/// again. To a child that is forked meanwhile, each must still be a reader.
+#[derive(Clone, Default)]
+pub struct WaitingReaders(BTreeMap<Tid, (Name, OnceLock<Arc<OwnedFd>>)>);
+
+impl WaitingReaders {
+    pub fn open_for_child(&self) {
+        for (name, pipe) in self.0.values() {
+            let how = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            if let Ok(opened) = openat(&name.from, &name.path, how, Mode::empty()) {
+                pipe.get_or_init(|| Arc::new(opened));
+            }
+        }
+    }
+
+    /// Returns the pipe, if it has been opened for the thread.
+    pub fn remove(&mut self, thread: Tid) -> Option<Arc<OwnedFd>> {
+        self.0.remove(&thread)?.1.into_inner()
+    }
+}
+
 impl Request<'_> {
+    /// Makes an `open` that may wait for a writer. One may have come and gone since it was interrupted.
+    pub(super) fn open_patiently(
+        &self,
+        name: &Name,
+        how: OFlags,
+        open: impl Fn() -> rustix::io::Result<OwnedFd>,
+    ) -> Outcome<OwnedFd> {
+        const LOOK_AGAIN: Duration = Duration::from_millis(20);
+        let thread = self.caller.thread;
+        let early = self.with_table(|table| Ok(table.waiting_readers.remove(thread)))?;
+        let has_had_writer = |pipe: &&Arc<OwnedFd>| {
+            poll(&mut [PollFd::new(pipe, PollFlags::IN)], Some(&Default::default())) == Ok(1)
+        };
+        let opened = loop {
+            let opened = self.blocking_for(early.as_ref().map(|_| LOOK_AGAIN), &open);
+            if let Some(pipe) = early.as_ref().filter(has_had_writer) {
+                fcntl_setfl(pipe, how)?;
+                return Ok(pipe.try_clone()?);
+            }
+            if early.is_none() || !matches!(opened, Err(Stop::Failed(Errno::EAGAIN))) {
+                break opened;
+            }
+        };
+        let is_pipe = |it: Stat| FileType::from_raw_mode(it.st_mode).is_fifo();
+        if matches!(opened, Err(Stop::Interrupted))
+            && !how.intersects(OFlags::ACCMODE)
+            && statat(&name.from, &name.path, name.flags).is_ok_and(is_pipe)
+        {
+            let reader = (name.clone(), OnceLock::new());
+            self.with_table(|table| Ok(table.waiting_readers.0.insert(thread, reader)))?;
+        }
+        opened
+    }
+
     /// `None` unless it is such an input, and is opened for the first time, to wait for its bytes.
     pub(super) fn open_piped_input(
         &self,

@@ -129,6 +129,7 @@ impl Request<'_> {
             ReadMore => self.read_more(),
             GiveUp => {
                 self.files.take_kept(self.caller);
+                self.with_table(|table| Ok(table.waiting_readers.remove(self.caller.thread)))?;
                 Ok(DONE)
             }
             MovedOn => Ok(DONE),

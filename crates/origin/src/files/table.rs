@@ -11,6 +11,7 @@ use tessellate_sys::process::first_thread;
 use tessellate_types::Tid;
 
 use super::Description;
+use super::named_pipes::WaitingReaders;
 
 const STANDARD: [Fd; 3] = [Fd(0), Fd(1), Fd(2)];
 
@@ -32,13 +33,22 @@ pub struct Table {
     pub limit: u64,
     /// Whether the process has ever asked for a lock that closing any descriptor releases.
     pub has_posix_locks: bool,
+    pub waiting_readers: WaitingReaders,
     /// Whether it is the program's, whose pid is the launcher's, so that `/proc/PID` must follow it.
     is_shown: bool,
 }
 
 impl Table {
     pub fn new(cwd: Arc<Description>, umask: u32, limit: u64) -> Table {
-        Table { slots: BTreeMap::new(), cwd, umask, limit, has_posix_locks: false, is_shown: false }
+        Table {
+            slots: BTreeMap::new(),
+            cwd,
+            umask,
+            limit,
+            has_posix_locks: false,
+            waiting_readers: WaitingReaders::default(),
+            is_shown: false,
+        }
     }
 
     pub fn shown(mut self) -> Table {
@@ -70,8 +80,16 @@ impl Table {
     }
 
     pub fn forked(&self) -> Table {
+        self.waiting_readers.open_for_child();
         let slots = self.slots.clone().split_off(&Fd(0));
-        Table { slots, has_posix_locks: false, is_shown: false, cwd: self.cwd.clone(), ..*self }
+        Table {
+            slots,
+            has_posix_locks: false,
+            waiting_readers: WaitingReaders::default(),
+            is_shown: false,
+            cwd: self.cwd.clone(),
+            ..*self
+        }
     }
 
     /// Holds the files of a thread's unfinished call, as the kernel would, checkpoints included.

@@ -10,7 +10,10 @@ use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, Register};
 use serde_bytes::ByteBuf;
 use tessellate_linux::calls::Area;
 use tessellate_linux::{Errno, Machine, Place};
-use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE};
+use tessellate_sys::Detached;
+use tessellate_types::{
+    Addr, Mapping, PAGE_SIZE, Prot, Region, Registers, Sharing, Span, USER_SPACE,
+};
 
 use super::runner::{Order, Runner};
 use crate::faults::{Refusal, compare_exchange};
@@ -49,6 +52,8 @@ struct PageCopy {
 /// An aligned word of the job's, which the instruction has changed in its copy.
 pub struct Store {
     word: Addr,
+    /// The child's address of it.
+    at: Addr,
     old: u64,
     new: u64,
     /// Where the instruction touched the word's page.
@@ -102,6 +107,7 @@ impl Copies {
             let changed = (0..).zip(words).filter(|(_, (old, new))| old != new);
             stores.extend(changed.map(|(at, (old, new))| Store {
                 word: kept_at + 8 * at,
+                at: span.start + 8 * at,
                 old,
                 new,
                 touched,
@@ -118,8 +124,13 @@ pub fn is_swap(code: &[u8]) -> bool {
     matches!(instruction.mnemonic(), Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b)
 }
 
-/// The instruction starts `code`.
-pub fn commit(guest: &mut Guest, stores: &[Store], code: &[u8]) -> Commit {
+/// The instruction starts `code`. The registers are those before it and after it.
+pub fn commit(
+    guest: &mut Guest,
+    stores: &[Store],
+    code: &[u8],
+    registers: [&Registers; 2],
+) -> Commit {
     let Some((first, rest)) = stores.split_first() else { return Commit::Done };
     let instruction = Decoder::new(64, code, DecoderOptions::NONE).decode();
     let is_atomic = instruction.has_lock_prefix() || instruction.mnemonic() == Mnemonic::Xchg;
@@ -132,15 +143,31 @@ pub fn commit(guest: &mut Guest, stores: &[Store], code: &[u8]) -> Commit {
     if is_atomic {
         return commit_atomic(guest, first, operand, instruction.mnemonic());
     }
-    // Others' bytes beside it must be left as they now are. If we cannot tell which are its own, it
-    // must find those that it changes as it saw them.
-    let (own, guarded) = operand.map_or((first.changed(), first.changed()), |own| (own, 0));
-    let is_as_seen = |seen: u64| (seen ^ first.old) & guarded == 0;
-    if update(guest, first, own, |seen| is_as_seen(seen).then_some(first.new)).is_none() {
-        return Commit::Failed;
+    let span = stored_span(&instruction, code, registers);
+    let element = match instruction.is_stack_instruction() {
+        true => 8,
+        false => instruction.memory_size().element_size().clamp(1, 8) as u64,
+    };
+    // Others' bytes beside it must be left as they now are.
+    for store in stores {
+        let whole = span.map(|it| store.bits_in(it)).filter(|bits| store.changed() & !bits == 0);
+        let own = whole.unwrap_or_else(|| store.changed_elements(element));
+        update(guest, store, own, |_| Some(store.new));
     }
-    rest.iter().for_each(|store| _ = update(guest, store, store.changed(), |_| Some(store.new)));
     Commit::Done
+}
+
+/// `None` unless the instruction stores to all of one span.
+fn stored_span(instruction: &Instruction, code: &[u8], registers: [&Registers; 2]) -> Option<Span> {
+    if !instruction.is_string_instruction() {
+        return Detached::decode(code, registers[0])
+            .filter(|it| !it.is_masked)
+            .map(|it| it.operand);
+    }
+    let ([before, after], len) =
+        (registers.map(|it| Addr(it.rdi)), instruction.memory_size().size());
+    let start = if after < before { after + len as u64 } else { before };
+    Some(Span::at(start, after.0.abs_diff(before.0)))
 }
 
 /// A counter that the parent keeps adding to is never as the child saw it. But a sum can be made
@@ -186,6 +213,20 @@ impl Store {
     fn changed(&self) -> u64 {
         let differences = (self.old ^ self.new).to_ne_bytes();
         u64::from_ne_bytes(differences.map(|byte| if byte == 0 { 0 } else { u8::MAX }))
+    }
+
+    /// `span` is in the child's addresses.
+    fn bits_in(&self, span: Span) -> u64 {
+        let byte = |nth: usize| if span.contains(self.at + nth as u64) { u8::MAX } else { 0 };
+        u64::from_le_bytes(std::array::from_fn(byte))
+    }
+
+    /// One that came out as it was counts as stored when the copy was made.
+    fn changed_elements(&self, len: u64) -> u64 {
+        let len = if len.is_power_of_two() && self.touched.0.is_multiple_of(len) { len } else { 1 };
+        let elements =
+            (0..8).step_by(len as usize).map(|at| self.bits_in(Span::at(self.at + at, len)));
+        elements.filter(|bits| bits & self.changed() != 0).sum()
     }
 
     /// The bits that the instruction stores to, if it has a plain operand within this word.

@@ -122,7 +122,7 @@ impl Space {
             let _ = self.read(guest, Addr(before.registers.rip), &mut code);
         }
         let mut has_won = false;
-        match shared::commit(guest, &stores, &code) {
+        match shared::commit(guest, &stores, &code, [&before.registers, &state.registers]) {
             Commit::Done => has_won = state.registers.rflags & ZERO_FLAG != 0,
             Commit::Failed => (state, trap) = (before, Trap::Kicked),
             Commit::Overtaken(found) => state = self.run_again(guest, before, found),
