@@ -6,6 +6,6 @@
 
 **Tried.** nothing. To patch only touched pages, the write must stop all other threads: a page that one of them fetched meanwhile would show the new bytes early, and the patch would undo a store over them (`long-write-undoes-later-stores`).
 
-**Open.** A fix is left to try.
+**Fix.** 73f59ecf mended it in passing: a mapping's pages are saved and dropped before each write, so only one write's are ever held. [One long write](one-long-write-fills-writable-mapping.md) still showed the bug.
 
 **Test.** `tests/bugs/cases/long-write-fills-writable-mapping`.

@@ -247,6 +247,8 @@ impl Origin {
         let mut known = self.0.usage.lock();
         let peak_resident_bytes = known.peak_resident_bytes.max(usage.peak_resident_bytes);
         *known = Usage { peak_resident_bytes, ..usage };
+        // A forked child may be waiting for room.
+        self.0.deadlines_changed.notify_all();
     }
 }
 

@@ -18,6 +18,8 @@ use crate::table::{Fate, Notice, Process, Role, Table};
 
 /// For each queue. Beyond it a sender gets `EAGAIN`.
 const MAX_QUEUED: usize = 1 << 16;
+/// So many threads are asked to take a timer's signal one at a time, before all are at once.
+const MOST_PASSES: usize = 8;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Actions(Vec<SigAction>);
@@ -66,6 +68,9 @@ pub struct Pending {
     was_ignored: bool,
     /// The thread that was poked for it has yet to look at its signals.
     is_news: bool,
+    /// How many threads have passed it on.
+    #[serde(skip)]
+    passes: usize,
 }
 
 impl Pending {
@@ -75,7 +80,7 @@ impl Pending {
 
     pub fn new(info: SigInfo, timer: Option<TimerId>) -> Pending {
         let (is_kept, aim, shown_to, was_ignored) = Default::default();
-        Pending { info, timer, is_kept, aim, shown_to, was_ignored, is_news: true }
+        Pending { info, timer, is_kept, aim, shown_to, was_ignored, is_news: true, passes: 0 }
     }
 
     /// For a process, with first refusal for this thread of it.
@@ -244,7 +249,11 @@ impl Process {
     fn dequeue(&mut self, thread: Tid, allowed: SigSet, asks: bool) -> Option<Pending> {
         let own = self.threads.get_mut(&thread).expect("a caller's thread exists");
         let is_open = |it: &Pending| asks || it.is_open_to(thread, self.main);
-        own.take(allowed, is_open).or_else(|| self.pending.take(allowed, is_open))
+        own.take(allowed, is_open).or_else(|| {
+            let taken = self.pending.take(allowed, is_open)?;
+            self.last_ticked = taken.timer.map(|_| thread).or(self.last_ticked);
+            Some(taken)
+        })
     }
 
     fn complete(&mut self, Pending { info, timer, .. }: Pending) -> SigInfo {
@@ -330,6 +339,29 @@ impl Table {
             }
         }
         sent
+    }
+
+    /// Offers a timer's signals, which this thread has not taken, to one other. To wake all of them
+    /// at every tick may take longer than the timer's period.
+    fn pass_on(&mut self, Caller { process: id, thread }: Caller, signals: SigSet) {
+        let Process { threads, last_ticked, pending, main, .. } = &self.processes[&id];
+        let is_due = |it: &Pending| {
+            it.timer.is_some()
+                && it.passes < MOST_PASSES
+                && it.is_kept_for(thread, *main)
+                && signals.contains(it.info.signal)
+        };
+        let due = pending.0.iter().position(is_due).filter(|_| threads.len() > MOST_PASSES);
+        let Some(place) = due else { return };
+        let likely =
+            last_ticked.filter(|it| pending.0[place].passes == 0 && threads.contains_key(it));
+        let mut others =
+            likely.into_iter().chain(threads.range(thread..).chain(threads).map(|it| *it.0));
+        let Some(next) = others.find(|&it| it != thread && !self.is_away(id, it)) else { return };
+        let it = &mut self.process(id).pending.0[place];
+        (it.aim, it.passes, it.is_news, it.was_ignored) = (Some(next), it.passes + 1, false, false);
+        self.outbox.push(Notice::Poke(next));
+        self.pass_on(Caller { process: id, thread }, signals);
     }
 
     /// Opens to every thread those of `signals` that were kept for this one.
@@ -430,6 +462,7 @@ impl Table {
             self.process(caller.process).paused.remove(&caller.thread);
         }
         self.process(caller.process).note_seen_by(caller.thread, SigSet::ALL - awaited);
+        self.pass_on(caller, SigSet::ALL - awaited);
         // It has had its pick. It may not come back for the rest, if it blocks them.
         self.offer_to_all(caller.process, caller.thread, SigSet::ALL - awaited);
         Taken { signal, left: self.process(caller.process).offered_to(caller.thread), errand: None }

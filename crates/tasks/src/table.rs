@@ -89,6 +89,9 @@ pub struct Process {
     /// Threads that are in `pause`. After a restore they say so again.
     #[serde(skip)]
     pub paused: BTreeSet<Tid>,
+    /// The thread that last took a signal of one of the process's timers.
+    #[serde(skip)]
+    pub last_ticked: Option<Tid>,
     pub actions: Actions,
     pub timers: BTreeMap<TimerId, Timer>,
     pub limits: Vec<Limit>,
@@ -153,6 +156,7 @@ impl Process {
             last_repeat: JobTime::default(),
             awaited: SigSet::EMPTY,
             paused: BTreeSet::new(),
+            last_ticked: None,
             actions,
             timers: BTreeMap::new(),
             limits,

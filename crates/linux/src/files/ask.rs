@@ -48,9 +48,9 @@ pub fn conclude(
             crate::table::refuse(machine, caller, &what);
             Err(errno)
         }
-        FileReply::Overlaps(overlap, call) => mapped::turn(machine, caller, |machine| {
+        FileReply::Overlaps(overlap, call) => {
             mapped::settle(machine, caller, overlap, call, sequel)
-        }),
+        }
         FileReply::NeedsSurvey(call) => {
             let survey = Survey {
                 usage: machine.usage(),

@@ -201,14 +201,43 @@ pub fn sync_mapped(machine: &mut dyn Machine, caller: Caller, span: Span) -> Res
     Ok(())
 }
 
-/// Carries out a call that the origin handed back. The caller has its turn.
+/// Carries out a call that the origin handed back.
 pub(super) fn settle(
-    callers: &mut dyn Machine,
+    machine: &mut dyn Machine,
     caller: Caller,
     overlap: Overlap,
     call: Box<FileCall>,
     sequel: Sequel,
 ) -> Result<FileReply, Errno> {
+    let is_alone = matches!(*call, FileCall::Write { .. })
+        && is_too_much_to_fill(machine.job(), &overlap)
+        && machine.job().stop_others().is_ok();
+    let reply =
+        turn(machine, caller, |it| settle_in_turn(it, caller, overlap, call, sequel, is_alone));
+    if is_alone {
+        machine.job().resume_others();
+    }
+    conclude(machine, caller, reply?, sequel)
+}
+
+/// See [`View::fill`], which is not needed while no other thread runs.
+fn is_too_much_to_fill(machine: &mut dyn Machine, overlap: &Overlap) -> bool {
+    let most = machine.node_memory_bytes() / 8;
+    let is_filled = |view: &View| view.writable && view.file == overlap.file;
+    !overlap.is_direct && overlap.bytes.end - overlap.bytes.start > most && {
+        let filled = views(machine, USER_SPACE).into_iter().filter(is_filled);
+        filled.filter_map(|it| it.clip(&overlap.bytes)).map(|it| it.span.len()).sum::<u64>() > most
+    }
+}
+
+fn settle_in_turn(
+    callers: &mut dyn Machine,
+    caller: Caller,
+    overlap: Overlap,
+    call: Box<FileCall>,
+    sequel: Sequel,
+    is_alone: bool,
+) -> Result<Reply, Errno> {
     let machine = callers.job();
     let regions = machine.regions(USER_SPACE).into_iter();
     let of_file = Vec::from_iter(regions.filter(|it| it.mapping.file() == Some(overlap.file)));
@@ -223,7 +252,7 @@ pub(super) fn settle(
     let touched: Vec<View> = views.iter().filter_map(|view| view.clip(&overlap.bytes)).collect();
     touched.iter().try_for_each(|view| view.save(machine, caller, Occasion::Plain))?;
     let data = if let FileCall::Write { bytes, .. } = &*call { bytes.to_vec() } else { Vec::new() };
-    if !data.is_empty() {
+    if !data.is_empty() && !is_alone {
         touched.iter().filter(|view| view.writable).for_each(|view| view.fill(machine));
     }
     let drops_stores = drops_private_stores(machine, caller, &call);
@@ -235,7 +264,9 @@ pub(super) fn settle(
             Reply::File(FileReply::Overlaps(..) | FileReply::Failed(_)) => continue,
             _ if !overlap.changes => continue,
             _ if !view.writable => view.discard_read_only(machine, &views),
-            Reply::File(FileReply::Written { count, .. }) if count <= data.len() as u64 => {
+            Reply::File(FileReply::Written { count, .. })
+                if count <= data.len() as u64 && !is_alone =>
+            {
                 view.patch(machine, caller, overlap.bytes.start, &data[..count as usize])?
             }
             _ => view.refresh(machine, caller)?,
@@ -254,7 +285,7 @@ pub(super) fn settle(
     if of_file.is_empty() {
         sweep(machine, caller);
     }
-    conclude(callers, caller, reply, sequel)
+    Ok(reply)
 }
 
 /// When ext4 shifts a file's bytes, private mappings lose their stores to them. On XFS they do not.
