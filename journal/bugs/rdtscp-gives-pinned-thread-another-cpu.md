@@ -4,8 +4,8 @@
 
 **Cause.** the number is in a register that only the kernel sets, and the cluster has more cores than the node.
 
-**Tried.** nothing can be. `rdpid` cannot be made to trap, and `rdtscp` only together with `rdtsc`, by which every clock is read.
-
-**Open.** A fix is left to try.
+**Fix.** Mapped code is searched for `rdtscp`. If it has any, that traps in the threads that are pinned, and names their core: see [the design](../linux/counters-and-core-numbers.md).
 
 **Test.** `tests/bugs/cases/rdtscp-gives-pinned-thread-another-cpu`.
+
+**Cost.** Each trap of such a thread takes two more system calls, and each reading of a clock is a trap.

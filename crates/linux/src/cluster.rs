@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{CpuModel, JobTime};
+use tessellate_types::{CpuModel, CycleCounter, JobTime};
 
 /// The cluster, as the one machine that the guest is told about. Fixed for a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,6 +15,7 @@ pub struct Cluster {
     pub cpu_model: CpuModel,
     /// `CLOCK_REALTIME` when the job clock read zero.
     pub realtime_at_zero: Duration,
+    pub counter: CycleCounter,
     /// Whether ours takes the place of glibc's in the programs that are loaded.
     pub has_allocator: bool,
     /// Whether every refused call simply fails.

@@ -10,7 +10,7 @@ use tessellate_types::{FileVersion, Volume};
 /// As `statfs` names them: NFS, Lustre, GPFS, CephFS and BeeGFS.
 const NETWORK_KINDS: [u32; 5] = [0x6969, 0x0bd0_0bd0, 0x4750_4653, 0x00c3_6400, 0x1983_0326];
 
-static BOOT: LazyLock<Option<u128>> = LazyLock::new(|| {
+pub(crate) static BOOT: LazyLock<Option<u128>> = LazyLock::new(|| {
     let id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     u128::from_str_radix(&id.trim().replace('-', ""), 16).ok()
 });

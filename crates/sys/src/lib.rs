@@ -89,7 +89,9 @@ pub use self_test::self_test;
 pub use slate::Slate;
 pub use split::{CannotSplit, MOST_SPLIT_PAGES, PART_SIZE, SplitPages};
 pub use tessellate_translate::{Addition, Detached, Touch};
-pub use vcpu::{CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
+pub use vcpu::{
+    CounterAnswers, CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime,
+};
 pub use window::{
     HUGE_PAGE_SIZE, HostOutOfMemory, HugeFrame, OutOfMappings, Window, guest_span_at,
     leave_room_for_window, pass_on_inherited, reserve_inherited,

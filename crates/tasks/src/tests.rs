@@ -124,6 +124,7 @@ fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
         cpu_model,
         realtime_at_zero,
         allows_refusals: false,
+        counter: Default::default(),
         has_allocator: false,
     };
     let notice = TimerNotice::Signal { signal: USR1, value: Some(9), thread: None };

@@ -1,11 +1,49 @@
 use serde::{Deserialize, Serialize};
 
-use crate::Addr;
+use crate::{Addr, JobTime};
 
 /// In bytes.
 pub const LONGEST_INSTRUCTION: usize = 15;
 /// Code may keep data this far below its stack pointer.
 pub const RED_ZONE: u64 = 128;
+
+/// The job's time-stamp counter, for when its nodes' own ones may differ.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CycleCounter {
+    /// The kernel under which all of the job has run so far, if there is only one.
+    pub only_boot: Option<[u8; 16]>,
+    /// When the job clock read zero.
+    pub at_zero: u64,
+    /// Zero until it has been measured.
+    pub ticks_per_ms: u64,
+}
+
+impl CycleCounter {
+    pub fn at(self, time: JobTime) -> u64 {
+        let ticks = u128::from(time.0) * u128::from(self.ticks_per_ms) / 1_000_000;
+        self.at_zero.wrapping_add(ticks as u64)
+    }
+}
+
+/// Which instructions some code has, of those that would tell it where it really runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Telltales(pub u8);
+
+impl Telltales {
+    pub const RDTSC: Telltales = Telltales(1);
+    pub const RDTSCP: Telltales = Telltales(2);
+    pub const RDPID: Telltales = Telltales(4);
+
+    pub fn has(self, other: Telltales) -> bool {
+        self.0 & other.0 != 0
+    }
+}
+
+impl FromIterator<Telltales> for Telltales {
+    fn from_iter<I: IntoIterator<Item = Telltales>>(all: I) -> Telltales {
+        Telltales(all.into_iter().fold(0, |sum, it| sum | it.0))
+    }
+}
 
 /// A stopped thread's general registers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,7 +17,8 @@ mod usage;
 
 pub use address::{Addr, PAGE_SIZE, Span};
 pub use cpu::{
-    CpuModel, CpuidAnswer, Exception, LONGEST_INSTRUCTION, RED_ZONE, Registers, VectorState,
+    CpuModel, CpuidAnswer, CycleCounter, Exception, LONGEST_INSTRUCTION, RED_ZONE, Registers,
+    Telltales, VectorState,
 };
 pub use fan_out::FanOut;
 pub use file_version::{FileVersion, Volume};

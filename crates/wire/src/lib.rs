@@ -105,6 +105,7 @@ pub struct NodeReport {
     /// Going by the version of its kernel.
     pub may_lose_stores: bool,
     pub cpu_model: CpuModel,
+    pub boot: Option<[u8; 16]>,
 }
 
 /// One node's part in a job.

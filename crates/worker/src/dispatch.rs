@@ -212,6 +212,10 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::EndFork(tid) => node.forks.on_end(tid),
         Peer::Freeze(asker, tid) => threads.freeze(asker, tid),
         Peer::Thaw => threads.thaw(),
+        Peer::Telltales(asker, found) => {
+            node.telltales.add(found);
+            node.link.reply(asker, PeerReply::Ack)
+        }
 
         Peer::Reply(ticket, reply) if Queries::issued(ticket) => {
             node.queries.on_reply(ticket, reply)

@@ -103,6 +103,7 @@ fn start(mesh: &Mesh, store: Home) -> Result<&'static Inbox, String> {
         can_reserve: sys::limits::can_reserve(VAST_BYTES),
         may_lose_stores: kernel.may_lose_stores(),
         cpu_model: sys::cpu::detect(),
+        boot: sys::cpu::counter::boot(),
     };
 
     let cores =

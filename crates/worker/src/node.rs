@@ -14,7 +14,7 @@ use crate::cores::Cores;
 use crate::directory::Directory;
 use crate::discard::Discarder;
 use crate::eviction::evict;
-use crate::guest::{HostThreads, Services};
+use crate::guest::{HostThreads, KnownTelltales, Services};
 use crate::huge::{HugeFrames, free_page_tables, make_huge_pages};
 use crate::lease::Lease;
 use crate::lines::LentLines;
@@ -59,6 +59,7 @@ pub struct Node {
     pub threads: &'static ThreadTable,
     pub lulls: &'static Lulls,
     pub forks: &'static Forks,
+    pub telltales: &'static KnownTelltales,
     pub accounting: &'static Accounting,
     pub origin: &'static Origin,
     pub sampler: &'static Sampler,
@@ -121,12 +122,14 @@ impl Node {
         };
         let visits = forever(Visits::new(faults, mailboxes, placer, lease.clone()));
         let lines = forever(LentLines::new(faults, mailboxes, lease.clone()));
+        let telltales = forever(KnownTelltales::default());
         let services = Services {
             link,
             mailboxes,
             queries,
             threads,
             forks,
+            telltales,
             children: Default::default(),
             placer,
             lease,
@@ -164,6 +167,7 @@ impl Node {
             threads,
             lulls,
             forks,
+            telltales,
             accounting,
             origin,
             sampler,

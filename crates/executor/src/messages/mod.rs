@@ -14,7 +14,9 @@ use tessellate_policy::Urgency;
 use tessellate_policy::placement::{Move, Sample};
 use tessellate_protocol::mapping::{self, Asker, Request};
 use tessellate_protocol::{Ticket, coherence};
-use tessellate_types::{Extent, JobTime, NodeId, Page, PageSet, Registers, Span, Tid, Usage};
+use tessellate_types::{
+    Extent, JobTime, NodeId, Page, PageSet, Registers, Span, Telltales, Tid, Usage,
+};
 use tessellate_wire::{Down, ThreadImage, Up};
 pub use visit::{Homecoming, Leg, Pass, Summons, Visit, VisitEnd};
 
@@ -67,6 +69,8 @@ pub enum Peer {
     /// Answered by `Ack` once they have stopped.
     Freeze(Asker, Tid),
     Thaw,
+    /// Code with these has been mapped. Answered by `Ack`.
+    Telltales(Asker, Telltales),
 
     Reply(Ticket, PeerReply),
 

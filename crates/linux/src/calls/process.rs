@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Addr, JobTime, Span, Tid};
+use tessellate_types::{Addr, JobTime, Span, Telltales, Tid};
 
 use super::{
     ChildEvent, Ending, Layout, SegmentCall, SemaphoreCall, SemaphoreSet, SharedSegment, SigAction,
@@ -45,6 +45,8 @@ pub enum ProcessCall {
     SwapAffinity(Tid, Option<Vec<u8>>),
     /// Blocks until that thread can no longer go by an old mask.
     AwaitAffinity(Tid),
+    /// Of all the code that is mapped. Any caller will do.
+    FindTelltales,
     /// Answers the old value.
     SwapSetting(Setting, Option<i32>),
     /// Answers this many bytes.
@@ -185,6 +187,7 @@ macro_rules! replies {
 replies! {
     Done(()),
     Truth(bool),
+    Telltales(Telltales),
     SemaphoreSet(SemaphoreSet),
     Segment(SharedSegment),
     Layout(Layout),

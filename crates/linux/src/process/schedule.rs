@@ -7,10 +7,10 @@ use std::ops::RangeInclusive;
 
 use tessellate_types::{Addr, Tid};
 
-use crate::Errno;
 use crate::calls::ProcessCall;
 use crate::context::{Context, Stop, SysResult};
 use crate::restart::Restart;
+use crate::{Errno, Machine, Thread};
 
 /// `getpriority` returns 20 minus the niceness.
 const NORMAL_PRIORITY: u64 = 20;
@@ -24,12 +24,19 @@ pub fn getcpu(cx: &mut Context, cpu_at: Option<Addr>, numa_node_at: Option<Addr>
     if cx.thread.affinity.is_none() {
         cx.thread.affinity = Some(cx.query(ProcessCall::SwapAffinity(Tid(0), None))?);
     }
-    let (mask, actual) = (cx.thread.affinity.as_deref().unwrap_or(&[]), cx.machine.current_cpu());
-    let allowed = cores_in(mask);
-    let cpu = if allowed.is_empty() { actual } else { allowed[actual as usize % allowed.len()] };
+    let cpu = cx.thread.confined_cpu(cx.machine).unwrap_or_else(|| cx.machine.current_cpu());
     cx.machine.write_optional(cpu_at, &cpu)?;
     cx.machine.write_optional(numa_node_at, &0_u32)?;
     Ok(0)
+}
+
+impl Thread {
+    /// The core that it is told it is on, if it has been confined to some.
+    pub fn confined_cpu(&self, machine: &dyn Machine) -> Option<u32> {
+        let allowed = cores_in(self.affinity.as_deref()?);
+        let is_free = allowed.is_empty() || allowed.iter().copied().eq(0..machine.cluster().cpus);
+        (!is_free).then(|| allowed[machine.current_cpu() as usize % allowed.len()])
+    }
 }
 
 pub fn cores_in(mask: &[u8]) -> Vec<u32> {

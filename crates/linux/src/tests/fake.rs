@@ -38,6 +38,7 @@ impl Fake {
                 cpu_model,
                 realtime_at_zero,
                 allows_refusals: false,
+                counter: Default::default(),
                 has_allocator: false,
             },
             memory: vec![0; MEMORY_END as usize],

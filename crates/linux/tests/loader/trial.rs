@@ -25,6 +25,7 @@ pub fn try_to_load(file: &[u8]) -> bool {
         cpu_model,
         realtime_at_zero,
         allows_refusals: false,
+        counter: Default::default(),
         has_allocator: true,
     };
     let mut machine = Strict { cluster, file, open: 0, regions: Regions::default() };

@@ -47,6 +47,7 @@ pub(crate) fn may_block(call: &ProcessCall) -> bool {
             | AwaitAffinity(_)
             | Send(Target::Process(Tid(..=0)), _)
             | BeginTurn
+            | FindTelltales
             | Fork { .. }
             | Spawn { .. }
             | HandBack { .. }
@@ -75,6 +76,7 @@ pub(crate) fn serve(
         ProcessCall::AwaitAffinity(target) => job
             .wait_until(cancel, |table| table.knows_affinity(caller, target).then_some(()))?
             .into(),
+        ProcessCall::FindTelltales => job.files.telltales().into(),
         ProcessCall::BeginTurn => {
             job.wait_until(cancel, |table| table.begin_turn(caller.thread))?.into()
         }

@@ -73,6 +73,7 @@ fn cluster() -> Cluster {
         cpu_model: CpuModel::default(),
         realtime_at_zero: Duration::ZERO,
         allows_refusals: false,
+        counter: Default::default(),
         has_allocator: false,
     }
 }

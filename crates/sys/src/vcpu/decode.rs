@@ -11,6 +11,11 @@ pub enum Instruction {
     Cpuid {
         len: u64,
     },
+    /// `RDTSC`, or `RDTSCP`, which names the core too.
+    ReadCounter {
+        len: u64,
+        names_core: bool,
+    },
     PushFlags {
         len: u64,
         width: usize,
@@ -29,6 +34,12 @@ pub fn at(rip: Addr) -> Result<Instruction, PageFault> {
             0x66 => narrow = true,
             0x26 | 0x2e | 0x36 | 0x3e | 0x40..=0x4f | 0x64 | 0x65 | 0x67 | 0xf2 | 0xf3 => {}
             0x0f if fetch(rip + len)? == 0xa2 => return Ok(Instruction::Cpuid { len: len + 1 }),
+            0x0f if fetch(rip + len)? == 0x31 => {
+                return Ok(Instruction::ReadCounter { len: len + 1, names_core: false });
+            }
+            0x0f if fetch(rip + len)? == 0x01 && fetch(rip + len + 1)? == 0xf9 => {
+                return Ok(Instruction::ReadCounter { len: len + 2, names_core: true });
+            }
             0x9c => {
                 let width = if narrow && !wide { 2 } else { 8 };
                 return Ok(Instruction::PushFlags { len, width });

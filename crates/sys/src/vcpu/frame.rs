@@ -15,6 +15,7 @@ use tessellate_types::Registers;
 
 use super::call;
 use super::switch::{self, Switch};
+use crate::cpu::counter;
 use crate::split::runners::{self, Runner};
 use crate::{arch, checked, seccomp, signals};
 
@@ -32,6 +33,7 @@ pub struct Frame {
     unused_gs: u64,
     /// For the guest's next run.
     pub guest_mask: u64,
+    pub traps_counter: bool,
     old_mask: u64,
     old_stack: stack_t,
 }
@@ -47,6 +49,7 @@ impl Frame {
             gs_base: 0,
             unused_gs: 0,
             guest_mask: signals::guest_mask(),
+            traps_counter: false,
             old_mask,
             old_stack,
         };
@@ -123,6 +126,7 @@ impl Frame {
         saved.iter_mut().zip(registers.in_frame_order()).for_each(|(slot, r)| *slot = *r as i64);
         saved[libc::REG_CSGSFS as usize] = LONG_MODE_SELECTORS;
 
+        self.traps_counter.then(|| counter::set_trapped(true));
         let switch = self.switch.as_ptr();
         // SAFETY: the frame is the kernel's own, changed only in ways that it accepts, and FS is
         // valid. Whatever the guest does ends in a signal, which restores the host's state. The
@@ -134,6 +138,7 @@ impl Frame {
             switch::enter(switch);
             registers.fs_base = (*switch).guest_fs;
         }
+        self.traps_counter.then(|| counter::set_trapped(false));
 
         let saved = &self.context().gregs;
         saved.iter().zip(registers.in_frame_order()).for_each(|(slot, r)| *r = *slot as u64);

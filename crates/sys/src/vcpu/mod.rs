@@ -2,6 +2,7 @@
 
 mod borrowing;
 mod call;
+mod counter;
 mod deadline;
 mod decode;
 mod detached;
@@ -24,6 +25,7 @@ use crate::cpu::host;
 use crate::mapped::Mapped;
 use crate::window::is_guests;
 use crate::{LineTable, PageFault, Window, fault, seccomp, signals, vdso};
+pub use counter::CounterAnswers;
 pub use deadline::{CpuTicker, Deadline, uptime};
 use decode::Instruction;
 use frame::Frame;
@@ -64,6 +66,7 @@ pub struct Vcpu {
     kicker: Kicker,
     /// What `CPUID` is answered from, if it is trapped.
     model: Option<CpuModel>,
+    counter_answers: Option<CounterAnswers>,
     pace: Pace,
     /// The last signal came while the guest read the clock, which has since been done for it.
     was_in_gate: bool,
@@ -86,6 +89,7 @@ impl Vcpu {
             frame,
             kicker,
             model: model.can_mask.then(|| model.clone()),
+            counter_answers: None,
             pace: Pace::default(),
             was_in_gate: false,
             workbench: None,
@@ -187,7 +191,7 @@ impl Vcpu {
             // The host's vDSO cannot read this machine's clock.
             Trap::Syscall if self.was_in_gate => None,
             Trap::Exception(exception) if exception.trap_number == GENERAL_PROTECTION_VECTOR => {
-                self.answer_cpuid(registers, exception)
+                self.answer_instruction(registers, exception)
             }
             trap => Some(trap),
         }
@@ -228,22 +232,31 @@ impl Vcpu {
         }
     }
 
-    fn answer_cpuid(&self, registers: &mut Registers, exception: Exception) -> Option<Trap> {
+    fn answer_instruction(&self, registers: &mut Registers, exception: Exception) -> Option<Trap> {
         let rip = Addr(registers.rip);
-        let Some(model) = self.model.as_ref().filter(|_| is_guests(rip)) else {
+        // The host's vDSO reads the counter too.
+        if self.was_in_gate && self.counter_answers.is_some() {
+            return None;
+        }
+        if self.model.is_none() && self.counter_answers.is_none() || !is_guests(rip) {
             return Some(Trap::Exception(exception));
-        };
-        match decode::at(rip) {
-            Ok(Instruction::Cpuid { len }) => {
+        }
+        match (decode::at(rip), &self.model, self.counter_answers) {
+            (Ok(Instruction::Cpuid { len }), Some(model), _) => {
                 let answer = model.answer(registers.rax as u32, registers.rcx as u32);
                 [registers.rax, registers.rbx, registers.rcx, registers.rdx] =
                     answer.map(u64::from);
                 registers.rip += len;
                 None
             }
-            Ok(_) => Some(Trap::Exception(exception)),
+            (Ok(Instruction::ReadCounter { len, names_core }), _, Some(answers)) => {
+                answers.give(registers, names_core);
+                registers.rip += len;
+                None
+            }
+            (Ok(_), ..) => Some(Trap::Exception(exception)),
             // The code has been taken away since it ran.
-            Err(fault) => Some(Trap::Fault(fault)),
+            (Err(fault), ..) => Some(Trap::Fault(fault)),
         }
     }
 }

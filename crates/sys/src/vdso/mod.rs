@@ -18,7 +18,7 @@ use std::time::Duration;
 use std::{io, ptr, slice};
 
 pub use image::{image, offset_of};
-use tessellate_types::{PAGE_SIZE, Registers, WINDOW};
+use tessellate_types::{JobTime, PAGE_SIZE, Registers, WINDOW};
 
 use crate::checked;
 
@@ -117,12 +117,16 @@ pub(crate) fn leave_gate(registers: &mut Registers, xsave_area: &[u8]) -> bool {
     let rip = registers.rip;
     let is_inside =
         |gate: &&Gate| (GATE..GATE + PAGE_SIZE).contains(&rip) || gate.host_vdso.contains(&rip);
-    let Some(gate) = OPENED.get().filter(is_inside) else { return false };
-    let offset_ns = gate.offset_ns.load(Ordering::Acquire);
-    let monotonic = crate::read_clock(libc::CLOCK_MONOTONIC).expect("Linux has this clock");
-    let now = (monotonic.as_nanos() as u64).wrapping_add_signed(offset_ns);
-    finish_reading(registers, xsave_area, now);
+    let Some(now) = OPENED.get().filter(is_inside).and_then(|_| job_time()) else { return false };
+    finish_reading(registers, xsave_area, now.0);
     true
+}
+
+/// `None` until the gate is open.
+pub(crate) fn job_time() -> Option<JobTime> {
+    let offset_ns = OPENED.get()?.offset_ns.load(Ordering::Acquire);
+    let monotonic = crate::read_clock(libc::CLOCK_MONOTONIC).expect("Linux has this clock");
+    Some(JobTime((monotonic.as_nanos() as u64).wrapping_add_signed(offset_ns)))
 }
 
 /// Does all that the gate promises.

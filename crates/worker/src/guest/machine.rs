@@ -80,6 +80,9 @@ impl Machine for Guest {
     fn map(&mut self, place: Place, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
         let start = self.mappings.map_region(place, len, mapping)?;
         self.want_huge_pages(Span::at(start, len), false);
+        if mapping.prot.covers(Prot::EXEC) && mapping.file().is_some() {
+            self.on_new_code();
+        }
         Ok(start)
     }
 

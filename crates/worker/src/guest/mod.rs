@@ -12,6 +12,7 @@ mod hosts;
 mod machine;
 mod spin;
 mod stacks;
+mod telltales;
 mod traps;
 
 use std::rc::Rc;
@@ -25,6 +26,7 @@ pub use hosts::HostThreads;
 use hosts::{Arrival, HostThread};
 use spin::SpinDetector;
 use stacks::NextStacks;
+pub use telltales::KnownTelltales;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Machine, Program, Thread};
 use tessellate_policy::placement::Team;
@@ -55,6 +57,7 @@ pub struct Services {
     pub threads: &'static ThreadTable,
     pub forks: &'static Forks,
     pub children: Children,
+    pub telltales: &'static KnownTelltales,
     pub placer: &'static Placer,
     pub lease: Arc<Lease>,
     pub accounting: &'static Accounting,
@@ -262,6 +265,7 @@ impl Guest {
     }
 
     fn run_until_trap(&mut self, thread: &mut Thread) -> Flow {
+        self.prepare_for_telltales(thread);
         let let_go = thread.registers;
         if let Some(stay) = &mut self.traveller.stay {
             stay.on_resume();

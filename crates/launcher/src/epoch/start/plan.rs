@@ -89,9 +89,13 @@ fn make(
         Consistency::Sequential => 1,
     };
     let can_reserve = reports.iter().all(|report| report.can_reserve);
+    let known = former.map(|it| it.counter).filter(|it| it.ticks_per_ms > 0);
+    let mut counter = known.unwrap_or_else(|| cpu::counter::measure(now));
+    counter.only_boot.take_if(|boot| reports.iter().any(|report| report.boot != Some(*boot)));
     let present = Cluster {
         allows_refusals: std::env::var_os(tessellate_linux::ALLOW_REFUSALS)
             .is_some_and(|it| it == "1"),
+        counter,
         has_allocator: recipe.shortcuts.allocator && can_reserve,
         cpus: reports.iter().map(cpus).sum(),
         memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
@@ -102,6 +106,7 @@ fn make(
     };
     // The guest has been told about its machine, and may rely on that.
     let cluster = Cluster {
+        counter,
         cpu_model: present.cpu_model.clone(),
         most_threads: present.most_threads,
         most_children: present.most_children,

@@ -8,6 +8,7 @@ mod direct;
 mod program;
 mod read_pages;
 mod served;
+mod telltales;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -27,7 +28,7 @@ use tessellate_identity::is_library;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::FileReply;
 use tessellate_rollback::Library;
-use tessellate_types::{FileId, Tid};
+use tessellate_types::{FileId, Telltales, Tid};
 
 pub use self::baselines::Baselines;
 use self::direct::Direct;
@@ -71,6 +72,8 @@ pub struct MappedFiles {
     /// No other lock is taken under it.
     pub watch: Mutex<Watch>,
     program: Mutex<Option<Program>>,
+    /// Of the files that have been searched. Held during a search.
+    telltales: Mutex<BTreeMap<FileId, Telltales>>,
     /// Of those that are not watched. No other lock is taken under it.
     pub served: Mutex<BTreeMap<FileId, Served>>,
 }

@@ -147,7 +147,7 @@ fn snapshot(guest: &mut Guest, areas: &Areas, heap: Span) -> Layout {
 }
 
 /// For a call that cannot fail.
-fn ask_origin<T: TryFrom<ProcessReply, Error = Errno>>(
+pub(super) fn ask_origin<T: TryFrom<ProcessReply, Error = Errno>>(
     guest: &mut Guest,
     child: Tid,
     call: ProcessCall,

@@ -237,7 +237,9 @@ struct Core {
 
 impl Core {
     fn new(cluster: &Cluster) -> Result<Core, String> {
-        let (window, vcpu) = (Window::reserve()?, Vcpu::new(&cluster.cpu_model));
+        let (window, mut vcpu) = (Window::reserve()?, Vcpu::new(&cluster.cpu_model));
+        let answers = sys::CounterAnswers { counter: Some(cluster.counter), core: 0 };
+        vcpu.set_counter_answers(cluster.counter.only_boot.is_none().then_some(answers));
         let clock_offset_ns = Arc::<AtomicI64>::default();
         let _ticker = sys::vdso::open_gate(clock_offset_ns.clone(), cluster.realtime_at_zero)
             .and_then(|()| CpuTicker::for_this_thread(TIME_SLICE))

@@ -1,0 +1,104 @@
+//! Searches mapped programs and libraries for the instructions that read a core's own counter or number.
+//! One of those cannot be made to trap, and for the others that costs too much to do for every job.
+
+use std::ops::Range;
+
+use elf::abi;
+use elf::endian::LittleEndian;
+use elf::file::{Class, FileHeader, parse_ident};
+use elf::section::{SectionHeader, SectionHeaderTable};
+use iced_x86::{Decoder, DecoderOptions, Mnemonic};
+use memchr::memmem;
+use tessellate_types::{LONGEST_INSTRUCTION, Telltales};
+
+use crate::files::{Description, Files};
+
+/// Each with bytes that it contains.
+const WANTED: [(Mnemonic, &[u8], Telltales); 3] = [
+    (Mnemonic::Rdtsc, b"\x0f\x31", Telltales::RDTSC),
+    (Mnemonic::Rdtscp, b"\x0f\x01\xf9", Telltales::RDTSCP),
+    (Mnemonic::Rdpid, b"\x0f\xc7", Telltales::RDPID),
+];
+/// Decoding that begins in the midst of an instruction is back in step well within so many bytes.
+const RUN_UP: usize = 128;
+const PIECE: u64 = 1 << 20;
+const HEADER_LEN: u64 = 64;
+
+impl Files {
+    pub fn telltales(&self) -> Telltales {
+        let mut known = self.mapped.telltales.lock();
+        let code = Vec::from_iter(self.mapped.served.lock().keys().copied());
+        known.retain(|id, _| code.contains(id));
+        let search = |id| self.mapped.reader(id).and_then(|it| of_file(&it)).unwrap_or_default();
+        code.into_iter().map(|id| *known.entry(id).or_insert_with(|| search(id))).collect()
+    }
+}
+
+fn of_file(file: &Description) -> Option<Telltales> {
+    let head = read(file, 0..HEADER_LEN);
+    let (ident, rest) = head.split_at_checked(abi::EI_NIDENT)?;
+    let header = FileHeader::parse_tail(parse_ident::<LittleEndian>(ident).ok()?, rest).ok()?;
+    let table_len = u64::from(header.e_shnum) * u64::from(header.e_shentsize);
+    let table = read(file, header.e_shoff..header.e_shoff.checked_add(table_len)?);
+    let sections = SectionHeaderTable::new(LittleEndian, Class::ELF64, &table);
+    if sections.is_empty() {
+        // It may be packed, so all that can be answered is.
+        return Some(Telltales::from_iter([Telltales::RDTSC, Telltales::RDTSCP]));
+    }
+    let bytes_of = |it: SectionHeader| it.sh_offset..it.sh_offset.saturating_add(it.sh_size);
+    // The C library and its loader read the counter only for jitter and for their own statistics.
+    let versions = sections.iter().find(|it| it.sh_type == abi::SHT_GNU_VERDEF);
+    if let Some(names) = versions.and_then(|it| sections.get(it.sh_link as usize).ok())
+        && memmem::find(&read(file, bytes_of(names)), b"\0GLIBC_PRIVATE\0").is_some()
+    {
+        return None;
+    }
+    let code = sections.iter().filter(|it| it.sh_flags & u64::from(abi::SHF_EXECINSTR) != 0);
+    Some(code.map(|it| of_section(file, bytes_of(it))).collect())
+}
+
+fn of_section(file: &Description, Range { start, end }: Range<u64>) -> Telltales {
+    let starts = (start..end).step_by(PIECE as usize - 2 * RUN_UP);
+    let pieces = starts.map(|at| (read(file, at..end), if at == start { 0 } else { RUN_UP }));
+    pieces.take_while(|it| !it.0.is_empty()).map(|(code, from)| of_code(&code, from)).collect()
+}
+
+/// What lies before `from` is only a run-up.
+fn of_code(code: &[u8], from: usize) -> Telltales {
+    let is_at = |at: usize, mnemonic| {
+        // One of these is where an instruction begins.
+        let starts = at.checked_sub(RUN_UP).map_or(0..1, |it| it..it + LONGEST_INSTRUCTION);
+        starts.into_iter().any(|start| {
+            let decoder = Decoder::with_ip(64, &code[start..], start as u64, DecoderOptions::NONE);
+            let found = decoder.into_iter().find(|it| it.next_ip() > at as u64);
+            found.is_some_and(|it| it.mnemonic() == mnemonic)
+        })
+    };
+    let found = WANTED.into_iter().filter(|&(mnemonic, bytes, _)| {
+        memmem::find_iter(code, bytes).any(|at| at >= from && is_at(at, mnemonic))
+    });
+    found.map(|it| it.2).collect()
+}
+
+/// A piece at most. It is short if the file is, or cannot be read, and then that code cannot run either.
+fn read(file: &Description, range: Range<u64>) -> Vec<u8> {
+    let mut bytes = vec![0; PIECE.min(range.end - range.start) as usize];
+    let len = rustix::io::retry_on_intr(|| rustix::io::pread(file, &mut bytes[..], range.start));
+    bytes.truncate(len.unwrap_or(0));
+    bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_whole_instructions_count() {
+        let after_nops = |code: &[u8]| of_code(&[&[0x90; 200], code].concat(), 0);
+        assert_eq!(after_nops(b"\x0f\x31"), Telltales::RDTSC);
+        assert_eq!(after_nops(b"\x0f\x01\xf9"), Telltales::RDTSCP);
+        assert_eq!(after_nops(b"\xf3\x0f\xc7\xf8"), Telltales::RDPID);
+        // An operand of `mov`, and `rdseed`.
+        assert_eq!(after_nops(b"\xb8\x0f\x31\x00\x00\x0f\xc7\xf8"), Telltales::default());
+    }
+}

@@ -1,0 +1,17 @@
+# Class: wrong answer
+# Promise: `clock`: the job's clock is not turned back between nodes
+# Shows: a thread reads `rdtsc` while it is moved between two nodes, one of which has a boot and a counter of its own. Its time goes back. The status is 0.
+# Control: both nodes are this machine.
+needs_root; needs unshare
+build job; build machine
+start_daemons 1
+ports[1]=$(free_port)
+cat /proc/sys/kernel/random/uuid >"$dir/boot"
+cat >"$dir/elsewhere" <<END
+#!/bin/sh
+exec unshare -m sh -ec 'mount --bind $dir/boot /proc/sys/kernel/random/boot_id; exec "\$@"' - "$dir/machine" "$ts" "\$@"
+END
+chmod +x "$dir/elsewhere"
+if [ -n "${CONTROL:-}" ]; then start_daemon 1; else ts=$dir/elsewhere start_daemon 1; fi
+said=$(timeout 60 "$ts" run --hosts "$hosts,127.0.0.1:${ports[1]}" --key "$dir/key" --checkpoint-every never --placement spread --migrate-every 50ms -- "$dir/job")
+case $?:$said in 0:right) holds "the counter kept pace with the clock" ;; 0:*) bug "$said" ;; *) unsure "the job failed" ;; esac
