@@ -22,6 +22,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [traps-as-returns](linux/traps-as-returns.md): serving faults and calls outside the signal handler
 - [loading-and-mapping](linux/loading-and-mapping.md): doing the work of the kernel's loader
 - [cpu-features](linux/cpu-features.md): one CPU for a cluster of different ones
+- [counters-and-core-numbers](linux/counters-and-core-numbers.md): `rdtsc`, `rdtscp` and `rdpid`, and what it costs to trap them
 - [process-state](linux/process-state.md): where signals, timers and the list of threads live
 - [descriptor-table](linux/descriptor-table.md): one table of descriptors, on the launching machine
 - [sockets](linux/sockets.md): licence servers, and what a rollback can do about what was already sent
