@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub struct Usage {
     pub cpu: Duration,
     pub resident_bytes: u64,
+    /// Those of them that are clean, or copies. They are counted only during a fork.
+    pub spare_bytes: u64,
     pub peak_resident_bytes: u64,
     /// The most that was seen at a heartbeat.
     pub peak_overhead: Overhead,
@@ -43,6 +45,7 @@ impl Sum for Usage {
         nodes.fold(Usage::default(), |total, node| Usage {
             cpu: total.cpu + node.cpu,
             resident_bytes: total.resident_bytes + node.resident_bytes,
+            spare_bytes: total.spare_bytes + node.spare_bytes,
             peak_resident_bytes: total.peak_resident_bytes + node.peak_resident_bytes,
             peak_overhead: total.peak_overhead.combine(node.peak_overhead, u64::saturating_add),
         })

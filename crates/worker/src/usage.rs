@@ -68,7 +68,9 @@ impl Accounting {
     /// In this epoch.
     pub fn usage(&self) -> Usage {
         let (resident, peak) = self.memory.frames.resident_and_peak();
+        let dirty = if self.threads.is_forking() { self.memory.dirty_frames() } else { resident };
         Usage {
+            spare_bytes: resident.saturating_sub(dirty) * PAGE_SIZE,
             cpu: self.threads.cpu_time(),
             resident_bytes: resident * PAGE_SIZE,
             peak_resident_bytes: peak * PAGE_SIZE,

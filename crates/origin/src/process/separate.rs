@@ -23,7 +23,8 @@ impl Origin {
 
 impl OriginState {
     pub(super) fn has_room_for_copy(&self) -> bool {
-        2 * self.usage().resident_bytes < self.cluster.memory_bytes
+        let usage = self.usage();
+        2 * (usage.resident_bytes - usage.spare_bytes) < self.cluster.memory_bytes
     }
 
     /// For when a child closes a descriptor, or looks at its flags.
