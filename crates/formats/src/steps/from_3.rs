@@ -33,6 +33,8 @@ pub const STEPS: &[Step] = &[
     Step::Add("Repeat", "welcome", || crate::value::variant("Unknown", [])),
     Zeroes("Sent", &["thread"]),
     // What the program has been told.
+    Zeroes("Cluster", &["counter"]),
+    Zeroes("Usage", &["spare_bytes"]),
     Zeroes("Cluster", &["allows_refusals"]),
     Zeroes("NodeImage", &["peak_bytes", "earlier_peak_bytes"]),
     Zeroes("RestoredListing", &["sound"]),

@@ -99,7 +99,7 @@ impl Request<'_> {
         let mode = Mode::from_raw_mode(mode);
         let attempt = || fs::openat(&name.from, &name.path, flags, mode);
         let open = || {
-            self.blocking(|| match attempt() {
+            self.open_patiently(name, flags, || match attempt() {
                 // The lease may have been our own.
                 Err(io::Errno::WOULDBLOCK) => between_probes(attempt),
                 opened => opened,
