@@ -26,6 +26,9 @@ It takes two renewals to drop a roll in mid-epoch. The first copy must still lis
 The recovery model has both events, in six exhaustive scenarios and in its random jobs. It lets any lone store keep the rolls, which is more than the launcher does.
 The seeded bugs are `renewal-after-a-stray-swap`, `renewal-keeps-its-number` and `commit-keeps-the-rolls`.
 
+`alone-and-recovery` found an older fault, which needs two new epochs and so was beyond the earlier scenarios. A store that was borrowed in mid-epoch had not been fenced.
+Its copies were counted, and the last epoch's late dismissal then deleted them. Now a store is fenced before it is borrowed or taken back. `Bug::UsesUnfenced` shows it.
+
 ## What is left
 
 If one of two nodes is lost for good, and then the job's directory is too, `--from-copies` is refused. The survivor cannot know that the other did not go on without it.

@@ -136,7 +136,8 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
     }
 
     /// Leaves failing stores out, or takes mended ones back. Copies count only on these from now on,
-    /// and they become the record's roll with the next commit.
+    /// and they become the record's roll with the next commit or renewal. Fence a new one first, or an
+    /// older epoch's dismissal could empty it after it has been counted.
     pub fn use_members(&mut self, members: Roll<Store>) {
         assert!(self.task.is_none(), "other members in the middle of a task");
         self.is_secure &= self.members.is_subset(&members);

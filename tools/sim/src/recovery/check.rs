@@ -101,7 +101,7 @@ pub const SCENARIOS: [Scenario; 24] = [
         2,
         Budget { takeovers: 1, checkpoints: 1, renewals: 0, ..LONELY },
     ),
-    large("alone-and-salvage", 3, 2, Budget { salvages: 1, ..LONELY }),
+    large("alone-and-salvage", 3, 2, Budget { salvages: 1, renewals: 0, ..LONELY }),
 ];
 
 struct Search(World);
@@ -416,6 +416,17 @@ mod tests {
         let scenario =
             SCENARIOS.iter().find(|it| it.name == "borrowed-store-and-recovery").unwrap();
         assert!(exhaust(scenario, Some(Bug::DismissesBorrowed)).unwrap_err().contains(LOST));
+    }
+
+    #[test]
+    fn a_borrowed_store_must_be_fenced() {
+        let scenario = &scenario(
+            "",
+            3,
+            2,
+            Budget { checkpoints: 1, takeovers: 1, lone_epochs: 1, store_changes: 1, ..NOTHING },
+        );
+        assert!(exhaust(scenario, Some(Bug::UsesUnfenced)).unwrap_err().contains(LOST));
     }
 
     #[test]

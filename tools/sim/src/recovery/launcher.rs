@@ -168,6 +168,11 @@ impl Launcher {
 
     pub fn use_stores(&mut self, stores: Roll, around: &mut Around) {
         let Role::Leading(epoch) = &mut self.role else { unreachable!("only leaders choose") };
+        let fence = |&it| around.stores.serve(&Request::Fence(it, epoch.leader.record().epoch));
+        let mut fenced = stores.difference(epoch.leader.members()).map(fence);
+        if around.bug != Some(Bug::UsesUnfenced) && fenced.any(|it| it.is_none()) {
+            return;
+        }
         epoch.borrowed.extend(&stores - &epoch.stores);
         epoch.stores.extend(&stores);
         epoch.leader.use_members(stores);

@@ -51,6 +51,8 @@ pub enum Bug {
     DismissesLeftOut,
     /// So is one that has been borrowed from a node that is to join.
     DismissesBorrowed,
+    /// A store is taken into use in mid-epoch without being fenced.
+    UsesUnfenced,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

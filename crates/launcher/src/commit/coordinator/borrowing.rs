@@ -13,6 +13,7 @@ impl Coordinator {
     pub fn borrow_store_of(&mut self, Joiner { name, label, daemon }: &Joiner) -> Result<bool> {
         let address = daemon.address.clone();
         let inventory = mend_ledger(&self.client, &address, self.client.list(&address)?)?;
+        self.client.fence(&address)?;
         let store = Member { name: name.clone(), address, store: inventory.identity };
         let needs_its_disk = self.mirrors.is_none() || self.lacks_mirrors();
         // A dismissal may arrive late, and one store must not count twice under two names.
@@ -30,7 +31,9 @@ impl Coordinator {
         {
             let (name, client) = (mirror_of(label), self.client.clone());
             let mirror = Member { store: name.clone(), name, address };
-            self.use_mirrors(vec![(0, mirror)], |it| client.list(&it.address).ok());
+            self.use_mirrors(vec![(0, mirror)], |it| {
+                client.fence(&it.address).and_then(|_| client.list(&it.address)).ok()
+            });
         }
         self.borrowed = Some(store);
         self.on_change();

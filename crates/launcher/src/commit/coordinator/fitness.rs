@@ -229,7 +229,11 @@ impl Coordinator {
         for (store, answer) in wanted.into_iter().zip(answers) {
             // One store must not count twice, under two names.
             let is_new = |it: &Inventory| self.reachable().all(|other| other.store != it.identity);
-            let Some(inventory) = answer.ok().filter(is_new) else {
+            let is_fenced = |it: &Inventory| {
+                it.ledger.fence == Some(self.client.epoch)
+                    || self.client.fence(&store.address).is_ok()
+            };
+            let Some(inventory) = answer.ok().filter(is_new).filter(is_fenced) else {
                 self.left_out.add(&store.name);
                 continue;
             };
