@@ -65,6 +65,21 @@ impl Plan<'_> {
             );
         }
         slot.iter().try_for_each(|slot| self.regard_front((key, wanted), number, slot))?;
+        if let Some((slot, name)) =
+            slot.as_ref().filter(|it| it.key.is_none()).zip(wanted.names.first())
+            && self.image.is_some()
+            && !self.launch.settings.keep_new_files
+            && !self.is_unwritten(wanted)
+            && wanted.new_front.get() == 0
+            && name.leads_to(slot.inode)
+        {
+            // Another has taken the name, as after a rotation. A copy would have the same front.
+            ensure!(
+                !(self.has_anothers_file(name, &self.owners())?
+                    && self.has_other_front(name, key, wanted)?),
+                crate::given::is_other_file(number)
+            );
+        }
         match slot {
             _ if self.image.is_none() => {}
             None => ensure!(

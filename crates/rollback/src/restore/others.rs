@@ -7,8 +7,8 @@
 //! | Only others, before this launcher began | The job halts for one that is [common](Wanted::is_common), unless the user vouches for it. An output goes back, and what it loses is set aside |
 //! | Both | The job halts for one that is common. An output goes back likewise |
 
-use std::collections::BTreeMap;
-use std::fs::File;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{OFlags, Statx};
@@ -24,6 +24,7 @@ use crate::log::notes::Note;
 use crate::log::{Deed, Record};
 use crate::observer::Observer;
 use crate::saved::{Entry, Key};
+use crate::tracker::cut::parents;
 
 pub const MOVE_IT: &str = "move it away, and the job goes on with its own version";
 const MIXED: &str = "both the job and another process have changed it since the last checkpoint, and the one \
@@ -110,6 +111,14 @@ impl Plan<'_> {
         }
         self.check_related_files(&indexes, observer)?;
         self.check_turns()?;
+        let owners = self.owners();
+        for (&key, wanted) in
+            self.files.iter().filter(|it| it.1.saved.given.is_some() && !self.is_recovery)
+        {
+            // It is filled in place, though it is not the file that the job left.
+            let is_replaced = wanted.names.first().map(|it| self.has_anothers_file(it, &owners));
+            doubted.extend((is_replaced.transpose()? == Some(true)).then_some(key));
+        }
         for key in doubted {
             let wanted = self.files.get_mut(&key).or(self.new_files.get_mut(&key));
             wanted.into_iter().for_each(|it| it.note(Deed::OthersWrote));
@@ -392,15 +401,33 @@ impl Plan<'_> {
         Ok(patch.first_change().is_some() || open.metadata()?.len() < wanted.saved.len)
     }
 
-    /// Those that the job has not touched since the cut keep the access that they have now.
+    /// Those that the job has not touched since the cut keep the access that they have now, and those
+    /// in which others have changed names keep their times.
     fn follow_directories(&mut self) -> Result<()> {
         let knows = self.knows_every_change();
+        let changed = BTreeSet::from_iter(parents(&self.touched));
+        let planned = BTreeSet::from_iter(self.names.keys().cloned());
+        let is_news = |it: fs::DirEntry| {
+            let name = Location::from(it.path());
+            let is_recent =
+                |it: Statx| self.image.is_some_and(|image| time(it.stx_ctime) > image.cut_at);
+            !planned.contains(&name) && name.examine().ok().flatten().is_some_and(is_recent)
+        };
         for (name, entry) in &mut self.names {
             let Entry::Directory(saved) = entry else { continue };
             let Some(found) = name.find()? else { continue };
             let status = examine(&found)?;
             if saved.are_of(&status, true) {
                 let mut now = Attributes::of(&status, &Translation::default()).with_acls(found)?;
+                let is_untouched =
+                    self.is_recovery && !changed.contains(name) && !self.touched.contains(name);
+                if knows
+                    && now.modified != saved.modified
+                    && (is_untouched
+                        || fs::read_dir(&**name).into_iter().flatten().flatten().any(is_news))
+                {
+                    saved.modified = now.modified;
+                }
                 // A restore opens it to its owner for a while.
                 now.mode &= saved.mode | !libc::S_IRWXU;
                 saved.follow(now, !knows || self.touched.contains(name));
@@ -428,7 +455,18 @@ impl Plan<'_> {
                 && wanted.is_none_or(|(key, it)| !it.is_logged && !self.open.contains(&key));
             let is_lost = wanted
                 .is_some_and(|(key, it)| it.is_only_copy() && !self.survivors.contains_key(&key));
-            let may_be_left = self.begins_anew() || self.is_recovery && is_untouched;
+            let is_edited = is_untouched
+                && !self.is_recovery
+                && !self.launch.settings.is_rerun
+                && wanted.is_some_and(|(_, it)| is_later_version(&name, it))
+                && self.has_anothers_file(&name, &owners)?;
+            ensure!(
+                !is_edited || self.is_vouched_for(),
+                "another process has replaced {} since the checkpoint; add --keep-new-files to \
+                 `tessellate resume` to go on with it as it is, or else {MOVE_IT}",
+                name.display()
+            );
+            let may_be_left = self.begins_anew() || self.is_recovery && is_untouched || is_edited;
             if wanted.is_some_and(|it| it.1.saved.given.is_some()) {
                 continue;
             } else if is_lost && is_untouched {
@@ -480,4 +518,13 @@ impl Plan<'_> {
         }
         self.adrift.retain(|it| it.1 != key);
     }
+}
+
+/// Whether the name has a newer file in place of one that is older than the job, as after an editor's save.
+fn is_later_version(name: &Location, old: &Wanted) -> bool {
+    let is_later = |now: Statx| time(now.stx_mtime) > old.saved.attributes.modified;
+    old.saved.given.is_none()
+        && !old.is_own()
+        && !old.is_only_copy()
+        && regular(name).ok().flatten().is_some_and(is_later)
 }

@@ -112,13 +112,13 @@ impl Plan<'_> {
                 self.clear(&inner, observer)?;
             }
         }
-        match rustix::fs::rmdir(&fenced) {
-            Err(Errno::NOTEMPTY) => {}
-            removed => return Ok(removed?),
-        }
         if self.can_stand(location)? {
             self.launch.left_standing.lock().insert(location.clone());
             return Ok(());
+        }
+        match rustix::fs::rmdir(&fenced) {
+            Err(Errno::NOTEMPTY) => {}
+            removed => return Ok(removed?),
         }
         let aside = self.set_aside(location, false)?;
         let (location, aside) = (location.display(), aside.display());
@@ -127,13 +127,14 @@ impl Plan<'_> {
         Ok(())
     }
 
-    /// Whether the job will make the directory again, and what is left in it is others' and not a child's.
+    /// Whether the job will make the directory again, and others use it or have files in it that are no child's.
     fn can_stand(&self, directory: &Location) -> Result<bool> {
         let is_others = |it: fs::DirEntry| !is_silly_name(&it.file_name());
         Ok(self.knows_every_change()
             && self.names.get(directory) == Some(&Entry::Absent)
             && self.turns.made_directories.contains(directory)
-            && fs::read_dir(&**directory)?.flatten().any(is_others))
+            && (fs::read_dir(&**directory)?.flatten().any(is_others)
+                || !self.is_final && self.is_open_in_others(directory)))
     }
 
     /// Returns its new name.

@@ -48,7 +48,7 @@ impl Descriptors {
             let threads = fs::read_dir(entry.path().join("task")).into_iter().flatten().flatten();
             let links = threads.take(2).flat_map(|it| fs::read_dir(it.path().join("fd")));
             let links = links.flatten().flatten();
-            for link in links.map(|it| it.path()) {
+            for link in links.map(|it| it.path()).chain([entry.path().join("cwd")]) {
                 if let Ok(name) = fs::read_link(&link) {
                     all.entry(name).or_default().push(Descriptor { process, link });
                 }

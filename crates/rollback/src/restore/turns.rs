@@ -20,9 +20,9 @@ use super::survey::regular;
 use super::wanted::Writer;
 use super::{Plan, Wanted};
 use crate::locks::{LONGEST_IN_NAME_LOCK, Opened};
-use crate::log::Record;
 use crate::log::imprint::Imprint;
 use crate::log::notes::Note;
+use crate::log::{Deed, Record};
 use crate::saved::{Entry, Key};
 
 const LONGEST_GUARD: u64 = 64 << 10;
@@ -215,6 +215,7 @@ impl Plan<'_> {
             return Ok(());
         }
         self.check_merged_logs()?;
+        self.check_lost_logs()?;
         // The script of a command that is given again may have made it for the job.
         let may_be_scripts = self.launch.settings.is_rerun && !self.is_recovery;
         for (name, _) in self.lost_names().filter(|_| !may_be_scripts) {
@@ -295,6 +296,33 @@ impl Plan<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// The job may have merged others' commits from a log, or they may have begun a new one.
+    fn check_lost_logs(&self) -> Result<()> {
+        let shared = self.files.values().filter(|it| it.saved.takes_turns).flat_map(|it| &it.names);
+        let lost = self.launch.locks.lost.lock().clone();
+        let (databases, owners) =
+            (Vec::from_iter(shared.chain(self.turns.locked.keys()).chain(&lost)), self.owners());
+        for (key, wanted) in
+            self.files.iter().chain(&self.new_files).filter(|it| it.1.saved.given.is_none())
+        {
+            let Some(log) = wanted.names.first().or(wanted.last_name.as_ref()) else { continue };
+            let is_theirs = wanted.deeds.contains(&Deed::Took) && !wanted.saved.takes_turns
+                || self.open.contains(key) && self.has_anothers_file(log, &owners)?;
+            if is_theirs
+                && let Some(name) =
+                    databases.iter().find(|it| is_log_of(log, it) && !self.is_guard(it))
+            {
+                bail!(
+                    "another process has written {} since the last checkpoint, and to go back may take \
+                     that out of {}; add --keep-new-files to `tessellate resume` if it can be lost",
+                    log.display(),
+                    name.display()
+                );
+            }
+        }
+        Ok(())
     }
 
     /// The job may only ever have locked a database, and written the log beside it, which others merge.

@@ -306,7 +306,11 @@ impl Ledger {
             self.keep_copy(&file, open)?;
         }
         let mut state = file.state.lock();
-        let start = (is_first || state.status.0 == 0).then(|| Tail::at(state.status.0));
+        // A checkpoint has a file that the job was given, so others' bytes since then count already.
+        let known =
+            state.shared_tail.filter(|_| is_first && state.given.is_some() && state.status.0 > 0);
+        let start =
+            (is_first || state.status.0 == 0).then(|| known.unwrap_or(Tail::at(state.status.0)));
         let has_been_emptied = !is_first && state.tail.is_none() && start.is_some();
         state.tail = state.tail.or(start).filter(|_| appends);
         self.imprints.note(file.key, state.watch.imprint);

@@ -1,0 +1,1 @@
+../resume-destroys-another-file-at-its-outputs-name/turns.c
