@@ -3,6 +3,8 @@
 //! The launcher drives one checkpoint at a time: [`Origin::cut`], [`Cut::save`], and then either
 //! [`Origin::committed`] or nothing at all.
 
+mod footprint;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::Path;
@@ -141,6 +143,7 @@ impl Origin {
         let events: Arc<dyn Events> = events.into();
         let observer: Arc<dyn Observer> = events.clone();
         let (image, mut source) = from.unzip();
+        image.inspect(|it| tessellate_overseer::note_files(|files| it.leave_footprint(files)));
 
         let fence = Arc::new(host.raise_fence(epoch)?);
         let mark = host.mark(epoch);
@@ -268,7 +271,8 @@ impl Origin {
         let files = tracker.cut(open)?;
         host.streams.errors.begin(tracker);
         host.streams.let_flow(false);
-        Ok(Cut { doubts: host.streams.doubts(), process, files, outputs, inputs, feeds, libraries })
+        let doubts = host.streams.doubts(job.family.last_end());
+        Ok(Cut { doubts, process, files, outputs, inputs, feeds, libraries })
     }
 
     /// For as long as a cut is being saved, and until what the stores do not need has been swept.
@@ -349,6 +353,7 @@ impl Origin {
         self.end_calls();
         self.0.files.stop_watching_room();
         self.0.kill_descendants();
+        tessellate_overseer::note_files(|files| self.leave_footprint(files));
         self.0.files.keep_locks();
         self.0.files.close_all();
     }

@@ -6,6 +6,8 @@ use std::path::{self, Path};
 
 use serde::{Deserialize, Serialize};
 
+use crate::Footprint;
+
 type Hash = [u8; 32];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -14,12 +16,15 @@ pub struct Attempt {
     /// `None` for `resume`, and for a command that was refused before it knew.
     job: Option<Hash>,
     directory: Option<Hash>,
+    pub files: Footprint,
 }
 
 impl Attempt {
     pub(crate) fn of_command() -> Attempt {
         let command = (env::current_dir().ok(), Vec::from_iter(env::args_os()));
-        Attempt { command: hash(format!("{command:?}").as_bytes()), ..Attempt::default() }
+        let mut files = Footprint::default();
+        files.add_command(&command.1);
+        Attempt { command: hash(format!("{command:?}").as_bytes()), files, ..Attempt::default() }
     }
 
     pub fn set_job(&mut self, identity: &[u8]) {

@@ -7,14 +7,16 @@
 //! This file is the launcher's side, and an [`Inbox`] the overseer's. Without an overseer it does nothing.
 
 mod attempt;
+mod footprint;
 mod notice;
 
 use std::collections::BTreeSet;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::{LazyLock, OnceLock};
-use std::{io, process};
+use std::{fs, io, process};
 
 pub use attempt::Attempt;
+pub use footprint::Footprint;
 pub use notice::{Call, Inbox, Notice};
 use parking_lot::Mutex;
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
@@ -36,6 +38,12 @@ pub fn hand_pipes_over() -> io::Result<()> {
         |it: &OwnedFd| fcntl_getfl(it).is_ok_and(|it| it.intersects(OFlags::ACCMODE));
     for (number, file) in duplicate_inherited()? {
         let kind = FileType::from_raw_mode(fstat(&file)?.st_mode);
+        let name = fs::read_link(format!("/proc/thread-self/fd/{}", file.as_raw_fd()))?;
+        match (kind.is_file() && number != io::stderr().as_raw_fd(), is_for_writing(&file)) {
+            (true, true) => ATTEMPT.lock().files.add_output(&name),
+            (true, false) => ATTEMPT.lock().files.add_input(&name),
+            (false, _) => {}
+        }
         if (kind.is_fifo() || kind.is_socket())
             && is_for_writing(&file)
             && let Some(inbox) = OVERSEER.get()
@@ -59,6 +67,15 @@ pub fn describe(change: impl FnOnce(&mut Attempt)) {
     OVERSEER.get().inspect(|inbox| drop(Notice::Attempts(attempt.clone()).send(inbox, None)));
 }
 
+/// The overseer is told of them if the run does not finish.
+pub fn note_files(add: impl FnOnce(&mut Footprint)) {
+    if OVERSEER.get().is_some() {
+        let mut files = Footprint::default();
+        add(&mut files);
+        ATTEMPT.lock().files.add(&files);
+    }
+}
+
 /// The program has closed that descriptor for good, so its reader may see the end.
 pub fn has_closed(number: i32) {
     if KEPT_OPEN.lock().remove(&number) {
@@ -68,6 +85,7 @@ pub fn has_closed(number: i32) {
 
 /// The run will end with the status that the program would have had natively.
 pub fn has_finished() {
+    ATTEMPT.lock().files = Footprint::default();
     OVERSEER.get().inspect(|inbox| drop(Notice::Finished(ATTEMPT.lock().clone()).deliver(inbox)));
 }
 

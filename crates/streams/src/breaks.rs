@@ -64,9 +64,13 @@ pub struct Doubts {
 }
 
 impl Streams {
-    pub fn doubts(&self) -> Doubts {
+    /// No status shows whether a signal has reached some part of a command, so each one's end counts.
+    pub fn doubts(&self, last_command: Option<Instant>) -> Doubts {
         let with_gaps = self.outputs().into_iter().filter(|it| it.knows_of_loss()).collect();
-        Doubts { until: self.breaks.last().map(|it| it + SIGNAL_SPREAD), with_gaps }
+        Doubts {
+            until: self.breaks.last().max(last_command).map(|it| it + SIGNAL_SPREAD),
+            with_gaps,
+        }
     }
 }
 

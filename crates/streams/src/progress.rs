@@ -146,6 +146,13 @@ impl Progress {
             file.write_all_at(&frame(&note), 0).inspect_err(|_| drop(fs::remove_file(&name)))?;
             self.fence.sync_directory()?;
             self.file = Some(file);
+            // If ours were lost, an earlier one would pass for the last.
+            let stem = self.name.trim_end_matches(|it: char| it.is_ascii_digit());
+            let all = self.fence.list(stem)?.into_iter().map(|it| format!("{stem}{it}"));
+            for earlier in all.filter(|it| *it < self.name) {
+                self.file.iter().try_for_each(|it| self.fence.sync(it))?;
+                fs::remove_file(self.fence.own(earlier))?;
+            }
         }
         let file = self.file.as_ref().expect("it has been made");
         file.write_all_at(&frame(&note), 0)?;

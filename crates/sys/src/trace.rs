@@ -22,6 +22,7 @@ const FOLLOW: c_int = libc::PTRACE_O_TRACEFORK
     | libc::PTRACE_O_TRACEVFORK
     | libc::PTRACE_O_TRACECLONE
     | libc::PTRACE_O_TRACEEXEC;
+const TO_END: c_int = libc::PTRACE_O_TRACEEXIT | libc::PTRACE_O_TRACESYSGOOD;
 /// `mov eax, SYS_execve; syscall; int3`. The call that is ending would overwrite `rax`.
 const EXECVE: [u8; 8] = [0xb8, 59, 0, 0, 0, 0x0f, 0x05, 0xcc];
 
@@ -31,7 +32,7 @@ pub struct Tracee(pub i32);
 
 pub enum Stop {
     Ended(ExitStatus),
-    /// After [`Tracee::divert`] or [`Tracee::seize_alone`]: it is about to end, and nobody can tell until it is resumed.
+    /// After [`Tracee::divert`] or [`Tracee::seize_to_end`]: it is about to end, and nobody can tell until it is resumed.
     Ending(ExitStatus),
     /// It has loaded a new program, and run none of it.
     Executed,
@@ -117,12 +118,15 @@ impl Tracee {
         tracee.request(libc::PTRACE_SEIZE, DIE_WITH_US | FOLLOW).map(|()| tracee)
     }
 
-    /// Traces one thread, for [`Tracee::resume_until_call`] and [`Stop::Ending`]. It stops first, and
-    /// it outlives us.
-    pub fn seize_alone(thread: i32) -> io::Result<()> {
-        let options = libc::PTRACE_O_TRACEEXIT | libc::PTRACE_O_TRACESYSGOOD;
-        Tracee(thread).request(libc::PTRACE_SEIZE, options)?;
+    /// As [`Tracee::seize_calls`], and for [`Stop::Ending`].
+    pub fn seize_to_end(thread: i32) -> io::Result<()> {
+        Tracee(thread).request(libc::PTRACE_SEIZE, FOLLOW | TO_END)?;
         Tracee(thread).interrupt()
+    }
+
+    /// After [`Tracee::seize_to_end`]: what it starts from now on is not traced.
+    pub fn follow_alone(self) -> io::Result<()> {
+        self.request(libc::PTRACE_SETOPTIONS, TO_END)
     }
 
     /// As [`Tracee::seize`], for [`Tracee::resume_until_call`]. It stops first, and it outlives us.

@@ -59,7 +59,10 @@ impl Runs {
                 Notice::Writes(number) => run.pipes.extend(call.pipe.take().map(|it| (number, it))),
                 Notice::Closed(number) => drop(run.pipes.remove(&number)),
                 Notice::Finished(_) => run.has_finished = true,
-                Notice::Unfinished(..) => run.has_finished = false,
+                Notice::Unfinished(ref attempt, _) => {
+                    tessellate_overseer::note_files(|own| own.add(&attempt.files));
+                    run.has_finished = false
+                }
                 Notice::Attempts(_) => {}
             }
         }

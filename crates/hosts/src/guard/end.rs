@@ -41,8 +41,8 @@ pub fn end_script(family: &Family, run: &mut Unfinished, is_watched: bool) {
     send(&everyone, SIGTERM);
     send(family.ancestors.iter().filter(would_go_on), SIGKILL);
     send(&everyone, SIGCONT);
-    // The script cannot end before we attend to it, if we are its tracer.
-    everyone.retain(|&it| it != family.script);
+    // None can end before its tracer attends to it, and that may be us.
+    everyone.retain(|&it| stat(it).is_some_and(|it| it.state != 't'));
     wait_until(SIGNAL_PATIENCE, || have_ended(&everyone));
 }
 

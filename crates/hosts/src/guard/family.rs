@@ -44,6 +44,23 @@ pub fn stat(pid: i32) -> Option<Stat> {
     Process::new(pid).ok()?.stat().ok().filter(|it| it.state != 'Z')
 }
 
+pub fn threads(pid: i32) -> impl Iterator<Item = i32> {
+    Process::new(pid).and_then(|it| it.tasks()).into_iter().flatten().flatten().map(|it| it.tid)
+}
+
+/// The script, and those of its descendants that have led to that process, if they still do.
+pub fn line_between(pid: i32, script: i32) -> impl Iterator<Item = i32> {
+    let mut line = Vec::from_iter(iter::successors(Some(pid), |&it| Some(stat(it)?.ppid)));
+    line.truncate(line.iter().position(|&it| it == script).unwrap_or(1));
+    line.into_iter().chain([script]).rev()
+}
+
+/// The script's outputs, and the run's standard error, which is ours too.
+pub fn logs(script: i32) -> Vec<PathBuf> {
+    let own = file(std::process::id() as i32, STDERR_FILENO);
+    standard_outputs(script).into_iter().chain(own).collect()
+}
+
 /// Tells a process from a later one with its id.
 pub fn birth(pid: i32) -> Option<u64> {
     Some(stat(pid)?.starttime)
@@ -105,6 +122,14 @@ impl Family {
     pub fn hides_status(&self) -> bool {
         let collected = |&pid: &i32| &files(pid, FDPermissions::READ) - &inputs(pid);
         !self.pipeline().is_subset(&self.ancestors.iter().flat_map(collected).collect())
+    }
+
+    /// Whether a shell has read the run's standard output, and not as part of a log.
+    pub fn has_output_in_shell(&self) -> bool {
+        let own =
+            self.pipes.get(&STDOUT_FILENO).filter(|&it| Some(it) != self.pipes.get(&STDERR_FILENO));
+        let mut shells = self.ancestors.iter().filter(|&&it| super::heed::is_shell(it));
+        own.is_some_and(|own| shells.any(|&it| files(it, FDPermissions::READ).contains(own)))
     }
 
     /// The nearest ancestor that is not itself a part of the run's pipeline.

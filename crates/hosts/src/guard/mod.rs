@@ -5,13 +5,15 @@
 //! script does. If the run is unfinished, then:
 //!
 //! - the script is always `watch`ed, and cannot end with 0 until another attempt has finished that job;
+//! - until then none of its `steps` can use what the job has written, or remove what it has read;
 //! - a script that can be seen to take no `heed` of the status is brought to an `end` at once.
 //!
-//! So a wrong guess about a script costs a retry or lets a step run, and never gives a success.
+//! So a wrong guess about a script costs a retry, or lets a step run that has no part of the output.
 
 mod end;
 mod family;
 mod heed;
+mod steps;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -24,6 +26,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use libc::{SIGKILL, SIGTERM, STDERR_FILENO};
+use procfs::process::FDPermissions;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::Pid;
 use rustix::stdio::dup2_stderr;
@@ -70,8 +73,8 @@ struct Unfinished {
     status: u8,
     /// By the run's numbers for them.
     pipes: BTreeMap<i32, OwnedFd>,
-    /// Then nothing shows any more who read it.
-    has_closed_output: bool,
+    /// It has closed its pipe to the next command, so nothing shows that any more.
+    has_left_pipeline: bool,
     /// The launcher exits when this is dropped. `None` if it was killed.
     call: Option<Call>,
 }
@@ -88,11 +91,13 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
     let births = Vec::from_iter(ancestors.iter().map(|&pid| (pid, family::birth(pid))));
     let Some(watcher) = ancestors.last().and_then(|&it| watch::inbox(it)) else { return Ok(()) };
     let inbox = Inbox(io::stdin().as_fd().try_clone_to_owned()?.into());
-    let Some(mut run) = await_end(&inbox, launcher, &watcher) else { return Ok(()) };
+    let is_piped =
+        |pipes: &_| Family::of(launcher, &births, pipes).is_none_or(|it| it.hides_status());
+    let Some(mut run) = await_end(&inbox, launcher, &watcher, is_piped) else { return Ok(()) };
     let Some(family) = Family::of(launcher, &births, &run.pipes) else { return Ok(()) };
 
     let (is_hidden, is_nested) = (
-        run.has_closed_output || family.hides_status(),
+        run.has_left_pipeline || family.hides_status(),
         family.ancestors.iter().copied().any(is_tessellate),
     );
     // A native program can be killed too, and a standby may then go on with the job. A run inside
@@ -101,7 +106,13 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
         return Ok(());
     }
     let is_heeded = heed::may_be_heeded(&family, is_hidden);
-    let watch = (!is_nested).then(|| Watch::begin(family.script, &watcher, &run)).flatten();
+    run.attempt.files.is_in_shell = family.has_output_in_shell();
+    for reader in family.readers(false).0 {
+        family::files(reader, FDPermissions::WRITE)
+            .iter()
+            .for_each(|it| run.attempt.files.add_output(it));
+    }
+    let watch = (!is_nested).then(|| Watch::begin(&family, &watcher, &run)).flatten();
     // Another session may be a notebook's, whose job must outlast one command.
     let session = |pid| family::stat(pid).map(|it| it.session);
     let is_apart = session(std::process::id() as i32) != session(family.script);
@@ -116,18 +127,26 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
         }
         end::end_consumers(&family, &mut run);
     }
-    drop(run);
+    (run.call, run.pipes) = Default::default();
     if family::is_pipe(io::stderr()) {
         close_standard_error();
     }
-    watch.map_or(Ok(()), Watch::keep)
+    let end_script = || {
+        Family::of(launcher, &births, &run.pipes).inspect(|it| end::end_script(it, &mut run, true));
+    };
+    watch.map_or(Ok(()), |it| it.keep(family.script, end_script))
 }
 
 /// `None` if the run has finished.
-fn await_end(inbox: &Inbox, launcher: i32, watcher: &str) -> Option<Unfinished> {
+fn await_end(
+    inbox: &Inbox,
+    launcher: i32,
+    watcher: &str,
+    is_piped: impl Fn(&BTreeMap<i32, OwnedFd>) -> bool,
+) -> Option<Unfinished> {
     let launcher = Pid::from_raw(launcher).and_then(|it| Handle::open(it).ok());
     let (mut attempt, mut pipes) = (Attempt::default(), BTreeMap::new());
-    let mut has_closed_output = false;
+    let mut has_left_pipeline = false;
     loop {
         let has_ended = launcher.as_ref().is_none_or(|launcher| {
             let mut both = [launcher.as_fd(), inbox.0.as_fd()]
@@ -138,7 +157,8 @@ fn await_end(inbox: &Inbox, launcher: i32, watcher: &str) -> Option<Unfinished> 
             match &call.notice {
                 &Notice::Writes(number) => pipes.extend(call.pipe.take().map(|it| (number, it))),
                 &Notice::Closed(number) => {
-                    has_closed_output |= pipes.remove(&number).is_some() && number <= STDERR_FILENO;
+                    has_left_pipeline |= is_piped(&pipes);
+                    pipes.remove(&number);
                     (number == STDERR_FILENO).then(close_standard_error);
                 }
                 Notice::Attempts(known) => attempt = known.clone(),
@@ -152,7 +172,7 @@ fn await_end(inbox: &Inbox, launcher: i32, watcher: &str) -> Option<Unfinished> 
                         attempt,
                         status,
                         pipes,
-                        has_closed_output,
+                        has_left_pipeline,
                         call: Some(call),
                     });
                 }
@@ -163,7 +183,7 @@ fn await_end(inbox: &Inbox, launcher: i32, watcher: &str) -> Option<Unfinished> 
                 attempt,
                 status: KILLED,
                 pipes,
-                has_closed_output,
+                has_left_pipeline,
                 call: None,
             });
         }

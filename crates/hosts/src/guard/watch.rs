@@ -1,4 +1,5 @@
-//! Keeps a script that goes on from ending with 0, for as long as it has left a job unfinished.
+//! Keeps a script that goes on from ending with 0, and from some [steps](super::steps), for as long
+//! as it has left a job unfinished.
 //!
 //! A process has one tracer, so the first guard watches for all the later ones too.
 
@@ -9,9 +10,11 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use tessellate_overseer::{Attempt, Inbox, Notice};
+use tessellate_sys::child::{Sighting, kill};
 use tessellate_sys::trace::{self, Call, Stop, Tracee};
 
-use super::family::birth;
+use super::family::{self, Family, birth, is_tessellate};
+use super::steps::{Misstep, Rules};
 use super::{Unfinished, next_call, say};
 use crate::slurm;
 
@@ -31,41 +34,79 @@ pub fn inbox(script: i32) -> Option<String> {
 
 impl Watch {
     /// `None` if the script cannot be traced. If the watch is our own, it stands still until [`Watch::keep`].
-    pub fn begin(script: i32, name: &str, run: &Unfinished) -> Option<Watch> {
+    pub fn begin(family: &Family, name: &str, run: &Unfinished) -> Option<Watch> {
         let debt = || Notice::Unfinished(run.attempt.clone(), run.status);
         // A watcher may be just leaving.
         (0..3).find_map(|_| match Inbox::open(name) {
-            Ok(inbox) => Tracee::seize_alone(script)
-                .ok()
-                .map(|()| Watch::Own(inbox, vec![(run.attempt.clone(), run.status)])),
+            Ok(inbox) => {
+                Tracee::seize_to_end(family.script).ok()?;
+                // One may have just ended, or be traced already.
+                let threads = family.ancestors.iter().flat_map(|&it| family::threads(it));
+                threads.for_each(|it| drop(Tracee::seize_to_end(it)));
+                Some(Watch::Own(inbox, vec![(run.attempt.clone(), run.status)]))
+            }
             Err(_) => debt().deliver(name).ok().map(|()| Watch::Anothers),
         })
     }
 
-    pub fn keep(self) -> Result<()> {
+    /// `end_script` is for one that turns out to have gone past its run.
+    pub fn keep(self, script: i32, end_script: impl FnOnce()) -> Result<()> {
         let Watch::Own(inbox, debts) = self else { return Ok(()) };
         let debts = Arc::new(Mutex::new(debts));
         let noted = debts.clone();
         thread::spawn(move || take_notes(&inbox, &noted));
-        while let Some((script, stop)) = trace::next_stop()? {
+        let (script, logs) = (Tracee(script), family::logs(script));
+        while let Some((tracee, stop)) = trace::next_stop()? {
             let debts = debts.lock();
             let signal = if let Stop::Signalled(signal) = stop { signal } else { 0 };
             let Some(&(_, status)) = debts.first() else {
-                // No later guard may be told that we are watching.
+                // No later guard may be told that we are watching. Our end lets the other tracees go.
                 std::mem::forget(debts);
-                return Ok(script.detach(signal)?);
+                let _ = tracee.detach(signal);
+                break;
             };
-            if is_success(script, &stop) {
+            if tracee == script && is_success(script, &stop) {
                 say("the batch script is ending with status 0, but one of its runs has not \
                      finished, so the job fails; if that is as it should be, add \
                      --script-checks-status");
                 let _ = script.set_first_argument(status.into());
                 slurm::cancel_job();
             }
+            let call = matches!(stop, Stop::AtCall).then(|| tracee.call()).flatten();
+            let seen = call.map_or(Some(Vec::new()), |call| Sighting::of_call(tracee.0, call));
+            let is_run = matches!(stop, Stop::Executed) && is_tessellate(tracee.0);
+            let misstep = debts.iter().find_map(|(Attempt { files, .. }, _)| {
+                let rules = Rules { files, logs: &logs };
+                if is_run { rules.judge_run(tracee.0) } else { rules.judge_call(seen.as_ref()?) }
+            });
+            drop(debts);
+            match misstep {
+                Some(Misstep::Uses(name)) => {
+                    say(format_args!(
+                        "ending the batch job, since its script would use half an output, at {}; if \
+                         it knows that the run has not finished, add --script-checks-status",
+                        name.display()
+                    ));
+                    end_script();
+                    // A trap for `SIGTERM` would let them go on.
+                    family::line_between(tracee.0, script.0)
+                        .for_each(|it| _ = kill(it, libc::SIGKILL));
+                    break;
+                }
+                Some(Misstep::Removes(name)) => {
+                    say(format_args!("{} stays, since an unfinished run needs it", name.display()));
+                    let _ = tracee.skip_call(-libc::EBUSY);
+                }
+                None => {}
+            }
             // These fail only if it has just been killed.
             let _ = match stop {
-                Stop::Suspended => script.leave_suspended(),
-                _ => script.resume_until_call(signal),
+                Stop::Ended(_) if tracee == script => break,
+                Stop::Suspended => tracee.leave_suspended(),
+                // Such a one cannot work while it is traced.
+                _ if tracee != script && (is_run || seen.is_none()) => tracee.detach(0),
+                _ if is_run => script.follow_alone().and_then(|()| script.resume_until_call(0)),
+                _ => tracee.resume_until_call(signal),
             };
         }
         Ok(())

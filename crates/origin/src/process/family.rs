@@ -50,6 +50,10 @@ impl Family {
     }
 
     /// For when a child has ended, before the table hears of it. Until then the table answers for it.
+    pub fn last_end(&self) -> Option<Instant> {
+        self.state.lock().last_ended
+    }
+
     pub fn note_end(&self) {
         let mut state = self.state.lock();
         (state.may_live, state.last_ended) = (true, Some(Instant::now()));

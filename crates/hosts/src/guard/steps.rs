@@ -1,0 +1,67 @@
+//! What a script may not do to an unfinished job's files, whatever its text seemed to say.
+
+use std::env;
+use std::path::{Path, PathBuf};
+
+use tessellate_overseer::Footprint;
+use tessellate_sys::child::{Sighting, Use};
+
+use super::family::words;
+
+pub enum Misstep {
+    /// It would take half an output for the whole, and has therefore gone past the run.
+    Uses(PathBuf),
+    /// It would remove an input. That may only be tidying up, before a requeue.
+    Removes(PathBuf),
+}
+
+pub struct Rules<'a> {
+    pub files: &'a Footprint,
+    /// The script's and the run's, which anyone may read.
+    pub logs: &'a [PathBuf],
+}
+
+impl Rules<'_> {
+    /// `seen` is all that one call will do.
+    pub fn judge_call(&self, seen: &[Sighting]) -> Option<Misstep> {
+        let first = seen.first()?;
+        let (path, is_rename) = (Path::new(&first.path), seen.len() > 1);
+        match first.usage {
+            Use::Read => self.half_output(path).map(Misstep::Uses),
+            Use::Write | Use::Make => {
+                let is_result = || {
+                    let is_log = path.canonicalize().is_ok_and(|it| self.logs.contains(&it));
+                    !is_log && !path.starts_with("/dev") && (path.is_file() || !path.exists())
+                };
+                (self.files.is_in_shell && is_result()).then(|| Misstep::Uses(path.into()))
+            }
+            Use::Replace => {
+                let name = path.parent()?.canonicalize().ok()?.join(path.file_name()?);
+                if is_rename && self.files.has_output_at(&name) && !self.logs.contains(&name) {
+                    return Some(Misstep::Uses(name));
+                }
+                (self.files.has_input(&name) && !is_staged(&name)).then_some(Misstep::Removes(name))
+            }
+            Use::Seek | Use::List | Use::Signal => None,
+        }
+    }
+
+    /// Another run cannot be followed. A retry names each output as the first attempt did.
+    pub fn judge_run(&self, launcher: i32) -> Option<Misstep> {
+        let (words, cwd) = (words(launcher), PathBuf::from(format!("/proc/{launcher}/cwd")));
+        let mut new = words.windows(2).filter(|it| !self.files.has_phrase(it));
+        new.find_map(|it| self.half_output(&cwd.join(&it[1]))).map(Misstep::Uses)
+    }
+
+    fn half_output(&self, path: &Path) -> Option<PathBuf> {
+        let name = path.canonicalize().ok()?;
+        (self.files.has_output_at(&name) && name.is_file() && !self.logs.contains(&name))
+            .then_some(name)
+    }
+}
+
+/// The next submission makes its own copy of such a one.
+fn is_staged(name: &Path) -> bool {
+    let scratch = env::var_os("TMPDIR").and_then(|it| Path::new(&it).canonicalize().ok());
+    scratch.is_some_and(|it| name.starts_with(it))
+}

@@ -1,0 +1,1 @@
+../emptied-note-repeats-piped-output/count.c
