@@ -135,17 +135,21 @@ fn lsf_hosts(pairs: &str) -> Result<Vec<Host>> {
 /// It is in PBS's spool, or else is written straight to its final name.
 fn is_pbs_log(file: &Path, id: &str, job_name: &str) -> bool {
     let name = file.file_name().unwrap_or_default().to_string_lossy();
-    // `7[2].server` writes `NAME.o7.2`.
+    // `7[2].server` writes `NAME.o7.2`, or under Torque `NAME.o7-2`.
     let number = id.split('.').next().unwrap_or_default().replace('[', ".").replace(']', "");
     let spooled = [".OU", ".ER"].map(|end| format!("{id}{end}"));
     let kept = ['o', 'e'].map(|kind| format!("{job_name}.{kind}{number}"));
-    spooled.into_iter().chain(kept).any(|it| it == name)
+    let of_torque = number.split_once('.').into_iter().flat_map(|(array, task)| {
+        let job_name = job_name.strip_suffix(&format!("-{task}")).unwrap_or(job_name);
+        ['o', 'e'].map(|kind| format!("{job_name}.{kind}{array}-{task}"))
+    });
+    spooled.into_iter().chain(kept).chain(of_torque).any(|it| it == name)
 }
 
 #[test]
 fn a_pbs_log_is_known_by_its_name() {
     let is_log = |name: &str, id| is_pbs_log(name.as_ref(), id, "asm");
     assert!(is_log("/var/spool/pbs/spool/17.head.OU", "17.head") && is_log("asm.o17", "17.head"));
-    assert!(is_log("asm.e17.2", "17[2].head"));
+    assert!(is_log("asm.e17.2", "17[2].head") && is_log("asm.o17-2", "17[2].head"));
     assert!(!is_log("contigs.17.head", "17.head") && !is_log("asm.o170", "17.head"));
 }

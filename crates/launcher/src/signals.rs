@@ -142,7 +142,7 @@ pub fn catch_up() {
 
 fn empty(inbox: &Inbox) {
     let Listener { early, stage } = &mut *LISTENER.lock();
-    while let Some(sent @ Sent { signal, .. }) = inbox.take() {
+    for sent @ Sent { signal, .. } in std::iter::from_fn(|| take_in_order(inbox)).flatten() {
         match stage {
             // Those come of a write of our own, and that of a child of ours.
             _ if [SIGPIPE, SIGXFSZ].contains(&signal) && sent.sender == process::id() as i32 => {}
@@ -158,6 +158,18 @@ fn empty(inbox: &Inbox) {
             _ => early.push(sent),
         }
     }
+}
+
+/// A suspension comes by a handler, which may wait for a tracer, so `SIGCONT` can overtake it.
+fn take_in_order(inbox: &Inbox) -> Option<Vec<Sent>> {
+    let first = inbox.take()?;
+    let mut all = Vec::new();
+    if first.signal == libc::SIGCONT {
+        inbox.await_rare();
+        all.extend(std::iter::from_fn(|| inbox.take()));
+    }
+    all.push(first);
+    Some(all)
 }
 
 fn hear(board: &Arc<Board>, rule: Option<&StopRule>, sent: Sent) {

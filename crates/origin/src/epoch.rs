@@ -19,7 +19,7 @@ use tessellate_rollback::{
     FilesCut, Library, Observer, Plan, SavedLibraries, Sink, Source, begin_log, discard_undone,
 };
 use tessellate_streams::{
-    Doubts, ErrorFile, FeedCut, HeldOutput, SavedInput, SavedStreams, Streams,
+    Doubts, ErrorFile, FeedCut, HeldOutput, SavedInput, SavedStreams, Standstill, Streams,
 };
 use tessellate_sys::Disk;
 use tessellate_types::{Epoch, JobTime, Segment};
@@ -320,6 +320,27 @@ impl Origin {
     /// Whether another process has been found to have deleted or emptied a file of the job's since then.
     pub fn has_lost_file_since(&self, moment: Instant) -> bool {
         self.0.files.tracker().is_some_and(|it| it.has_lost_file_since(moment))
+    }
+
+    /// For when no checkpoint can come for lack of a second machine, and none is under way.
+    pub fn attend_to_dialogue(&self) {
+        let Some(Rollback { host, tracker }) = &self.0.files.rollback else { return };
+        match host.streams.standstill() {
+            Some(Standstill::Dialogue) => {
+                if tracker.unrepeatable("has released output that no checkpoint holds".into()).is_ok() {
+                    self.0.events.warn(
+                        "the writer of the program's input also reads its output, so that is released: \
+                         until its next checkpoint, the job could not go on after a failure or a stop",
+                    );
+                    host.streams.let_flow(true);
+                }
+            }
+            Some(Standstill::Unexplained) => self.0.events.warn(
+                "the program wants input, and its output is waiting for a second machine: if that input \
+                 depends on the output, add one with `tessellate join`",
+            ),
+            None => {}
+        }
     }
 
     /// No recovery will go back further than this. Starts to release the output that it holds.

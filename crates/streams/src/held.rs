@@ -175,6 +175,11 @@ impl HeldOutput {
         Ok(())
     }
 
+    pub(crate) fn holds_any(&self) -> bool {
+        let state = self.state.lock();
+        state.committed < state.spool.end()
+    }
+
     pub fn released(&self) -> u64 {
         self.state.lock().released
     }

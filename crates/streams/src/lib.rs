@@ -3,7 +3,8 @@
 //! The guest gets a pipe of ours in place of each. Whatever it does with that (reopens it as
 //! `/dev/stdout`, polls it, hands it to a child), the bytes pass through here.
 //!
-//! - Output is `held` in a `spool` until a commit, and its `release` is noted as `progress`.
+//! - Output is `held` in a `spool` until a commit, and its `release` is noted as `progress`. A
+//!   `dialogue` cannot wait for ever.
 //! - After a `takeover`, a new reader is served from the `archive`, and an emptied `log` from the `transcript`.
 //! - Input is looked at through a `tap`, and `replayed` after a rollback. So is a `named` pipe. A new
 //!   launcher reads it `again`.
@@ -14,6 +15,7 @@
 mod again;
 mod archive;
 mod breaks;
+mod dialogue;
 mod errors;
 mod feed;
 mod held;
@@ -36,6 +38,7 @@ use std::time::Duration;
 pub use again::SavedInput;
 use anyhow::{Error, Result};
 pub use breaks::{Break, Breaks, Doubts, SIGNAL_SPREAD};
+pub use dialogue::Standstill;
 pub use errors::ErrorFile;
 pub use feed::{Feed, FeedCut, Lead, LoadedFeed, RAN_AHEAD, SavedFeed, size_to_hold};
 pub use held::{HeldOutput, SavedOutput};

@@ -26,6 +26,8 @@ use crate::{Alarm, Break, PAUSE, Streams, becomes_ready, events_now};
 /// of a long stream, and the stop can still take a checkpoint.
 pub(crate) const END_DELAY: Duration = Duration::from_millis(100);
 const LONG_STREAM: u64 = 1 << 20;
+/// A writer that is silent for longer may not be just slow.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct ReplayedInput {
     label: String,
@@ -64,6 +66,8 @@ struct State {
     pause: Duration,
     alarm: Alarm,
     failure: Option<String>,
+    /// Since when the guest has been asking for it in vain.
+    wanted_since: Option<Instant>,
 }
 
 impl ReplayedInput {
@@ -102,6 +106,7 @@ impl ReplayedInput {
             pause: SHORTEST_PAUSE,
             alarm: Alarm::default(),
             failure: None,
+            wanted_since: None,
         });
         let (name, started, changed) = (saved.name.clone(), Once::new(), Condvar::new());
         Ok(Arc::new(ReplayedInput { label, name, was_given, takings, started, state, changed }))
@@ -115,7 +120,7 @@ impl ReplayedInput {
         (state.fed, state.writer) = (saved.position, Some(Arc::new(writer)));
         state.forget_before(saved.position);
         state.hashers.iter_mut().for_each(|[read, _, forgotten]| read.clone_from(forgotten));
-        state.first = saved.clone();
+        (state.first, state.wanted_since) = (saved.clone(), None);
         (state.reader, state.alarm) = (Some(reader.try_clone()?), alarm);
         self.changed.notify_all();
         Ok(reader)
@@ -129,6 +134,7 @@ impl ReplayedInput {
              pipe again",
             self.label
         );
+        self.state.lock().wanted_since.get_or_insert_with(Instant::now);
         self.started.call_once(|| {
             let this = Arc::downgrade(self);
             start_thread("origin-feed", move || {
@@ -144,9 +150,19 @@ impl ReplayedInput {
         Ok(())
     }
 
+    /// The real stream, if the guest has long been asking for more of it.
+    pub(crate) fn long_awaited(&self) -> Option<Arc<OwnedFd>> {
+        let mut state = self.state.lock();
+        let is_starved = state.wanted_since.is_some_and(|it| it.elapsed() > ANSWER_PATIENCE)
+            && !state.has_ended
+            && self.take_read(&mut state).is_ok_and(|read| read == state.spool.end());
+        state.tap.as_ref().filter(|_| is_starved).map(|it| it.real.clone())
+    }
+
     /// Takes what the guest has read.
     pub fn settle(&self) -> Result<()> {
         self.or_halt(&mut self.state.lock(), |state| self.take_read(state))?;
+        self.state.lock().wanted_since = None;
         self.changed.notify_all();
         Ok(())
     }

@@ -206,6 +206,12 @@ pub fn enter(arguments: &mut RunArguments) -> Option<Run> {
     })
 }
 
+/// For one run, before it starts a thread.
+pub fn follow_wrapper() -> Result<()> {
+    tessellate_sys::process::environment::complete_from_tracer()?;
+    Ok(tessellate_wrap::follow_suspensions()?)
+}
+
 /// If the binary turns itself into a script, that is to be left to the wrapper.
 pub fn hand_scripts_back(binaries: &[String]) -> Result<()> {
     let choice = Choice::new(binaries)?;

@@ -10,6 +10,7 @@
 mod choice;
 mod runs;
 mod signals;
+mod suspension;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -25,6 +26,7 @@ use anyhow::{Context, Result};
 pub use choice::Choice;
 use parking_lot::Mutex;
 use rustix::process::{self, Pid, Signal, WaitOptions};
+pub use suspension::follow_suspensions;
 use tessellate_sys::process::Stat;
 use tessellate_sys::trace::{self, Stop, Tracee};
 

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
+use libc::{SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use parking_lot::Mutex;
 use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
@@ -93,6 +93,8 @@ impl Audience {
             });
             send(&self.launchers, signal);
             self.end_script_if_due();
+        } else if signal == SIGCONT {
+            crate::suspension::wake(self.launchers.iter().map(|it| it.0).collect());
         } else if [SIGUSR1, SIGUSR2].contains(&signal) {
             send(&self.script, signal);
         } else {
@@ -134,7 +136,7 @@ fn send<'a>(tracees: impl IntoIterator<Item = &'a Tracee>, signal: i32) {
 }
 
 pub fn pass_on(audience: Arc<Mutex<Audience>>, stop_signals: &[i32]) -> Result<()> {
-    let heard = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
+    let heard = [SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
     let (mut signals, stops) = (SignalsInfo::<WithRawSiginfo>::new(heard)?, stop_signals.to_vec());
     thread::spawn(move || {
         // What a terminal sends reaches all of them by itself, but for its hang-up.

@@ -167,9 +167,9 @@ fn await_end(
                     let _ = finished.deliver(watcher);
                     return None;
                 }
-                &Notice::Unfinished(_, status) => {
+                &Notice::Unfinished(ref last, status) => {
                     return Some(Unfinished {
-                        attempt,
+                        attempt: last.clone(),
                         status,
                         pipes,
                         has_left_pipeline,

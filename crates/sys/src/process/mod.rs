@@ -1,6 +1,7 @@
 //! What `/proc` says of a process, and whether it has ended, to whoever shares its kernel.
 
 mod descriptors;
+pub mod environment;
 pub mod first_thread;
 mod handle;
 pub mod keys;
@@ -47,6 +48,11 @@ impl Stat {
 
     pub fn is_stopped_by_tracer(&self) -> bool {
         self.0.state == 't'
+    }
+
+    /// Whether it has taken `SIGSTOP`, and its tracer has yet to hear of that.
+    pub fn is_held_for_suspension(&self) -> bool {
+        self.is_stopped_by_tracer() && self.0.exit_code == Some(libc::SIGSTOP)
     }
 
     /// Its parent, process group and session. Each is zero if it is outside our pid namespace.
