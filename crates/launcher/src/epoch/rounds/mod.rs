@@ -327,6 +327,9 @@ impl Rounds {
         let text = format!("{what}: {error:#}");
         self.job.warn(&text);
         order.inspect(|order| self.board.answer(order, Err(text)));
+        if self.coordinator.is_on_one_machine() && !self.board.is_stopping() {
+            self.job.if_current(|| self.job.origin().attend_to_dialogue());
+        }
         self.leave_out_if_shut(&error);
         Ok(())
     }
