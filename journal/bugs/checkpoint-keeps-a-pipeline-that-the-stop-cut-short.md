@@ -6,6 +6,8 @@
 
 **Cause.** crates/origin/src/process/placeholder/mod.rs:229 notes a Break only if the command itself was killed, or gave over 128. So Doubts does not hold this checkpoint back, though check_bystanders would refuse the same state. Only read; the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** No checkpoint commits within a second of the end of any command, whatever its status. A stop that comes meanwhile refuses it.
 
 **Test.** `tests/bugs/cases/checkpoint-keeps-a-pipeline-that-the-stop-cut-short`.
+
+**Cost.** The checkpoint that follows a command commits up to a second later. The program does not wait for that.

@@ -6,6 +6,6 @@
 
 **Cause.** each run looks for the allocation in its own environment, which the script chose (crates/hosts/src/slurm/mod.rs:30). Finding none, crates/tessellate/src/run.rs:238 runs it alone. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** Each launcher takes on those of the wrapper's variables that it lacks. The program gets only what the script gave it.
 
 **Test.** `tests/bugs/cases/cleared-environment-keeps-a-run-on-one-node`.

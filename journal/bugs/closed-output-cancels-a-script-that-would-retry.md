@@ -6,6 +6,6 @@
 
 **Cause.** `has_closed_output` in crates/hosts/src/guard/mod.rs counts any closed pipe as a pipeline's, also one that an ancestor collects. Confirmed by the control.
 
-**Open.** It is the cost of mending [a wrong answer](closed-output-dismisses-the-pipeline-guard.md). Judging the pipeline when the pipe is closed has not been tried.
+**Fix.** The guard judges the pipeline when the pipe is closed, while it can still see who reads it.
 
 **Test.** `tests/bugs/cases/closed-output-cancels-a-script-that-would-retry`.

@@ -6,6 +6,6 @@
 
 **Cause.** the wrapper, which traces the launcher, stops first. The launcher's SIGTSTP has a handler (crates/sys/src/inbox/rare.rs:65), so it waits for the tracer. SIGCONT is read from the signalfd without the tracer, and overtakes it. The program gets SIGCONT and then SIGTSTP. Read, and the fixed order confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A launcher that takes SIGCONT first waits for any handler that is due, and passes on what that brings before it.
 
 **Test.** `tests/bugs/cases/suspended-scripts-run-never-goes-on`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/wrap/src/lib.rs, `run`. The launcher is traced, so its SIGSTOP takes effect only when the wrapper passes it on, and the wrapper has been stopped too. Only one thread waits, and the others count the suspended nodes' silence. Read, and the control fits it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A run suspends itself when it finds its SIGSTOP waiting for a suspended wrapper. A wrapper that is continued wakes any run that did so too late. Not to trace the run would let a script see a killed run's end.
 
 **Test.** `tests/bugs/cases/suspension-halts-a-scripts-run`.

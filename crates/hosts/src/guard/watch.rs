@@ -87,10 +87,14 @@ impl Watch {
                          it knows that the run has not finished, add --script-checks-status",
                         name.display()
                     ));
+                    let line = family::line_between(tracee.0, script.0);
+                    if is_run && tracee != script {
+                        // It has no checkpoint to take. Its parent cannot tell until we have ended.
+                        let _ = kill(tracee.0, libc::SIGKILL);
+                    }
                     end_script();
                     // A trap for `SIGTERM` would let them go on.
-                    family::line_between(tracee.0, script.0)
-                        .for_each(|it| _ = kill(it, libc::SIGKILL));
+                    line.for_each(|it| _ = kill(it, libc::SIGKILL));
                     break;
                 }
                 Some(Misstep::Removes(name)) => {
