@@ -22,4 +22,18 @@ The guard then does two separate things:
 
 **A wrong guess.** The wrapper was believed to hold a run's pipes by holding its exit. It held the first thread, which has none.
 
-**What is left.** A script that looks at some status, but not at this run's, takes its next step. So does one that goes on after a halt, whose readers see the end, since their deaths would turn its 125 into 143.
+## Judging steps, and not text
+
+Testers got round the text three times, each with one more everyday word. So the text now decides only how soon a script is ended. The guard follows every call of one that goes on,
+and the launcher tells it which files the job has written and read. No step can read or move the first, or remove the second.
+
+| Option | Why it lost |
+|---|---|
+| Let such a script change no file at all, and read no text | Snakemake deletes a failed rule's outputs and writes its own records before it tries again. Scripts log a line before they requeue |
+| A real parser for the shell | Four dialects, `source`, `eval` and Python. To look at a status is not yet to act on it |
+| Take every file for the run's that changed while it ran | It needs nothing from the launcher, but would take in an engine's other rules |
+| Fail the read, and let the script go on | `cat a b >all` would go on with `b` alone |
+| End the script when it removes an input, too | A trap that tidies up after `scontrol requeue` would cancel that requeue |
+
+**What is left.** A step that touches none of those files still runs, such as `touch done`. Its calls are those of `|| touch failed`, so no watching can tell the two apart.
+A command that is refused before it has read its checkpoint knows only its redirections. After a halt a pipeline's readers see the end, since their deaths would turn its 125 into 143.

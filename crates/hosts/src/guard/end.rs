@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use libc::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 use rustix::io::ioctl_fionread;
 use tessellate_sys::child::kill;
+use tessellate_sys::process::status;
 
 use super::family::{Family, first_value, stat, words};
 use super::{STOPPED, Unfinished, heed};
@@ -25,6 +26,8 @@ pub fn end_script(family: &Family, run: &mut Unfinished, is_watched: bool) {
     run.call = None;
     let mut runs = family.everyone().1;
     runs.retain(|&it| words(it).get(1).is_some_and(|it| ["run", "resume"].contains(&&**it)));
+    // One that we are holding has not begun.
+    runs.retain(|&it| status(it).is_ok_and(|it| it.tracerpid as u32 != std::process::id()));
     send(&runs, SIGTERM);
     wait_until(RUNS_PATIENCE, || have_ended(&runs));
     await_readers(family, run, false);

@@ -88,10 +88,6 @@ impl Watch {
                         name.display()
                     ));
                     let line = family::line_between(tracee.0, script.0);
-                    if is_run && tracee != script {
-                        // It has no checkpoint to take. Its parent cannot tell until we have ended.
-                        let _ = kill(tracee.0, libc::SIGKILL);
-                    }
                     end_script();
                     // A trap for `SIGTERM` would let them go on.
                     line.for_each(|it| _ = kill(it, libc::SIGKILL));
