@@ -35,5 +35,5 @@ and the launcher tells it which files the job has written and read. No step can 
 | Fail the read, and let the script go on | `cat a b >all` would go on with `b` alone |
 | End the script when it removes an input, too | A trap that tidies up after `scontrol requeue` would cancel that requeue |
 
-**What is left.** A step that touches none of those files still runs, such as `touch done`. Its calls are those of `|| touch failed`, so no watching can tell the two apart.
+**What is left.** A step that touches none of those files still runs, such as `date >done`. Its calls are those of `|| date >failed`, so no watching can tell the two apart. Only empty files are removed afterwards.
 A command that is refused before it has read its checkpoint knows only its redirections. After a halt a pipeline's readers see the end, since their deaths would turn its 125 into 143.

@@ -128,12 +128,18 @@ pub fn is_in_grace_time() -> bool {
     })
 }
 
+pub(crate) fn is_requeued() -> bool {
+    own_job().is_some_and(|job| has_restarted(&job))
+}
+
+fn has_restarted(job: &str) -> bool {
+    field(job, "Restarts") != Some(&env::var("SLURM_RESTART_COUNT").unwrap_or("0".into()))
+}
+
 /// Says whether Slurm is now ending this job, or has started it again elsewhere.
 pub(crate) fn cancel_job() -> bool {
     let Some(job) = own_job() else { return false };
-    let restarts = env::var("SLURM_RESTART_COUNT").unwrap_or("0".into());
-    let runs =
-        field(&job, "Restarts") == Some(&restarts) && field(&job, "JobState") == Some("RUNNING");
+    let runs = !has_restarted(&job) && field(&job, "JobState") == Some("RUNNING");
     let cancel = |id| Ending(vec!["scancel".into(), "--state=RUNNING".into(), id]).carry_out();
     !runs || !is_in_grace_time() && sole_id(&job).is_some_and(cancel)
 }

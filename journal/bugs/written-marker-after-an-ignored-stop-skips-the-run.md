@@ -1,0 +1,11 @@
+# `written-marker-after-an-ignored-stop-skips-the-run`
+
+**Found by** the model that wrote the guard's watch over a script's steps.
+
+**Showed.** A script looks at some status, but not at its run's, and then writes a marker, as with `date >done`, by which it skips that step. The run stops, and the job fails. The next submission finds the marker, and publishes half of the output with status 0.
+
+**Cause.** The guard [cannot tell](../operating/overseeing-a-script.md#judging-steps-and-not-text) that step from one of a script that has seen the status.
+
+**Open.** To end such a script at any new file would end the documented Snakemake retry, and scripts that note a stop before they requeue. Empty markers [are removed](marker-after-an-ignored-stop-skips-the-run.md). Any other file may be another sample's result.
+
+**Test.** `tests/bugs/cases/written-marker-after-an-ignored-stop-skips-the-run`.
