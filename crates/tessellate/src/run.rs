@@ -21,6 +21,7 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
     report_panics();
     if let Some(run) = wrapper::enter(&mut arguments) {
         script::submit_to(&run.inbox)?;
+        wrapper::follow_wrapper()?;
         wrapper::hand_scripts_back(&arguments.binary)?;
         arguments.launching.enter_container()?;
         return launch(arguments, Some(run));
@@ -254,7 +255,7 @@ fn recipe(arguments: RunArguments, program: OsString) -> Result<Recipe> {
     Ok(Recipe {
         program,
         args: arguments.command,
-        env: env::vars_os().collect(),
+        env: tessellate_sys::process::environment::given(),
         working_directory: env::current_dir().context("the working directory is gone")?.into(),
         umask: tessellate_sys::process::status("self")?.umask,
         redirected_inputs: venue::redirected_inputs(),
