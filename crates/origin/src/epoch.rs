@@ -327,13 +327,13 @@ impl Origin {
         let Some(Rollback { host, tracker }) = &self.0.files.rollback else { return };
         match host.streams.standstill() {
             Some(Standstill::Dialogue) => {
-                if tracker.unrepeatable("has released output that no checkpoint holds".into()).is_ok() {
-                    self.0.events.warn(
-                        "the writer of the program's input also reads its output, so that is released: \
-                         until its next checkpoint, the job could not go on after a failure or a stop",
-                    );
-                    host.streams.let_flow(true);
-                }
+                let what = "has released output that no checkpoint holds";
+                let Ok(()) = tracker.unrepeatable(what.into()) else { return };
+                self.0.events.warn(
+                    "the writer of the program's input also reads its output, so that is released: \
+                     until its next checkpoint, the job could not go on after a failure or a stop",
+                );
+                host.streams.let_flow(true);
             }
             Some(Standstill::Unexplained) => self.0.events.warn(
                 "the program wants input, and its output is waiting for a second machine: if that input \
