@@ -1,7 +1,8 @@
 //! Turns the kernel's vDSO into a way to ours.
 //!
 //! The process has already noted where its functions are, and they read a page that only that kernel
-//! keeps up to date. So in the job's copy each begins with a jump, to code in the place of that page.
+//! keeps up to date. So in the job's copy each begins with a jump, to our code. That lies between them if
+//! it fits, where unwinders look, or else in the place of that page.
 
 use anyhow::{Context, Result};
 use elf::ElfBytes;
@@ -17,6 +18,8 @@ const JUMP: u8 = 0xe9;
 const JUMP_LEN: u64 = 5;
 const MOVE_TO_EAX: u8 = 0xb8;
 const RETURN: u8 = 0xc3;
+/// The start of an `.eh_frame_hdr` that gives only the distance to its `.eh_frame`.
+const INDEX_WITHOUT_TABLE: [u8; 4] = [1, 0x1b, 0xff, 0xff];
 /// A stack may lie in a heap, of which only this much is searched.
 const DEEPEST_HANDLER: u64 = 8 << 20;
 /// How a signal frame shows 64-bit code's segments: `cs`, `gs`, `fs` and `ss`.
@@ -50,25 +53,46 @@ pub fn replace(original: &Original, layout: &mut Layout, pages: &mut Pages) -> R
     let page = (original.vdso.start - 1).page();
     layout.add_code(page.span()).context("its vDSO has been moved")?;
     let theirs = original.read(original.vdso)?;
-    let symbols = ElfBytes::<LittleEndian>::minimal_parse(&theirs)?.dynamic_symbol_table()?;
+    let elf = ElfBytes::<LittleEndian>::minimal_parse(&theirs)?;
+    let symbols = elf.dynamic_symbol_table()?;
     let (symbols, names) = symbols.context("its vDSO has no symbols")?;
 
+    let entries = Vec::from_iter(symbols.iter().map(|it| it.st_value));
+    let image = embed(&elf, &entries, original.vdso.start, pages)?.unwrap_or(page.addr());
     let mut code = vdso::image().to_vec();
     for symbol in symbols {
         let Some(name) = names.get(symbol.st_name as usize)?.strip_prefix("__vdso_") else {
             continue;
         };
-        let offset = vdso::offset_of(name).unwrap_or_else(|| {
+        let target = vdso::offset_of(name).map(|it| image + it as u64).unwrap_or_else(|| {
             let offset = code.len();
             code.extend(stub(name));
-            offset
+            page.addr() + offset as u64
         });
         let at = original.vdso.start + symbol.st_value;
-        let distance = (page.addr().0 + offset as u64).wrapping_sub((at + JUMP_LEN).0) as u32;
+        let distance = target.0.wrapping_sub((at + JUMP_LEN).0) as u32;
         pages.patch(at, &[&[JUMP][..], &distance.to_le_bytes()].concat())?;
     }
     pages.put(page, code);
     Ok(())
+}
+
+/// Puts our code and unwind table in the place of the kernel's. Returns where that image would begin.
+fn embed(elf: &ElfBytes<LittleEndian>, entries: &[u64], base: Addr, pages: &mut Pages) -> Result<Option<Addr>> {
+    let section = |name| elf.section_header_by_name(name);
+    let Some((text, index)) = section(".text")?.zip(section(".eh_frame_hdr")?) else { return Ok(None) };
+    let [code, frames] = vdso::code_and_frames();
+    let (ours, text) = (&vdso::image()[code..], text.sh_offset..text.sh_offset + text.sh_size);
+    let is_free = |&start: &u64| {
+        let end = start + ours.len() as u64;
+        text.contains(&start) && end <= text.end && entries.iter().all(|&it| it + JUMP_LEN <= start || end <= it)
+    };
+    let mut places = entries.iter().map(|it| it + JUMP_LEN).chain([text.start]).map(|it| it.next_multiple_of(16));
+    let Some(place) = places.find(is_free) else { return Ok(None) };
+    pages.patch(base + place, ours)?;
+    let distance = (place + (frames - code) as u64).wrapping_sub(index.sh_offset + 4) as u32;
+    pages.patch(base + index.sh_offset, [INDEX_WITHOUT_TABLE, distance.to_le_bytes()].as_flattened())?;
+    Ok(Some(base + place - code as u64))
 }
 
 /// Makes the system call that a function is short for.

@@ -28,6 +28,7 @@ unsafe extern "C" {
     static tessellate_vdso_clock_gettime: u8;
     static tessellate_vdso_gettimeofday: u8;
     static tessellate_vdso_time: u8;
+    static tessellate_vdso_unwinding: u8;
 }
 
 /// It runs at any address, on nodes that have called [`open_gate`](super::open_gate).
@@ -46,4 +47,9 @@ pub fn offset_of(function: &str) -> Option<usize> {
         _ => return None,
     };
     Some(at.addr() - image().as_ptr().addr())
+}
+
+/// Where the [`image`] has its code, from which on it needs nothing before, and its `.eh_frame`.
+pub fn code_and_frames() -> [usize; 2] {
+    [&raw const tessellate_vdso_clock_gettime, &raw const tessellate_vdso_unwinding].map(|at| at.addr() - image().as_ptr().addr())
 }

@@ -10,7 +10,7 @@ tessellate_vdso:
     .long 1
     .quad 0, .Lsegments - .Lelf, 0
     .long 0
-    .short 64, 56, 2, 64, 0, 0
+    .short 64, 56, 3, 64, 0, 0
 
 .macro tessellate_segment type, flags, start, end, alignment
     .long \type, \flags
@@ -19,6 +19,7 @@ tessellate_vdso:
 .Lsegments:
     tessellate_segment 1, 5, .Lelf, .Lend, 4096             # PT_LOAD, to read and run
     tessellate_segment 2, 4, .Ldynamic, .Lsymbols, 8        # PT_DYNAMIC, to read
+    tessellate_segment 0x6474e550, 4, .Lindex, .Lunwinding, 4 # PT_GNU_EH_FRAME, to read
 
 .Ldynamic:
     .quad 14, .Llibrary_name - .Lnames                      # DT_SONAME
@@ -121,12 +122,14 @@ tessellate_vdso:
 .irp register, rbx, rbp, r12, r13, r14, r15, rdi, rsi, rax
     push \register
 .endr
+.Lpushed:
     movq xmm1, rsp
     lea rax, [rip + 2f]
     movq xmm0, rax
     movabs rax, {gate}
     jmp rax
 2:  movq rsp, xmm1
+.Lpops:
 .irp register, rcx, rsi, rdi, r15, r14, r13, r12, rbp, rbx
     pop \register
 .endr
@@ -136,7 +139,62 @@ tessellate_vdso:
     div rcx
     ret
 
-.irp function, clock_gettime, gettimeofday, time
+.Lcode_end:
+
+# How to find the caller, for a thread that is cancelled in here.
+.balign 4
+.Lindex:
+    .byte 1, 0x1b, 0x03, 0x3b
+    .long .Lunwinding - .
+    .long 1, .Lclock_gettime - .Lindex, .Lour_frames - .Lindex
+.Lunwinding:
+    .long 20, 0
+    .byte 1, 'z', 'R', 0, 1, 0x78, 16, 1, 0x1b
+    .byte 0x0c, 7, 8, 0x90, 1, 0, 0                         # the return address is at rsp
+
+.macro tessellate_frames start, end, next
+    .long \next - . - 4
+    .long . - .Lunwinding
+    .long \start - .
+    .long \end - (\start)
+    .byte 0
+.endm
+# After an instruction of this length, so many words are on the stack. The last is this register's.
+.macro tessellate_step length, words, register
+    .byte 0x40 + \length, 0x0e, 8 * \words
+.ifnb \register
+    .byte 0x80 + \register, \words
+.endif
+.endm
+.Lour_frames:
+    tessellate_frames .Lclock_gettime, .Lcode_end, .Lother_frames
+    .byte 0x02, .Lsince - .Lclock_gettime
+    tessellate_step 1, 2, 3
+    tessellate_step 1, 3, 6
+.irp register, 12, 13, 14, 15
+    tessellate_step 2, (\register-8), \register
+.endr
+.irp words, 8, 9, 10
+    tessellate_step 1, \words
+.endr
+    .byte 0x02, .Lpops - .Lpushed
+.irp words, 9, 8, 7
+    tessellate_step 1, \words
+.endr
+.irp words, 6, 5, 4, 3
+    tessellate_step 2, \words
+.endr
+    tessellate_step 1, 2
+    tessellate_step 1, 1
+.balign 4, 0
+# In an adopted process the jumps to these functions lie around them.
+.Lother_frames:
+    tessellate_frames (.Lelf-0x4000), (.Lelf+0x4000), .Lno_more_frames
+.balign 4, 0
+.Lno_more_frames:
+    .long 0
+
+.irp function, clock_gettime, gettimeofday, time, unwinding
 .globl tessellate_vdso_\function
 .set tessellate_vdso_\function, .L\function
 .endr

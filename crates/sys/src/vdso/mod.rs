@@ -4,9 +4,9 @@
 //! belongs to one node is in the *gate*, a page outside the window at the same address everywhere.
 //! The gate asks the host's own vDSO for the time, and adds the node's offset.
 //!
-//! A guest is never found stopped in there. The gate promises only to put the time in `rax` and
-//! jump to `xmm0`, and may ruin every other general register. So if anything interrupts it, the
-//! runtime can do those two things itself, wherever the gate had got to.
+//! A guest is never found stopped in there. The gate promises only to put the time in `rax`, take
+//! `rsp` from `xmm1` and jump to `xmm0`. It may ruin every other general register. So if anything
+//! interrupts it, the runtime can do those things itself, wherever the gate had got to.
 
 mod image;
 
@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, ptr, slice};
 
-pub use image::{image, offset_of};
+pub use image::{code_and_frames, image, offset_of};
 use tessellate_types::{JobTime, PAGE_SIZE, Registers, WINDOW};
 
 use crate::checked;
@@ -50,6 +50,7 @@ global_asm!(
     "    imul rax, [rsp], 1000000000",
     "    add rax, [rsp + 8]",
     "    add rax, rbx",
+    "    movq rsp, xmm1",
     "    movq rcx, xmm0",
     "    jmp rcx",
     "tessellate_gate_end:",
@@ -133,5 +134,6 @@ pub(crate) fn job_time() -> Option<JobTime> {
 pub fn finish_reading(registers: &mut Registers, xsave_area: &[u8], job_time_ns: u64) {
     const XMM0: usize = 160;
     registers.rax = job_time_ns;
-    registers.rip = u64::from_le_bytes(*xsave_area[XMM0..].first_chunk().expect("it is longer"));
+    let word = |at: usize| u64::from_le_bytes(*xsave_area[at..].first_chunk().expect("it is longer"));
+    (registers.rip, registers.rsp) = (word(XMM0), word(XMM0 + 16));
 }
