@@ -304,7 +304,10 @@ impl OriginState {
         if cancel.is_none() && (relevance.is_some() || news.is_some() && loans.has_read_ahead()) {
             return Served::WouldWait(call);
         }
-        let mut served = self.carry_out(asker, caller, call, cancel);
+        let mut served = match call {
+            Call::Process(ProcessCall::Separate(_)) => self.carry_out(asker, caller, call, cancel),
+            call => self.pausing_timers(caller.process, || self.carry_out(asker, caller, call, cancel)),
+        };
         if let Some(news) = news.filter(|_| cancel.is_some()) {
             loans.recall_stale(news);
         }

@@ -10,6 +10,7 @@ use tessellate_linux::calls::{
 };
 use tessellate_types::{JobTime, Tid};
 
+use crate::host::process_group;
 use crate::signals::{Actions, Pending};
 use crate::table::{Fate, Notice, Process, Role, Table};
 
@@ -118,6 +119,14 @@ impl Table {
     }
 
     pub fn detach(&mut self, caller: Tid, id: Tid, how: Detachment) -> Result<(), Errno> {
+        if [caller, id] == [self.job; 2] {
+            (self.group, self.session) = match how {
+                Detachment::Session if self.group != id => (id, id),
+                Detachment::Group(wanted) if self.session != id && [id, self.group, process_group()].contains(&wanted) => (wanted, self.session),
+                _ => return Err(Errno::EPERM),
+            };
+            return Ok(());
+        }
         let is_meant = |child: &&Child| id == caller || child.parent == Some(caller);
         let &Child { real_pid, group, session, .. } =
             self.children.get(&id).filter(is_meant).ok_or(Errno::ESRCH)?;

@@ -161,9 +161,9 @@ fn group_named(table: &Table, from: Caller, id: i32) -> Tid {
     if id == 0 { own } else { Tid(id.saturating_neg()) }
 }
 
-/// The program stays in that, even if it has asked to lead one.
+/// To the kernel the program stays in that, even if it has asked to lead one.
 fn is_launchers(table: &Table, group: Tid) -> bool {
-    [table.job, table.group, crate::host::process_group()].contains(&group)
+    [table.group, crate::host::process_group()].contains(&group)
 }
 
 /// The table is locked meanwhile, so a child's pid cannot be freed and reused.

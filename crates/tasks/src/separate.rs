@@ -29,6 +29,15 @@ impl Process {
         matches!(self.role, Role::Played { deadline: Some(_), .. })
     }
 
+    pub fn begin_pause(&mut self, now: JobTime) {
+        (self.is_in_call, self.last_call) = (true, now);
+    }
+
+    pub fn end_pause(&mut self, now: JobTime) {
+        self.timers.values_mut().for_each(|timer| timer.go_on(self.last_call, now));
+        (self.is_in_call, self.last_call) = (false, now);
+    }
+
     /// Whether it would go on, were it not for the end of the job.
     pub fn outlives_job(&self) -> bool {
         let is_told = self.death_signal != 0 || self.has_fatal_signal();
@@ -104,8 +113,8 @@ impl Table {
         let mask = process.affinities.remove(&caller.thread);
         process.affinities.extend(mask.map(|mask| (tid, mask)));
         process.errands.clear();
-        // Its parent must have all of that time in which to act.
-        process.timers.values_mut().for_each(|timer| timer.restart(now));
+        // Its memory has been copied since.
+        process.end_pause(now);
         (process.main, process.role) = (tid, Role::Separate(layout));
         let own = self.children.values_mut().filter(|it| it.parent == Some(caller.process));
         own.for_each(|child| child.maker = tid);

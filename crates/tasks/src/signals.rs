@@ -394,6 +394,17 @@ impl Table {
         late.is_some_and(|thread| !self.is_away(id, thread))
     }
 
+    /// Whether Linux would have delivered this signal by now, so that its action must not change yet.
+    pub fn is_overdue(&self, caller: Caller, signal: i32) -> bool {
+        let process = &self.processes[&caller.process];
+        // A timer that goes on might always have one pending.
+        let is_last = |it: &Pending| it.timer.and_then(|id| process.timers.get(&id)).is_none_or(|it| it.expiry.is_none());
+        process.actions.get(signal).is_handler()
+            && process.pending.signals_that(is_last).contains(signal)
+            && (process.open_to(caller.thread).contains(signal)
+                || self.awaits_receiver(caller.process, Target::Process(caller.process), signal))
+    }
+
     /// Takes a signal for delivery, dropping any ignored ones that come before it. If there is none,
     /// the caller goes back to its wait for those that are `awaited`.
     pub fn take(

@@ -94,6 +94,12 @@ pub struct Process {
     pub last_ticked: Option<Tid>,
     pub actions: Actions,
     pub timers: BTreeMap<TimerId, Timer>,
+    /// For a child that stops the job. It may be waiting for its parent, so its timers stand still.
+    #[serde(skip)]
+    pub is_in_call: bool,
+    /// When such a call last began or ended.
+    #[serde(skip)]
+    pub last_call: JobTime,
     pub limits: Vec<Limit>,
     pub role: Role,
     /// Of the children that it has waited for.
@@ -119,7 +125,7 @@ pub struct Process {
 pub enum Role {
     Job,
     /// A child that one of its parent's threads is playing. If that stops the job, it may go on
-    /// until the deadline, and its timers stand still.
+    /// until the deadline.
     Played {
         deadline: Option<JobTime>,
         /// The highest descriptor that it has closed.
@@ -159,6 +165,8 @@ impl Process {
             last_ticked: None,
             actions,
             timers: BTreeMap::new(),
+            is_in_call: false,
+            last_call: JobTime::default(),
             limits,
             role,
             children_cpu: CpuTimes::default(),

@@ -25,7 +25,7 @@ pub struct Timer {
     clock: TimerClock,
     notice: TimerNotice,
     /// For a CPU clock, as a reading of that.
-    expiry: Option<JobTime>,
+    pub(crate) expiry: Option<JobTime>,
     /// See [`TimerSetting::head_start`].
     head_start: Duration,
     /// The last reading of its CPU clock, and when to ask for another.
@@ -79,9 +79,9 @@ impl Timer {
         [left, interval]
     }
 
-    /// Starts it again, as if it had only now been set.
-    pub fn restart(&mut self, now: JobTime) {
-        self.expiry = self.expiry.map(|expiry| now + expiry.since(self.set_at));
+    /// It has stood still since the `pause` began.
+    pub fn go_on(&mut self, pause: JobTime, now: JobTime) {
+        self.expiry = self.expiry.map(|expiry| expiry + now.since(pause.max(self.set_at)));
     }
 
     /// Its next reading was planned for a clock that ran slower.
@@ -280,7 +280,7 @@ impl Table {
             return None;
         }
         let mut expired = Vec::new();
-        for (&owner, process) in self.processes.iter_mut().filter(|(_, it)| !it.stops_job()) {
+        for (&owner, process) in self.processes.iter_mut().filter(|(_, it)| !it.is_in_call) {
             for (&id, timer) in &mut process.timers {
                 expired.push((owner, id, timer.advance(timer.own_time(now)), timer.notice));
             }
@@ -290,7 +290,7 @@ impl Table {
                 self.signal_expiry(owner, id, count, signal, thread);
             }
         }
-        let running = self.processes.values().filter(|process| !process.stops_job());
+        let running = self.processes.values().filter(|process| !process.is_in_call);
         let timers = running.flat_map(|process| process.timers.values());
         timers.filter(|timer| !timer.is_on_cpu()).filter_map(|timer| timer.expiry).min()
     }

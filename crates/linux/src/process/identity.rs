@@ -155,7 +155,7 @@ pub fn setsid(cx: &mut Context) -> SysResult {
 
 fn detach(cx: &mut Context, process: Tid, how: Detachment) -> SysResult {
     if process == cx.thread.pid && !cx.thread.is_in_child() {
-        return cx.refuse("leaving the launcher's process group", Errno::EPERM);
+        cx.machine.warn("to other programs, the program stays in the launcher's process group");
     }
     cx.query::<()>(ProcessCall::Detach(process, how))?;
     Ok(0)

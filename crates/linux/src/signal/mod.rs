@@ -19,8 +19,9 @@ pub use stack::StackRecord;
 use tessellate_types::{Addr, JobTime};
 
 use crate::Errno;
-use crate::calls::{LAST_SIGNAL, ProcessCall, SigAction, SigSet};
-use crate::context::{Context, SysResult};
+use crate::calls::{LAST_SIGNAL, ProcessCall, SigAction, SigSet, Target};
+use crate::context::{Context, Stop, SysResult};
+use crate::restart::Restart;
 
 crate::table::syscall_table! {
     full rt_sigaction => sigaction;
@@ -109,7 +110,15 @@ fn sigaction(
     }
     let new = new.map(|action| SigAction { mask: action.mask - SigSet::UNCATCHABLE, ..action });
     let blocked = cx.thread.signals.mask;
-    let previous: SigAction = cx.query(ProcessCall::SwapAction { signal, new, blocked })?;
+    let previous: SigAction = match cx.query(ProcessCall::SwapAction { signal, new, blocked }) {
+        // One has come under the old action, and must be taken first.
+        Err(Errno::EINTR) => {
+            let _ = cx.query_blocking::<()>(ProcessCall::AwaitReceiver(Target::Process(cx.thread.pid), signal));
+            cx.thread.signals.recheck();
+            return Err(Stop::Interrupted(Restart::Always));
+        }
+        answer => answer?,
+    };
     cx.machine.write_optional(old, &previous)?;
     Ok(0)
 }

@@ -67,11 +67,6 @@ pub const FOR_ALL: &[Group] = &[
         calls: "",
         uses: &["prctl: the safeguard *"],
     },
-    Group {
-        reason: "Linux refuses it to a leader too. A signal for that group reaches the job's processes all the same.",
-        calls: "",
-        uses: &["*: leaving the launcher's process group"],
-    },
 ];
 
 #[rustfmt::skip]

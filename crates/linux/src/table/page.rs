@@ -33,6 +33,7 @@ These are accepted, and named on standard error:
 |---|---|
 | Holding the program to the limits that `prlimit64` names | They are safeguards too. A program that allocates until it is refused halts the job when memory runs out |
 | Growing a `MAP_GROWSDOWN` mapping | An access below it raises `SIGSEGV` |
+| Taking the program out of the launcher's process group, as other programs see it | The job itself sees the new group, and its signals reach that |
 | Receiving a descriptor | `MSG_CTRUNC` says so, as on Linux when there is no room for it |
 | Sharing a System V key with other programs | The key is reserved, and the job halts if another program has it or uses it |
 ";

@@ -7,7 +7,8 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::{Caller, Message, SigSet, Target};
 use tessellate_rollback::LoggedSignal;
 use tessellate_sys::child::{Sent, kill};
-use tessellate_tasks::{RealProcesses, Repeat, Stance, Welcome, is_ending, is_known};
+use tessellate_sys::process::Stat;
+use tessellate_tasks::{RealProcesses, Repeat, Stance, Welcome, is_ending, is_known, process_group};
 use tessellate_types::Tid;
 
 use crate::{Origin, OriginState};
@@ -119,6 +120,9 @@ impl OriginState {
     /// a program that has lost its real process, and with it that pid.
     pub(crate) fn signal_by_old_pid(&self, pid: i32, sent: Sent) -> bool {
         let id = Tid(pid);
+        if pid < 0 {
+            return !has_other_pids(sent.sender) && self.signal_group(id, sent);
+        }
         if self.placeholder(id) == Some(pid) {
             let is_taken = sent.signal != 0
                 && self
@@ -132,6 +136,9 @@ impl OriginState {
                 self.mirror_continuation(id, sent.signal);
             }
             return is_taken && self.claim_signal(Some(id), sent);
+        }
+        if sent.signal != 0 && self.is_own_helper(pid) && !has_other_pids(sent.sender) && !self.table.lock().is_guest(id) {
+            return true;
         }
         let is_held = pid == std::process::id() as i32
             // Its program may run before the table has heard that it has started.
@@ -152,6 +159,30 @@ impl OriginState {
             return true;
         }
         sent.signal == 0 || self.claim_signal(child, sent)
+    }
+
+    /// Takes a command's signal for a group of the table's. `id` is negative, as for `kill`.
+    fn signal_group(&self, id: Tid, Sent { signal, code, sender, .. }: Sent) -> bool {
+        let group = Tid(id.0.saturating_neg());
+        let process = self.running_sender(sender).unwrap_or(Tid(sender));
+        let (from, message) = (Caller { process, thread: process }, Message::Plain { signal, code });
+        group != process_group() && self.update(|table| {
+            is_known(table, from, id) && tessellate_tasks::send(table, from, Target::Process(id), message, self).is_ok()
+        })
+    }
+
+    /// Whether it only seems to descend from the program, as a local node does from the launcher.
+    fn is_own_helper(&self, mut pid: i32) -> bool {
+        let is_jobs = |pid| {
+            self.family.mark.is_on(pid) || self.running_sender(pid).is_some() || self.reserved.lock().values().any(|it| it.pid == pid)
+        };
+        while !is_jobs(pid) && let Some(stat) = Stat::of(pid) {
+            pid = stat.relatives()[0];
+            if pid == std::process::id() as i32 {
+                return true;
+            }
+        }
+        false
     }
 
     /// Another process may have stopped a child's placeholder, of which we have yet to hear.

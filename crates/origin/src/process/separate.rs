@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessellate_linux::calls::Fd;
-use tessellate_tasks::Role;
+use tessellate_tasks::{Process, Role};
 use tessellate_types::Tid;
 
 use crate::{Origin, OriginState};
@@ -25,6 +25,17 @@ impl OriginState {
     pub(super) fn has_room_for_copy(&self) -> bool {
         let usage = self.usage();
         2 * (usage.resident_bytes - usage.spare_bytes) < self.cluster.memory_bytes
+    }
+
+    /// The timers of a child that stops the job stand still during its `call`.
+    pub(crate) fn pausing_timers<T>(&self, child: Tid, call: impl FnOnce() -> T) -> T {
+        let begin = |it: &mut Process| (it.stops_job() && !it.is_in_call).then(|| it.begin_pause(self.events.now()));
+        if child == self.pid || self.table.lock().processes.get_mut(&child).and_then(begin).is_none() {
+            return call();
+        }
+        let result = call();
+        self.update(|table| table.processes.get_mut(&child).map(|it| it.end_pause(self.events.now())));
+        result
     }
 
     /// For when a child closes a descriptor, or looks at its flags.
