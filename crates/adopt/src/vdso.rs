@@ -78,20 +78,36 @@ pub fn replace(original: &Original, layout: &mut Layout, pages: &mut Pages) -> R
 }
 
 /// Puts our code and unwind table in the place of the kernel's. Returns where that image would begin.
-fn embed(elf: &ElfBytes<LittleEndian>, entries: &[u64], base: Addr, pages: &mut Pages) -> Result<Option<Addr>> {
+fn embed(
+    elf: &ElfBytes<LittleEndian>,
+    entries: &[u64],
+    base: Addr,
+    pages: &mut Pages,
+) -> Result<Option<Addr>> {
     let section = |name| elf.section_header_by_name(name);
-    let Some((text, index)) = section(".text")?.zip(section(".eh_frame_hdr")?) else { return Ok(None) };
+    let Some((text, index)) = section(".text")?.zip(section(".eh_frame_hdr")?) else {
+        return Ok(None);
+    };
     let [code, frames] = vdso::code_and_frames();
     let (ours, text) = (&vdso::image()[code..], text.sh_offset..text.sh_offset + text.sh_size);
     let is_free = |&start: &u64| {
         let end = start + ours.len() as u64;
-        text.contains(&start) && end <= text.end && entries.iter().all(|&it| it + JUMP_LEN <= start || end <= it)
+        text.contains(&start)
+            && end <= text.end
+            && entries.iter().all(|&it| it + JUMP_LEN <= start || end <= it)
     };
-    let mut places = entries.iter().map(|it| it + JUMP_LEN).chain([text.start]).map(|it| it.next_multiple_of(16));
+    let mut places = entries
+        .iter()
+        .map(|it| it + JUMP_LEN)
+        .chain([text.start])
+        .map(|it| it.next_multiple_of(16));
     let Some(place) = places.find(is_free) else { return Ok(None) };
     pages.patch(base + place, ours)?;
     let distance = (place + (frames - code) as u64).wrapping_sub(index.sh_offset + 4) as u32;
-    pages.patch(base + index.sh_offset, [INDEX_WITHOUT_TABLE, distance.to_le_bytes()].as_flattened())?;
+    pages.patch(
+        base + index.sh_offset,
+        [INDEX_WITHOUT_TABLE, distance.to_le_bytes()].as_flattened(),
+    )?;
     Ok(Some(base + place - code as u64))
 }
 

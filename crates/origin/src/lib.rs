@@ -306,7 +306,9 @@ impl OriginState {
         }
         let mut served = match call {
             Call::Process(ProcessCall::Separate(_)) => self.carry_out(asker, caller, call, cancel),
-            call => self.pausing_timers(caller.process, || self.carry_out(asker, caller, call, cancel)),
+            call => {
+                self.pausing_timers(caller.process, || self.carry_out(asker, caller, call, cancel))
+            }
         };
         if let Some(news) = news.filter(|_| cancel.is_some()) {
             loans.recall_stale(news);

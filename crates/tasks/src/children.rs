@@ -122,7 +122,12 @@ impl Table {
         if [caller, id] == [self.job; 2] {
             (self.group, self.session) = match how {
                 Detachment::Session if self.group != id => (id, id),
-                Detachment::Group(wanted) if self.session != id && [id, self.group, process_group()].contains(&wanted) => (wanted, self.session),
+                Detachment::Group(wanted)
+                    if self.session != id
+                        && [id, self.group, process_group()].contains(&wanted) =>
+                {
+                    (wanted, self.session)
+                }
                 _ => return Err(Errno::EPERM),
             };
             return Ok(());

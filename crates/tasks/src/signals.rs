@@ -398,7 +398,9 @@ impl Table {
     pub fn is_overdue(&self, caller: Caller, signal: i32) -> bool {
         let process = &self.processes[&caller.process];
         // A timer that goes on might always have one pending.
-        let is_last = |it: &Pending| it.timer.and_then(|id| process.timers.get(&id)).is_none_or(|it| it.expiry.is_none());
+        let is_last = |it: &Pending| {
+            it.timer.and_then(|id| process.timers.get(&id)).is_none_or(|it| it.expiry.is_none())
+        };
         process.actions.get(signal).is_handler()
             && process.pending.signals_that(is_last).contains(signal)
             && (process.open_to(caller.thread).contains(signal)

@@ -113,7 +113,10 @@ fn sigaction(
     let previous: SigAction = match cx.query(ProcessCall::SwapAction { signal, new, blocked }) {
         // One has come under the old action, and must be taken first.
         Err(Errno::EINTR) => {
-            let _ = cx.query_blocking::<()>(ProcessCall::AwaitReceiver(Target::Process(cx.thread.pid), signal));
+            let _ = cx.query_blocking::<()>(ProcessCall::AwaitReceiver(
+                Target::Process(cx.thread.pid),
+                signal,
+            ));
             cx.thread.signals.recheck();
             return Err(Stop::Interrupted(Restart::Always));
         }

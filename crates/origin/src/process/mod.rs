@@ -191,7 +191,11 @@ fn serve_from_table(
         SwapName(new) => table.process(own).swap_name(caller.thread, new.as_deref()).into(),
         SwapAffinity(target, new) => table.swap_affinity(caller, target, new).into(),
         SwapSetting(setting, new) => table.process(own).swap_setting(setting, new).into(),
-        SwapAction { signal, new: Some(_), blocked } if !blocked.contains(signal) && table.is_overdue(caller, signal) => ProcessReply::Failed(Errno::EINTR),
+        SwapAction { signal, new: Some(_), blocked }
+            if !blocked.contains(signal) && table.is_overdue(caller, signal) =>
+        {
+            ProcessReply::Failed(Errno::EINTR)
+        }
         SwapAction { signal, new, blocked } => {
             table.process(own).swap_action((caller.thread, blocked), signal, new).into()
         }

@@ -8,7 +8,9 @@ use tessellate_linux::calls::{Caller, Message, SigSet, Target};
 use tessellate_rollback::LoggedSignal;
 use tessellate_sys::child::{Sent, kill};
 use tessellate_sys::process::Stat;
-use tessellate_tasks::{RealProcesses, Repeat, Stance, Welcome, is_ending, is_known, process_group};
+use tessellate_tasks::{
+    RealProcesses, Repeat, Stance, Welcome, is_ending, is_known, process_group,
+};
 use tessellate_types::Tid;
 
 use crate::{Origin, OriginState};
@@ -120,8 +122,11 @@ impl OriginState {
     /// a program that has lost its real process, and with it that pid.
     pub(crate) fn signal_by_old_pid(&self, pid: i32, sent: Sent) -> bool {
         let id = Tid(pid);
+        if has_other_pids(sent.sender) || is_placeholder(sent.sender) {
+            return false;
+        }
         if pid < 0 {
-            return !has_other_pids(sent.sender) && self.signal_group(id, sent);
+            return self.signal_group(id, sent);
         }
         if self.placeholder(id) == Some(pid) {
             let is_taken = sent.signal != 0
@@ -130,21 +135,20 @@ impl OriginState {
                     .lock()
                     .processes
                     .get(&id)
-                    .is_some_and(|it| it.fate.is_none() && it.held_by.is_none())
-                && !has_other_pids(sent.sender);
+                    .is_some_and(|it| it.fate.is_none() && it.held_by.is_none());
             if is_taken {
                 self.mirror_continuation(id, sent.signal);
             }
             return is_taken && self.claim_signal(Some(id), sent);
         }
-        if sent.signal != 0 && self.is_own_helper(pid) && !has_other_pids(sent.sender) && !self.table.lock().is_guest(id) {
+        if sent.signal != 0 && self.is_own_helper(pid) && !self.table.lock().is_guest(id) {
             return true;
         }
         let is_held = pid == std::process::id() as i32
             // Its program may run before the table has heard that it has started.
             || self.running_sender(pid) == Some(id)
             || self.reserved.lock().values().any(|it| it.pid == pid);
-        if is_held || !self.table.lock().is_guest(id) || has_other_pids(sent.sender) {
+        if is_held || !self.table.lock().is_guest(id) {
             return false;
         }
         let child = (id != self.pid).then_some(id);
@@ -165,18 +169,26 @@ impl OriginState {
     fn signal_group(&self, id: Tid, Sent { signal, code, sender, .. }: Sent) -> bool {
         let group = Tid(id.0.saturating_neg());
         let process = self.running_sender(sender).unwrap_or(Tid(sender));
-        let (from, message) = (Caller { process, thread: process }, Message::Plain { signal, code });
-        group != process_group() && self.update(|table| {
-            is_known(table, from, id) && tessellate_tasks::send(table, from, Target::Process(id), message, self).is_ok()
-        })
+        let (from, message) =
+            (Caller { process, thread: process }, Message::Plain { signal, code });
+        group != process_group()
+            && self.update(|table| {
+                is_known(table, from, id)
+                    && tessellate_tasks::send(table, from, Target::Process(id), message, self)
+                        .is_ok()
+            })
     }
 
     /// Whether it only seems to descend from the program, as a local node does from the launcher.
     fn is_own_helper(&self, mut pid: i32) -> bool {
         let is_jobs = |pid| {
-            self.family.mark.is_on(pid) || self.running_sender(pid).is_some() || self.reserved.lock().values().any(|it| it.pid == pid)
+            self.family.mark.is_on(pid)
+                || self.running_sender(pid).is_some()
+                || self.reserved.lock().values().any(|it| it.pid == pid)
         };
-        while !is_jobs(pid) && let Some(stat) = Stat::of(pid) {
+        while !is_jobs(pid)
+            && let Some(stat) = Stat::of(pid)
+        {
             pid = stat.relatives()[0];
             if pid == std::process::id() as i32 {
                 return true;
@@ -238,6 +250,13 @@ impl OriginState {
         });
         true
     }
+}
+
+/// One is traced once it has tried a program. It ends itself and its children by `kill`.
+fn is_placeholder(thread: i32) -> bool {
+    let program = |of: &str| std::fs::read_link(format!("/proc/{of}/exe")).map_err(|it| it.kind());
+    // We may have killed it meanwhile.
+    [program("self"), Err(std::io::ErrorKind::NotFound)].contains(&program(&thread.to_string()))
 }
 
 fn has_other_pids(thread: i32) -> bool {

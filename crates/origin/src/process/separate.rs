@@ -29,12 +29,18 @@ impl OriginState {
 
     /// The timers of a child that stops the job stand still during its `call`.
     pub(crate) fn pausing_timers<T>(&self, child: Tid, call: impl FnOnce() -> T) -> T {
-        let begin = |it: &mut Process| (it.stops_job() && !it.is_in_call).then(|| it.begin_pause(self.events.now()));
-        if child == self.pid || self.table.lock().processes.get_mut(&child).and_then(begin).is_none() {
+        let begin = |it: &mut Process| {
+            (it.stops_job() && !it.is_in_call).then(|| it.begin_pause(self.events.now()))
+        };
+        if child == self.pid
+            || self.table.lock().processes.get_mut(&child).and_then(begin).is_none()
+        {
             return call();
         }
         let result = call();
-        self.update(|table| table.processes.get_mut(&child).map(|it| it.end_pause(self.events.now())));
+        self.update(|table| {
+            table.processes.get_mut(&child).map(|it| it.end_pause(self.events.now()))
+        });
         result
     }
 

@@ -134,7 +134,8 @@ fn signal_in(call: &Call, sender: Tracee) -> Option<Report> {
     let Call::Native(libc::SYS_kill, [pid, signal, ..]) = *call else { return None };
     let (pid, signal, uid) = (pid as i32, signal as i32, rustix::process::getuid().as_raw());
     let sent = Sent { signal, code: libc::SI_USER, sender: sender.0, uid, ..Sent::default() };
-    (![0, -1].contains(&pid) && (0..=libc::SIGRTMAX()).contains(&signal)).then_some(Report::Sends(pid, sent))
+    (![0, -1].contains(&pid) && (0..=libc::SIGRTMAX()).contains(&signal))
+        .then_some(Report::Sends(pid, sent))
 }
 
 /// Returns whether the children must be let go without waiting for the ends of their calls.

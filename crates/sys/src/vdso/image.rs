@@ -51,5 +51,6 @@ pub fn offset_of(function: &str) -> Option<usize> {
 
 /// Where the [`image`] has its code, from which on it needs nothing before, and its `.eh_frame`.
 pub fn code_and_frames() -> [usize; 2] {
-    [&raw const tessellate_vdso_clock_gettime, &raw const tessellate_vdso_unwinding].map(|at| at.addr() - image().as_ptr().addr())
+    [&raw const tessellate_vdso_clock_gettime, &raw const tessellate_vdso_unwinding]
+        .map(|at| at.addr() - image().as_ptr().addr())
 }

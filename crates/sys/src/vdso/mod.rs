@@ -134,6 +134,7 @@ pub(crate) fn job_time() -> Option<JobTime> {
 pub fn finish_reading(registers: &mut Registers, xsave_area: &[u8], job_time_ns: u64) {
     const XMM0: usize = 160;
     registers.rax = job_time_ns;
-    let word = |at: usize| u64::from_le_bytes(*xsave_area[at..].first_chunk().expect("it is longer"));
+    let word =
+        |at: usize| u64::from_le_bytes(*xsave_area[at..].first_chunk().expect("it is longer"));
     (registers.rip, registers.rsp) = (word(XMM0), word(XMM0 + 16));
 }
