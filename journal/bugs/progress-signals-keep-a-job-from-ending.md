@@ -10,4 +10,6 @@
 
 **Cost.** Without that option the job still halts, where 0.2.0 finished. Nothing tells whether its answer depends on the signals.
 
+**Tried.** Three ways to finish were thought through, and each can give a wrong answer. To deliver the rest at the exit comes after a count has been printed. To drop the gaps merges signals for a handler that sets a flag. To hold the clock back until they have come turns it back.
+
 **Test.** `tests/bugs/cases/progress-signals-keep-a-job-from-ending`.

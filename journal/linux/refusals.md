@@ -15,7 +15,7 @@ from the origin as well as from the table. A new or reworded refusal is thus off
 A call that gives a handle, such as `msgget`, is listed, and those that use the handle are not. So a program that only probes goes on,
 and one that overlooks the failure is halted at its next step.
 
-Three refusals were too common to halt at, and not harmless, so they are now honoured: `getpgid` of a child, `kill(0)` and `execveat`.
+Four refusals were too common to halt at, and not harmless, so they are now honoured: `getpgid` of a child, the program's own `setpgid`, `kill(0)` and `execveat`.
 
 **What is a judgement.** Every `ioctl` request, `fcntl` command and socket option that we lack is listed, since on Linux too they depend on the file,
 and licence checks try many. A program that relies on one without looking still gets only the warning.

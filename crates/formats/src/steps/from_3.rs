@@ -33,6 +33,7 @@ pub const STEPS: &[Step] = &[
     Step::Add("Repeat", "welcome", || crate::value::variant("Unknown", [])),
     Zeroes("Sent", &["thread"]),
     // What the program has been told.
+    Step::Outlives("vDSO"),
     Zeroes("Cluster", &["counter"]),
     Zeroes("Usage", &["spare_bytes"]),
     Zeroes("Cluster", &["allows_refusals"]),

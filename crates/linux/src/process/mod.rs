@@ -61,8 +61,8 @@ crate::table::syscall_table! {
     full getpgrp => identity::getpgrp;
     partial getpgid => identity::getpgid, "Only the caller's.";
     partial getsid => identity::getsid, "Only the caller's.";
-    partial setpgid => identity::setpgid, "Only for children that have not called `execve`.";
-    partial setsid => identity::setsid, "Only in a child.";
+    partial setpgid => identity::setpgid, "For the program, and children that have not called `execve`. To other programs, the program stays in the launcher's group, which is named.";
+    partial setsid => identity::setsid, "As `setpgid`.";
     full uname => identity::uname, "Describes the launching machine.";
 
     partial getrlimit => resources::getrlimit, "As `prlimit64`.";
