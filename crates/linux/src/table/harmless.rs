@@ -60,7 +60,8 @@ pub const FOR_ALL: &[Group] = &[
     Group {
         reason: "It only tells of the machine or of a process, which differ from run to run.",
         calls: "adjtimex clock_adjtime quotactl sysfs syslog ustat",
-        uses: &["/proc/self/*", "*: the CPU clock of another thread or process", "prctl: the question *"],
+        uses: &["/proc/self/*", "*: the CPU clock of another thread or process", "prctl: the question *",
+                "get_robust_list: *"],
     },
     Group {
         reason: "It is a safeguard, which would only have ended the program or failed its calls.",
