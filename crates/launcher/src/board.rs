@@ -190,11 +190,15 @@ impl Board {
         self.told_to_stop.get().is_some()
     }
 
+    /// When the one that stops us may have reached other processes.
+    pub fn earliest_time_of_signal(&self) -> Option<Instant> {
+        self.told_to_stop.get().map(|&(told, _)| told - SIGNAL_SPREAD)
+    }
+
     /// The signal that stops us may have killed a child of the program's, or whoever was writing its
     /// input. What the program made of that must not be kept: it may take half an input for all.
     pub fn check_bystanders(&self, origin: &Origin) -> anyhow::Result<()> {
-        let Some(&(told, _)) = self.told_to_stop.get() else { return Ok(()) };
-        let since = told - SIGNAL_SPREAD;
+        let Some(since) = self.earliest_time_of_signal() else { return Ok(()) };
         ensure!(!origin.has_had_child_since(since), "the signal may have reached a child process");
         ensure!(!origin.may_have_lost_pipe_since(since), "the signal may have cut a pipe short");
         ensure!(!origin.has_lost_file_since(since), "the signal may have had an output deleted");

@@ -173,6 +173,8 @@ impl Origin {
         let locks = locks.transpose()?.unwrap_or_default();
         plan.lost_locks = locks.lost.clone();
         plan.open = descriptors.map(SavedDescriptors::open_files).unwrap_or_default();
+        plan.unwritten_outputs =
+            descriptors.map(SavedDescriptors::unwritten_outputs).unwrap_or_default();
         let mut restored = plan.carry_out(source.as_deref_mut(), observer.clone())?;
         let mut libraries = BTreeMap::new();
         if let Some((image, source)) = image.zip(source) {
@@ -341,6 +343,11 @@ impl Origin {
             ),
             None => {}
         }
+    }
+
+    /// For a job that has been told to stop, by a signal that may have had its outputs deleted.
+    pub fn keep_files_lost_since(&self, moment: Instant) {
+        self.0.files.tracker().inspect(|it| it.keep_files_lost_since(moment));
     }
 
     /// No recovery will go back further than this. Starts to release the output that it holds.

@@ -76,6 +76,7 @@ pub struct State {
     pub watch: Watch,
     /// Its length and content in the last committed image.
     pub base: (u64, Arc<Blocks>),
+    is_base_of_last_cut: bool,
     /// When each block that may differ from the base last changed.
     dirty: RangeMap<u64, Mark>,
     saving: Option<Box<Saving>>,
@@ -121,6 +122,24 @@ impl State {
     /// Whether all that the job has written to it is in the last committed image, and so is synced.
     pub fn is_settled(&self) -> bool {
         self.is_written && !self.is_logged && self.dirty.is_empty()
+    }
+
+    pub fn begin_generation(&mut self, mark: Mark) {
+        (self.generation, self.is_logged, self.is_writable) = (mark, false, false);
+        (self.deeds, self.watch.is_imprint_logged) = (Vec::new(), false);
+        self.is_base_of_last_cut = false;
+    }
+
+    /// For one that has gone. Returns whether its base is all of it, and then leaves nothing to save.
+    pub fn fall_back_on_base(&mut self) -> bool {
+        let is_whole = self.is_written
+            && self.is_base_of_last_cut
+            && !(self.is_held() || self.is_logged)
+            && self.status.0 == self.base.0;
+        if is_whole {
+            self.dirty.clear();
+        }
+        is_whole
     }
 
     /// Whether a restore would make another inode in its directory.
@@ -173,12 +192,13 @@ impl State {
         for (&index, _) in base.1.iter().filter(|(_, block)| sparse.contains(&block.segment)) {
             self.dirty.insert(index..index + 1, self.generation);
         }
-        self.base = base;
+        (self.base, self.is_base_of_last_cut) = (base, true);
         self.watch.others_wrote_in.take_if(|it| *it < mark);
     }
 
     /// Each block that the last image holds is to be saved again.
     pub fn forget_base(&mut self) {
+        self.is_base_of_last_cut = false;
         for &index in std::mem::take(&mut self.base.1).keys() {
             self.dirty.insert(index..index + 1, self.generation);
         }

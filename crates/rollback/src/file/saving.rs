@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use rangemap::RangeSet;
 use rustix::fs::OFlags;
 use tessellate_hostfs::disk::Scratch;
@@ -36,6 +36,8 @@ pub(super) struct Saving {
     failure: Option<String>,
     /// Its blocks may be of two versions.
     is_torn: bool,
+    /// The job has had it open since the cut, so it could not go on from there without it.
+    is_needed: bool,
 }
 
 /// For blocks that were about to change before they had been saved.
@@ -116,6 +118,7 @@ impl State {
             spool,
             failure: None,
             is_torn: false,
+            is_needed: self.is_held(),
         }));
         Some(blocks)
     }
@@ -125,7 +128,12 @@ impl State {
         self.saving.as_ref().is_some_and(|it| it.handle.is_none() && !it.in_place.is_empty())
     }
 
-    /// From now on it does not.
+    /// The job has it open.
+    pub fn note_use(&mut self) {
+        self.saving.iter_mut().for_each(|it| it.is_needed = true);
+    }
+
+    /// From now on a save does not rely on the file's names.
     pub fn do_without_names(&mut self, file: impl AsFd) {
         let needs_a_name = self.needs_a_name();
         let Some(saving) = self.saving.as_mut().filter(|_| needs_a_name) else { return };
@@ -171,6 +179,12 @@ impl State {
         } else if !saving.is_torn {
             return Ok(true);
         }
+        // Others wrote it before the cut too, so this is no single edit that a retry would outlast.
+        let is_busy_table = self.watch.others_wrote_in.is_some()
+            && self.watch.is_overwritten
+            && !self.is_own
+            && !self.is_writable;
+        self.watch.takes_turns |= is_busy_table && self.given.is_none();
         ensure!(
             self.watch.takes_turns && self.given.is_none() && self.links > 0,
             "another process wrote to it meanwhile"
@@ -186,13 +200,22 @@ impl State {
 }
 
 impl Tracked {
-    /// Its turn to be saved has come. Its names must not change meanwhile.
-    pub fn open_for_saving(&self) -> Result<()> {
-        if self.state.lock().needs_a_name() {
-            let found = self.find().context("another process has removed it")?;
-            self.state.lock().saving.as_mut().expect("a save is under way").keep_open(found)?;
+    /// Its turn to be saved has come. Its names must not change meanwhile. Returns false if others
+    /// have taken it away, and the job has had no use for it since the cut.
+    pub fn open_for_saving(&self) -> Result<bool> {
+        if !self.state.lock().needs_a_name() {
+            return Ok(true);
         }
-        Ok(())
+        let found = self.find();
+        let State { saving, names, is_logged, .. } = &mut *self.state.lock();
+        let saving = saving.as_mut().expect("a save is under way");
+        if let Some(found) = found {
+            return Ok(saving.keep_open(found).map(|()| true)?);
+        }
+        // A name that is left could not be looked at.
+        let is_dispensable = names.is_empty() && !saving.is_needed && !*is_logged;
+        ensure!(is_dispensable, "another process has removed it");
+        Ok(false)
     }
 
     /// The base, with the `changed` blocks as they were at the cut. `None` if others have spoilt those.

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fstat, memfd_create};
+use rustix::io::Errno;
 use tessellate_hostfs::{
     Attributes, FileIdentity, Inode, Kind, Location, Time, disk, is_set_aside, reopen,
 };
@@ -269,7 +270,11 @@ impl Plan<'_> {
             // Its name is about to go.
             return Staged::held_open(self.launch.locks.reopen(way.open()?, OFlags::RDONLY)?);
         }
-        Ok(Staged { stray, ..Staged::new(way)? })
+        let inode = match way.open() {
+            Err(Errno::NOENT) if stray.is_none() && self.can_do_without(key) => survivor.inode,
+            found => Inode::of(&fstat(found?)?),
+        };
+        Ok(Staged { inode, way, given: None, twin: None, stray, patch: None })
     }
 
     /// `None` if it needs a new inode after all.

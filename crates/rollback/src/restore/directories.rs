@@ -50,7 +50,11 @@ impl Plan<'_> {
     pub(super) fn lost_parents(&self) -> Result<BTreeMap<&Location, &Option<Attributes>>> {
         let mut lost = BTreeMap::new();
         let Some(image) = self.image else { return Ok(lost) };
-        for (directory, attributes) in image.parents.iter().filter(|it| !self.is_planned(it.0)) {
+        let is_needed = |it: &Location| {
+            !self.is_planned(it)
+                && (self.idle.is_none() || self.names.range(it.below()).next().is_some())
+        };
+        for (directory, attributes) in image.parents.iter().filter(|it| is_needed(it.0)) {
             match directory.examine()? {
                 Some(status) => ensure_not_taken(directory, &status, geteuid().as_raw())?,
                 None if lost_mounts(&image.mounts)?

@@ -7,14 +7,16 @@ use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use tessellate_hostfs::{Inode, Location};
-use tessellate_identity::{Circumstances, Comparer, Inputs, Occasion, PUT_BACK};
+use tessellate_identity::{
+    Circumstances, Comparer, Inputs, Occasion, PUT_BACK, Usage, regular_file_at,
+};
 
 use super::Plan;
 use super::removal::Owners;
 use super::survey::regular;
 use crate::launch::Launch;
 use crate::log::kept::{self, Form};
-use crate::saved::{Entry, Key, SavedFiles};
+use crate::saved::{Absences, Entry, Key, SavedFiles};
 use crate::tracker::Tracker;
 
 impl Launch {
@@ -63,6 +65,15 @@ impl Plan<'_> {
         move |it| names.contains(it) || given.values().any(|slot| it.leads_to(slot.inode))
     }
 
+    /// One that has gone is still held to be as it was. So is one that the job may have written
+    /// without the log knowing.
+    pub(super) fn doubt_unwritten_outputs(&mut self, absences: &Absences) {
+        self.unwritten_outputs.retain(|name| {
+            let status = regular_file_at(name);
+            self.has_log && status.is_some_and(|it| !absences.may_explain(&it, self.fence))
+        });
+    }
+
     /// All but those that are `put_off`. Returns the names that the job is waiting for, and that have appeared.
     pub(super) fn check_inputs(
         &self,
@@ -74,8 +85,10 @@ impl Plan<'_> {
         // Nothing will be read twice. One that is open must still be the file that has its name.
         let has_only_paused = *self.launch.has_only_paused.lock();
         let may_differ = |name: &Location| {
-            has_only_paused
-                && image.inputs.get(name).is_some_and(|it| !it.is_open || name.leads_to(it.inode))
+            image.inputs.get(name).is_some_and(|it| {
+                has_only_paused && (!it.is_open || name.leads_to(it.inode))
+                    || it.usage == Usage::Held && self.unwritten_outputs.contains(name)
+            })
         };
         image.inputs.check(&Circumstances {
             occasion: if self.is_recovery { Occasion::Recovery } else { usual.occasion },

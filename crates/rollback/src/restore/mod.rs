@@ -10,6 +10,7 @@ mod content;
 mod directories;
 mod foresight;
 mod given;
+mod idle;
 mod inputs;
 mod names;
 mod nodes;
@@ -79,6 +80,10 @@ pub struct Plan<'a> {
     pub open: BTreeSet<Key>,
     /// Those of them on which it had a lock that has not been held ever since.
     pub lost_locks: BTreeSet<Key>,
+    /// The files that it had open only to write, and had not written yet.
+    pub unwritten_outputs: BTreeSet<Location>,
+    /// What the plan leaves out, if the job has only paused.
+    idle: Option<idle::Idle>,
     /// Others' files, at names that they cannot keep.
     adrift: BTreeSet<(Location, Key)>,
     /// Those whose times the job has set since the cut.
@@ -168,6 +173,8 @@ impl<'a> Plan<'a> {
         }
         self.is_recovery = last.is_some();
         self.is_alone = self.is_recovery || self.launch.is_only_launcher()?;
+        self.idle = last.as_deref().and_then(|last| self.take_out_idle(last));
+        self.doubt_unwritten_outputs(&absences);
         let locked = self.unlock_directories()?;
         let is_the_jobs = self.names_of_the_job();
         let comparer = Comparer::new(self.is_recovery, &is_the_jobs);

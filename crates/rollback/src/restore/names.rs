@@ -5,6 +5,7 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use rustix::fs::{AtFlags, CWD, linkat};
+use rustix::io::Errno;
 use tessellate_hostfs::{Location, magic_link};
 
 use super::Plan;
@@ -27,7 +28,14 @@ impl Plan<'_> {
                 Entry::Absent => self.clear(location, observer),
                 Entry::File(key) => {
                     let staged = files.get_mut(key).expect("a file with a name is staged");
-                    self.place_file(location, staged, observer)
+                    let placed = self.place_file(location, staged, observer);
+                    let has_just_gone = || {
+                        matches!(&staged.way, Way::Name(it) if *it == **location)
+                            && staged.way.open().err() == Some(Errno::NOENT)
+                    };
+                    let is_excused =
+                        placed.is_err() && self.can_do_without(*key) && has_just_gone();
+                    if is_excused { Ok(()) } else { placed }
                 }
                 Entry::Directory(_) | Entry::Symlink(..) | Entry::Special(..) => Ok(()),
             };

@@ -187,6 +187,8 @@ impl<'a> Plan<'a> {
             left_to_others: BTreeSet::new(),
             open: BTreeSet::new(),
             lost_locks: BTreeSet::new(),
+            unwritten_outputs: BTreeSet::new(),
+            idle: None,
             owners: BTreeMap::new(),
             is_final: false,
             adrift,

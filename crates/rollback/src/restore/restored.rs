@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use rustix::io::Errno;
 use tessellate_hostfs::{Attributes, FileIdentity, Inode, Location, Translation, examine, time};
 
 use super::Plan;
@@ -22,7 +23,11 @@ pub struct Restored {
     pub tracker: Arc<Tracker>,
     pub replaced_libraries: Vec<Location>,
     pub(super) files: BTreeMap<Key, (Arc<Tracked>, Way, Attributes)>,
+    /// Those of them that others may take away meanwhile.
+    dispensable: BTreeSet<Key>,
     others: Vec<(Location, Attributes)>,
+    /// See [`Idle::translated`](super::idle::Idle::translated).
+    idle: Vec<(Location, Attributes)>,
     /// `None` at the job's start, when the guest knows no file yet.
     pub(super) translation: Option<Translation>,
     /// The launcher's descriptors whose offsets the job has moved since the cut, if that is known.
@@ -36,6 +41,12 @@ pub struct Restored {
 }
 
 impl Plan<'_> {
+    /// Whether others may take it away once it has its name, as they could just after the restore.
+    pub(super) fn can_do_without(&self, key: Key) -> bool {
+        let wanted = &self.files[&key];
+        !self.open.contains(&key) && wanted.saved.given.is_none() && !wanted.names.is_empty()
+    }
+
     /// Each file keeps its key, so that the records of the epochs before stay true.
     pub(super) fn track(
         &self,
@@ -43,8 +54,16 @@ impl Plan<'_> {
         observer: Arc<dyn Observer>,
     ) -> Result<Restored> {
         let (mut ledger, mut files) = (Ledger::new(self.fence), BTreeMap::new());
+        let mut gone = BTreeSet::<&Location>::new();
         for (key, Staged { inode, way, given, twin, .. }) in staged {
             let Wanted { saved, names, .. } = &self.files[&key];
+            let found = match way.open() {
+                Err(Errno::NOENT) if self.can_do_without(key) => {
+                    gone.extend(names);
+                    continue;
+                }
+                found => found?,
+            };
             let mut state = State::default();
             state.generation = ledger.log.mark;
             state.is_written = saved.content.is_some() && !self.is_unwritten(&self.files[&key]);
@@ -55,7 +74,7 @@ impl Plan<'_> {
             state.shared_tail = self.files[&key].is_shared().then(|| Tail::at(saved.len));
             state.can_be_linked = saved.can_be_linked;
             state.watch.takes_turns = saved.takes_turns;
-            let (wanted, found) = (&self.files[&key], way.open()?);
+            let wanted = &self.files[&key];
             let status = examine(&found)?;
             let stays = wanted.stays
                 || self.is_left_alone(wanted) && self.is_recovery
@@ -84,6 +103,7 @@ impl Plan<'_> {
             }
             files.insert(key, (file, way, attributes));
         }
+        self.idle.iter().for_each(|it| it.hand_to(&mut ledger));
         for (&key, wanted) in &self.files {
             let link = wanted.may_have_link().then(|| self.kept_link(key)).transpose()?.flatten();
             let linked = link.as_ref().and_then(|link| {
@@ -98,7 +118,9 @@ impl Plan<'_> {
         }
         if let Some(image) = self.image {
             (ledger.names, ledger.inputs) = (image.names.clone(), image.inputs.clone());
-            ledger.names.retain(|name, _| !self.left_to_others.contains(name));
+            ledger
+                .names
+                .retain(|name, _| !self.left_to_others.contains(name) && !gone.contains(name));
             // A file that went to one of the launcher's descriptors may have a new name.
             for (file, way, _) in files.values().filter(|it| it.0.state.lock().given.is_some()) {
                 ledger.names.retain(|_, entry| *entry != Entry::File(file.key));
@@ -138,6 +160,8 @@ impl Plan<'_> {
         Ok(Restored {
             replaced_libraries: Vec::new(),
             tracker,
+            dispensable: files.keys().copied().filter(|&it| self.can_do_without(it)).collect(),
+            idle: self.idle.iter().flat_map(|it| it.translated.clone()).collect(),
             files,
             others,
             translation: None,
@@ -207,7 +231,14 @@ impl Restored {
         self.give_late_warnings();
         self.tracker.fence.check()?;
         for (file, way, attributes) in std::mem::take(&mut self.files).into_values() {
-            let found = way.open()?;
+            let found = match way.open() {
+                Err(Errno::NOENT) if self.dispensable.contains(&file.key) => {
+                    // Its way may lead through the fence.
+                    self.tracker.fence.check()?;
+                    continue;
+                }
+                found => found?,
+            };
             let name = || format!("{}", Location::shown(&found).display());
             self.remade(&found, &attributes).with_context(name)?;
             file.state.lock().begin_watch(found.as_fd())?;
@@ -215,6 +246,13 @@ impl Restored {
         for (location, attributes) in std::mem::take(&mut self.others).iter().rev() {
             let applied = location.find()?.map(|found| self.remade(found, attributes)).transpose();
             applied.with_context(|| format!("restoring the mode of {}", location.display()))?;
+        }
+        for (name, known) in std::mem::take(&mut self.idle) {
+            if let (Ok(Some(found)), Some(translation)) = (name.find(), &mut self.translation)
+                && examine(&found).is_ok_and(|it| FileIdentity::of(&it) == known.real)
+            {
+                translation.assign(found, known.identity)?;
+            }
         }
         self.tracker.ledger.lock().translation = self.translation.take().unwrap_or_default().into();
         Ok(())

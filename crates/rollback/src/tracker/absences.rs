@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::Result;
-use rustix::fs::fstat;
+use rustix::fs::{Stat, fstat};
 use tessellate_hostfs::{Kind, Location, Time};
 use tessellate_linux::Errno;
 
@@ -27,6 +27,14 @@ impl Absences {
         Ok(Absences([&image.absences.0[..], &[absence]].concat()))
     }
 
+    /// Whether a forgotten run may have written the file.
+    pub fn may_explain(&self, status: &Stat, fence: &Fence) -> bool {
+        self.include((status.st_mtime, status.st_mtime_nsec as i64))
+            && matches!(Kind::of(status), Kind::Regular(_))
+            && status.st_size > 0
+            && fence.device().is_ok_and(|device| device != status.st_dev)
+    }
+
     fn include(&self, time: Time) -> bool {
         self.0.iter().any(|&(from, to)| from < time && time < to)
     }
@@ -37,10 +45,7 @@ impl Tracker {
     pub fn will_build_on(&self, file: impl AsFd) -> Result<(), Errno> {
         let Ok(status) = fstat(&file) else { return Ok(()) };
         let ledger = self.ledger.lock();
-        let is_suspect = ledger.absences.include((status.st_mtime, status.st_mtime_nsec as i64))
-            && matches!(Kind::of(&status), Kind::Regular(_))
-            && status.st_size > 0
-            && self.fence.device().is_ok_and(|device| device != status.st_dev);
+        let is_suspect = ledger.absences.may_explain(&status, &self.fence);
         let Some(name) = is_suspect.then(|| Location::of(file)).flatten() else { return Ok(()) };
         if name.is_kernels() || ledger.names.contains_key(&name) || ledger.touched.contains(&name) {
             return Ok(());

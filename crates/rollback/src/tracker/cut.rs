@@ -62,8 +62,10 @@ impl Tracker {
         ensure!(!ledger.is_saving, "the last checkpoint is still being saved");
         ledger.refresh_names(open.saved.iter().flat_map(|(_, name)| name))?;
         let (mut nameless, mut described) = (BTreeMap::new(), BTreeMap::new());
+        let mut in_use = BTreeSet::new();
         for (description, name) in &open.saved {
             let file = ledger.track(description, name.as_ref())?;
+            in_use.insert(file.key);
             if !ledger.named.contains_key(&file.key) {
                 let mut state = file.state.lock();
                 let seals = state.read(description, |it| Ok(fcntl_get_seals(it).ok()))?;
@@ -98,6 +100,8 @@ impl Tracker {
                 changed.extend(state.start_saving(&spool).map(|blocks| (file.clone(), blocks)));
                 if let Some(description) = description {
                     state.do_without_names(description);
+                } else if in_use.contains(&file.key) {
+                    state.note_use();
                 }
             }
         }
@@ -231,6 +235,7 @@ impl Ledger {
 
     /// Looks at every name, since others may have changed any, and keeps only the files that they lead to.
     fn refresh_names<'a>(&mut self, open: impl Iterator<Item = &'a Location>) -> Result<()> {
+        self.losses.begin_cut();
         let mut all = self.all_names();
         for name in self.turns.released.iter().filter(|it| !self.inputs.is_childs(it)) {
             for name in Vec::from_iter(all.range(name.below()).chain([name]).cloned()) {
@@ -242,7 +247,7 @@ impl Ledger {
         let mut to_be_replaced = BTreeSet::new();
         for location in all {
             let is_settled = self.is_settled(&location);
-            let (entry, found) = match self.look(&location) {
+            let (entry, found) = match self.look_only(&location) {
                 // It is behind a directory that has been closed.
                 Err(error) if is_settled && error.downcast_ref() == Some(&Errno::ACCESS) => {
                     continue;
@@ -253,13 +258,19 @@ impl Ledger {
                 to_be_replaced.extend(parents([&location]));
             }
             match entry {
-                Entry::Absent => self.names.remove(&location),
+                Entry::Absent if self.keeps_lost_name(&location) => continue,
+                Entry::Absent => {
+                    self.note_absence(&location);
+                    self.names.remove(&location)
+                }
                 entry => self.names.insert(location, entry),
             };
         }
         let key = |entry: &Entry| if let Entry::File(key) = entry { Some(*key) } else { None };
         let named: BTreeSet<Key> = self.names.values().filter_map(key).collect();
-        self.named.retain(|key, _| named.contains(key));
+        for (_, file) in Vec::from_iter(self.named.extract_if(.., |key, _| !named.contains(key))) {
+            self.note_if_lost(&file);
+        }
         // A restore unlocks those whose modes are the job's doing.
         for directory in to_be_replaced.iter().filter(|it| !self.names.contains_key(it)) {
             accessat(CWD, &**directory, Access::WRITE_OK, AtFlags::EACCESS).with_context(|| {
@@ -286,9 +297,7 @@ impl Ledger {
     fn start_generation(&mut self, log: Log) {
         self.files.retain(|_, file| file.strong_count() > 0);
         for file in self.files.values().filter_map(Weak::upgrade) {
-            let mut state = file.state.lock();
-            (state.generation, state.is_logged, state.is_writable) = (log.mark, false, false);
-            (state.deeds, state.watch.is_imprint_logged) = (Vec::new(), false);
+            file.state.lock().begin_generation(log.mark);
         }
         self.log = log;
         self.newborn.clear();
@@ -311,22 +320,31 @@ impl FilesCut {
     pub fn save(mut self, sink: &mut dyn Sink) -> Result<SavedFiles> {
         let has_changes = !self.changed.is_empty();
         self.tracker.sync_if_many(self.changed.iter().map(|(file, _)| file))?;
+        let mut gone = BTreeSet::new();
         while let Some((file, blocks)) = self.changed.last() {
             let saved = self.image.files.get_mut(&file.key).expect("it was described");
             let opened = {
                 let _names_stand_still = self.tracker.ledger.lock();
                 file.open_for_saving()
             };
-            let synced = opened.and_then(|()| self.tracker.sync_content(file));
+            if matches!(opened, Ok(false)) {
+                gone.insert(file.key);
+                file.state.lock().stop_saving();
+                self.changed.pop();
+                continue;
+            }
+            let synced = opened.and_then(|_| self.tracker.sync_content(file));
             let content = synced.and_then(|()| file.save(saved.len, blocks, &self.sparse, sink));
             let name = || self.image.names.iter().find(|it| *it.1 == Entry::File(file.key));
             let name = || name().map_or("a deleted file".into(), |it| it.0.display().to_string());
             saved.content = content.with_context(name)?;
             // Then the file itself is the only copy, as if the job had never written it.
             saved.is_written &= saved.content.is_some();
+            saved.takes_turns |= saved.content.is_none();
             file.state.lock().stop_saving();
             self.changed.pop();
         }
+        self.do_without(&gone);
         self.writers.iter().for_each(|writer| self.tracker.ask_of_writes(writer));
         self.tracker.check_syncs()?;
         if has_changes {
@@ -343,6 +361,20 @@ impl FilesCut {
         drop(self);
         tracker.hash_inputs(&mut image.inputs);
         Ok(image)
+    }
+
+    /// As if others had taken those files just before the cut.
+    fn do_without(&mut self, gone: &BTreeSet<Key>) {
+        self.image.files.retain(|key, _| !gone.contains(key));
+        let is_gone = |_: &_, it: &mut _| matches!(it, Entry::File(key) if gone.contains(key));
+        for (name, entry) in self.image.names.extract_if(.., is_gone) {
+            let mut ledger = self.tracker.ledger.lock();
+            ledger.names.remove(&name);
+            ledger.losses.note_unsaved(&name);
+            if let Entry::File(key) = entry {
+                ledger.named.remove(&key);
+            }
+        }
     }
 
     /// Only the user's own. A file that was given to us need not come back under its name.

@@ -61,8 +61,9 @@ impl Tracker {
         let mut ledger = self.ledger.lock();
         let Ok(status) = fstat(&file) else { return };
         let Kind::Regular(inode) = Kind::of(&status) else { return };
-        if ledger.known(inode, Some(&name)).is_some_and(|it| it.state.lock().is_written) {
-            return;
+        let known = ledger.known(inode, Some(&name));
+        if let Some(file) = known.filter(|it| it.state.lock().is_written) {
+            return file.state.lock().note_use();
         }
         let Ledger { inputs, touched, child_ran, .. } = &mut *ledger;
         let new = inputs.add((&name, &status), usage, Doings { touched, child_ran: *child_ran });

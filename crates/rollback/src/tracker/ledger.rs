@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Weak};
-use std::time::Instant;
 
 use anyhow::Result;
 use rustix::fs::{FileType, OFlags, Statx, fcntl_getfl, makedev, readlinkat, tell};
@@ -15,6 +14,7 @@ use tessellate_types::Segment;
 
 use super::busy::Busy;
 use super::keeping::Kept;
+use super::losses::Losses;
 use super::turns::Turns;
 use crate::file::{Held, State, Tracked};
 use crate::log::appends::Tail;
@@ -28,8 +28,7 @@ pub struct Ledger {
     pub kept: Kept,
     pub(crate) turns: Turns,
     pub(super) imprints: Arc<Notes<Imprint>>,
-    /// When another process may last have deleted or emptied one of the job's files.
-    pub(super) last_loss: Option<Instant>,
+    pub(super) losses: Losses,
     /// Every name that the job has touched and that existed at the last cut, as it was then.
     pub names: BTreeMap<Location, Entry>,
     /// Those in this generation's log.
@@ -74,7 +73,7 @@ impl Ledger {
             kept: Kept::new(fence.clone()),
             imprints: Arc::new(Notes::new(fence.clone())),
             turns: Turns::default(),
-            last_loss: None,
+            losses: Losses::default(),
             names: BTreeMap::new(),
             touched: BTreeSet::new(),
             newborn: BTreeSet::new(),
@@ -164,13 +163,16 @@ impl Ledger {
 
     /// What the name leads to now.
     pub fn look(&mut self, location: &Location) -> Result<(Entry, Option<Found>)> {
-        let Some(found) = location.find()? else {
-            let is_expected = self.child_ran || self.touched.contains(location);
-            if !is_expected && self.names.contains_key(location) {
-                self.note_loss(location);
-            }
-            return Ok((Entry::Absent, None));
-        };
+        let looked = self.look_only(location)?;
+        if looked.0 == Entry::Absent {
+            self.note_absence(location);
+        }
+        Ok(looked)
+    }
+
+    /// The same, but it notes no loss.
+    pub(super) fn look_only(&mut self, location: &Location) -> Result<(Entry, Option<Found>)> {
+        let Some(found) = location.find()? else { return Ok((Entry::Absent, None)) };
         let status = examine(&found)?;
         let attributes = Attributes::of(&status, &self.translation);
         let entry = match attributes.file_type() {

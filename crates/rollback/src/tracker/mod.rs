@@ -8,6 +8,7 @@ pub mod cut;
 mod hasher;
 pub mod keeping;
 pub mod ledger;
+mod losses;
 pub mod others;
 pub mod renaming;
 mod syncing;

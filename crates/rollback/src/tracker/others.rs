@@ -5,10 +5,9 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::OpenOptionsExt;
-use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result};
-use tessellate_hostfs::{Location, disk};
+use tessellate_hostfs::Location;
 use tessellate_linux::Errno;
 
 use super::Tracker;
@@ -142,12 +141,6 @@ impl Tracker {
         ledger.log.flush()
     }
 
-    /// Whether another process has deleted or emptied one of the job's files since then, for all
-    /// that the last cut shows.
-    pub fn has_lost_file_since(&self, moment: Instant) -> bool {
-        self.ledger.lock().last_loss.is_some_and(|it| it >= moment)
-    }
-
     pub(super) fn discard_taken_before(&self, mark: Mark) -> io::Result<()> {
         let mut old = self.fence.list(TAKEN)?.into_iter().filter(|it| *it < mark.to_string());
         old.try_for_each(|name| fs::remove_file(self.fence.own(format!("{TAKEN}{name}"))))
@@ -176,18 +169,8 @@ impl Ledger {
         drop(state);
         self.will_do(file, Deed::OthersWrote);
         if rustix::fs::fstat(open).is_ok_and(|it| it.st_size == 0) {
-            self.note_loss(&Location::shown(open));
+            self.losses.note(&Location::shown(open));
         }
-    }
-
-    /// It happened no later than what is left there was last modified.
-    pub(super) fn note_loss(&mut self, name: &Location) {
-        let left = name.ancestors().find_map(|it| Location::from(it).find().ok()?);
-        // A server has a clock of its own.
-        let left = left.filter(|it| !disk::may_be_remote(it)).map(File::from);
-        let modified = left.and_then(|it| it.metadata().ok()?.modified().ok());
-        let age = modified.and_then(|it| SystemTime::now().duration_since(it).ok());
-        self.last_loss = self.last_loss.max(Instant::now().checked_sub(age.unwrap_or_default()));
     }
 
     /// The file is about to lose its bytes from that one on. No checkpoint has those of others.

@@ -146,6 +146,9 @@ impl Rounds {
     }
 
     fn cut(&self, patience: Duration) -> Result<Snapshot> {
+        if let Some(since) = self.board.earliest_time_of_signal() {
+            self.job.origin().keep_files_lost_since(since);
+        }
         let mut signals = self.board.signals.lock();
         let origin = self.job.origin().cut().map_err(Delayed)?;
         signals.note_cut(self.attempt);

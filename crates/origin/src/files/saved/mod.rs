@@ -6,9 +6,10 @@ mod kernel;
 mod locks;
 mod rebuild;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_hostfs::{Attributes, Location};
@@ -102,6 +103,20 @@ impl SavedDescriptors {
     pub fn rehearse(&self) -> Result<()> {
         self.pipes.values().try_for_each(|pipe| pipe.make().map(drop))?;
         self.sockets.values().try_for_each(|it| it.make(self.sockets.get(&it.peer)).map(drop))
+    }
+
+    /// The files that the job has only opened, at a place that does not depend on what is in them.
+    pub fn unwritten_outputs(&self) -> BTreeSet<Location> {
+        let mut all = BTreeMap::new();
+        for saved in &self.descriptions {
+            if let Object::Named(name) | Object::Input(_, name) = &saved.object {
+                let flags = OFlags::from_bits_retain(saved.former.flags);
+                *all.entry(name).or_insert(true) &= flags & OFlags::ACCMODE == OFlags::WRONLY
+                    && (flags.contains(OFlags::APPEND) || saved.offset == Some(0))
+                    && saved.locks.is_empty();
+            }
+        }
+        all.into_iter().filter(|it| it.1).map(|it| it.0.clone()).collect()
     }
 
     pub fn endpoints(&self) -> impl Iterator<Item = &SavedEndpoint> + Clone {

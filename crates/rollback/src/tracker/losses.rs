@@ -1,0 +1,118 @@
+//! Follows the job's files that other processes take away.
+//!
+//! A checkpoint does without them, as the program would natively. But a signal that stops the job
+//! may also make an engine delete its outputs, and those must come back.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::Path;
+use std::time::{Instant, SystemTime};
+
+use tessellate_hostfs::{Location, disk};
+
+use super::Tracker;
+use super::ledger::Ledger;
+use crate::file::Tracked;
+use crate::saved::Entry;
+
+#[derive(Default)]
+pub struct Losses {
+    /// When another process may last have deleted or emptied a file that the next image lacks.
+    last: Option<Instant>,
+    /// From when a signal to stop may have been the reason.
+    suspect_since: Option<Instant>,
+    /// The directories from which files were found to have gone by the checkpoint before, and by this.
+    outboxes: BTreeSet<Location>,
+    next_outboxes: BTreeSet<Location>,
+}
+
+impl Losses {
+    pub fn begin_cut(&mut self) {
+        self.outboxes = std::mem::take(&mut self.next_outboxes);
+    }
+
+    pub fn note(&mut self, name: &Location) {
+        self.last = self.last.max(latest_time_of_loss(name));
+    }
+
+    /// For a closed file that no image has whole. No signal is blamed if others were already
+    /// taking files from there at the checkpoint before.
+    pub fn note_unsaved(&mut self, name: &Location) {
+        let is_outbox = |it: &Path| self.outboxes.contains(&it.into()) && it.is_dir();
+        if !name.parent().is_some_and(is_outbox) {
+            self.note(name);
+        }
+        self.note_outbox(name);
+    }
+
+    fn note_outbox(&mut self, name: &Location) {
+        self.next_outboxes.extend(name.parent().map(Location::from));
+    }
+}
+
+impl Tracker {
+    /// Whether another process has deleted or emptied one of the job's files since then, for all
+    /// that the last cut shows, and that cut has no copy.
+    pub fn has_lost_file_since(&self, moment: Instant) -> bool {
+        self.ledger.lock().losses.last.is_some_and(|it| it >= moment)
+    }
+
+    /// Later cuts keep the last checkpoint's copy of what may have gone since then.
+    pub fn keep_files_lost_since(&self, moment: Instant) {
+        self.ledger.lock().losses.suspect_since = Some(moment);
+    }
+}
+
+impl Ledger {
+    /// For a name that has gone, and whose directories have had their turn. Returns whether the
+    /// next image has it all the same.
+    pub(super) fn keeps_lost_name(&mut self, name: &Location) -> bool {
+        let will_be_there = |it: &Path| {
+            matches!(self.names.get(&it.into()), Some(Entry::Directory(_))) || it.is_dir()
+        };
+        let is_suspect = |since| latest_time_of_loss(name) >= Some(since);
+        self.is_untouched(name)
+            && self.losses.suspect_since.is_some_and(is_suspect)
+            && name.parent().is_some_and(will_be_there)
+            && match &self.names[name] {
+                Entry::File(key) => {
+                    self.named.get(key).is_some_and(|it| it.state.lock().fall_back_on_base())
+                }
+                Entry::Absent => false,
+                Entry::Directory(_) | Entry::Symlink(..) | Entry::Special(..) => true,
+            }
+    }
+
+    /// Whether the last cut had the name, and only others can have changed it since.
+    fn is_untouched(&self, name: &Location) -> bool {
+        !self.child_ran && !self.touched.contains(name) && self.names.contains_key(name)
+    }
+
+    /// For a file that has none of its names any more, though the job has not removed the last.
+    pub(super) fn note_if_lost(&mut self, file: &Tracked) {
+        let state = file.state.lock();
+        let has_gone = |it: &&Location| self.touched.contains(it) && !self.names.contains_key(it);
+        match state.names.last().filter(has_gone).filter(|_| state.is_written && !self.child_ran) {
+            Some(name) if state.is_held() => self.losses.note(name),
+            Some(name) => self.losses.note_unsaved(name),
+            None => {}
+        }
+    }
+
+    pub(super) fn note_absence(&mut self, name: &Location) {
+        if self.is_untouched(name) {
+            self.losses.note_outbox(name);
+            self.losses.note(name);
+        }
+    }
+}
+
+/// It happened no later than what is left there was last modified.
+fn latest_time_of_loss(name: &Location) -> Option<Instant> {
+    let left = name.ancestors().find_map(|it| Location::from(it).find().ok()?);
+    // A server has a clock of its own.
+    let left = left.filter(|it| !disk::may_be_remote(it)).map(File::from);
+    let modified = left.and_then(|it| it.metadata().ok()?.modified().ok());
+    let age = modified.and_then(|it| SystemTime::now().duration_since(it).ok());
+    Instant::now().checked_sub(age.unwrap_or_default())
+}

@@ -1,0 +1,1 @@
+../join-brings-back-results-that-were-shipped/turns.c
