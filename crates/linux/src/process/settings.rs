@@ -97,6 +97,7 @@ pub fn prctl(cx: &mut Context, option: i32, value: Addr) -> SysResult {
         libc::PR_SET_PDEATHSIG
         | libc::PR_SET_KEEPCAPS
         | libc::PR_SET_SECCOMP
+        | libc::PR_SET_TSC
         | libc::PR_CAPBSET_DROP
         | libc::PR_SET_SECUREBITS
         | libc::PR_MCE_KILL
