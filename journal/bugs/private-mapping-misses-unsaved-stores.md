@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/cases/private-mapping-misses-unsaved-stores`.
 
-**Cost.** Each access to such a shared mapping takes 20 µs or a round trip, and a warning says so after 500,000.
+**Cost.** Each access to such a shared mapping takes 20 µs or a round trip, [while the private one is in use](private-view-makes-a-large-mapping-crawl.md).

@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/cases/store-to-a-large-mapping-never-reaches-a-poller`.
 
-**Cost.** Such a mapping is slow for as long as the other process has it. One that polls by `read`, while the job holds more, still waits for the job's next call.
+**Cost.** [Once the other has answered](idle-holder-makes-a-large-mapping-crawl.md), such a mapping is slow for as long as the other process has it. One that polls by `read`, while the job holds more, still waits for the job's next call.

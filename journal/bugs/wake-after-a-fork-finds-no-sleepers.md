@@ -6,6 +6,6 @@
 
 **Cause.** A fork stops the other threads and withdraws their waits, which are made again only later. It is the gap of waiters-miss-a-semaphores-zero-during-fork (crates/origin/src/process/mod.rs:239), for futexes. Only read; the control fits.
 
-**Fix.** A thread in `FUTEX_WAIT` sits out a freeze in its queue, and a forked child's wakes of private words reach nobody. A checkpoint or a move still makes the wait again, since the thread's image cannot hold a place in a queue.
+**Fix.** A thread in `FUTEX_WAIT` sits out a freeze in its queue. A checkpoint or a move still makes the wait again, since the thread's image cannot hold a place in a queue.
 
 **Test.** `tests/bugs/cases/wake-after-a-fork-finds-no-sleepers`.

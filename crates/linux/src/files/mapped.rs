@@ -88,10 +88,27 @@ pub fn review_direct(
     must_copy: bool,
 ) -> bool {
     let call = FileCall::ReviewDirect { file, must_copy };
-    turn(machine, caller, |machine| {
-        is_seen_privately(machine, file)
-            || matches!(ask(machine, caller, call), Ok(FileReply::IsDirect(true)))
-    })
+    let stops = is_seen_privately(machine, file);
+    if stops && machine.stop_others().is_err() {
+        return !must_copy;
+    }
+    let stays = turn(machine, caller, |machine| {
+        let stays = !stops && is_seen_privately(machine, file)
+            || matches!(ask(machine, caller, call), Ok(FileReply::IsDirect(true)));
+        if !stays {
+            // It is direct again when one of these is next used.
+            let mut views = machine.regions(USER_SPACE);
+            views.retain(|it| {
+                it.mapping.is_anyones_private_file() && it.mapping.file() == Some(file)
+            });
+            views.iter().for_each(|it| machine.discard_unchanged(it.span));
+        }
+        stays
+    });
+    if stops {
+        machine.resume_others();
+    }
+    stays
 }
 
 pub fn copies(
@@ -120,6 +137,23 @@ pub fn read_mapped(Region { span, mapping }: Region) -> Call {
     let Backing::File { file, offset } = mapping.backing else { panic!("{span:?} has no file") };
     let (is_shared, will_be_saved) = (mapping.sharing.is_shared(), mapping.stores_to_file());
     Call::File(FileCall::ReadMapped { file, offset, len: span.len(), is_shared, will_be_saved })
+}
+
+/// Whether a read for a private mapping has been refused, since a copy may hold stores to those bytes.
+/// The thread is then poked, to have that made direct.
+pub fn is_barred(reply: &Reply) -> bool {
+    matches!(reply, Reply::File(FileReply::IsDirect(false)))
+}
+
+/// Makes such a read all the same, for a thread that has saved those stores, or has no use for them.
+pub fn read_past_bar(mut call: impl FnMut(Call) -> Reply, read: impl Fn() -> Call) -> Reply {
+    let mut reply = call(read());
+    if is_barred(&reply) {
+        call(Call::File(FileCall::NoteSaved(true)));
+        reply = call(read());
+        call(Call::File(FileCall::NoteSaved(false)));
+    }
+    reply
 }
 
 /// The answer to [`read_mapped`], which is short at the end of the file.
@@ -422,9 +456,10 @@ impl View {
             let bytes = self.offset_of(piece.start)..self.offset_of(piece.end);
             let Some(chunk) = backed.and_then(|view| view.clip(&bytes)) else { continue };
             let (View { file, offset, .. }, len) = (chunk, chunk.span.len());
-            let call =
-                FileCall::ReadMapped { file, offset, len, is_shared: false, will_be_saved: false };
-            let bytes = mapped_bytes(machine.call(caller, Call::File(call)))?;
+            let (is_shared, will_be_saved) = (false, false);
+            let read =
+                || Call::File(FileCall::ReadMapped { file, offset, len, is_shared, will_be_saved });
+            let bytes = mapped_bytes(read_past_bar(|call| machine.call(caller, call), read))?;
             chunk.patch(machine, caller, offset, &bytes)?;
         }
         let rest_of_page = self.span.end.min(end_of_file.page_ceil()) - end_of_file;

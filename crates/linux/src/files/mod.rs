@@ -24,11 +24,12 @@ mod timer;
 mod wait;
 
 pub use mapped::{
-    MappedFile, copies, follow, forget, forget_read, list, map, mapped_bytes, read_mapped,
-    remapped, review_direct, sync_mapped, tell, turn, will_copy, write_back, write_back_region,
+    MappedFile, copies, follow, forget, forget_read, is_barred, list, map, mapped_bytes,
+    read_mapped, read_past_bar, remapped, review_direct, sync_mapped, tell, turn, will_copy,
+    write_back, write_back_region,
 };
 pub use own_use::{access, announce, close, open, pread, status};
-pub use telling::save_before_telling;
+pub use telling::{save_before_telling, save_copies};
 pub(crate) use telling::{send, send_promptly};
 
 crate::table::syscall_table! {

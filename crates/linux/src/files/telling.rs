@@ -32,6 +32,12 @@ pub fn send_promptly(machine: &mut dyn Machine, caller: Caller, call: Call) -> R
         .expect("nothing interrupts it")
 }
 
+/// Asks every node, and stops no thread.
+pub fn save_copies(machine: &mut dyn Machine, caller: Caller) {
+    let saved = write_back(machine, caller, USER_SPACE);
+    insist(machine, saved);
+}
+
 /// The caller must not have its turn.
 pub fn save_before_telling(machine: &mut dyn Machine, caller: Caller) {
     let files = copies(machine, caller, Copies::Unsaved).unwrap_or_default();

@@ -100,11 +100,18 @@ pub fn read_changed_files(cx: &mut Context) -> bool {
     if !list(cx, FileCall::ListCopies(Copies::Awaited)).is_empty() {
         save_shared_files(cx);
     }
-    let mut seen_privately = list(cx, FileCall::ListCopies(Copies::AlsoPrivate));
-    seen_privately.retain(|&file| is_seen_privately(cx.machine, file));
-    let is_alone = !seen_privately.is_empty() || !list(cx, FileCall::ListChanged).is_empty();
+    let seen_privately = |cx: &mut Context| {
+        let mut all = list(cx, FileCall::ListCopies(Copies::AlsoPrivate));
+        all.retain(|&file| is_seen_privately(cx.machine, file));
+        all
+    };
+    let is_alone = !seen_privately(cx).is_empty() || !list(cx, FileCall::ListChanged).is_empty();
     let outcome = alone_if(cx, is_alone, |cx| {
         in_turn_if(cx, true, |cx| {
+            let seen_privately = seen_privately(cx);
+            if !is_alone && !seen_privately.is_empty() {
+                return Err(Errno::EAGAIN.into());
+            }
             let changed = if is_alone { list(cx, FileCall::TakeChanged) } else { Vec::new() };
             let all = cx.machine.regions(USER_SPACE);
             let copies = list(cx, FileCall::ListCopies(Copies::All));
@@ -196,9 +203,7 @@ fn drop_saved(
 
 /// For when the program ends, or starts a child that may read its files. Asks every node.
 pub fn save_shared_files(cx: &mut Context) {
-    let caller = cx.caller();
-    let saved = files::write_back(cx.machine, caller, USER_SPACE);
-    insist(cx.machine, saved);
+    files::save_copies(cx.machine, cx.thread.caller());
 }
 
 /// The guest has no way to hear of this failure, and its file would be silently wrong.

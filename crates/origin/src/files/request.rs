@@ -191,7 +191,7 @@ impl Request<'_> {
             ListCopies(which) => self.list_copies(which),
             ListChanged => Ok(FileReply::Files(mapped.watch.lock().changed())),
             TakeChanged => Ok(FileReply::Files(mapped.take_changed(self.job))),
-            TakeBehind => Ok(FileReply::Files(mapped.watch.lock().take_behind())),
+            TakeBehind => Ok(FileReply::Files(mapped.watch.lock().take_behind(self.caller.thread))),
             NoteNotPrivate(file) => {
                 mapped.note_not_private(file);
                 Ok(DONE)

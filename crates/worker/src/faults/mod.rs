@@ -25,7 +25,7 @@ pub use copy::{
 };
 pub use miss::{Miss, Refusal};
 pub use pins::Pins;
-use pins::{Pinner, Wait};
+use pins::{Bar, Pinner, Wait};
 use split::pin_parts;
 use stall::Stall;
 pub use stall::step_once;
@@ -143,6 +143,17 @@ impl Faults {
             undo: UndoLog::default(),
             due_for_review: None,
         }
+    }
+
+    /// `None` if `work` needed a page of a private mapping whose file may have unsaved stores.
+    pub fn unless_barred<T>(&mut self, work: impl FnOnce(&mut Faults) -> T) -> Option<T> {
+        self.pinner.bar = Bar::Heeded;
+        let result = work(self);
+        (std::mem::replace(&mut self.pinner.bar, Bar::Passed) != Bar::Met).then_some(result)
+    }
+
+    pub fn caller(&self) -> Caller {
+        self.pinner.caller
     }
 
     /// Serves a fault of the guest's own code.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::{Call, Caller, FileReply, Reply};
-use tessellate_linux::files::{mapped_bytes, read_mapped};
+use tessellate_linux::files::{is_barred, mapped_bytes, read_mapped, read_past_bar};
 use tessellate_pager::{Clues, Fault, Form, Next};
 use tessellate_policy::contention::Streak;
 use tessellate_protocol::coherence::{Need, NoRoom};
@@ -17,7 +17,7 @@ use tessellate_types::{Access, Addr, Backing, Extent, FileId, Page, PageSet, Pro
 use super::Parts;
 use super::miss::{Miss, Refusal};
 use crate::link::Link;
-use crate::mailbox::{Mail, Mailbox, Patience};
+use crate::mailbox::{Interrupt, Mail, Mailbox, Patience};
 use crate::mappings::MappingClient;
 use crate::memory::{Memory, ROOM_RETRY};
 use crate::messages::{Content, unpack};
@@ -106,6 +106,17 @@ pub struct Pinner {
     pub(super) last_fault: Addr,
     /// Those that were direct when the thread last used them.
     pub(super) direct_files: BTreeSet<FileId>,
+    pub(super) bar: Bar,
+}
+
+/// What a thread does about a read that [`is_barred`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Bar {
+    Passed,
+    /// The miss ends as if it were interrupted.
+    Heeded,
+    /// It has done so.
+    Met,
 }
 
 impl Pinner {
@@ -120,6 +131,7 @@ impl Pinner {
             legacies: parts.legacies,
             mappings: MappingClient::new(parts.mappings, mailbox.clone()),
             origin: OriginClient::new(parts.origin, mailbox.clone()),
+            bar: if mailbox.is_guests() { Bar::Passed } else { Bar::Heeded },
             mailbox,
             caller,
             streak: Streak::default(),
@@ -280,7 +292,18 @@ impl Pinner {
                     .find(|run| run.contains(&page.slot()))
                     .expect("it is unpopulated");
                 let region = region.clip(extent.span_of(run));
-                let reply = self.origin.call(self.caller, read_mapped(region));
+                let mut reply = self.origin.call(self.caller, read_mapped(region));
+                if is_barred(&reply) {
+                    self.mailbox.is_guests().then(|| self.mailbox.status.raise(Interrupt::Poke));
+                    if self.bar != Bar::Passed {
+                        self.bar = Bar::Met;
+                        return Err(Setback::Final(Miss::Interrupted));
+                    }
+                    reply = read_past_bar(
+                        |it| self.origin.call(self.caller, it),
+                        || read_mapped(region),
+                    );
+                }
                 if let Reply::File(FileReply::IsDirect(_)) = reply {
                     self.direct_files.insert(file);
                     return Err(Setback::Final(Miss::Direct));

@@ -57,7 +57,7 @@ impl Machine for Guest {
     }
 
     fn read(&mut self, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
-        copy_in(&mut self.faults, from, into)
+        self.seeing_all_stores(|faults| copy_in(faults, from, into))
     }
 
     fn expect_reads(&mut self, spans: &[Span]) {
@@ -65,7 +65,7 @@ impl Machine for Guest {
     }
 
     fn write(&mut self, to: Addr, bytes: &[u8]) -> Result<(), Errno> {
-        copy_to(&mut self.faults, to, bytes)
+        self.seeing_all_stores(|faults| copy_to(faults, to, bytes))
     }
 
     fn compare_exchange(&mut self, word: Addr, expected: u32, new: u32) -> Result<u32, Errno> {

@@ -28,6 +28,7 @@ use spin::SpinDetector;
 use stacks::NextStacks;
 pub use telltales::KnownTelltales;
 use tessellate_linux::calls::Caller;
+use tessellate_linux::files::save_copies;
 use tessellate_linux::{Flow, Machine, Program, Thread};
 use tessellate_policy::placement::Team;
 use tessellate_sys::{self as sys, Trap};
@@ -323,13 +324,22 @@ impl Guest {
                 let turn = faults
                     .sit_out_lull()
                     .and_then(|()| faults.await_cohort(&thread.registers, fault));
+                let mut is_barred = false;
                 let served = match turn {
                     Err(interrupted) => Err(interrupted.into()),
                     Ok(()) if take_stripe(faults, &thread.registers, fault) => Ok(()),
                     Ok(()) => faults.watch(thread.registers, fault.addr.page(), |faults| {
-                        traveller.on_fault(faults, &mut host.vcpu, thread, fault)
+                        let served = faults.unless_barred(|it| {
+                            traveller.on_fault(it, &mut host.vcpu, thread, fault)
+                        });
+                        is_barred = served.is_none();
+                        served.unwrap_or(Err(Miss::Interrupted))
                     }),
                 };
+                // A thread that plays a child is given no errand.
+                if is_barred && thread.caller().process != self.faults.caller().process {
+                    let _ = self.read(fault.addr, &mut [0]);
+                }
                 note_lock_wait(&mut self.faults);
                 self.borrowing.on_resume(&self.host.vcpu, &thread.registers);
                 match served {
@@ -345,6 +355,15 @@ impl Guest {
                 }
             }
         }
+    }
+
+    /// For an access that cannot wait until the file of a private mapping has been made direct.
+    fn seeing_all_stores<T>(&mut self, mut access: impl FnMut(&mut Faults) -> T) -> T {
+        self.faults.unless_barred(&mut access).unwrap_or_else(|| {
+            let caller = self.faults.caller();
+            save_copies(self, caller);
+            access(&mut self.faults)
+        })
     }
 
     fn force_one_instruction(&mut self, registers: &mut Registers) -> Trap {

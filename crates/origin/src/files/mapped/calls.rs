@@ -61,6 +61,15 @@ impl Request<'_> {
         let mapped = &self.files.mapped;
         let Some(file) = mapped.reader(id) else { return Ok(FileReply::Bytes(Vec::new().into())) };
         let is_watched = mapped.watch.lock().includes(id);
+        let thread = self.caller.thread;
+        if !is_shared
+            && is_watched
+            && mapped.watch.lock().barred.get_mut(&id).map(|it| it.insert(thread)).is_some()
+            && !mapped.have_saved.lock().contains(&thread)
+        {
+            self.job.ask_to_read_files(thread);
+            return Ok(FileReply::IsDirect(false));
+        }
         let read = || read_once(&file, Position::At(offset), len as usize);
         let bytes = if will_be_saved {
             self.will_hold_stores(id, &file)?;
@@ -172,8 +181,10 @@ impl Request<'_> {
                     && fstat(&it.reader).is_ok_and(|status| is_settled_at(&status, it.since));
                 !is_quiet && since.is_none_or(|since| self.job.has_had_descendant_since(since))
             }),
-            Copies::AlsoPrivate => copies
-                .retain(|(id, it)| it.writer.is_some() && mapped.watch.lock().may_be_private(*id)),
+            Copies::AlsoPrivate => copies.retain(|(id, it)| {
+                it.writer.is_some()
+                    && mapped.watch.lock().is_used_privately(*id, self.caller.thread)
+            }),
             Copies::Awaited => {
                 let awaited = std::mem::take(&mut mapped.watch.lock().awaited);
                 copies.retain(|(id, _)| awaited.contains(id));

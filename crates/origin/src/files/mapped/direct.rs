@@ -29,7 +29,6 @@ const LARGEST_IN_DEMAND: u64 = 16 << 20;
 /// After so many accesses it is asked whether the file may be copied, and then ever less often.
 const FIRST_REVIEW: u64 = 1024;
 const LONGEST_REVIEW_GAP: u64 = 64 << 10;
-const REMINDERS: u64 = 64;
 const POLLS_PER_ACCESS: u64 = 32;
 /// So many accesses have taken ten seconds at least.
 const COSTLY: u64 = 500_000;
@@ -45,6 +44,8 @@ pub struct Direct {
     total: u64,
     reviewed_at: u64,
     last_load: Option<u64>,
+    /// What that found, unless there has been another access since.
+    last_found: Vec<u8>,
 }
 
 impl Direct {
@@ -66,16 +67,13 @@ impl Direct {
     /// that counts for less.
     fn count(&mut self, load: Option<u64>) -> bool {
         let is_polling = std::mem::replace(&mut self.last_load, load) == load && load.is_some();
+        if !is_polling {
+            self.last_found.clear();
+        }
         self.polls += u64::from(is_polling);
         self.total += 1;
         self.accesses += u64::from(!is_polling || self.polls.is_multiple_of(POLLS_PER_ACCESS));
-        let gap = self.reviewed_at.clamp(FIRST_REVIEW, LONGEST_REVIEW_GAP);
-        let is_due = self.accesses >= self.reviewed_at + gap;
-        // The thread may have a reason of its own to make no review.
-        if self.accesses >= self.reviewed_at + gap + REMINDERS {
-            self.reviewed_at = self.accesses;
-        }
-        is_due
+        self.accesses >= self.reviewed_at + self.reviewed_at.clamp(FIRST_REVIEW, LONGEST_REVIEW_GAP)
     }
 }
 
@@ -92,6 +90,15 @@ impl MappedFiles {
         let direct = self.get(id).and_then(|it| Direct::of(it.writer.as_ref()?));
         if let Some(direct) = direct {
             self.direct.lock().entry(id).or_insert(direct);
+        }
+    }
+
+    /// Only another process can have changed a word between two loads in a row.
+    fn note_found(&self, id: FileId, found: &[u8]) {
+        let last = |it: &mut Direct| std::mem::replace(&mut it.last_found, found.to_vec());
+        let last = self.direct.lock().get_mut(&id).map(last).unwrap_or_default();
+        if last.iter().zip(found).any(|(old, new)| old != new) {
+            self.watch.lock().on_trial.remove(&id);
         }
     }
 
@@ -138,7 +145,11 @@ impl Request<'_> {
         let number = |number: u64| number.to_le_bytes().to_vec();
         let mut found = 0;
         let bytes = match *access {
-            Load(len) => load(&view, offset, len.into()),
+            Load(len) => {
+                let found = load(&view, offset, len.into());
+                mapped.note_found(id, &found);
+                found
+            }
             Store(ref bytes) => {
                 self.store(id, &writer, &view, offset, bytes.len(), || {
                     store(&view, offset, bytes)
@@ -215,7 +226,8 @@ impl Request<'_> {
         let may_stay = || !must_copy && self.may_be_wanted(id, len);
         // Those who take turns by a lock can have copies, since no page is kept across one.
         let takes_turns = len > LARGEST && self.files.has_locks.load(SeqCst);
-        if may_stay() || !takes_turns && self.files.sharers.has_any(reader.inode) {
+        let is_on_trial = mapped.watch.lock().on_trial.remove(&id);
+        if may_stay() || !takes_turns && !is_on_trial && self.files.sharers.has_any(reader.inode) {
             return Ok(FileReply::IsDirect(true));
         }
         // That search was slow. A child that begins after this second look will find a copy.
@@ -223,7 +235,7 @@ impl Request<'_> {
         if may_stay() {
             return Ok(FileReply::IsDirect(true));
         }
-        mapped.restamp(id);
+        mapped.begin_copy(id);
         let direct = mapped.direct.lock().remove(&id);
         // A futex's waiters may always be woken early. They wait again where the copy is.
         while let Some(Direct { view: Some(view), waiters, .. }) = &direct

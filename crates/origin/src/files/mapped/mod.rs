@@ -233,6 +233,8 @@ impl MappedFiles {
             copied.map(|(&id, it)| (id, copies::is_memory_file(&it.reader))).collect();
         *self.known.write() = Known { ids, files, next, ..Known::default() };
         all.into_iter().for_each(|id| self.start_watching(id, true));
+        let copied = self.unsaved.lock().keys().map(|&id| (id, BTreeSet::new())).collect();
+        self.watch.lock().barred = copied;
     }
 
     pub fn clear(&self) {

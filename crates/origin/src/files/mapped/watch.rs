@@ -51,6 +51,11 @@ pub struct Watch {
     pub awaited: BTreeSet<FileId>,
     /// Those that another process was last seen to have mapped for writing.
     pub stored_by_others: BTreeSet<FileId>,
+    /// Those that were made direct only in case another process would answer, which none has yet.
+    pub on_trial: BTreeSet<FileId>,
+    /// Copies whose private mappings have no page of the file, and may get none before an errand has
+    /// seen whether that must be direct. Each has the threads that have asked for one.
+    pub barred: BTreeMap<FileId, BTreeSet<Tid>>,
 }
 
 struct Watched {
@@ -104,12 +109,20 @@ impl Watch {
 
     pub fn retain(&mut self, is_kept: impl Fn(&FileId) -> bool) {
         self.files.retain(|id, _| is_kept(id));
+        self.barred.retain(|id, _| is_kept(id));
+        self.on_trial.retain(&is_kept);
         self.stored_by_others.retain(is_kept);
     }
 
     /// Has the file made direct, as if another process had changed it already.
     pub fn expect_change(&mut self, id: FileId) {
+        self.on_trial.insert(id);
         self.files.entry(id).and_modify(|it| it.is_changed = true);
+    }
+
+    /// Whether its private mappings may have pages, or this thread wants one.
+    pub fn is_used_privately(&self, id: FileId, thread: Tid) -> bool {
+        self.may_be_private(id) && self.barred.get(&id).is_none_or(|it| it.contains(&thread))
     }
 
     pub fn may_be_private(&self, id: FileId) -> bool {
@@ -133,7 +146,8 @@ impl Watch {
     }
 
     /// The shared copies have been dropped.
-    pub fn take_behind(&mut self) -> Vec<FileId> {
+    pub fn take_behind(&mut self, thread: Tid) -> Vec<FileId> {
+        self.barred.retain(|_, askers| !askers.contains(&thread));
         let all = self.files.iter_mut();
         all.filter_map(|(&id, it)| take(&mut it.is_behind).then_some(id)).collect()
     }
@@ -244,6 +258,18 @@ impl MappedFiles {
         self.watch.lock().files.entry(id).and_modify(|it| {
             (it.stamp, it.is_timed, it.version) = (it.stamp.and(stamp), false, it.version + 1)
         });
+    }
+
+    /// A direct file is about to become a copy, and its private mappings to lose their clean pages. So
+    /// no change so far matters.
+    pub(super) fn begin_copy(&self, id: FileId) {
+        let stamp = self.reader(id).and_then(|file| fstat(file).ok()).map(stamp_of);
+        let Watch { files, barred, .. } = &mut *self.watch.lock();
+        if let Some(it) = files.get_mut(&id) {
+            (it.stamp, it.is_timed, it.is_changed, it.version) =
+                (stamp, false, false, it.version + 1);
+            barred.extend(it.may_be_private.then(|| (id, BTreeSet::new())));
+        }
     }
 
     /// No thread runs until the copies of these files have been dropped.

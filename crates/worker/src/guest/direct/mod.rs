@@ -58,8 +58,7 @@ pub(super) fn on_direct_fault(guest: &mut Guest, thread: &mut Thread, fault: Pag
                 if review_direct(guest, thread.caller(), file, true) {
                     guest.halt(&format!(
                         "the instruction at {:#x} cannot be used on a file that another process \
-                             has mapped too, or that is also mapped privately: let one of them have the file \
-                             at a time",
+                             has mapped too: let one of them have the file at a time",
                         thread.registers.rip
                     ));
                 }
