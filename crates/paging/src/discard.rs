@@ -1,12 +1,13 @@
 //! Destroying the pages of a span, wherever they are.
 
-use std::sync::atomic::AtomicU64;
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tessellate_protocol::coherence::{Goal, Need, Outcome};
 use tessellate_protocol::mapping::Asker;
-use tessellate_types::{Extent, NodeId, PageSet, Span};
+use tessellate_types::{Extent, NodeId, PageSet, Span, USER_SPACE};
 
 use crate::directory::Directory;
 use crate::link::{Link, Queries};
@@ -19,11 +20,18 @@ const FEW_EXTENTS: u64 = 4;
 const DISCARDS_IN_FLIGHT: usize = 256;
 const DROP_RETRY: Duration = Duration::from_micros(50);
 
-static FILE_CHANGES: AtomicU64 = AtomicU64::new(0);
+const MOST_REMEMBERED: usize = 1024;
 
-/// Grows whenever clean pages have been dropped, so any copy of one from before is out of date.
-pub fn file_changes() -> u64 {
-    FILE_CHANGES.load(SeqCst)
+/// How many spans have lost their clean pages, and the latest of those, newest first.
+static FILE_CHANGES: Mutex<(usize, VecDeque<Span>)> = Mutex::new((0, VecDeque::new()));
+
+/// Where copies of clean pages have gone out of date, since the last call with this count.
+pub fn file_changes(seen: &mut usize) -> Vec<Span> {
+    let (count, latest) = &*FILE_CHANGES.lock();
+    match count - std::mem::replace(seen, *count) {
+        new if new > latest.len() => vec![USER_SPACE],
+        new => latest.iter().take(new).copied().collect(),
+    }
 }
 
 /// This node's share of a round of [`Discarder::drop_clean`]. It answers once it has caught every page unused.
@@ -53,7 +61,10 @@ pub fn drop_copies(
     let finish = move || {
         if is_last {
             memory.doubts.fetch_sub(1, SeqCst);
-            FILE_CHANGES.fetch_add(1, SeqCst);
+            let (count, latest) = &mut *FILE_CHANGES.lock();
+            *count += 1;
+            latest.push_front(span);
+            latest.truncate(MOST_REMEMBERED);
         }
         link.reply(asker, PeerReply::Ack)
     };

@@ -115,11 +115,15 @@ pub fn read_changed_files(cx: &mut Context) -> bool {
             let changed = if is_alone { list(cx, FileCall::TakeChanged) } else { Vec::new() };
             let all = cx.machine.regions(USER_SPACE);
             let copies = list(cx, FileCall::ListCopies(Copies::All));
-            for file in changed.into_iter().chain(seen_privately) {
+            for file in changed.into_iter().chain(seen_privately.clone()) {
                 let of_file = all.iter().filter(|it| shares(it.mapping, &[file]));
                 if drop_saved(cx, of_file.copied(), true)? && copies.contains(&file) {
                     files::tell(cx.machine, caller, FileCall::MakeDirect(file));
                 }
+            }
+            let left = list(cx, FileCall::ListCopies(Copies::All));
+            for file in seen_privately.into_iter().filter(|it| left.contains(it)) {
+                make_direct_beside_child(cx, file, &all);
             }
             for file in list(cx, FileCall::TakeBehind) {
                 let is_private =
@@ -137,6 +141,21 @@ pub fn read_changed_files(cx: &mut Context) -> bool {
         })
     });
     outcome.inspect_err(|_| files::tell(cx.machine, caller, FileCall::ReadFilesLater)).is_ok()
+}
+
+/// A child that shares a mapping cannot be stopped, so this is possible only if that has no pages.
+fn make_direct_beside_child(cx: &mut Context, file: FileId, all: &[Region]) {
+    files::tell(cx.machine, cx.thread.caller(), FileCall::MakeDirect(file));
+    for region in all.iter().filter(|it| shares(it.mapping, &[file])) {
+        for piece in cx.machine.maybe_touched(region.span) {
+            if !cx.machine.read_touched(piece).is_ok_and(|it| it.is_empty()) {
+                cx.machine.halt(
+                    "a private mapping cannot show the stores to a file that a forked child \
+                     shares: map those bytes only once, or wait for the child first",
+                );
+            }
+        }
+    }
 }
 
 /// Takes or releases a lock, under which another process may use the file's mappings in its turn.

@@ -475,6 +475,18 @@ impl Faults {
         self.undo.begin(self.parts.memory);
     }
 
+    /// A discard wakes the page's sleepers, so that is only for one that has left this node.
+    fn empty(&mut self, page: Page) {
+        let (extent, pages) = (page.extent(), page.as_set());
+        let emptied = self.parts.memory.step(extent, |shard, host| {
+            let only_here = pages & shard.holdings(extent).writable;
+            shard.drop_unwritten(host, extent, only_here, |_| pages)
+        });
+        if emptied.is_empty() {
+            self.parts.discarder.discard(&self.mailbox, &[page.span()]);
+        }
+    }
+
     pub fn become_parent(&mut self) {
         for (page, before) in self.undo.end(self.parts.memory) {
             // If the child mapped this page, it has gone, and a snapshot may be kept in its place.
@@ -483,7 +495,7 @@ impl Faults {
                 match before {
                     // It fails only if its file has been cut short, which takes the page away.
                     Before::Bytes(bytes) => _ = copy_to(self, page.addr(), &bytes),
-                    Before::File => self.parts.discarder.discard(&self.mailbox, &[page.span()]),
+                    Before::File => self.empty(page),
                 }
             }
         }

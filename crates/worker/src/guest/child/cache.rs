@@ -39,6 +39,10 @@ impl Cache {
         self.pages.len() as u64 * PAGE_SIZE > budget.max(16 * BLOCK_BYTES)
     }
 
+    pub fn is_dirty(&self, addr: Addr) -> bool {
+        self.pages.get(&addr.page_floor()).is_some_and(|it| it.is_dirty)
+    }
+
     /// Makes an access to `addr`, which is in `area`, possible.
     pub fn fill(
         &mut self,

@@ -34,8 +34,10 @@ pub struct Space {
     pub pauses: u32,
     cache: Cache,
     contest: Contest,
+    /// What the last access that stored nothing left. A thread that spins leaves the same again.
+    last_load: Option<Registers>,
     /// As of the pages of files that are in the cache.
-    file_changes: u64,
+    file_changes: usize,
 }
 
 impl Space {
@@ -53,6 +55,7 @@ impl Space {
             pauses: 0,
             cache,
             contest: Contest::default(),
+            last_load: None,
             file_changes: 0,
         }
     }
@@ -78,7 +81,10 @@ impl Space {
             for _ in 0..LONGEST_ATTEMPT {
                 (trap, swap) = self.run_to_access(guest, registers);
                 has_won |= swap == Some(Swap::Won);
-                if swap == Some(Swap::Lost) || !goes_on(trap) || has_won && trap == Trap::Kicked {
+                if matches!(swap, Some(Swap::Lost { .. }))
+                    || !goes_on(trap)
+                    || has_won && trap == Trap::Kicked
+                {
                     break;
                 }
             }
@@ -97,10 +103,15 @@ impl Space {
         if self.cache.is_full(guest) {
             self.write_back(guest, USER_SPACE);
         }
-        if std::mem::replace(&mut self.file_changes, file_changes()) != self.file_changes {
-            let regions = self.areas.within(USER_SPACE).into_iter().map(|it| it.region);
-            for region in regions.filter(|it| it.mapping.is_private_file()) {
-                self.write_back(guest, region.span);
+        for changed in file_changes(&mut self.file_changes) {
+            let is_stale =
+                |it: &Area| it.region.mapping.is_private_file() && it.kept().overlaps(changed);
+            for area in self.areas.within(USER_SPACE).into_iter().filter(is_stale) {
+                let part = area.kept().intersect(changed);
+                self.write_back(
+                    guest,
+                    Span::at(area.region.span.start + (part.start - area.kept_at), part.len()),
+                );
             }
         }
         let mut copies = Copies::default();
@@ -119,9 +130,16 @@ impl Space {
         let mut code = [0; LONGEST_INSTRUCTION];
         if has_accessed || !stores.is_empty() {
             // Its mapping may end sooner than the longest would.
-            let _ = self.read(guest, Addr(before.registers.rip), &mut code);
+            let _ = self.read_code(guest, Addr(before.registers.rip), &mut code);
         }
-        let mut has_won = false;
+        // It keeps its core from one access to the next, which whoever it waits for may need.
+        if has_accessed
+            && stores.is_empty()
+            && self.last_load.replace(state.registers) == Some(state.registers)
+        {
+            guest.yield_now();
+        }
+        let (mut has_won, expected) = (false, before.registers.rax);
         match shared::commit(guest, &stores, &code, [&before.registers, &state.registers]) {
             Commit::Done => has_won = state.registers.rflags & ZERO_FLAG != 0,
             Commit::Failed => (state, trap) = (before, Trap::Kicked),
@@ -129,7 +147,7 @@ impl Space {
         }
         *registers = state.registers;
         guest.set_vector_state(&state.vectors).expect("it came from this machine");
-        let swap = if has_won { Swap::Won } else { Swap::Lost };
+        let swap = if has_won { Swap::Won } else { Swap::Lost { expected } };
         (trap, (has_accessed && shared::is_swap(&code)).then_some(swap))
     }
 
@@ -199,6 +217,20 @@ impl Space {
         let span = Span::at(addr, len as u64).intersect(area.region.span);
         self.write_back(guest, span);
         Ok((area.kept_address(addr), span.len() as usize))
+    }
+
+    /// As [`Space::read`], but leaves the runner its copy if that cannot differ.
+    fn read_code(&mut self, guest: &mut Guest, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
+        let is_fixed = |Area { region, .. }: &Area| {
+            !region.mapping.prot.covers(Prot::WRITE)
+                && region.span.covers(Span::at(from, into.len() as u64))
+        };
+        let is_dirty =
+            [from, from + (into.len() as u64 - 1)].into_iter().any(|it| self.cache.is_dirty(it));
+        match self.areas.with_room(guest, from).filter(is_fixed).filter(|_| !is_dirty) {
+            Some(area) => guest.read(area.kept_address(from), into),
+            None => self.read(guest, from, into),
+        }
     }
 
     pub fn read(&mut self, guest: &mut Guest, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
