@@ -96,7 +96,10 @@ impl Cache {
         for (run, kept_at) in runs {
             let bytes: ByteBuf = self.runner.ask(&guest.mailbox, Order::Read(run));
             if guest.write(kept_at, &bytes).is_err() {
-                guest.halt("fork: a file that a child has mapped and changed has been cut short");
+                // Its file has been cut short. As on Linux, the pages past its end lose their stores.
+                for (page, nth) in bytes.chunks(PAGE_SIZE as usize).zip(0..) {
+                    let _ = guest.write(kept_at + nth * PAGE_SIZE, page);
+                }
             }
         }
         self.forget(span);
