@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/cases/abandoned-command-runs-to-its-end`.
 
-**Cost.** A command that changes a file after its output delays checkpoints until the program has read that. A job with no directory now traces children while it has a pipe of its own. A command that only writes can still give `pclose` a 0, as with a very large pipe. `SavedFeed` has a new field.
+**Cost.** A command that changes a file after its output delays checkpoints until the program has read that. A job with no directory now follows its children too. A command that only writes can still give `pclose` a 0, as with a very large pipe. `SavedFeed` has a new field.

@@ -11,7 +11,7 @@ use tessellate_hostfs::{Inode, Location, start_thread, world};
 use tessellate_identity::{ANY_CHILD, Finding, Look, Usage, links_along};
 use tessellate_linux::Errno;
 use tessellate_rollback::Disks;
-use tessellate_sys::child::{Observer, Sighting, Use, kill};
+use tessellate_sys::child::{Observer, Sighting, Use};
 
 use super::Rollback;
 use super::abroad::{GO_HOME, child_may};
@@ -24,8 +24,7 @@ const OF_THE_MACHINE: &str = "/bin /dev /etc /lib /lib32 /lib64 /proc /run /sbin
     /usr/lib32 /usr/lib64 /usr/libexec /usr/sbin /usr/share/locale /usr/share/zoneinfo /var/lib/sss /var/run";
 
 impl OriginState {
-    /// Follows a process that is about to get its program. Only a job with a directory can be given
-    /// its command again, so any other pays for that only if the child may get ahead of a feed.
+    /// Follows a process that is about to get its program.
     pub(crate) fn observe(self: &Arc<OriginState>, pid: i32) {
         let Some(Rollback { tracker, .. }) = &self.files.rollback else {
             self.files.disks.lose_sight();
@@ -33,9 +32,6 @@ impl OriginState {
         };
         if !tracker.fence.is_durable {
             tracker.ledger.lock().inputs.lose_sight("no child is followed".into());
-            if !self.files.has_own_pipe() {
-                return self.tell_of_the_program(pid);
-            }
         }
         // It, or the one that it was forked from, may have tried another program first.
         if Observer::is_on(pid) {
@@ -61,12 +57,7 @@ impl OriginState {
             };
             drop(attached);
             let mut replaced = None;
-            let see = |sighting: Sighting| {
-                if command.will_act(&sighting)
-                    && !command.await_readers(feeds_of(&command), &tracker)
-                {
-                    return drop(kill(sighting.thread, libc::SIGKILL));
-                }
+            let mut note = |sighting: Sighting| {
                 if let (Use::Signal, Some(job)) = (sighting.usage, job.upgrade()) {
                     return job.expect_signal(sighting.thread);
                 }
@@ -90,6 +81,12 @@ impl OriginState {
                     rollback.child_will(sighting);
                 }
             };
+            let see = |call: Vec<Sighting>| {
+                let feeds = feeds_of(&command);
+                let is_due = command.may_make(&call, &feeds, &tracker);
+                call.into_iter().filter(|_| is_due).for_each(&mut note);
+                is_due
+            };
             let deliver =
                 |pid, sent| job.upgrade().is_some_and(|it| it.signal_by_old_pid(pid, sent));
             if let Ok(observer) = &observer {
@@ -97,7 +94,7 @@ impl OriginState {
                 let _ = observer
                     .watch(see, has_ended, deliver, || events.lease_left())
                     .inspect_err(lose_sight)
-                    .inspect_err(|_| feeds_of(&command).iter().for_each(|it| it.lose_sight()));
+                    .inspect_err(|_| feeds_of(&command).iter().for_each(|it| it.feed.lose_sight()));
             }
             job.upgrade().inspect(|it| it.files.feeds.forget(&command));
             tracker.with_inputs(|inputs, doings| inputs.child_ends(doings));
@@ -118,7 +115,7 @@ impl OriginState {
             let has_ended = || job.upgrade().is_some_and(|it| it.has_program_gone());
             let deliver =
                 |pid, sent| job.upgrade().is_some_and(|it| it.signal_by_old_pid(pid, sent));
-            let _ = observer.watch(drop, has_ended, deliver, || std::time::Duration::MAX);
+            let _ = observer.watch(|_| true, has_ended, deliver, || std::time::Duration::MAX);
             observer.let_go();
         });
         let _ = is_attached.recv();

@@ -10,6 +10,7 @@ mod observer;
 mod own_place;
 mod path_calls;
 mod placeholder;
+mod postponed;
 mod reserved;
 mod shield;
 mod sweeper;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::path_calls::{DEBUGGER, Sighting, program_of, sightings};
 use super::placeholder::set_death_signal;
+use super::postponed::Postponed;
 use super::reserved::{receive, send};
 use super::shield::Shields;
 use super::{Sent, fork_helper, kill, reap, set_group};
@@ -31,6 +32,7 @@ pub struct Observer {
 #[derive(Serialize, Deserialize)]
 enum Report {
     Attached,
+    /// The answer is 1 if the call must wait.
     Seen(Vec<Sighting>),
     /// The answer is 1 if the program has ended.
     AsksAfterProgram,
@@ -65,27 +67,27 @@ impl Observer {
         tracer.is_ok_and(|it| it.ppid as u32 == std::process::id())
     }
 
-    /// Each call waits until `see` has returned. After an error, the children go on unseen once
+    /// Each call waits until `see` has returned true, which is asked again and again.
+    /// After an error, the children go on unseen once
     /// [`Observer::let_go`] is called. If `deliver` takes a signal for a pid, that `kill` only succeeds.
     /// No call at all begins once the time has passed that `lease` last gave.
     pub fn watch(
         &self,
-        mut see: impl FnMut(Sighting),
+        mut see: impl FnMut(Vec<Sighting>) -> bool,
         has_program_ended: impl Fn() -> bool,
         deliver: impl Fn(i32, Sent) -> bool,
         lease: impl Fn() -> Duration,
     ) -> Result<(), String> {
         loop {
-            let mut answer = 0;
-            match receive(&self.socket) {
-                Ok(Report::Seen(all)) => all.into_iter().for_each(&mut see),
-                Ok(Report::AsksAfterProgram) => answer = has_program_ended().into(),
-                Ok(Report::Sends(pid, sent)) => answer = deliver(pid, sent).into(),
-                Ok(Report::AsksForLease) => answer = lease().div_duration_f32(TENTH) as u8,
+            let answer = match receive(&self.socket) {
+                Ok(Report::Seen(all)) => (!see(all)).into(),
+                Ok(Report::AsksAfterProgram) => has_program_ended().into(),
+                Ok(Report::Sends(pid, sent)) => deliver(pid, sent).into(),
+                Ok(Report::AsksForLease) => lease().div_duration_f32(TENTH) as u8,
                 Ok(Report::AllEnded) => return Ok(()),
                 Ok(Report::LostSight(why)) => return Err(why),
                 Ok(Report::Attached) | Err(_) => return Err(FORBIDDEN.into()),
-            }
+            };
             let _ = (&self.socket).write_all(&[answer]);
         }
     }
@@ -146,12 +148,14 @@ fn follow(
     shields: &mut Shields,
 ) -> io::Result<bool> {
     let mut lease_end = Duration::ZERO;
+    let mut postponed = Postponed::default();
     while !launcher.has_ended() {
         let (tracee, stop) = match await_stop() {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
             Ok(None) => return send(socket, &Report::AllEnded).map(|()| true),
             next => next?.ok_or(io::ErrorKind::NotFound)?,
         };
+        postponed.wake(tracee);
         let (mut seen, mut sends) = (Ok(Vec::new()), None);
         match stop {
             Stop::AtCall => match tracee.call() {
@@ -178,8 +182,13 @@ fn follow(
         let seen = seen.map(|all| all.into_iter().filter(matters).collect());
         let report = seen.map_or_else(|why| Report::LostSight(why.into()), Report::Seen);
         if !matches!(&report, Report::Seen(all) if all.is_empty()) {
+            let mut must_wait = [0];
             send(socket, &report)?;
-            socket.read_exact(&mut [0])?;
+            socket.read_exact(&mut must_wait)?;
+            if must_wait == [1] {
+                let _ = postponed.add(tracee).and_then(|()| tracee.resume_until_call(0));
+                continue;
+            }
         }
         match report {
             // It may want any of the others at once, and would cut their calls short itself.

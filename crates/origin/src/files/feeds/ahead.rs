@@ -4,86 +4,91 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use tessellate_rollback::Tracker;
 use tessellate_streams::{Feed, Lead, RAN_AHEAD};
-use tessellate_sys::child::{Sighting, Use};
+use tessellate_sys::child::{Sighting, Use, kill};
 use tessellate_sys::process::status;
 
 use super::Feeds;
 
-const PAUSE: Duration = Duration::from_millis(20);
 /// A guest that reads nothing for so long may be waiting for the very act.
 const PATIENCE: Duration = Duration::from_secs(600);
-const ENDING: u64 = (1 << libc::SIGHUP | 1 << libc::SIGINT | 1 << libc::SIGTERM) >> 1;
 
 /// The feeds that each command writes to, or did.
-pub type ByTracer = BTreeMap<i32, Vec<Arc<Feed>>>;
+pub type ByTracer = BTreeMap<i32, Vec<Outlet>>;
+
+#[derive(Clone)]
+pub struct Outlet {
+    pub feed: Arc<Feed>,
+    /// They ran beside its writers when it began. Neither they nor their children get ahead.
+    bystanders: Arc<BTreeSet<i32>>,
+}
+
+impl Outlet {
+    fn concerns(&self, thread: i32) -> bool {
+        let mut line = std::iter::successors(status(thread).ok(), |it| status(it.ppid).ok());
+        !line.any(|it| self.bystanders.contains(&it.tgid))
+    }
+}
 
 /// A started program and its descendants, which have one tracer.
 pub struct Command {
-    first: i32,
     tracer: i32,
     /// What it has made itself. To remove that leaves no trace.
     made: BTreeSet<PathBuf>,
+    /// The leads for which it was last held, and since when.
+    held: (Vec<Lead>, Instant),
 }
 
 impl Command {
     pub fn new(first: i32) -> Command {
-        Command { first, tracer: status(first).map_or(0, |it| it.tracerpid), made: BTreeSet::new() }
+        let tracer = status(first).map_or(0, |it| it.tracerpid);
+        Command { tracer, made: BTreeSet::new(), held: (Vec::new(), Instant::now()) }
     }
 
-    /// Whether what it is about to do outlasts it.
-    pub fn will_act(&mut self, Sighting { usage, path, .. }: &Sighting) -> bool {
+    /// Whether a call can be made by now. If it never can, its process is killed.
+    pub fn may_make(&mut self, call: &[Sighting], outlets: &[Outlet], tracker: &Tracker) -> bool {
+        let Some(act) = call.iter().find(|it| self.is_act(it)) else { return true };
+        let feeds =
+            Vec::from_iter(outlets.iter().filter(|it| it.concerns(act.thread)).map(|it| &it.feed));
+        let leads = Vec::from_iter(feeds.iter().map(|it| it.lead()));
+        if leads.iter().all(|&it| it == Lead::None) {
+            let is_new = |it: &&Sighting| it.usage != Use::Replace && !Path::new(&it.path).exists();
+            self.made.extend(call.iter().filter(is_new).map(|it| it.path.clone().into()));
+            return true;
+        }
+        if leads.contains(&Lead::Abandoned) {
+            tracker.halt(RAN_AHEAD.into());
+        }
+        if leads.contains(&Lead::Abandoned) || leads.contains(&Lead::Void) {
+            let _ = kill(act.thread, libc::SIGKILL);
+        } else if leads != self.held.0 {
+            self.held = (leads, Instant::now());
+        } else if self.held.1.elapsed() > PATIENCE {
+            feeds.iter().for_each(|it| it.lose_sight());
+        }
+        false
+    }
+
+    /// Whether it outlasts the command.
+    fn is_act(&self, Sighting { usage, path, .. }: &Sighting) -> bool {
         let path = Path::new(path);
         match usage {
             Use::Seek | Use::Read | Use::List => false,
             Use::Signal => true,
             Use::Replace => !self.made.contains(path),
+            Use::Make => !path.exists(),
             // Such a name as `/dev/stderr` would mean our own.
             Use::Write if path.starts_with("/dev") && !path.starts_with("/dev/shm") => false,
-            Use::Write | Use::Make => match path.metadata() {
-                Ok(found) => *usage == Use::Write && found.is_file(),
-                Err(_) => {
-                    self.made.insert(path.into());
-                    true
-                }
-            },
+            Use::Write => path.is_file() || !path.exists(),
         }
-    }
-
-    /// Whoever has sent it a signal may be waiting for its end.
-    fn is_being_ended(&self) -> bool {
-        status(self.first).is_ok_and(|it| {
-            it.state.starts_with('Z') || it.shdpnd & !(it.sigign | it.sigcgt) & ENDING != 0
-        })
-    }
-
-    /// Returns whether it may act, once the guest has read enough. Otherwise it must be killed.
-    pub fn await_readers(&self, feeds: Vec<Arc<Feed>>, tracker: &Tracker) -> bool {
-        feeds.iter().all(|feed| {
-            let mut last = (Lead::None, Instant::now());
-            loop {
-                match feed.lead() {
-                    Lead::None => return true,
-                    Lead::Of(_) if self.is_being_ended() => return false,
-                    Lead::Abandoned => break,
-                    Lead::Void => return false,
-                    lead if lead != last.0 => last = (lead, Instant::now()),
-                    Lead::Of(_) if last.1.elapsed() > PATIENCE => feed.lose_sight(),
-                    Lead::Of(_) => sleep(PAUSE),
-                }
-            }
-            tracker.halt(RAN_AHEAD.into());
-            false
-        })
     }
 }
 
 impl Feeds {
-    pub fn written_by(&self, command: &Command) -> Vec<Arc<Feed>> {
+    pub fn written_by(&self, command: &Command) -> Vec<Outlet> {
         self.by_tracer.lock().get(&command.tracer).cloned().unwrap_or_default()
     }
 
@@ -92,11 +97,17 @@ impl Feeds {
     }
 }
 
-pub fn note_writers(all: &mut ByTracer, feed: &Arc<Feed>, writers: &[i32]) {
+pub fn note_writers(
+    all: &mut ByTracer,
+    feed: &Arc<Feed>,
+    writers: &[i32],
+    bystanders: BTreeSet<i32>,
+) {
+    let outlet = Outlet { feed: feed.clone(), bystanders: bystanders.into() };
     let living = writers.iter().flat_map(status).filter(|it| !it.state.starts_with('Z'));
     for tracer in BTreeSet::from_iter(living.map(|it| it.tracerpid)) {
         match status(tracer).is_ok_and(|it| it.ppid as u32 == std::process::id()) {
-            true => all.entry(tracer).or_default().push(feed.clone()),
+            true => all.entry(tracer).or_default().push(outlet.clone()),
             false => feed.lose_sight(),
         }
     }

@@ -1,22 +1,37 @@
 //! How the job's real processes have a pipe open.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::os::unix::ffi::OsStringExt;
 use std::sync::Arc;
 use std::{fs, io};
 
 use tessellate_sys::child::Mark;
-use tessellate_sys::process::FdInfo;
+use tessellate_sys::process::{FdInfo, Stat};
 
 use crate::files::Description;
 
-/// Those that have it open.
-pub fn of(pipe: &Description, mark: Mark) -> io::Result<Vec<i32>> {
+/// Those that have it open, and those that would not wait if it were full: they are neither their
+/// ancestors, nor before them in a pipeline.
+pub fn of(pipe: &Description, mark: Mark) -> io::Result<(Vec<i32>, BTreeSet<i32>)> {
     let path = pipe.path()?;
+    let mut others = BTreeMap::from_iter(mark.living()?.into_iter().map(|it| (it, ends_of(it))));
     // One that cannot be looked at may have it.
-    let has_it = |&pid: &i32| ends_of(pid).map_or(true, |all| all.iter().any(|it| it.0 == path));
-    Ok(mark.living()?.into_iter().filter(has_it).collect())
+    let has_it = |_: &i32, ends: &mut io::Result<Ends>| {
+        ends.as_ref().map_or(true, |all| all.iter().any(|it| it.0 == path))
+    };
+    let mut waiting = Vec::from_iter(others.extract_if(.., has_it));
+    let writers = waiting.iter().map(|it| it.0).collect();
+    while let Some((pid, ends)) = waiting.pop() {
+        let parent = Stat::of(pid).map(|it| it.relatives()[0]);
+        let mut read = ends.unwrap_or_default();
+        read.retain(|(name, only_writes)| !only_writes && name.starts_with(b"pipe:"));
+        let is_input = |end: &(Vec<u8>, bool)| end.1 && read.iter().any(|it| it.0 == end.0);
+        waiting.extend(others.extract_if(.., |&other, ends| {
+            Some(other) == parent || ends.iter().flatten().any(is_input)
+        }));
+    }
+    Ok((writers, others.into_keys().collect()))
 }
 
 /// Keeps the pipes that one of them writes, not in packets, and that none can read.
@@ -38,7 +53,9 @@ pub fn keep_only_written(pipes: &mut Vec<Arc<Description>>, mark: Mark) -> io::R
 }
 
 /// What `/proc` calls each of its files, and whether that end only writes plain bytes.
-fn ends_of(pid: i32) -> io::Result<Vec<(Vec<u8>, bool)>> {
+type Ends = Vec<(Vec<u8>, bool)>;
+
+fn ends_of(pid: i32) -> io::Result<Ends> {
     let mut ends = Vec::new();
     for entry in fs::read_dir(format!("/proc/{pid}/fd"))? {
         let entry = entry?;

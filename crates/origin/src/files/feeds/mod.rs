@@ -106,12 +106,6 @@ impl Files {
         pipes.chunk_by(is_same_pipe).try_for_each(|olds| self.feed(olds, mark, most_bytes))
     }
 
-    pub(super) fn has_own_pipe(&self) -> bool {
-        let Rollback { host, .. } = self.rollback.as_ref().expect("checkpoints are on");
-        let is_own = |pipe| !host.given.has(pipe) && host.streams.number_of(pipe).is_none();
-        self.all_open().iter().any(|it| it.file_type.is_fifo() && is_own(it.inode))
-    }
-
     /// By inode.
     fn all_open(&self) -> Vec<Arc<Description>> {
         let mut open = Vec::new();
@@ -156,7 +150,7 @@ impl Files {
         let most_bytes = most_bytes.min(disk.f_bavail * disk.f_frsize / DISK_SHARE);
         let source = reopen(old, OFlags::RDONLY | OFlags::NONBLOCK)?;
 
-        let writers = holders::of(old, mark)?;
+        let (writers, bystanders) = holders::of(old, mark)?;
 
         let copy = |old: &Arc<Description>| {
             let end = reopen(&reader, OFlags::RDONLY | OFlags::NONBLOCK)?;
@@ -182,7 +176,7 @@ impl Files {
         let feed =
             LoadedFeed::fresh(spool, source, most_bytes).start(news[0].inode, writer, tracker);
         if !host.settings.rerun_children {
-            ahead::note_writers(&mut by_tracer, &feed, &writers);
+            ahead::note_writers(&mut by_tracer, &feed, &writers, bystanders);
         }
         self.feeds.all.lock().insert(self.feeds.next.fetch_add(1, Relaxed), feed);
         Ok(())
