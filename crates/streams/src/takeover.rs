@@ -101,11 +101,12 @@ fn refill_log(
     let Some(mut transcript) = Transcript::open(fence, number, log, needs_all)? else {
         return Ok(None);
     };
-    let lacking = match transcript.is_blank && launch.settings.is_requeued {
-        true if transcript.may_have(opening, released)? => 0,
-        true => released,
-        false => transcript.refill(log, released)?,
-    };
+    let lacking =
+        match transcript.has_lost_mark || transcript.is_blank && launch.settings.is_requeued {
+            true if transcript.may_have(opening, released)? => 0,
+            true => released,
+            false => transcript.refill(log, released)?,
+        };
     ensure!(
         lacking == 0 || !is_whole,
         "standard output lacks {lacking} bytes that the program wrote before, and no copy of them \

@@ -2,14 +2,16 @@
 //! when it starts the script again, and the program's result may be what it held.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use anyhow::{Context, Result};
+use blake3::Hasher;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use tessellate_formats::Kind;
+use tessellate_hostfs::terminal::tell;
 use tessellate_hostfs::{Location, disk, reopen};
 use tessellate_rollback::{Fence, frame, unframe};
 
@@ -32,6 +34,10 @@ pub struct Transcript {
     mark: Option<Mark>,
     /// Nothing said which log the earlier output went to, so only the log itself can show a loss.
     pub is_blank: bool,
+    /// It is blank since its mark is damaged.
+    pub has_lost_mark: bool,
+    /// Of the bytes that the mark vouches for.
+    hasher: Hasher,
 }
 
 /// Bytes that the log keeps for as long as nobody empties it.
@@ -46,6 +52,8 @@ struct Mark {
     first: u64,
     /// Otherwise the log was about to be given these bytes, and others' may have come first.
     is_settled: bool,
+    /// The length and the hash of the copy from `first` on, as the last whole release left it.
+    kept: Option<(u64, [u8; 32])>,
 }
 
 impl Transcript {
@@ -64,16 +72,32 @@ impl Transcript {
         let name = fence.own(format!("{PREFIX}{number}"));
         let file =
             File::options().create(true).read(true).write(true).truncate(false).open(name)?;
-        let mark = unframe::<Mark>(Kind::TRANSCRIPT, &read(&file, 0, HEAD)?).map(|(mark, _)| mark);
+        let head = read(&file, 0, HEAD)?;
+        let mark = unframe::<Mark>(Kind::TRANSCRIPT, &head).map(|(mark, _)| mark);
         let (inode, name) = (log.metadata()?.ino(), name_of(&log));
         let is_for_log = |it: &Mark| it.inode == inode || it.name.is_some() && it.name == name;
-        Ok(Some(Transcript {
+        let mut transcript = Transcript {
             is_blank: mark.is_none(),
+            has_lost_mark: mark.is_none() && !head.is_empty(),
+            hasher: Hasher::new(),
             file,
             log,
             name,
             mark: mark.filter(|it| is_whole || is_for_log(it)),
-        }))
+        };
+        if let Some(Mark { first, kept: Some((len, hash)), .. }) = transcript.mark
+            && transcript.hash_on(first, len)? != (len, hash)
+        {
+            tell(&format!("warning: the copy of {} is damaged", crate::stream_name(number)));
+            transcript.file.set_len(HEAD)?;
+        }
+        Ok(Some(transcript))
+    }
+
+    fn hash_on(&mut self, first: u64, most: u64) -> io::Result<(u64, [u8; 32])> {
+        self.file.seek(SeekFrom::Start(HEAD + first + self.hasher.count()))?;
+        self.hasher.update_reader((&self.file).take(most))?;
+        Ok((self.hasher.count(), self.hasher.finalize().into()))
     }
 
     /// Whether the log has the stream's `opening` bytes, if those are known, and is long enough for all
@@ -141,16 +165,38 @@ impl Transcript {
         if let Some(Mark { first, is_settled: false, .. }) = self.mark {
             let _ = self.settle(first);
         }
-        if is_last && self.file.sync_data().is_err() {
+        if is_last && self.seal().is_err() {
             let _ = self.file.set_len(HEAD);
         }
+    }
+
+    fn seal(&mut self) -> io::Result<()> {
+        self.file.sync_data()?;
+        let Some(Mark { first, .. }) = self.mark else { return Ok(()) };
+        let kept = Some(self.hash_on(first, u64::MAX)?);
+        self.mark.iter_mut().try_for_each(|mark| {
+            mark.kept = kept;
+            self.file.write_all_at(&frame(mark), 0)
+        })
+    }
+
+    fn kept(&self) -> Option<(u64, [u8; 32])> {
+        self.mark.as_ref()?.kept
     }
 
     fn announce(&mut self, bytes: &[u8], first: u64) -> Result<()> {
         let status = self.log.metadata()?;
         let bytes = bytes[..bytes.len().min(MARK_LEN as usize)].to_vec();
         let (inode, offset) = (status.ino(), status.len());
-        self.save(Mark { inode, name: self.name, offset, bytes, first, is_settled: false })
+        self.save(Mark {
+            inode,
+            name: self.name,
+            offset,
+            bytes,
+            first,
+            is_settled: false,
+            kept: self.kept(),
+        })
     }
 
     fn settle(&mut self, first: u64) -> Result<()> {
@@ -166,6 +212,7 @@ impl Transcript {
             bytes,
             first,
             is_settled: true,
+            kept: self.kept(),
         })
     }
 

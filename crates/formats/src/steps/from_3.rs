@@ -26,7 +26,7 @@ pub const STEPS: &[Step] = &[
     Zeroes("SavedOutput", &["archived"]),
     Zeroes("SavedFeed", &["is_unseen"]),
     Step::Add("Note", "may_end_reader", || Bool(false)),
-    Step::In("transcript", &Zeroes("Mark", &["name"])),
+    Step::In("transcript", &Zeroes("Mark", &["name", "kept"])),
     // Signals.
     Zeroes("Pending", &["aim", "shown_to", "was_ignored"]),
     Zeroes("ThreadSignals", &["awaited"]),
