@@ -214,7 +214,8 @@ fn stop(board: &Board, rule: &StopRule, signal: i32) {
     }
     let Some(job) = board.job() else { return cut_short(board, rule, signal) };
     job.origin().hide_ends_of_input();
-    if board.check_bystanders(job.origin()).is_ok() {
+    let explain = |why: &anyhow::Error| job.warn(&format!("the stop takes no checkpoint: {why}"));
+    if board.check_bystanders(job.origin()).inspect_err(explain).is_ok() {
         if signal == SIGINT {
             tell_user("taking a checkpoint before stopping; Ctrl-C again goes without it");
         }
