@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tessellate_hostfs::{Location, boot_id, is_set_aside};
+use tessellate_hostfs::{boot_id, is_set_aside};
 use tessellate_sys::child::Mark;
 use tessellate_sys::ours;
 use tessellate_types::Epoch;
@@ -18,6 +18,7 @@ use tessellate_types::Epoch;
 use crate::given::{Given, Settings};
 use crate::locks::Locks;
 use crate::log::Fence;
+use crate::standing::Standing;
 use crate::tracker::Tracker;
 
 /// A launcher has one for all its epochs.
@@ -37,8 +38,8 @@ pub struct Launch {
     pub(crate) late_warnings: Mutex<BTreeMap<(u32, u32), Vec<String>>>,
     /// Those that the last restore found in the log.
     pub logged_signals: Mutex<Vec<crate::LoggedSignal>>,
-    /// What a restore has left for the next epoch: see [`crate::SavedFiles::left_standing`].
-    pub(crate) left_standing: Mutex<BTreeSet<Location>>,
+    /// See [`crate::SavedFiles::left_standing`].
+    pub(crate) left_standing: Standing,
     last_tracker: Mutex<Option<Arc<Tracker>>>,
     _temporary: Option<TempDir>,
 }
@@ -92,7 +93,7 @@ impl Launch {
             earlier_signs,
             late_warnings: Mutex::default(),
             logged_signals: Mutex::default(),
-            left_standing: Mutex::default(),
+            left_standing: Standing::default(),
             last_tracker: Mutex::default(),
             _temporary: temporary,
         })
@@ -135,8 +136,20 @@ impl Launch {
         };
         let is_near = job_dir.starts_with(path) || path.parent() == Some(job_dir);
         path == self.directory
+            || self.left_standing.has(path)
             || is_near && self.is_launchers(path) && !self.is_schedulers_log(path)
             || path == job_dir && has_only_ours()
+    }
+
+    /// Whether the path leads into a directory that the program has yet to make again. It would take
+    /// one that it found for a sign of finished work.
+    pub fn is_yet_to_be_made(&self, path: impl FnOnce() -> PathBuf) -> bool {
+        let standing = self.left_standing.all();
+        if standing.is_empty() {
+            return false;
+        }
+        let real = path().ancestors().find_map(|it| it.canonicalize().ok());
+        real.is_some_and(|real| standing.iter().any(|it| real.starts_with(&**it)))
     }
 
     pub fn is_schedulers_log(&self, path: &Path) -> bool {

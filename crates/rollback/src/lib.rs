@@ -8,7 +8,7 @@
 //!
 //! - An [`observer`] is told of trouble, and [`bulk`] leads to the stores.
 //! - A file is read in [`blocks`], and [`saved`] describes it. [`libraries`] are saved whole.
-//! - The program's [`locks`] outlast an epoch.
+//! - The program's [`locks`] outlast an epoch, as do directories that are left [`standing`].
 //! - The [`log`] is in the undo directory, behind a fence that keeps earlier launchers out.
 //! - [`output`] makes sure of what no image holds. [`given`] has the launcher's descriptors and settings.
 //! - The [`file`]s that the job has touched are followed by the [`tracker`], which also takes each cut.
@@ -26,6 +26,7 @@ mod observer;
 mod output;
 mod restore;
 mod saved;
+mod standing;
 mod tracker;
 
 pub use bulk::{Sink, Source};

@@ -43,6 +43,7 @@ int main(int argc, char **argv) {
     ON("ln") failed = link(a, b);
     ON("mv-new") failed = renameat2(AT_FDCWD, a, AT_FDCWD, b, RENAME_NOREPLACE);
     ON("rm") failed = unlink(a);
+    ON("touch") failed = utimensat(AT_FDCWD, a, 0, 0);
     ON("create-wait") while (close(open(a, O_WRONLY | O_CREAT | O_EXCL, 0666))) usleep(20000);
     ON("write") failed = put(a, "w", b);
     ON("edit") failed = put(a, "r+", b);

@@ -253,10 +253,10 @@ impl Request<'_> {
     }
 
     fn make_directory(&self, path: &Path, mode: u32) -> Outcome {
-        let name = self.entry(path)?;
-        if self.files.takes_back_directory(&name)? {
+        if self.files.takes_back_directory(|| self.resolve_hidden(path))? {
             return Ok(DONE);
         }
+        let name = self.entry(path)?;
         self.files.on_names([(name, Intent::MakeDirectory)], |[Name { from, path, .. }]| {
             self.with_umask(|| done(fs::mkdirat(from, path, Mode::from_raw_mode(mode))))
         })

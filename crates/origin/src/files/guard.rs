@@ -322,9 +322,10 @@ impl Files {
     }
 
     /// Returns whether a rollback has left the directory there, so that to make it must just succeed.
-    pub fn takes_back_directory(&self, name: &Name) -> Result<bool, Errno> {
+    pub fn takes_back_directory(&self, name: impl FnOnce() -> Option<Name>) -> Result<bool, Errno> {
         let Some(tracker) = self.tracker() else { return Ok(false) };
-        tracker.or_halt(|| tracker.ledger.lock().takes_back(|| place(name, Intent::MakeDirectory)))
+        tracker
+            .or_halt(|| tracker.ledger.lock().takes_back(|| place(&name()?, Intent::MakeDirectory)))
     }
 
     /// Lets `change` alter names, which it must reach by the paths that it is given.

@@ -125,8 +125,17 @@ impl Request<'_> {
         let target = self.walk(path, follow)?;
         if let Target::Real(name) = &target {
             self.check_world(name)?;
+            let path = || OsStr::from_bytes(&name.absolute()).into();
+            if self.files.rollback.as_ref().is_some_and(|it| it.host.is_yet_to_be_made(path)) {
+                return Err(Errno::ENOENT.into());
+            }
         }
         Ok(target)
+    }
+
+    /// Like [`Request::resolve`], but it also finds a directory that a rollback has left standing.
+    pub fn resolve_hidden(&self, path: &Path) -> Option<Name> {
+        if let Ok(Target::Real(name)) = self.walk(path, false) { Some(name) } else { None }
     }
 
     fn walk(&self, path: &Path, follow: bool) -> Outcome<Target> {

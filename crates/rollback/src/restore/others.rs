@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{OFlags, Statx};
 use tessellate_hostfs::{Attributes, FileIdentity, Inode, Location, Translation, examine, time};
 
+use super::sharers::has_waiter;
 use super::survey::regular;
 use super::turns::is_log_of;
 use super::wanted::Writer;
@@ -250,7 +251,9 @@ impl Plan<'_> {
         {
             let is_restamped =
                 (len, time(status.stx_mtime)) != (saved.len, saved.attributes.modified);
-            let is_changed = match saved.takes_turns && len == saved.len && len <= LARGEST_SUMMED {
+            let is_changed = match len == saved.len
+                && (saved.takes_turns && len <= LARGEST_SUMMED || self.retimed.contains(key))
+            {
                 true => self.differs_in_front(file)?,
                 false => is_restamped,
             };
@@ -299,9 +302,11 @@ impl Plan<'_> {
         let is_doubted = wanted.deeds.contains(&Deed::SomebodyWrote);
         let has_stranger = !is_as_left || is_doubted && self.child_ran;
         let is_childs = self.changed_by_children.contains(name);
-        // A child that has only inherited a database will not have written to it.
-        let may_be_childs =
-            self.child_ran && (is_childs || wanted.is_own() || !wanted.saved.takes_turns);
+        // A child may write to whatever it has inherited, but hardly to a database.
+        let is_database = wanted.saved.takes_turns
+            && !self.open.contains(key)
+            && !self.turns.wholly_locked.contains(name);
+        let may_be_childs = self.child_ran && (is_childs || wanted.is_own() || !is_database);
         let others_wrote_last =
             has_stranger && !may_be_childs && (self.is_alone || !is_note_old()?);
         let is_locked_output = wanted.is_own() && self.launch.locks.exclusive.lock().contains(key);
@@ -318,7 +323,11 @@ impl Plan<'_> {
             return Ok(Verdict::IsGivenUp);
         }
         // Our copy has lines of others', which a rollback of theirs may have taken out.
-        let is_joint = is_older && wanted.is_appended && !wanted.is_own() && status.stx_size > 0;
+        let is_joint = is_older
+            && !self.follows_script()
+            && wanted.is_appended
+            && !wanted.is_own()
+            && status.stx_size > 0;
         ensure!(
             !(is_joint
                 && (others_wrote_last || wanted.others_wrote())
@@ -330,8 +339,9 @@ impl Plan<'_> {
         if takes_turns && wanted.is_new() && self.names.get(name) == Some(&Entry::Absent) {
             // Whoever holds its lock, or waits for it, would not keep the job out of a new one.
             if status.stx_size == 0 && !wanted.deeds.contains(&Deed::Took) {
-                let is_used =
-                    self.is_open_in_others(name) || self.is_in_use_by_others(name, status);
+                let is_used = self.has_other_writer(name)
+                    || has_waiter(status)
+                    || self.is_in_use_by_others(name, status);
                 return Ok(if is_used { Verdict::IsGivenUp } else { Verdict::GoesBack });
             }
             ensure!(
@@ -372,9 +382,9 @@ impl Plan<'_> {
             && (wanted.last_writer.is_some() || wanted.is_new())
             && !wanted.deeds.iter().any(|it| it.moves_time_of_change());
         let may_be_others = has_stranger || is_doubted || may_be_backdated;
-        Ok(if !is_as_left && !may_be_childs || is_in_doubt {
+        Ok(if !is_as_left && !may_be_childs {
             Verdict::IsSpared
-        } else if may_be_others && !is_explained {
+        } else if may_be_others && !is_explained || is_in_doubt {
             Verdict::IsDoubted
         } else {
             Verdict::GoesBack

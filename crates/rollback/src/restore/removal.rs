@@ -113,7 +113,7 @@ impl Plan<'_> {
             }
         }
         if self.can_stand(location)? {
-            self.launch.left_standing.lock().insert(location.clone());
+            self.launch.left_standing.add(location, None);
             return Ok(());
         }
         match rustix::fs::rmdir(&fenced) {

@@ -130,12 +130,13 @@ impl Plan<'_> {
                 }
             }
         }
-        let mut standing = self.launch.left_standing.lock();
-        standing.extend(self.image.iter().flat_map(|it| it.left_standing.iter().cloned()));
-        standing.retain(|it| it.is_dir());
-        if !self.is_final {
-            ledger.turns.left_standing = std::mem::take(&mut standing);
+        if let Some(image) = self.image {
+            image
+                .left_standing
+                .iter()
+                .for_each(|it| self.launch.left_standing.add(it, Some(image.cut_at)));
         }
+        ledger.turns.left_standing = self.launch.left_standing.clone();
         // How the job made them is forgotten. A file may have been made by a call that replaces others'.
         let claimed = ledger.names.iter().filter(|it| !matches!(it.1, Entry::File(_)));
         ledger.turns.claimed = claimed.map(|it| it.0.clone()).collect();

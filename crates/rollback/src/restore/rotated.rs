@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::fs::DirEntryExt;
 
 use anyhow::Result;
+use rustix::fs::Statx;
 use tessellate_hostfs::{Location, is_left_by_restore};
 
 use super::survey::regular;
@@ -14,8 +15,7 @@ use crate::saved::{Entry, Key};
 impl Plan<'_> {
     pub(super) fn follow_rotated_files(&mut self) -> Result<()> {
         // A command that is given again must leave its results where it says.
-        if !self.has_log || self.begins_anew() || self.launch.settings.is_rerun && !self.is_recovery
-        {
+        if !self.has_log || self.begins_anew() || self.follows_script() {
             return Ok(());
         }
         let is_log = |it: &Wanted| it.is_appended && !it.is_common() && it.saved.given.is_none();
@@ -47,7 +47,19 @@ impl Plan<'_> {
             anyhow::Ok(regular(name)?.is_some_and(is_it))
         };
         for old in wanted.names.iter().filter(|_| wanted.saved.links == 1) {
-            if is_at(old)? || self.changed_by_children.contains(old) {
+            // After `sed -i.bak` or `cp`, the old name still has the job's lines.
+            let is_fresh = |now: Statx| {
+                let mut met_empty = self
+                    .files
+                    .values()
+                    .chain(self.new_files.values())
+                    .filter(|it| it.saved.len == 0);
+                now.stx_size == 0 || met_empty.any(|it| it.saved.attributes.are_of(&now, true))
+            };
+            if is_at(old)?
+                || !regular(old)?.is_none_or(is_fresh)
+                || self.changed_by_children.contains(old)
+            {
                 continue;
             }
             for entry in old.parent().into_iter().flat_map(fs::read_dir).flatten().flatten() {
@@ -56,6 +68,7 @@ impl Plan<'_> {
                     && !is_left_by_restore(entry.file_name().as_encoded_bytes())
                     && self.names.get(&place).is_none_or(|it| *it == Entry::File(key))
                     && is_at(&place)?
+                    && (wanted.is_only_copy() || !self.has_other_front(&place, key, wanted)?)
                 {
                     return Ok(Some(place));
                 }

@@ -75,6 +75,13 @@ impl Descriptor {
     }
 }
 
+/// Whether a process on this machine is waiting for a lock on it.
+pub fn has_waiter(file: &Statx) -> bool {
+    let (all, number) =
+        (fs::read_to_string("/proc/locks").unwrap_or_default(), format!(":{} ", file.stx_ino));
+    all.lines().any(|it| it.contains("->") && it.contains(&number))
+}
+
 fn parent_of(process: Pid) -> Option<Pid> {
     Pid::from_raw(Stat::of(process)?.relatives()[0])
 }

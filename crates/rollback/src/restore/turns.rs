@@ -36,7 +36,7 @@ const IF_NO_GUARD: &str =
 pub struct Turns {
     /// Each as the job first found it.
     locked: BTreeMap<Location, Imprint>,
-    wholly_locked: BTreeSet<Location>,
+    pub wholly_locked: BTreeSet<Location>,
     released: BTreeSet<Location>,
     pub made_directories: BTreeSet<Location>,
     /// The names and targets of the links that it has removed, and had not made.
@@ -71,6 +71,11 @@ impl Turns {
 impl Plan<'_> {
     pub(super) fn is_vouched_for(&self) -> bool {
         self.launch.settings.keep_new_files && !self.is_recovery
+    }
+
+    /// Whether the command has been given again, so that its script may have prepared files anew.
+    pub(super) fn follows_script(&self) -> bool {
+        self.launch.settings.is_rerun && !self.is_recovery
     }
 
     /// Those that the job has given back, and that no child of its own may have made again.
@@ -123,7 +128,10 @@ impl Plan<'_> {
             // The job may have locked more files than we can have open.
             held.extend((!self.made.contains_key(&inode) && held.len() < 64).then_some(file));
         }
-        for guard in self.released_names().filter(|it| self.names.get(it) == Some(&Entry::Absent)) {
+        for guard in self
+            .released_names()
+            .filter(|it| self.names.get(it) == Some(&Entry::Absent) && !self.follows_script())
+        {
             wait_for(guard, &|| guard.symlink_metadata().is_err())?;
         }
         Ok(held)
@@ -147,7 +155,11 @@ impl Plan<'_> {
     /// The job will find such a name taken, as if its holder had come just after the cut.
     pub(super) fn leave_locks_to_others(&mut self) -> Result<()> {
         for name in Vec::from_iter(self.released_names().cloned()) {
-            if self.names.get(&name) == Some(&Entry::Absent) && name.find()?.is_some() {
+            let may_be_scripts = self.follows_script() && name.is_dir();
+            if self.names.get(&name) == Some(&Entry::Absent)
+                && name.find()?.is_some()
+                && !may_be_scripts
+            {
                 let inner = self.names.range(name.below()).map(|it| it.0.clone());
                 for name in Vec::from_iter(inner.chain([name.clone()])) {
                     self.names.remove(&name);
@@ -216,9 +228,7 @@ impl Plan<'_> {
         }
         self.check_merged_logs()?;
         self.check_lost_logs()?;
-        // The script of a command that is given again may have made it for the job.
-        let may_be_scripts = self.launch.settings.is_rerun && !self.is_recovery;
-        for (name, _) in self.lost_names().filter(|_| !may_be_scripts) {
+        for (name, _) in self.lost_names().filter(|_| !self.follows_script()) {
             ensure!(
                 name.find()?.is_none(),
                 "the job had {} at its checkpoint, as one has a lock, and another process has it now; \
@@ -227,12 +237,16 @@ impl Plan<'_> {
             );
         }
         let lost = self.launch.locks.lost.lock().clone();
-        let lost = lost.iter().filter(|it| self.is_guard(it));
-        if let Some(guard) = lost.chain(self.lost_names().map(|it| it.0)).next() {
+        // These may well be a scratch file, or an output that is locked for its own sake.
+        let is_doubtful = |name: &&Location| matches!(self.names.get(name), Some(Entry::File(it)) if self.files[it].saved.is_written && self.files[it].saved.len > 0);
+        let (mut doubtful, sure): (Vec<_>, Vec<_>) =
+            lost.iter().filter(|it| self.is_guard(it)).partition(is_doubtful);
+        doubtful.extend(self.lost_names().map(|it| it.0));
+        if let Some(guard) = sure.first().or(doubtful.first()) {
             let stays = |it: &&Wanted| it.others_wrote() && it.stays && !it.is_appended;
             let left = self.files.values().filter(stays).find_map(|it| it.names.first());
             let changed = left.or(self.first_rewritten_by_others()?).cloned();
-            if let Some(name) = self.first_changed_entry().or(changed) {
+            if let Some(name) = self.first_changed_entry(!sure.is_empty()).or(changed) {
                 bail!(
                     "the job had {} locked at its checkpoint, but not ever since, and another process \
                      has changed {}; {IF_NO_GUARD}",
@@ -255,8 +269,8 @@ impl Plan<'_> {
         Ok(())
     }
 
-    /// In a directory that the job had listed.
-    fn first_changed_entry(&self) -> Option<Location> {
+    /// In a directory that the job had listed. One that has gone, or that has come if `new_ones_count`.
+    fn first_changed_entry(&self, new_ones_count: bool) -> Option<Location> {
         let image = self.image?;
         let is_recent = |name: &Location| {
             let directory = name.parent().and_then(|it| Location::from(it).examine().ok()?);
@@ -269,19 +283,28 @@ impl Plan<'_> {
                 || self.launch.is_launchers(it)
                 || self.launch.given.slots().values().any(|slot| it.leads_to(slot.inode))
         };
-        image.inputs.changed_entries().find(|it| !is_the_jobs(it) && is_recent(it))
+        image.inputs.changed_entries().find(|it| {
+            !is_the_jobs(it) && is_recent(it) && (new_ones_count || it.symlink_metadata().is_err())
+        })
     }
 
     /// A file of the cut that is to go back, though others have written over it or replaced it.
     fn first_rewritten_by_others(&self) -> Result<Option<&Location>> {
         let owners = self.owners();
         let goes_back = |it: &(&Key, &Wanted)| {
-            may_be_guarded(it.1) && !it.1.stays && it.1.last_writer != Some(Writer::Restore)
+            may_be_guarded(it.1)
+                && !(self.follows_script() && it.1.is_own())
+                && !it.1.stays
+                && it.1.last_writer != Some(Writer::Restore)
         };
         for (key, wanted) in
             self.files.iter().filter(goes_back).filter(|_| self.knows_every_change())
         {
             let Some(name) = wanted.names.first() else { continue };
+            // The job's own next turn has replaced or covered their version.
+            if wanted.deeds.contains(&Deed::Took) || self.adrift.iter().any(|it| it.0 == *name) {
+                return Ok(Some(name));
+            }
             let Some(status) = regular(name)?.filter(|it| it.stx_size > 0) else { continue };
             let inode = Inode::of_statx(&status);
             let is_rewritten = if owners.get(&inode) == Some(key) {
@@ -358,9 +381,9 @@ impl Plan<'_> {
 
 /// As `db-wal` is of `db`.
 pub fn is_log_of(log: &Location, database: &Location) -> bool {
-    log != database
-        && log.as_os_str().as_encoded_bytes().starts_with(database.as_os_str().as_encoded_bytes())
-        && log.parent() == database.parent()
+    let ending =
+        log.as_os_str().as_encoded_bytes().strip_prefix(database.as_os_str().as_encoded_bytes());
+    matches!(ending, Some([b'-' | b'.', kind @ ..]) if matches!(kind, b"wal" | b"shm" | b"journal"))
 }
 
 /// Takes a shared lock of each family. Returns false if another's lock is in the way.

@@ -122,7 +122,7 @@ impl Tracker {
                 files: described,
                 parents: BTreeMap::new(),
                 at_home,
-                left_standing: ledger.turns.left_standing.clone(),
+                left_standing: ledger.turns.left_standing.all(),
                 inputs,
                 absences: ledger.absences.clone(),
                 translation: ledger.translation.clone(),

@@ -15,6 +15,7 @@ use crate::file::Tracked;
 use crate::locks::LONGEST_IN_NAME_LOCK;
 use crate::log::Record;
 use crate::log::imprint::Imprint;
+use crate::standing::Standing;
 
 #[derive(Default)]
 pub struct Turns {
@@ -25,7 +26,7 @@ pub struct Turns {
     /// Those that it has given back in this generation. Whatever has one now is another's.
     pub(super) released: BTreeSet<Location>,
     /// See [`SavedFiles::left_standing`](crate::SavedFiles::left_standing).
-    pub(crate) left_standing: BTreeSet<Location>,
+    pub(crate) left_standing: Standing,
 }
 
 impl Tracker {
@@ -89,11 +90,16 @@ impl Ledger {
 
     /// Returns whether a rollback has left that directory standing. It is the job's again.
     pub fn takes_back(&mut self, name: impl FnOnce() -> Option<Location>) -> Result<bool> {
-        let name = (!self.turns.left_standing.is_empty()).then(name).flatten();
-        let Some(name) = name.filter(|it| self.turns.left_standing.remove(it) && it.is_dir())
-        else {
+        let standing = self.turns.left_standing.all();
+        let is_topmost =
+            |name: &Location| standing.iter().find(|it| name.starts_with(&***it)) == Some(name);
+        let Some(name) = (!standing.is_empty()).then(name).flatten().filter(is_topmost) else {
             return Ok(false);
         };
+        self.turns.left_standing.remove(&name);
+        if !name.is_dir() {
+            return Ok(false);
+        }
         self.touch(&name)?;
         self.log.flush().map(|()| true)
     }
