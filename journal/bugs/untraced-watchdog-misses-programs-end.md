@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/cases/untraced-watchdog-misses-programs-end`.
 
-**Cost.** In such a job too, each system call of a command takes some tens of microseconds longer, and no debugger can attach to it from outside.
+**Cost.** In such a job too, each system call of a command takes some tens of microseconds longer, and no debugger can attach to it from outside. A tester measured `dd bs=1` as a command: 0.1 s became 17 s.

@@ -74,9 +74,13 @@ impl Placeholder {
         if let Some(known) = job.reserved.lock().get(&id) {
             return Ok(known.clone());
         }
-        let make = || {
+        let make = || loop {
             let parent = job.table.lock().living_parent(id);
-            Placeholder::new(job, Some(id), parent)
+            match Placeholder::new(job, Some(id), parent) {
+                // The job knows another process by that pid.
+                Ok(new) if new.pid != id.0 && job.table.lock().is_guest(Tid(new.pid)) => {}
+                made => return made,
+            }
         };
         // Its parent may be ending just now.
         let new = make().or_else(|_| make())?;
