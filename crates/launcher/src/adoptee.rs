@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tessellate_adopt::{Image, Original, Proxy, Snapshot};
 use tessellate_origin::{AdoptedFiles, Host};
 use tessellate_rollback::Settings;
+use tessellate_sys::child::Sent;
 use tessellate_tasks::AdoptedProcess;
 
 use crate::warn_user;
@@ -41,12 +42,16 @@ impl Adoptee {
         self.0.lock().for_epoch.take()
     }
 
-    /// The original never runs again if `commit` succeeds.
-    pub(crate) fn hand_over(&self, commit: impl FnOnce() -> Result<()>) -> Result<()> {
+    /// The original never runs again if `commit` succeeds. `keep` gets its threads' last signals.
+    pub(crate) fn hand_over(
+        &self,
+        keep: fn(Sent),
+        commit: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         let parts = &mut *self.0.lock();
         parts.original.as_mut().expect("it is handed over once").hold_back()?;
         commit()?;
-        match parts.original.take().expect("it was there").become_proxy(crate::signals::keep) {
+        match parts.original.take().expect("it was there").become_proxy(keep) {
             Ok(proxy) => parts.proxy = Some(proxy),
             Err(error) => warn_user(&format!(
                 "the process could not wait for the job, and was killed: {error:#}"

@@ -54,7 +54,7 @@ pub fn adopt(
         Manifest { cluster: plan.cluster.clone(), time: job.mesh.now(), origin: saved, nodes };
     // To die of one now would leave the original stopped, or the job without a launcher.
     signals::hold();
-    adoptee.hand_over(|| coordinator.commit(FIRST, &Stage::Running(&manifest)))?;
+    adoptee.hand_over(signals::keep, || coordinator.commit(FIRST, &Stage::Running(&manifest)))?;
 
     course.board.tally.lock().note_commit(&manifest);
     origin.committed(&manifest.origin);
