@@ -6,6 +6,8 @@
 
 **Cause.** All that the job's files have gained since the last commit is one segment, at one pair of stores (crates/launcher/src/commit/bulk.rs:56). It only grows while checkpoints fail. Read, and the outcome fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** The files go in parts. Each takes at most half of the room that its two disks have besides this checkpoint's memory, and the next goes to the pair with the most left.
 
 **Test.** `tests/bugs/cases/large-output-is-not-spread-over-the-disks`.
+
+**Cost.** Format 4 has a new kind of segment, `files.N`.

@@ -27,6 +27,8 @@ pub enum Author {
     Record,
     /// A further stripe of a node's part, numbered from 1.
     Stripe(NodeId, u16),
+    /// What the disks of the last part of the files had no room for, numbered from 1.
+    MoreFiles(u32),
 }
 
 impl Author {
@@ -50,6 +52,7 @@ impl fmt::Display for Segment {
             Author::Node(node) => write!(f, "{node}'s part")?,
             Author::Stripe(node, stripe) => write!(f, "stripe {stripe} of {node}'s part")?,
             Author::Files => f.write_str("the files")?,
+            Author::MoreFiles(part) => write!(f, "part {part} of the files")?,
             Author::Manifest => f.write_str("the manifest")?,
             Author::Record => f.write_str("the record")?,
         }

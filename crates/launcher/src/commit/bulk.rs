@@ -1,5 +1,6 @@
 //! Connects the origin's saved files and held output to the stores.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use anyhow::Result;
 use tessellate_rollback::{Sink, Source};
 use tessellate_store::{Reader, Writer};
 use tessellate_sys::thread::try_start;
-use tessellate_types::{Author, Block, Checkpoint};
+use tessellate_types::{Block, Checkpoint};
 
 use super::Coordinator;
 
@@ -20,16 +21,34 @@ impl Source for Stored {
     }
 }
 
-/// It makes no segment unless something is appended.
+/// It makes no segment unless something is appended, and goes on to other disks as each pair fills.
 struct Storing<'a> {
     coordinator: &'a Coordinator,
     checkpoint: Checkpoint,
     writer: Option<Writer>,
+    /// How many more bytes that may take.
+    room: u64,
+    parts: u32,
+    /// What this checkpoint puts at each address.
+    spoken_for: BTreeMap<String, u64>,
     /// Is told how long a block has been waiting for the stores.
     gives_up: &'a dyn Fn(Duration) -> bool,
 }
 
 impl Storing<'_> {
+    fn begin_part(&mut self) -> io::Result<Writer> {
+        let begun =
+            self.coordinator.writer_of_files(self.checkpoint, self.parts, &mut self.spoken_for);
+        let (writer, room) = begun.map_err(io::Error::other)?;
+        (self.room, self.parts) = (room, self.parts + 1);
+        Ok(writer)
+    }
+
+    fn finish_part(&mut self) -> io::Result<()> {
+        let Some(writer) = self.writer.take() else { return Ok(()) };
+        self.unless_stuck(|| writer.finish())?.map_err(io::Error::other)
+    }
+
     /// Another thread does the work, and can be left behind.
     fn unless_stuck<T: Send + 'static>(
         &self,
@@ -51,9 +70,12 @@ impl Storing<'_> {
 
 impl Sink for Storing<'_> {
     fn append(&mut self, bytes: &[u8]) -> io::Result<Block> {
-        let begin =
-            || self.coordinator.writer(self.checkpoint, Author::Files).map_err(io::Error::other);
-        let (mut writer, bytes) = (self.writer.take().map_or_else(begin, Ok)?, bytes.to_vec());
+        if self.room < bytes.len() as u64 {
+            self.finish_part()?;
+        }
+        let (mut writer, bytes) =
+            (self.writer.take().map_or_else(|| self.begin_part(), Ok)?, bytes.to_vec());
+        self.room = self.room.saturating_sub(bytes.len() as u64);
         let (block, writer) = self.unless_stuck(move || (writer.append(&bytes), writer))?;
         self.writer = Some(writer);
         block.map_err(io::Error::other)
@@ -67,23 +89,30 @@ impl Coordinator {
         checkpoint: Checkpoint,
         save: impl FnOnce(&mut dyn Sink) -> Result<T>,
     ) -> Result<T> {
-        self.store_bulk_unless(checkpoint, &|_| false, save)
+        self.store_bulk_unless(checkpoint, BTreeMap::new(), &|_| false, save)
     }
 
     /// The same, unless `gives_up` finds that a block has waited too long.
     pub fn store_bulk_unless<T>(
         &self,
         checkpoint: Checkpoint,
+        spoken_for: BTreeMap<String, u64>,
         gives_up: &dyn Fn(Duration) -> bool,
         save: impl FnOnce(&mut dyn Sink) -> Result<T>,
     ) -> Result<T> {
-        let mut sink = Storing { coordinator: self, checkpoint, writer: None, gives_up };
+        let mut sink = Storing {
+            coordinator: self,
+            checkpoint,
+            writer: None,
+            room: 0,
+            parts: 0,
+            spoken_for,
+            gives_up,
+        };
         let saved = save(&mut sink)?;
-        if let Some(writer) = sink.writer.take() {
-            // A sync that is only slow is worth waiting for.
-            sink.gives_up = &|_| false;
-            sink.unless_stuck(|| writer.finish())??;
-        }
+        // A last sync that is only slow is worth waiting for.
+        sink.gives_up = &|_| false;
+        sink.finish_part()?;
         Ok(saved)
     }
 }

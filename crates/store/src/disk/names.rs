@@ -7,6 +7,7 @@ pub fn of(Segment { epoch, checkpoint, author, .. }: Segment) -> String {
         Author::Node(node) => &format!("node{}", node.0),
         Author::Stripe(node, stripe) => &format!("node{}.{stripe}", node.0),
         Author::Files => "files",
+        Author::MoreFiles(part) => &format!("files.{part}"),
         Author::Manifest => "manifest",
         Author::Record => "record",
     };
@@ -21,6 +22,9 @@ pub fn parse(job: JobId, name: &str) -> Option<Segment> {
         "files" => Author::Files,
         "manifest" => Author::Manifest,
         "record" => Author::Record,
+        name if name.starts_with("files") => {
+            Author::MoreFiles(name.split_once('.')?.1.parse().ok()?)
+        }
         name => {
             let (node, stripe) = name.split_once('.').unwrap_or((name, "0"));
             Author::of_stripe(

@@ -1,7 +1,11 @@
 //! Chooses the stores for each copy, by the [`Ring`] and by their room.
 
-use tessellate_store::{Inventory, Stripe};
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use tessellate_store::{Inventory, Stripe, Writer};
 use tessellate_sys::Disk;
+use tessellate_types::{Author, Checkpoint};
 
 use super::Coordinator;
 use crate::commit::layout::{Pair, Share, Site};
@@ -14,6 +18,7 @@ const LEAST_LANE_BYTES: u64 = 128 << 20;
 /// So many lanes can pack as much as a fast link carries.
 const MOST_LANES: u64 = 8;
 const MOST_RELIEF_LANES: usize = 4;
+const LEAST_PART_BYTES: u64 = 4 << 20;
 const AMPLE_BYTES: u64 = 2 << 30;
 
 /// What a store last said of its place and its disk.
@@ -53,6 +58,33 @@ impl Coordinator {
         let rooms = Vec::from_iter((0..count).map(|it| room((self.turn + it) % count)));
         let best = rooms.iter().map(|it| it.1).max().expect("there is a member");
         rooms.into_iter().find(|it| it.1 >= AMPLE_BYTES.min(best / 2)).expect("the best has").0
+    }
+
+    /// Begins the next part of the files, and says how many bytes it may take. That is half of the room
+    /// that its disks have besides what is `spoken_for`, to which it is added.
+    pub fn writer_of_files(
+        &self,
+        checkpoint: Checkpoint,
+        part: u32,
+        spoken_for: &mut BTreeMap<String, u64>,
+    ) -> Result<(Writer, u64)> {
+        let room_at = |it: &&Member| {
+            let room = self.berths.get(&it.store).map_or(u64::MAX, |it| it.room_bytes);
+            room.saturating_sub(spoken_for.get(&it.address).copied().unwrap_or(0))
+        };
+        let room = |&place: &usize| self.pair(place).iter().map(room_at).min().unwrap_or(0);
+        let (place, author) = match part {
+            0 => (self.roomy_place(), Author::Files),
+            _ => (
+                (0..self.members.len()).max_by_key(room).expect("there is a member"),
+                Author::MoreFiles(part),
+            ),
+        };
+        let bytes = LEAST_PART_BYTES.max(room(&place) / 2);
+        for store in self.pair(place) {
+            *spoken_for.entry(store.address.clone()).or_default() += bytes;
+        }
+        Ok((self.writer_at(place, checkpoint, author)?, bytes))
     }
 
     /// Of the members whose stores are in use, of which there is at least one.

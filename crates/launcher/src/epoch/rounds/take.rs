@@ -1,6 +1,7 @@
 //! One checkpoint: begin, stop, settle, cut, save and commit.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -27,6 +28,8 @@ struct Snapshot {
     origin: Cut,
     time: JobTime,
     images: Vec<NodeImage>,
+    /// The bytes of memory that go to each address.
+    loads: BTreeMap<String, u64>,
 }
 
 impl Rounds {
@@ -168,16 +171,23 @@ impl Rounds {
         }
         let stripes =
             self.coordinator.stripes(&bytes, u64::from(self.cluster.cpus) / bytes.len() as u64);
+        let mut loads = BTreeMap::new();
+        for stripe in stripes.iter().flat_map(|it| &it.1).filter(|it| !it.is_relief) {
+            stripe
+                .stores
+                .iter()
+                .for_each(|it| *loads.entry(it.clone()).or_default() += stripe.bytes);
+        }
         let save =
             |(place, stripes)| Step::Save { stripes, partner: NodeId(place as u16), patience };
         self.job.tell_each(stripes.into_iter().map(save));
-        Ok(Snapshot { origin, time: self.job.mesh.now(), images })
+        Ok(Snapshot { origin, time: self.job.mesh.now(), images, loads })
     }
 
     fn save(&mut self, snapshot: Snapshot, stall: &Stall) -> Result<Manifest> {
-        let Snapshot { origin, time, images } = snapshot;
+        let Snapshot { origin, time, images, loads } = snapshot;
         stall.on_progress();
-        let files = self.save_files(origin, stall);
+        let files = self.save_files(origin, loads, stall);
         stall.on_wait_for_nodes();
         // Even if that failed: one round must end before the next begins.
         let parts = gather(&self.job, || Ok(Some(self.parts.recv().map_err(|_| Over)?)))?;
@@ -203,14 +213,19 @@ impl Rounds {
     }
 
     /// A child that is to start waits for this, and all of its parent's threads with it.
-    fn save_files(&mut self, origin: Cut, stall: &Stall) -> Result<OriginImage> {
+    fn save_files(
+        &mut self,
+        origin: Cut,
+        loads: BTreeMap<String, u64>,
+        stall: &Stall,
+    ) -> Result<OriginImage> {
         let has_given_up = Cell::new(false);
         let gives_up = |waited| {
             has_given_up.set(waited >= self.child_patience && self.job.origin().holds_up_a_child());
             has_given_up.get()
         };
         let save = |sink: &mut dyn Sink| origin.save(&mut Watched(sink, stall));
-        let saved = self.coordinator.store_bulk_unless(self.attempt, &gives_up, save);
+        let saved = self.coordinator.store_bulk_unless(self.attempt, loads, &gives_up, save);
         // Or on a disk that is only slow, a program that often forks would never have a checkpoint.
         self.child_patience *= if has_given_up.get() { 2 } else { 1 };
         saved
