@@ -29,6 +29,8 @@ The seeded bugs are `renewal-after-a-stray-swap`, `renewal-keeps-its-number` and
 `alone-and-recovery` found an older fault, which needs two new epochs and so was beyond the earlier scenarios. A store that was borrowed in mid-epoch had not been fenced.
 Its copies were counted, and the last epoch's late dismissal then deleted them. Now a store is fenced before it is borrowed or taken back. `Bug::UsesUnfenced` shows it.
 
-## What is left
+## A wrong guess
 
-If one of two nodes is lost for good, and then the job's directory is too, `--from-copies` is refused. The survivor cannot know that the other did not go on without it.
+Keeping the rolls seemed to cost a salvage nothing, since the copy of the record listed the old roll anyway. But a second opening used to drop it, and a tester showed the loss (`from-copies-needs-a-node-that-was-lost-long-ago`).
+The survivor cannot know that the other node did not go on without it. That is just a mirror's position, so the record now names it as one, and `--trust-copy` lets it do.
+The model does not take that path, whose safety is all in the user's word. A unit test holds it to that word.

@@ -192,9 +192,11 @@ fn last_noted(job: JobId) -> Option<Rank> {
 
 fn explain(refusal: Unsalvageable, search: &Search, newest: Option<&JobRecord>) -> Error {
     let Search { missing, copies, trusts_copies, client, .. } = search;
-    let needs_word = newest.is_some_and(|record| !record.standing.mirrors.is_empty())
-        && !trusts_copies
-        && last_noted(client.job).is_none();
+    let needs_word = !trusts_copies
+        && newest.map(|record| &record.standing).is_some_and(|it| {
+            !it.mirrors.is_empty() && last_noted(client.job).is_none()
+                || !it.mirrors.is_disjoint(&it.stores())
+        });
     let doubt = "cannot rule out a newer checkpoint";
     let silent = missing.join(", ");
     match refusal {

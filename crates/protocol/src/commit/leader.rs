@@ -259,7 +259,16 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
     fn proposal(&mut self) -> Record<Store, Block> {
         let mut rolls = self.record.rolls.clone();
         rolls.extend(self.new_roll());
-        let mirrors = self.mirrors.iter().flatten().chain(&self.absent_mirrors).cloned().collect();
+        let alone = self.new_roll().is_none().then_some(&self.members);
+        let mirrors = self
+            .mirrors
+            .as_ref()
+            .or(alone)
+            .into_iter()
+            .flatten()
+            .chain(&self.absent_mirrors)
+            .cloned()
+            .collect();
         Record { epoch: self.record.epoch, rolls, mirrors, saved: self.task().saved }
     }
 

@@ -18,7 +18,8 @@
 //! 7. A member whose disk has failed is no member here. A commit may change the roll as an opening
 //!    does, by marking all of the new one and half of each before it. So may a *renewal*, which commits
 //!    the last checkpoint again.
-//! 8. An epoch that can commit nothing may leave the rolls as they were.
+//! 8. An epoch that can commit nothing may leave the rolls as they were. To a salvage, its members
+//!    are then like mirrors.
 
 mod copies;
 mod leader;

@@ -17,6 +17,7 @@ pub struct Record<Store: Ord, Block> {
     /// Whoever supersedes this record must mark half of each. There are several only in passing.
     pub rolls: BTreeSet<Roll<Store>>,
     /// Stores that hold a second copy, since all the members' are in one place. No epoch needs them.
+    /// Or the members of an epoch that has kept the rolls, which a later one need not mark either.
     pub mirrors: Roll<Store>,
     /// `None` stands for the start of the program.
     pub saved: Option<Saved<Block>>,

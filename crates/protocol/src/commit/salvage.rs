@@ -91,7 +91,9 @@ impl<Store: Ord + Clone, Block: Copy + Ord> Salvage<Store, Block> {
             return Ok(SalvageStep::Read(seen));
         };
         let (mut record, witnesses) = (record.clone(), self.witnesses());
-        if self.trusts_mirrors && !record.has_majority_in(&witnesses) {
+        // The rest of a roll may still serve a launcher, which a lost directory's stores cannot.
+        let is_safe = self.trusts_majority || record.mirrors.is_disjoint(&record.stores());
+        if self.trusts_mirrors && is_safe && !record.has_majority_in(&witnesses) {
             record.rolls = [record.mirrors.clone()].into();
         }
         if !record.has_majority_in(&witnesses) {
@@ -116,5 +118,27 @@ impl<Store: Ord + Clone, Block: Copy + Ord> Salvage<Store, Block> {
         };
         let witnesses = self.ledgers.iter().filter(|(_, it)| it.as_ref().is_some_and(is_witness));
         witnesses.map(|(store, _)| store.clone()).collect()
+    }
+}
+
+#[test]
+fn a_store_that_went_on_alone_is_enough_only_on_the_users_word() {
+    use super::{Leader, Step};
+
+    for has_word in [false, true] {
+        let mut leader = Leader::<u8, ()>::new(Record::first([0, 1].into()), [0].into(), [].into());
+        let Step::Publish(checkpoint, record) = leader.open(true) else {
+            panic!("it is not first")
+        };
+        let (mark, mut ledger) =
+            (Mark { epoch: record.epoch, checkpoint, manifest: () }, Ledger::default());
+        ledger.record(mark).unwrap();
+        let mut salvage = Salvage::new([0].into());
+        salvage.trust_mirrors();
+        salvage.trusts_majority = has_word;
+        salvage.on_ledger(0, Some(ledger));
+        salvage.on_ledger(1, None);
+        salvage.on_record(mark, record);
+        assert_eq!(salvage.step().is_ok(), has_word);
     }
 }
