@@ -184,6 +184,8 @@ impl Control {
             let place = job.roster.lock().node_of(thread);
             let place = place.with_context(|| format!("there is no {thread}"))?;
             if place == to {
+                // It may have come there by itself, and must stay all the same.
+                job.tell(place, ToWorker::Migrate(thread, to));
                 return Ok(());
             }
             ensure!(

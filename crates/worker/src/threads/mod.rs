@@ -156,6 +156,14 @@ impl ThreadTable {
         }
     }
 
+    /// Likewise.
+    pub fn keep_here(&self, tid: Tid) {
+        if let Some(thread) = self.state.lock().threads.get(&tid) {
+            thread.placed_by_hand.store(true, SeqCst);
+            thread.take_destination();
+        }
+    }
+
     pub fn has_had_its_turn(&self, tid: Tid) -> bool {
         self.state.lock().threads.get(&tid).is_some_and(|thread| thread.has_had_its_turn())
     }
