@@ -12,7 +12,7 @@
 //! - The [`pool`] has the nodes, which an [`order`] may change. A [`witness`] shows a directory to be old.
 //! - [`commit`] begins each epoch at the stores, and makes its checkpoints count. The [`clock`] goes on from those.
 //! - [`stats`] and [`watch`] keep what the nodes report, which they do to the [`live`] epoch.
-//! - The [`board`] outlasts the epochs. The [`monitor`] shows it, and [`signals`] and [`control`] put orders on it. So does a [`handover`].
+//! - The [`board`] outlasts the epochs. The [`monitor`] shows it, and [`signals`] and [`control`] put orders on it. So does a [`handover`]. [`outage`] limits the wait for the record.
 //! - The [`steward`] changes the members as nodes come and go. A job that lacks too many waits, with [`backoff`].
 //! - The job's [`course`] passes through one [`epoch`] after another, and may be kept for a [`retry`]. The [`driver`] runs those.
 //! - [`outlets`] is what any launcher does once it has the record. First it asks whether it may [`discard`] whatever [`earlier`] jobs have left.
