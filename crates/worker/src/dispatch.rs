@@ -109,7 +109,9 @@ impl Inbox {
             }
             ToWorker::Echo(sent) => self.node().link.tell_launcher(&ToLauncher::Echo(sent)),
             ToWorker::Poke(tid) => self.node().threads.poke(tid),
-            ToWorker::Migrate(tid, to) if to == self.node().link.id => self.node().threads.keep_here(tid),
+            ToWorker::Migrate(tid, to) if to == self.node().link.id => {
+                self.node().threads.keep_here(tid)
+            }
             ToWorker::Migrate(tid, to) => self.node().threads.send_away(tid, to),
             ToWorker::RandomMigrate(tid, to) if self.node().threads.has_had_its_turn(tid) => {
                 self.node().threads.send_away(tid, to);
