@@ -1,8 +1,8 @@
-# Another process appends numbered lines to out, opening it for each, while a worker of the job of turns.sh is killed.
+# Another process appends numbered lines to out, in bursts, while a worker of the job of turns.sh is killed.
 save_at one; pass one; at two
 # A write at the offset of `>` would land on their lines, as it does natively.
 rm "$dir/signs/one"
-perl -e 'until (-e "$ARGV[0]/enough") { open my $f, ">>", "out" or die; syswrite $f, "other " . ++$n . "\n" or die; close $f } print $n' "$dir" >"$dir/count" & other=$!
+perl -e 'until (-e "$ARGV[0]/enough") { open my $f, ">>", "out" or die; syswrite $f, "other " . ++$n . "\n" or die for 1 .. 200; close $f } print $n' "$dir" >"$dir/count" & other=$!
 within 10 grep -q other out || unsure "nobody appends"
 [ -n "${CONTROL:-}" ] || kill_worker
 touch "$dir/enough"; wait $other || unsure "the other process failed"
