@@ -6,6 +6,6 @@
 
 **Cause.** crates/rollback/src/restore/given.rs:277 (is_same) takes whatever has the name for the job's file, and line 175 fills it in place. It is no survivor, so nothing judges or spares it. Read; the outcome fits it.
 
-**Fix.** Another inode at the output's name is refused unless it is empty or begins with the checkpoint's bytes. With `--keep-new-files` its content is set aside.
+**Fix.** Another inode at the output's name is refused unless it is empty or begins with the checkpoint's bytes. With `--keep-new-files`, or under the same command, whose script may have made it, its content is set aside.
 
 **Test.** `tests/bugs/cases/resume-destroys-another-file-at-its-outputs-name`.

@@ -69,6 +69,7 @@ impl Plan<'_> {
             slot.as_ref().filter(|it| it.key.is_none()).zip(wanted.names.first())
             && self.image.is_some()
             && !self.launch.settings.keep_new_files
+            && !self.follows_script()
             && !self.is_unwritten(wanted)
             && wanted.new_front.get() == 0
             && name.leads_to(slot.inode)
