@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, JobTime};
 
-use crate::context::Context;
+use crate::context::{Context, SysResult};
 use crate::time::TimeFormat;
 use crate::{Errno, Thread};
 
@@ -69,14 +69,14 @@ impl Context<'_> {
     }
 
     /// As in Linux, a wait whose answer has come gives that before any signal. Says whether it has.
-    pub fn finish_if_ready(&mut self) -> bool {
+    pub fn finish_if_ready(&mut self, dispatch: fn(&mut Context) -> SysResult) -> bool {
         use crate::table::Sysno::{self, *};
         let waits =
             [epoll_pwait, epoll_pwait2, epoll_wait, poll, ppoll, pselect6, select, wait4, waitid];
         let is_wait = Sysno::new(self.number() as usize).is_some_and(|it| waits.contains(&it));
         let Some(call) = self.thread.unfinished.as_ref().filter(|_| is_wait) else { return false };
         self.progress = call.progress.clone();
-        let outcome = crate::process::dispatch(self);
+        let outcome = dispatch(self);
         self.progress = Progress::default();
         let Ok(value) = outcome else { return false };
         self.thread.unfinished = None;

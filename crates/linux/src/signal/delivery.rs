@@ -6,7 +6,7 @@ use super::frame;
 use crate::calls::{Ending, Errand, ProcessCall, SigAction, SigInfo, SigSet, Taken};
 use crate::context::{Context, Stop, SysResult};
 use crate::memory::read_changed_files;
-use crate::process::{end_process, separate};
+use crate::process::{dispatch, end_process, separate};
 use crate::time::tell_clocks;
 
 /// What Linux raises when it cannot write or read a signal frame.
@@ -38,7 +38,7 @@ fn deliver_all_but(cx: &mut Context, held_back: SigSet) -> SysResult<()> {
         }
         if !cx.thread.signals.should_ask(held_back) {
             return Ok(());
-        } else if !std::mem::replace(&mut has_tried, true) && cx.finish_if_ready() {
+        } else if !std::mem::replace(&mut has_tried, true) && cx.finish_if_ready(dispatch) {
             continue;
         }
         let allowed = SigSet::ALL - cx.thread.signals.mask - held_back;

@@ -28,14 +28,6 @@ pub struct MappingClient {
     has_left_work: Cell<bool>,
 }
 
-impl Mappings {
-    /// Returns once the sweeper has done all that it has been given so far.
-    pub fn await_sweeper(&self, mailbox: &Mailbox) {
-        self.sweeper.send(Sweep::Marker(mailbox.asker())).expect("the sweeper never ends");
-        unpack!(mailbox.peer_reply(), PeerReply::Ack => ());
-    }
-}
-
 impl MappingClient {
     pub fn new(mappings: &'static Mappings, mailbox: Rc<Mailbox>) -> MappingClient {
         let Mappings { link, memory, .. } = mappings;

@@ -19,9 +19,9 @@ use tessellate_types::{Addr, NodeId, Span};
 
 use crate::discard::Discarder;
 use crate::link::{Link, Queries};
-use crate::mailbox::{Mail, Mailboxes};
+use crate::mailbox::{Mail, Mailbox, Mailboxes};
 use crate::memory::{CachedMappings, Memory};
-use crate::messages::{Peer, PeerReply};
+use crate::messages::{Peer, PeerReply, unpack};
 
 pub struct Mappings {
     link: &'static Link,
@@ -35,6 +35,12 @@ pub struct Mappings {
 }
 
 impl Mappings {
+    /// Returns once the sweeper has done all that it has been given so far.
+    pub fn await_sweeper(&self, mailbox: &Mailbox) {
+        self.sweeper.send(sweeper::Sweep::Marker(mailbox.asker())).expect("the sweeper never ends");
+        unpack!(mailbox.peer_reply(), PeerReply::Ack => ());
+    }
+
     pub fn new(mailboxes: &'static Mailboxes, discarder: &'static Discarder) -> Mappings {
         let &Discarder { link, queries, memory, .. } = discarder;
         let authority = Mutex::new(Authority::new(link.id, link.plan.nodes));

@@ -72,11 +72,12 @@ impl Veteran {
         launcher
     }
 
-    /// `repeats` is how many earlier checks a rollback has made it report again.
+    /// `repeats` is how many earlier checks a rollback has blanked, and made it report again.
     fn check(&mut self, repeats: usize) {
         writeln!(self.process.0.stdin.as_ref().unwrap()).unwrap();
         self.lines_given += 1;
-        self.await_text("stderr", "checked", self.lines_given + repeats);
+        self.await_text("stderr", "checked", self.lines_given);
+        self.await_text("stderr", "       \n", repeats);
     }
 
     fn finish(&mut self) {
