@@ -1,0 +1,11 @@
+# `timer-after-mains-exit-stops-the-program`
+
+**Found by** a model that tried to break these fixes, and wrote none of them.
+
+**Showed.** As in timer-among-idle-threads-stops-the-program, but main ends by pthread_exit. 1,023 threads sleep, and one has a second of work, with a timer of 250 us. It has not ended after 30 s. On busy cores 4 ms was enough. No regression: that fix misses this path.
+
+**Cause.** crates/tasks/src/signals.rs:293 (post) calls offer_to_all at every tick once the main thread has gone. Only read; the control fits.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/timer-after-mains-exit-stops-the-program`.
