@@ -110,5 +110,5 @@ trial() {
 }
 
 halts=0
-for seed in ${SEEDS:-$(seq 7) 138}; do trial || { halts=$((halts + 1)); "$ts" remove "$dir/job"; }; done
+for seed in ${SEEDS:-$(seq 8) 138}; do trial || { halts=$((halts + 1)); "$ts" remove "$dir/job"; }; done
 holds "nothing was lost or wrong, and $halts runs halted"
