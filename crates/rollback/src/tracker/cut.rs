@@ -194,7 +194,11 @@ impl Tracker {
         ledger.segments = in_use.iter().map(at_first).collect();
         let sparse = in_use.into_iter().filter(|(segment, len)| 2 * len < ledger.segments[segment]);
         ledger.sparse = sparse.map(|(segment, _)| segment).collect();
-        for file in ledger.files.values().filter_map(Weak::upgrade) {
+        // Others have deleted these since they were saved, and new files have their numbers.
+        let displaced = ledger.named.values().filter(|file| {
+            ledger.files.get(&file.inode).is_none_or(|it| it.as_ptr() != Arc::as_ptr(file))
+        });
+        for file in ledger.files.values().filter_map(Weak::upgrade).chain(displaced.cloned()) {
             let Some(saved) = image.files.get(&file.key) else { continue };
             let mut state = file.state.lock();
             state.is_left_out = saved.content.is_none() && state.is_written && !state.is_writable;

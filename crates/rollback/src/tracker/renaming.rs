@@ -280,10 +280,12 @@ impl Ledger {
             self.turns.claimed.remove(&name);
             is_released.then(|| self.has_released(name)).transpose()?;
         }
-        for (file, name) in gained.into_iter().filter(|(file, name)| name.leads_to(file.inode)) {
+        for (file, name) in gained {
             // Only to forget the name that it had.
             file.find();
-            file.add_name(&name);
+            if name.leads_to(file.inode) {
+                file.add_name(&name);
+            }
         }
         if let Some(file) = loser {
             let mut state = file.state.lock();
