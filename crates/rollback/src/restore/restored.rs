@@ -121,6 +121,16 @@ impl Plan<'_> {
             ledger
                 .names
                 .retain(|name, _| !self.left_to_others.contains(name) && !gone.contains(name));
+            let is_emptied = |name: &Location, key| {
+                self.files.get(key).is_some_and(|it: &Wanted| it.stays && it.others_wrote())
+                    && name.metadata().is_ok_and(|it| it.len() == 0)
+            };
+            for (name, entry) in &image.names {
+                let has_gone = !ledger.names.contains_key(name) && !name.exists();
+                if has_gone || matches!(entry, Entry::File(key) if is_emptied(name, key)) {
+                    ledger.was_given_up(name);
+                }
+            }
             // A file that went to one of the launcher's descriptors may have a new name.
             for (file, way, _) in files.values().filter(|it| it.0.state.lock().given.is_some()) {
                 ledger.names.retain(|_, entry| *entry != Entry::File(file.key));

@@ -21,6 +21,8 @@ pub struct Losses {
     last: Option<Instant>,
     /// From when a signal to stop may have been the reason.
     suspect_since: Option<Instant>,
+    /// What a restore has left deleted or emptied, and no cut has seen yet.
+    given_up: Vec<Location>,
     /// The directories from which files were found to have gone by the checkpoint before, and by this.
     outboxes: BTreeSet<Location>,
     next_outboxes: BTreeSet<Location>,
@@ -29,6 +31,10 @@ pub struct Losses {
 impl Losses {
     pub fn begin_cut(&mut self) {
         self.outboxes = std::mem::take(&mut self.next_outboxes);
+        for name in std::mem::take(&mut self.given_up) {
+            self.note_outbox(&name);
+            self.note(&name);
+        }
     }
 
     pub fn note(&mut self, name: &Location) {
@@ -64,6 +70,11 @@ impl Tracker {
 }
 
 impl Ledger {
+    /// The last checkpoint still has what a restore has not put back at that name.
+    pub fn was_given_up(&mut self, name: &Location) {
+        self.losses.given_up.push(name.clone());
+    }
+
     /// For a name that has gone, and whose directories have had their turn. Returns whether the
     /// next image has it all the same.
     pub(super) fn keeps_lost_name(&mut self, name: &Location) -> bool {
