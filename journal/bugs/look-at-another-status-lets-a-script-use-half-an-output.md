@@ -8,6 +8,6 @@
 
 **Fix.** It follows [every step of such a script](../operating/overseeing-a-script.md#judging-steps-and-not-text), and ends it before one can use what the run has written.
 
-**Cost.** Until the run is finished, a script is ended if it reads or moves any of its outputs, even to count or keep them, and it cannot remove an input. `--script-checks-status` lifts both. Its calls are slower meanwhile.
+**Cost.** Until the run is finished, a script is ended if it reads or moves any of its outputs, even to count or keep them, or removes an input. `--script-checks-status` lifts both. Its calls are slower meanwhile.
 
 **Test.** `tests/bugs/cases/look-at-another-status-lets-a-script-use-half-an-output`.

@@ -6,6 +6,6 @@
 
 **Cause.** The guard [cannot tell](../operating/overseeing-a-script.md#judging-steps-and-not-text) that step from one of a script that has seen the status.
 
-**Fix.** Once a script has shown that it went past its run, by ending with 0 or by reaching for the output, the guard removes the empty files that it has made since. That takes the `>` file of the step that it ends, too. A script that has requeued its job keeps them.
+**Open.** To remove the empty files that such a script has made was built, and taken out: it [took a finished sample's marker](guard-removes-a-finished-samples-marker.md).
 
 **Test.** `tests/bugs/cases/marker-after-an-ignored-stop-skips-the-run`.

@@ -6,6 +6,6 @@
 
 **Cause.** The guard [cannot tell](../operating/overseeing-a-script.md#judging-steps-and-not-text) that step from one of a script that has seen the status.
 
-**Open.** To end such a script at any new file would end the documented Snakemake retry, and scripts that note a stop before they requeue. Empty markers [are removed](marker-after-an-ignored-stop-skips-the-run.md). Any other file may be another sample's result.
+**Open.** To end such a script at any new file would end the documented Snakemake retry, and scripts that note a stop before they requeue. To remove it afterwards is unsafe, since it may be another sample's result.
 
 **Test.** `tests/bugs/cases/written-marker-after-an-ignored-stop-skips-the-run`.

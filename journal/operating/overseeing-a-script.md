@@ -33,7 +33,9 @@ and the launcher tells it which files the job has written and read. No step can 
 | A real parser for the shell | Four dialects, `source`, `eval` and Python. To look at a status is not yet to act on it |
 | Take every file for the run's that changed while it ran | It needs nothing from the launcher, but would take in an engine's other rules |
 | Fail the read, and let the script go on | `cat a b >all` would go on with `b` alone |
-| End the script when it removes an input, too | A trap that tidies up after `scontrol requeue` would cancel that requeue |
+| Fail the removal of an input, and let the script go on | Built. A loop then [added its next sample to the old one](../bugs/kept-input-joins-the-next-samples.md) |
+| Remove the empty files that the script has made meanwhile | Built. It took [a finished sample's marker](../bugs/guard-removes-a-finished-samples-marker.md) |
+| Let a shell write no file once `$(...)` has had the output | Built. It ended [a retry that opened its log](../bugs/retrys-own-log-kills-its-script-in-silence.md) |
 
-**What is left.** A step that touches none of those files still runs, such as `date >done`. Its calls are those of `|| date >failed`, so no watching can tell the two apart. Only empty files are removed afterwards.
+**What is left.** A step that touches none of those files still runs, such as `date >done`. Its calls are those of `|| date >failed`, so no watching can tell the two apart. A shell can also write what `$(...)` has collected.
 A command that is refused before it has read its checkpoint knows only its redirections. After a halt a pipeline's readers see the end, since their deaths would turn its 125 into 143.

@@ -15,8 +15,6 @@ pub struct Footprint {
     inputs: BTreeSet<u64>,
     /// Each two words of its command that follow each other.
     phrases: BTreeSet<u64>,
-    /// A shell has collected its output, as for `$(...)`, and may put that anywhere.
-    pub is_in_shell: bool,
 }
 
 impl Footprint {

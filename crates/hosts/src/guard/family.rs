@@ -124,12 +124,9 @@ impl Family {
         !self.pipeline().is_subset(&self.ancestors.iter().flat_map(collected).collect())
     }
 
-    /// Whether a shell has read the run's standard output, and not as part of a log.
-    pub fn has_output_in_shell(&self) -> bool {
-        let own =
-            self.pipes.get(&STDOUT_FILENO).filter(|&it| Some(it) != self.pipes.get(&STDERR_FILENO));
-        let mut shells = self.ancestors.iter().filter(|&&it| super::heed::is_shell(it));
-        own.is_some_and(|own| shells.any(|&it| files(it, FDPermissions::READ).contains(own)))
+    /// Then what its readers write is a log.
+    pub fn pipes_errors(&self) -> bool {
+        self.pipes.contains_key(&STDERR_FILENO)
     }
 
     /// The nearest ancestor that is not itself a part of the run's pipeline.

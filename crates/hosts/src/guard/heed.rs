@@ -47,7 +47,7 @@ fn heed(pid: i32) -> Heed {
     }
 }
 
-pub fn is_shell(pid: i32) -> bool {
+fn is_shell(pid: i32) -> bool {
     executable(pid).is_some_and(|it| tessellate_sys::process::is_shell(&it))
 }
 

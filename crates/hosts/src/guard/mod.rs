@@ -106,8 +106,7 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
         return Ok(());
     }
     let is_heeded = heed::may_be_heeded(&family, is_hidden);
-    run.attempt.files.is_in_shell = family.has_output_in_shell();
-    for reader in family.readers(false).0 {
+    for reader in family.readers(false).0.into_iter().filter(|_| !family.pipes_errors()) {
         family::files(reader, FDPermissions::WRITE)
             .iter()
             .for_each(|it| run.attempt.files.add_output(it));
@@ -130,6 +129,11 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
     (run.call, run.pipes) = Default::default();
     if family::is_pipe(io::stderr()) {
         close_standard_error();
+        // Our later messages must still reach somebody.
+        let log = format!("/proc/{}/fd/{STDERR_FILENO}", family.script);
+        if std::path::Path::new(&log).is_file() {
+            let _ = File::options().append(true).open(log).map(dup2_stderr);
+        }
     }
     let end_script = || {
         Family::of(launcher, &births, &run.pipes).inspect(|it| end::end_script(it, &mut run, true));

@@ -14,7 +14,7 @@ use tessellate_sys::child::{Sighting, kill};
 use tessellate_sys::trace::{self, Call, Stop, Tracee};
 
 use super::family::{self, Family, birth, is_tessellate};
-use super::steps::{Misstep, NewFiles, Rules};
+use super::steps::{Misstep, Rules};
 use super::{Unfinished, next_call, say};
 use crate::slurm;
 
@@ -56,7 +56,6 @@ impl Watch {
         let noted = debts.clone();
         thread::spawn(move || take_notes(&inbox, &noted));
         let (script, logs) = (Tracee(script), family::logs(script));
-        let mut new_files = NewFiles::default();
         while let Some((tracee, stop)) = trace::next_stop()? {
             let debts = debts.lock();
             let signal = if let Stop::Signalled(signal) = stop { signal } else { 0 };
@@ -67,7 +66,6 @@ impl Watch {
                 break;
             };
             if tracee == script && is_success(script, &stop) {
-                new_files.remove_empty();
                 say("the batch script is ending with status 0, but one of its runs has not \
                      finished, so the job fails; if that is as it should be, add \
                      --script-checks-status");
@@ -82,25 +80,21 @@ impl Watch {
                 if is_run { rules.judge_run(tracee.0) } else { rules.judge_call(seen.as_ref()?) }
             });
             drop(debts);
-            match misstep {
-                Some(Misstep::Uses(name)) => {
-                    new_files.remove_empty();
-                    say(format_args!(
-                        "ending the batch job, since its script would use half an output, at {}; if \
-                         it knows that the run has not finished, add --script-checks-status",
-                        name.display()
-                    ));
-                    let line = family::line_between(tracee.0, script.0);
-                    end_script();
-                    // A trap for `SIGTERM` would let them go on.
-                    line.for_each(|it| _ = kill(it, libc::SIGKILL));
-                    break;
-                }
-                Some(Misstep::Removes(name)) => {
-                    say(format_args!("{} stays, since an unfinished run needs it", name.display()));
-                    let _ = tracee.skip_call(-libc::EBUSY);
-                }
-                None => new_files.note(seen.as_deref().unwrap_or_default()),
+            if let Some(misstep) = misstep {
+                let (what, name) = match misstep {
+                    Misstep::Uses(name) => ("use half an output", name),
+                    Misstep::Removes(name) => ("remove an input", name),
+                };
+                say(format_args!(
+                    "ending the batch job, since its script would {what}, at {}; if it knows that \
+                     the run has not finished, add --script-checks-status",
+                    name.display()
+                ));
+                let line = family::line_between(tracee.0, script.0);
+                end_script();
+                // A trap for `SIGTERM` would let them go on.
+                line.for_each(|it| _ = kill(it, libc::SIGKILL));
+                break;
             }
             // These fail only if it has just been killed.
             let _ = match stop {

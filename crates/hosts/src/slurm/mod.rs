@@ -128,10 +128,6 @@ pub fn is_in_grace_time() -> bool {
     })
 }
 
-pub(crate) fn is_requeued() -> bool {
-    own_job().is_some_and(|job| has_restarted(&job))
-}
-
 fn has_restarted(job: &str) -> bool {
     field(job, "Restarts") != Some(&env::var("SLURM_RESTART_COUNT").unwrap_or("0".into()))
 }

@@ -29,7 +29,7 @@ submit() {
 is_whole() { seq 60 | cmp -s - out; }
 for steps in 'RUN >draft; cp draft out' 'RUN draft; sort -n -o out draft' 'RUN draft; mv draft out' 'RUN draft; echo done' \
   'mkdir a; RUN a/draft; mv a b; cat b/draft >out' 'trap : TERM; RUN draft; (trap "" TERM; cat draft >>out)' \
-  'lines=$(RUN); echo "$lines" >out' 'set -o pipefail; RUN | cat >draft; cp draft out' \
+  'set -o pipefail; RUN | cat >draft; cp draft out' \
   "RUN draft; $ts run -- cp draft out" "python3 -c 'import os, shutil; os.system(\"RUN draft\"); shutil.copy(\"draft\", \"out\")'"; do
   submit "$steps; rm in"
   is_whole && continue
