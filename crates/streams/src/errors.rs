@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, fcntl_getfl, fstat, tell};
 use serde::{Deserialize, Serialize};
 use tessellate_formats::Kind;
-use tessellate_hostfs::{Location, inode_of, reopen};
+use tessellate_hostfs::{FileIdentity, Location, Time, examine, inode_of, reopen};
 use tessellate_rollback::{Fence, Launch, Tracker, frame, unframe};
 
 use crate::log::{find, read};
@@ -27,8 +27,8 @@ const BLANK: u8 = b' ';
 
 #[derive(Serialize, Deserialize)]
 enum Entry {
-    /// It comes first.
-    File(Option<Location>),
+    /// It comes first. The time of birth tells it from a later file of that name.
+    File(Option<Location>, Option<Time>),
     Written {
         at: u64,
         len: u64,
@@ -104,8 +104,9 @@ impl ErrorFile {
             let (mut rest, mut file) = (&notes[..], None);
             while let Some((entry, more)) = unframe(Kind::ERROR_ENTRY, rest) {
                 match (entry, &file) {
-                    (Entry::File(name), _) => {
-                        let found = find_file(launch, name);
+                    (Entry::File(name, born), _) => {
+                        let found = find_file(launch, name)
+                            .filter(|it| birth(it).zip(born).is_none_or(|(now, then)| now == then));
                         file = found.and_then(|it| open_again(launch, it, OFlags::RDWR));
                     }
                     (Entry::Written { at, len, hash }, Some(file)) => blank(file, at, len, hash)?,
@@ -129,7 +130,7 @@ impl Notes {
     /// A full disk must not keep the program from saying so.
     fn save(&mut self, written: impl AsFd, next: &Stretch) {
         if self.file.is_none() {
-            let head = frame(&Entry::File(Location::of(written)));
+            let head = frame(&Entry::File(Location::of(&written), birth(&written)));
             let file = File::create(self.fence.own(&self.name)).ok();
             self.file = file.filter(|it| it.write_all_at(&head, 0).is_ok());
             self.place = head.len() as u64;
@@ -160,6 +161,10 @@ impl Stretch {
         let (len, hash) = (self.hasher.count(), self.hasher.finalize().into());
         frame(&Entry::Written { at: self.at, len, hash })
     }
+}
+
+fn birth(file: impl AsFd) -> Option<Time> {
+    examine(file).ok().map(|it| FileIdentity::of(&it).born).filter(|&it| it != (0, 0))
 }
 
 /// An earlier launcher may have had another than ours.
