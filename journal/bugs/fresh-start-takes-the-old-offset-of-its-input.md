@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/cases/fresh-start-takes-the-old-offset-of-its-input`.
 
 **Cost.** A retry loop must have the `<` on the command, as it must with a checkpoint.
+
+The same 1,500 draws showed one more fault, at seed 20270461: a command without the job's pipe went on, changed files, and only then halted. It is now refused first.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/cases/takeover-undoes-others-rows`.
 
-**Cost.** Two more syncs of the log for each transaction on such a file.
+**Cost.** The takeover halts, as a resume does. Two more syncs of the log for each transaction on such a file.

@@ -224,3 +224,11 @@ The last column counts cases in `tests/bugs/cases` whose head names the id, and 
 | `own-directories` | not exercised |  | 2, such as planted-log-disables-the-standby |
 | `no-data-in-logs` | held | only the guest's nonces in `--log` |  |
 | `no-root` | not exercised |  |  |
+
+## Again, at b559304f
+
+A model that tested the standby and etcd, and wrote none of them, ran the same rig and `tools/promises/check --seed 9201` on four cores: 64 trials, with 767 faults.
+No job gave 0 with a wrong output, and no confirmed round was undone. Of 138 promises 57 held, 66 were not exercised, and 15 were broken, mostly by its 13 cases of standbys and etcd.
+
+In trial 22 the program read zeroes from a file whose writes had succeeded, under a quota. 70 repeats did not show it again. Forcing it gave
+[`checkpoint-uses-up-the-error-of-a-close`](../bugs/checkpoint-uses-up-the-error-of-a-close.md), the likely cause, and [`repeated-write-hides-a-lost-one-on-nfs`](../bugs/repeated-write-hides-a-lost-one-on-nfs.md).

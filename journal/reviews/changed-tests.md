@@ -42,3 +42,20 @@ The neighbour's test in `rollback/neighbour.rs` is new in this release. It came 
 233 cases that hold in 0.3.0 were run once on 10ef0cda, on 32 busy cores. 222 showed their bug. Eight held since they are of faults that the fixes brought in.
 `timer-faster-than-the-link-starves-a-short-visit` and `zero-pages-keep-a-node-from-being-drained` held too, and `timer-signals-restart-a-long-visit-for-ever` gave no verdict.
 The last two showed their bugs in a run of the gate before their fixes. The first did not, so it is a weak test.
+
+## From b559304f to 7785a935
+
+Another model that wrote none of them checked these. About 30 changed files are as strict or stricter. These are not:
+
+| Test | Change |
+|---|---|
+| `abandoned-command-runs-to-its-end` | It accepts a halt that comes before the command's act, and holds only so |
+| `command-that-ran-ahead-halts-the-job` | It demanded that very act. Its old demands now need `--rerun-children` |
+| `cluster::refuses::fcntl` | It demands a halt. Its old demands need `TESSELLATE_ALLOW_REFUSALS=1` |
+| `tests/guests/watchdog.c` | Its beats come from a thread of their own. The old guest started threads between its looks for a cue, and so its command was refused |
+| `look-at-another-status-lets-a-script-use-half-an-output` | One row became the open case `script-writes-what-it-collected-of-a-stopped-run` |
+| `rollback-loses-a-line-appended-to-its-output` | It is weak: it shows its race in one run of five without the fix. Its first version still loses one line, probably to the job's own write, which was not confirmed |
+| `recovery-hides-a-deleted-output-from-the-stop` | It keeps touching the directory, to take timing out. Its first version holds too |
+
+Six tests that had been loosened before 0.2.0 have their limits back: `displaced-threads-starve`, `silent-head-stalls-the-start-of-workers`, `large-input-changes-while-it-is-hashed`, the wrapped scripts' minute,
+the cut-off beside a stuck disk, and a slow node's 150 s. For the last, its first rest went from 240 s to 100 s. The last two belong to campaigns, which have not been run since.
