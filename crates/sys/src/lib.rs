@@ -5,10 +5,11 @@
 //!
 //! The host:
 //!
+//! - A [`file_version`], which knows this machine's boot.
 //! - [`cpu`] finds what the CPUs of a cluster have in common, and a [`fault`] is what one reports.
 //! - [`mapped`] memory, a [`slate`] that two processes share, our [`limits`], and the [`memory`] that this machine can spare.
 //! - A [`thread`], its [`timer`], [`idle`] cores and [`per_core`] values. One that is [`apart`] has its own directory.
-//! - Files: a [`descriptor`], the [`disk`], a [`file_version`], a [`file_view`], and how to [`revalidate`] a name.
+//! - Files: a [`descriptor`], the [`disk`], a [`file_view`], and how to [`revalidate`] a name.
 //! - [`socket`] makes a guest's calls on real sockets, from the plain bytes that it gave. The [`resolver`] finds hosts.
 //! - [`ours`] says whether a directory or a peer is our user's. [`trace`] follows a script that runs natively.
 //! - [`sparse`] leaves the zero bytes out of pages, and [`letters`] shortens text such as DNA.

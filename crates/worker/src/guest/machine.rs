@@ -81,7 +81,7 @@ impl Machine for Guest {
         let start = self.mappings.map_region(place, len, mapping)?;
         self.want_huge_pages(Span::at(start, len), false);
         if mapping.prot.covers(Prot::EXEC) && mapping.file().is_some() {
-            self.on_new_code();
+            super::telltales::on_new_code(self);
         }
         Ok(start)
     }

@@ -266,7 +266,7 @@ impl Guest {
     }
 
     fn run_until_trap(&mut self, thread: &mut Thread) -> Flow {
-        self.prepare_for_telltales(thread);
+        telltales::prepare(self, thread);
         let let_go = thread.registers;
         if let Some(stay) = &mut self.traveller.stay {
             stay.on_resume();

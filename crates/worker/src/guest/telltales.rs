@@ -29,42 +29,38 @@ impl KnownTelltales {
     }
 }
 
-impl Guest {
-    /// The thread has mapped code, which any node may run once its call has returned.
-    pub(super) fn on_new_code(&mut self) {
-        let found = self.find_telltales();
-        if found.0 & !self.services.telltales.get().0 != 0 {
-            let asker = self.mailbox.asker();
-            self.link.all().for_each(|node| self.link.tell(node, Peer::Telltales(asker, found)));
-            self.link.all().for_each(|_| unpack!(self.mailbox.peer_reply(), PeerReply::Ack => ()));
-        }
+/// The thread has mapped code, which any node may run once its call has returned.
+pub(super) fn on_new_code(guest: &mut Guest) {
+    let found = find_telltales(guest);
+    if found.0 & !guest.services.telltales.get().0 != 0 {
+        let asker = guest.mailbox.asker();
+        guest.link.all().for_each(|node| guest.link.tell(node, Peer::Telltales(asker, found)));
+        guest.link.all().for_each(|_| unpack!(guest.mailbox.peer_reply(), PeerReply::Ack => ()));
     }
+}
 
-    fn find_telltales(&mut self) -> Telltales {
-        child::ask_origin(self, self.tid, ProcessCall::FindTelltales)
+fn find_telltales(guest: &mut Guest) -> Telltales {
+    child::ask_origin(guest, guest.tid, ProcessCall::FindTelltales)
+}
+
+/// Comes before each run of the thread's code.
+pub(super) fn prepare(guest: &mut Guest, thread: &Thread) {
+    let known = &guest.services.telltales;
+    if !known.has_asked.load(SeqCst) {
+        known.add(find_telltales(guest));
     }
-
-    /// Comes before each run of the thread's code.
-    pub(super) fn prepare_for_telltales(&mut self, thread: &Thread) {
-        let known = &self.services.telltales;
-        if !known.has_asked.load(SeqCst) {
-            known.add(self.find_telltales());
-        }
-        let found = known.get();
-        let names_core = found.has(Telltales::RDTSCP) || found.has(Telltales::RDPID);
-        let confined = names_core.then(|| thread.confined_cpu(self)).flatten();
-        if confined.is_some() && found.has(Telltales::RDPID) {
-            self.halt(
-                "the program pins a thread to cores, and its code has the instruction rdpid, which \
+    let found = known.get();
+    let names_core = found.has(Telltales::RDTSCP) || found.has(Telltales::RDPID);
+    let confined = names_core.then(|| thread.confined_cpu(guest)).flatten();
+    if confined.is_some() && found.has(Telltales::RDPID) {
+        guest.halt(
+            "the program pins a thread to cores, and its code has the instruction rdpid, which \
                  would name another core: turn its pinning off, or use a build without rdpid",
-            );
-        }
-        let is_read = found.has(Telltales::RDTSC) || found.has(Telltales::RDTSCP);
-        let counter = Some(self.cluster().counter).filter(|it| is_read && it.only_boot.is_none());
-        let answers = (counter.is_some() || confined.is_some()).then(|| CounterAnswers {
-            counter,
-            core: confined.unwrap_or_else(|| self.current_cpu()),
-        });
-        self.host.vcpu.set_counter_answers(answers);
+        );
     }
+    let is_read = found.has(Telltales::RDTSC) || found.has(Telltales::RDTSCP);
+    let counter = Some(guest.cluster().counter).filter(|it| is_read && it.only_boot.is_none());
+    let answers = (counter.is_some() || confined.is_some())
+        .then(|| CounterAnswers { counter, core: confined.unwrap_or_else(|| guest.current_cpu()) });
+    guest.host.vcpu.set_counter_answers(answers);
 }
