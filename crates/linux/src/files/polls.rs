@@ -9,8 +9,8 @@ use crate::calls::FileCall;
 use crate::context::{Context, Stop, SysResult};
 use crate::table::Sysno::{self, *};
 
-/// The CPU time that a turn of a loop which only waits may take.
-const LONGEST_POLL: Duration = Duration::from_millis(100);
+/// The CPU time that a turn of a loop which only waits may take. That includes our work on its calls.
+const LONGEST_POLL: Duration = Duration::from_secs(1);
 #[rustfmt::skip]
 const LOOKS: [Sysno; 12] = [
     access, faccessat, faccessat2, lstat, newfstatat, open, openat, openat2, readlink, readlinkat,
