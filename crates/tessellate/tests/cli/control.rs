@@ -12,9 +12,14 @@ fn threads_by_node(job: &LiveJob) -> Vec<Vec<i32>> {
     eventually("five threads", || Some(placed()).filter(|nodes| nodes.concat().len() == 5))
 }
 
+/// A thread that visits its lock is listed on the lock's node meanwhile.
+fn job_whose_threads_stay() -> LiveJob {
+    LiveJob::start(&["--nodes", "3", "--visits", "never"])
+}
+
 #[test]
 fn status_follows_a_job_to_its_end() {
-    let mut job = LiveJob::on_three_nodes();
+    let mut job = job_whose_threads_stay();
     let status = job.status();
     assert_eq!(status["state"], "running");
     assert!(status["epoch"] == 0 && status["checkpoints_committed"] == 0);
@@ -35,7 +40,7 @@ fn status_follows_a_job_to_its_end() {
 
 #[test]
 fn migrate_returns_once_the_thread_has_moved() {
-    let mut job = LiveJob::on_three_nodes();
+    let mut job = job_whose_threads_stay();
     let migrate = |tid: i32, node: usize| {
         tessellate(["migrate", &job.job_dir, &tid.to_string(), &node.to_string()])
     };

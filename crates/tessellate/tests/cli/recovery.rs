@@ -51,7 +51,15 @@ fn checkpoints_come_by_themselves_and_old_ones_go() {
 
 #[test]
 fn a_killed_worker_is_replaced_on_its_own_node() {
-    let mut bank = on_nodes(3);
+    replace_first_worker(on_nodes(3));
+    // A thread that visits its lock is listed on the lock's node meanwhile.
+    let staying = Bank::open(&format!("--nodes 3 --visits never {BY_HAND}"));
+    let [before, after] = replace_first_worker(staying);
+    assert_eq!(before, after);
+}
+
+/// Returns each node's threads, before and after.
+fn replace_first_worker(mut bank: Bank) -> [Vec<serde_json::Value>; 2] {
     bank.order("checkpoint");
     let threads = |bank: &Bank| Vec::from_iter(bank.nodes().iter().map(|it| it["threads"].clone()));
     let (before, daemon, worker) = (threads(&bank), bank.pid(0, DAEMON), bank.pid(0, WORKER));
@@ -60,10 +68,12 @@ fn a_killed_worker_is_replaced_on_its_own_node() {
     signal(worker, Signal::KILL);
     bank.await_recoveries(1);
     assert!(killed.elapsed() < Duration::from_secs(10));
-    assert_eq!((threads(&bank), bank.pid(0, DAEMON)), (before, daemon));
+    let after = threads(&bank);
+    assert_eq!(bank.pid(0, DAEMON), daemon);
     assert!(is_alive(bank.pid(0, WORKER)) && bank.status()["epoch"] == 1);
     assert!(bank.read("stderr").contains("going on from checkpoint 1"));
     assert_eq!(bank.close()["recoveries"], 1);
+    [before, after]
 }
 
 #[test]
@@ -246,7 +256,8 @@ fn nodes_can_be_drained_and_can_join() {
     let newcomer = &machines.daemons[1].address;
     bank.order(&format!("join {newcomer}"));
     bank.order("checkpoint");
-    assert_ne!(bank.nodes()[1]["threads"].as_array().unwrap().len(), 0);
+    // For a moment all of them may be visiting a lock.
+    eventually("a thread on the newcomer", || bank.nodes()[1]["threads"].get(0).map(drop));
     assert_refused(&tessellate(["join", &bank.job_dir, newcomer]), 125, &["already"]);
     assert_refused(&tessellate(["join", &bank.job_dir, "127.0.0.1:1"]), 125, &["refused"]);
     assert_refused(&tessellate(["drain", &bank.job_dir, "2"]), 125, &["no node 2"]);
