@@ -6,6 +6,9 @@ use tessellate_types::Registers;
 
 /// How long a known spinner may keep a core that others are waiting for.
 const CLOSE_LOOK: Duration = Duration::from_micros(50);
+/// But a spin may be a delay, which ends only by running. So the others' turns are, on average, at
+/// most this many times as long as its own.
+const MOST_HANDICAP: u32 = 16;
 /// Looks cost a few microseconds each, so they stop when fewer than one in this many find a spin.
 const LOOKS_PER_SPIN: u32 = 8;
 const MOST_LOOKS: u32 = 64;
@@ -15,11 +18,14 @@ const MOST_LOOKS: u32 = 64;
 #[derive(Default)]
 pub struct Spinning {
     looks_left: u32,
+    /// How long it may run before the next look.
+    earned: Duration,
 }
 
 impl Spinning {
     /// Returns whether the thread should give way.
     pub fn on_look(&mut self, spins: bool, node_is_crowded: bool) -> bool {
+        self.earned = Duration::ZERO;
         let in_the_way = spins && node_is_crowded;
         self.looks_left = match in_the_way {
             true => (self.looks_left + LOOKS_PER_SPIN).min(MOST_LOOKS),
@@ -28,8 +34,13 @@ impl Spinning {
         in_the_way
     }
 
+    /// It gave way, and has its core again.
+    pub fn on_turn(&mut self, waited: Duration, rivals: usize) {
+        self.earned = waited / rivals.max(1) as u32 / MOST_HANDICAP;
+    }
+
     pub fn next_look(&self) -> Option<Duration> {
-        (self.looks_left > 0).then_some(CLOSE_LOOK)
+        (self.looks_left > 0).then_some(CLOSE_LOOK.max(self.earned))
     }
 }
 

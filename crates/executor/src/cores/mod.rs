@@ -117,7 +117,11 @@ impl Cores {
 
     /// Whether threads are waiting for a core.
     pub fn is_crowded(&self) -> bool {
-        self.waiting.load(Relaxed) > 0
+        self.waiting() > 0
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting.load(Relaxed)
     }
 
     /// If so, the service will be polled soon. Whoever has queued a message must ask afterwards.

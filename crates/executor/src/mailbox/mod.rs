@@ -222,7 +222,7 @@ impl Mailbox {
 
     /// For a sleep that is not for mail.
     pub fn block_on<T>(&self, sleep: impl FnOnce() -> T) -> T {
-        self.admission().without_core(Wake::Start, sleep)
+        self.admission().without_core(Wake::Resume, sleep)
     }
 
     pub fn is_guests(&self) -> bool {

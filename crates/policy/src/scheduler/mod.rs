@@ -12,13 +12,16 @@
 //!   Hundreds of threads that run for moments take many seconds to catch up with one that ran for
 //!   a slice, so every second turn goes to the longest waiter, if that has missed a round.
 //!
+//! A round can take longer than the time between two checkpoints or forks. So a thread that is
+//! called out of the queue only to stop keeps both its runtime and its age.
+//!
 //! A thread is never stopped here: it is named as a victim, and then calls [`Scheduler::preempt`].
 
 pub mod service;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tessellate_types::JobTime;
@@ -49,6 +52,8 @@ pub enum Wake {
     Lock,
     /// It is new here.
     Start,
+    /// The runtime has held it, as for a checkpoint.
+    Resume,
     /// It is to poll on a [`service`] core, and is never told to give way.
     Service,
 }
@@ -71,6 +76,8 @@ pub enum Section {
 pub struct History {
     runtime: Duration,
     pub last_core: usize,
+    /// If it was hurried out of the fair queue: since when it had waited there.
+    waited_from: Option<JobTime>,
     is_displaced: bool,
     serves: bool,
     section: Section,
@@ -99,6 +106,7 @@ struct Running<T> {
     /// As it was at `since`.
     runtime: Duration,
     since: JobTime,
+    waited_from: Option<JobTime>,
     is_victim: bool,
     was_displaced: bool,
     serves: bool,
@@ -120,14 +128,20 @@ impl<T> Running<T> {
     }
 }
 
+struct Queued<T> {
+    thread: T,
+    last_core: usize,
+    since: JobTime,
+}
+
 pub struct Scheduler<T> {
     cores: Vec<Option<Running<T>>>,
     replied: VecDeque<(T, History)>,
-    /// By virtual runtime, and then in order of arrival. Each with its last core.
-    fair: BTreeMap<(Duration, u64), (T, usize)>,
+    /// By virtual runtime, and then in order of arrival.
+    fair: BTreeMap<(Duration, u64), Queued<T>>,
     arrivals: u64,
-    /// The keys of `fair`, and when they came, oldest first. Some have left it since.
-    by_age: VecDeque<((Duration, u64), JobTime)>,
+    /// The keys of `fair`, oldest first.
+    by_age: BTreeSet<(JobTime, (Duration, u64))>,
     last_turn_was_by_age: bool,
     /// Threads that were preempted when just woken. The latest goes next, after those with replies.
     displaced: VecDeque<(T, History, JobTime)>,
@@ -149,7 +163,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             replied: VecDeque::new(),
             fair: BTreeMap::new(),
             arrivals: 0,
-            by_age: VecDeque::new(),
+            by_age: BTreeSet::new(),
             last_turn_was_by_age: false,
             displaced: VecDeque::new(),
             // So that a sleeper can be a slice behind it, and still behind a leader.
@@ -187,19 +201,20 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         let serves = why == Wake::Service;
         let section = if why == Wake::Lock || serves { Section::Due } else { Section::Unknown };
         let runtime = if self.leaders.contains(&thread) { HEAD } else { past.runtime.max(least) };
-        let past = History { runtime, section, serves, ..past };
+        let waited_from = past.waited_from.filter(|_| why == Wake::Resume);
+        let past = History { runtime, section, serves, waited_from: None, ..past };
         let mut choices = [past.last_core].into_iter().chain(0..self.cores.len());
         match choices.find(|&core| self.cores[core].is_none()) {
             Some(core) => return Some(self.seat(thread, past, core, now)),
             None if why == Wake::Reply => self.replied.push_back((thread, past)),
             None if section == Section::Due => self.replied.push_front((thread, past)),
-            None => self.enqueue(thread, past, now),
+            None => self.enqueue(thread, History { waited_from, ..past }, now),
         }
         None
     }
 
     /// The thread has made a team, and probably hands out its work or collects its results. So it
-    /// queues at the head, and hardly waits there unless it has had a whole slice of the only core.
+    /// queues at the head, and hardly waits there unless leaders use whole slices of all cores.
     pub fn lead(&mut self, thread: T) {
         self.leaders.retain(|it| *it != thread);
         self.leaders.push_front(thread);
@@ -238,7 +253,8 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         let share = now.since(ran.since) / rivals as u32;
         self.par = (self.par + share).clamp(self.floor, self.floor + 2 * SLICE);
         let next = self.next(core, now).map(|(thread, past)| self.seat(thread, past, core, now));
-        (History { runtime, last_core: core, ..History::default() }, next)
+        let waited_from = ran.waited_from;
+        (History { runtime, last_core: core, waited_from, ..History::default() }, next)
     }
 
     /// The thread lets another run, if any is waiting. One that is `idle` goes behind them all.
@@ -258,7 +274,9 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         let &Running { since, was_displaced, section, .. } = ran.expect("it is running");
         let is_fresh = !was_displaced && section != Section::Over && now.since(since) < JUST_WOKEN;
         let is_displaced = !idle && !self.replied.is_empty() && is_fresh;
+        let must_share = now.since(since) >= SLICE && self.only_leaders_run();
         let (mut past, next) = self.release(thread, found_on, now);
+        past.waited_from = None;
         if !idle && section == Section::Inside {
             self.replied.push_front((thread.clone(), History { section: Section::Due, ..past }));
             return next;
@@ -269,12 +287,8 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         }
         if let Some((&(last, _), _)) = self.fair.last_key_value().filter(|_| idle) {
             past.runtime = past.runtime.max(last);
-        } else if let Some((&(first, _), _)) = self.fair.first_key_value()
-            && self.leaders.contains(thread)
-        {
-            let must_share = self.cores.len() == 1 && now.since(since) >= SLICE;
-            past.runtime =
-                if must_share { first.saturating_sub(Duration::from_nanos(1)) } else { HEAD };
+        } else if !self.fair.is_empty() && self.leaders.contains(thread) {
+            past.runtime = self.place_among_followers().filter(|_| must_share).unwrap_or(HEAD);
         }
         self.enqueue(thread.clone(), past, now);
         next
@@ -284,9 +298,9 @@ impl<T: Clone + PartialEq> Scheduler<T> {
     pub fn hurry(&mut self, thread: &T) {
         let place = self.displaced.iter().position(|(queued, ..)| queued == thread);
         place.into_iter().for_each(|place| self.promote(place));
-        let found = self.fair.extract_if(.., |_, (queued, _)| queued == thread).next();
-        if let Some(((runtime, _), (thread, last_core))) = found {
-            self.replied.push_back((thread, History { runtime, last_core, ..History::default() }));
+        if let Some((&key, _)) = self.fair.iter().find(|(_, it)| it.thread == *thread) {
+            let hurried = self.dequeue(key);
+            self.replied.push_back(hurried);
         }
     }
 
@@ -330,6 +344,22 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         self.cores.iter().flatten().filter(|it| it.is_victim).count()
     }
 
+    fn only_leaders_run(&self) -> bool {
+        self.cores.iter().flatten().all(|it| it.serves || self.leaders.contains(&it.thread))
+    }
+
+    /// Where a leader queues so that another thread has a turn first, if any waits. Leaders that
+    /// compute would otherwise hand the cores to each other for ever.
+    fn place_among_followers(&self) -> Option<Duration> {
+        let (&(first, _), _) =
+            self.fair.iter().find(|(_, it)| !self.leaders.contains(&it.thread))?;
+        Some(if self.only_leaders_run() {
+            first
+        } else {
+            first.saturating_sub(Duration::from_nanos(1))
+        })
+    }
+
     /// Counts a displaced thread among those with replies.
     fn promote(&mut self, place: usize) {
         self.replied.extend(self.displaced.remove(place).map(|(thread, past, _)| (thread, past)));
@@ -357,17 +387,13 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             return self.displaced.pop_back().map(|(thread, past, _)| (thread, past));
         }
         self.fair_turn = now;
-        let key @ (runtime, _) = self.whose_turn(now)?;
-        let (thread, last_core) = self.fair.remove(&key).expect("it is queued");
-        Some((thread, History { runtime, last_core, ..History::default() }))
+        let (thread, past) = self.whose_turn(now).map(|key| self.dequeue(key))?;
+        Some((thread, History { waited_from: None, ..past }))
     }
 
     /// Chooses from the fair queue.
     fn whose_turn(&mut self, now: JobTime) -> Option<(Duration, u64)> {
-        while self.by_age.front().is_some_and(|(key, _)| !self.fair.contains_key(key)) {
-            self.by_age.pop_front();
-        }
-        let &(oldest, since) = self.by_age.front()?;
+        let &(since, oldest) = self.by_age.first()?;
         self.last_turn_was_by_age = !self.last_turn_was_by_age && now.since(since) >= LONGEST_ROUND;
         if self.last_turn_was_by_age { Some(oldest) } else { self.fair.keys().next().copied() }
     }
@@ -377,8 +403,15 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             self.fair_turn = now;
         }
         self.arrivals += 1;
-        self.fair.insert((past.runtime, self.arrivals), (thread, past.last_core));
-        self.by_age.push_back(((past.runtime, self.arrivals), now));
+        let (key, since) = ((past.runtime, self.arrivals), past.waited_from.unwrap_or(now));
+        self.fair.insert(key, Queued { thread, last_core: past.last_core, since });
+        self.by_age.insert((since, key));
+    }
+
+    fn dequeue(&mut self, key @ (runtime, _): (Duration, u64)) -> (T, History) {
+        let Queued { thread, last_core, since } = self.fair.remove(&key).expect("it is queued");
+        self.by_age.remove(&(since, key));
+        (thread, History { runtime, last_core, waited_from: Some(since), ..History::default() })
     }
 
     fn seat(&mut self, thread: T, past: History, core: usize, since: JobTime) -> Grant<T> {
@@ -386,6 +419,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             thread: thread.clone(),
             runtime: past.runtime,
             since,
+            waited_from: past.waited_from,
             is_victim: false,
             was_displaced: past.is_displaced,
             serves: past.serves,

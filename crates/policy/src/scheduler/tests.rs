@@ -283,3 +283,47 @@ fn beside_a_service_core_a_long_queue_of_replies_preempts_later() {
         assert_eq!(scheduler.review(None, JobTime(0)), Review::Again(at(grace)));
     }
 }
+
+/// What each thread gets of one core in 20 s, if all compute and are stopped every 200 ms. They
+/// always come back in the same order.
+fn shares_between_stops(threads: usize, leaders: usize) -> Vec<Duration> {
+    let (mut scheduler, mut now) = (started(1, threads), JobTime(0));
+    (0..leaders).for_each(|it| scheduler.lead(it));
+    let mut used = vec![Duration::ZERO; threads];
+    for stop in (1..=100).map(|it| at(it * 200 * MS)) {
+        while now < stop {
+            let running = scheduler.cores[0].as_ref().unwrap().thread;
+            match scheduler.review(None, now) {
+                Review::Preempt(thread) => _ = scheduler.preempt(&thread, None, false, now),
+                Review::Again(then) => {
+                    used[running] += then.min(stop).since(now);
+                    now = then.min(stop);
+                }
+                Review::Nothing => panic!("threads are waiting"),
+            }
+        }
+        (0..threads).for_each(|it| scheduler.hurry(&it));
+        let mut stopped = BTreeMap::new();
+        while let Some(Running { thread, .. }) = scheduler.cores[0] {
+            stopped.insert(thread, scheduler.release(&thread, None, now).0);
+        }
+        stopped
+            .into_iter()
+            .for_each(|(it, past)| _ = scheduler.request(it, past, Wake::Resume, now));
+    }
+    used
+}
+
+#[test]
+fn stops_cost_no_thread_its_place() {
+    let used = shares_between_stops(200, 0);
+    assert!(used.iter().all(|&it| it >= 2 * SLICE), "{used:?}");
+}
+
+#[test]
+fn makers_that_compute_do_not_keep_the_core_among_themselves() {
+    for leaders in 1..=LEADERS {
+        let used = shares_between_stops(7, leaders);
+        assert!(used.iter().all(|&it| it >= 500 * MS), "{used:?}");
+    }
+}

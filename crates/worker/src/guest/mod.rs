@@ -18,7 +18,7 @@ mod traps;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use child::Child;
 pub use child::{Children, serve_child};
@@ -201,6 +201,8 @@ impl Guest {
                 *self.handle.home.lock() = self.traveller.stay.as_ref().map(|it| it.pass.home);
                 threads.park(&self.mailbox, self.capture(thread.clone()));
                 self.must_park = false;
+                // The kick that stopped it may be yet to come.
+                self.spin.on_wait();
             }
             if let Some(to) = self.destination(&thread) {
                 return self.depart(thread, to, Guest::migrate);
@@ -383,7 +385,9 @@ impl Guest {
         let verdict = self.spin.on_kick(window, registers, self.link.cores.is_crowded());
         self.profile.on_kick(registers[1], verdict.is_useful);
         if verdict.must_yield {
+            let began = Instant::now();
             self.mailbox.admission().yield_now();
+            self.spin.on_turn(began.elapsed(), self.link.cores.waiting());
         }
     }
 

@@ -50,6 +50,10 @@ impl SpinDetector {
         Verdict { is_useful: !pauses && !stood_still, must_yield }
     }
 
+    pub fn on_turn(&mut self, waited: Duration, rivals: usize) {
+        self.spinning.on_turn(waited, rivals);
+    }
+
     /// How soon to kick the thread again, if sooner than usual.
     pub fn next_look(&self) -> Option<Duration> {
         self.spinning.next_look()
