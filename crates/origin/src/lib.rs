@@ -342,12 +342,18 @@ impl OriginState {
             Call::Process(call) => call,
         };
         // A signal may tell another process that a file is ready.
-        if matches!(call, ProcessCall::Send(..)) && !self.files.loans.is_clear(&Scope::Writes) {
+        let may_tell = matches!(call, ProcessCall::Send(..));
+        // No write on loan is held to that limit.
+        let limits_files =
+            matches!(call, ProcessCall::SwapLimit { resource: libc::RLIMIT_FSIZE, new: Some(_) });
+        let mut _exclusion = None;
+        if limits_files || may_tell && !self.files.loans.is_clear(&Scope::Writes) {
             if cancel.is_none() {
                 return Served::WouldWait(Call::Process(call));
             }
-            if let Err(interrupted) = self.files.loans.exclude(Scope::Writes) {
-                return Served::Done(Err(interrupted));
+            match self.files.loans.exclude(Scope::Writes) {
+                Ok(exclusion) => _exclusion = limits_files.then_some(exclusion),
+                Err(interrupted) => return Served::Done(Err(interrupted)),
             }
         }
         let result = process::serve(self, caller, call, cancel.unwrap_or(&Cancel::default()));

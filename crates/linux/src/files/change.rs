@@ -3,14 +3,14 @@
 use libc::{AT_EMPTY_PATH, AT_REMOVEDIR, AT_SYMLINK_FOLLOW};
 use tessellate_types::Addr;
 
-use super::data::unsigned;
+use super::data::{raise_if_too_large, unsigned};
 use super::paths::{FOLLOW, NO_FOLLOW, allow_only};
 use crate::Errno;
 use crate::calls::{Change, Fd, FileCall, Subject, Timestamp};
 use crate::context::{Context, SysResult};
 
 fn make(cx: &mut Context, change: Change) -> SysResult {
-    cx.forward(FileCall::Change(change))
+    cx.forward(FileCall::Change(change)).inspect_err(|stop| raise_if_too_large(cx, stop))
 }
 
 pub fn mkdir(cx: &mut Context, path: Addr, mode: u32) -> SysResult {

@@ -5,7 +5,9 @@ use tessellate_types::{Access, Addr, USER_SPACE};
 use super::ask::answer;
 use super::buffers::{Buffers, MOST_BYTES};
 use super::{mapped, own_memory, own_use};
-use crate::calls::{CHUNK, Call, Fd, FileCall, FileReply, Located, Position, Reply};
+use crate::calls::{
+    CHUNK, Call, Fd, FileCall, FileReply, Limit, Located, Position, ProcessCall, Reply,
+};
 use crate::context::{Context, Stop, SysResult};
 use crate::{Errno, Machine};
 
@@ -186,6 +188,18 @@ fn send_some(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers, skip: u6
 pub fn raise_if_broken(cx: &mut Context, stop: &Stop, may_signal: bool) {
     if *stop == Stop::Failed(Errno::EPIPE) && may_signal {
         cx.raise(libc::SIGPIPE);
+    }
+    raise_if_too_large(cx, stop);
+}
+
+/// A write that only ends at the limit is cut short, with no signal.
+pub fn raise_if_too_large(cx: &mut Context, stop: &Stop) {
+    let limit = ProcessCall::SwapLimit { resource: libc::RLIMIT_FSIZE, new: None };
+    if *stop == Stop::Failed(Errno(libc::EFBIG))
+        && cx.progress.done == 0
+        && cx.query(limit).is_ok_and(|[soft, _]: Limit| soft != libc::RLIM_INFINITY)
+    {
+        cx.raise(libc::SIGXFSZ);
     }
 }
 

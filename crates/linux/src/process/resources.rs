@@ -94,7 +94,6 @@ fn unenforced(resource: u32) -> Option<&'static str> {
         libc::RLIMIT_AS => Some("RLIMIT_AS"),
         libc::RLIMIT_CPU => Some("RLIMIT_CPU"),
         libc::RLIMIT_DATA => Some("RLIMIT_DATA"),
-        libc::RLIMIT_FSIZE => Some("RLIMIT_FSIZE"),
         libc::RLIMIT_MEMLOCK => Some("RLIMIT_MEMLOCK"),
         libc::RLIMIT_NPROC => Some("RLIMIT_NPROC"),
         _ => None,

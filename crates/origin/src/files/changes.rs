@@ -241,6 +241,9 @@ impl Request<'_> {
                 if file.file_type == FileType::BlockDevice {
                     self.files.will_send(&file)?;
                 }
+                if !mode.intersects(FallocateFlags::KEEP_SIZE) {
+                    self.check_growth(&file, offset.saturating_add(len))?;
+                }
                 let allocate = || fs::fallocate(&file, mode, offset, len).map(|()| 0);
                 self.files.on_content(&file, || Ok(Extent::Bytes(bytes)), allocate).map(|_| DONE)
             }
@@ -274,6 +277,7 @@ impl Request<'_> {
             let old_len = place.len()?;
             Ok(len.min(old_len)..old_len.next_multiple_of(PAGE_SIZE))
         })?;
+        self.check_growth(&place, len)?;
         match (subject, place.kind) {
             (Subject::Open(_), _) => self.files.truncate(&name.from, len)?,
             (_, Kind::Regular(_)) => self.files.truncate_unopened(&place, len)?,

@@ -10,11 +10,13 @@ use rustix::fs::{FileType, OFlags, fcntl_getfl};
 use tessellate_hostfs::{Kind, terminal};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Position};
+use tessellate_types::Tid;
 
 use super::Description;
 use super::loans::Turn;
 use super::read::{Claim, span};
 use super::request::{Outcome, Request, Stop};
+use crate::OriginState;
 
 pub enum LongWrite {
     Placed { claim: Claim, start: u64 },
@@ -31,8 +33,10 @@ impl Request<'_> {
             return self.write_made_up(&file, bytes);
         }
         self.files.will_send(&file)?;
-        let len = bytes.len() as u64;
         let turn = self.turn_to_write(&file, at, total)?;
+        let total = self.within_limit(&file, at, total)?;
+        let bytes = &bytes[..bytes.len().min(total as usize)];
+        let len = bytes.len() as u64;
         self.settle(file.kind, true, || destination(&file, at, total))?;
         // Otherwise the caller comes back with the rest, as a write of its own.
         let is_long = len < total && matches!(file.kind, Kind::Regular(_));
@@ -55,6 +59,28 @@ impl Request<'_> {
             LongWrite::Placed { start: claim.left.start, claim }
         };
         self.go_on(write, bytes)
+    }
+
+    /// How many of `len` bytes the caller's `RLIMIT_FSIZE` lets through.
+    fn within_limit(&self, file: &Description, at: Position, len: u64) -> Outcome<u64> {
+        let is_limited = len > 0 && matches!(file.kind, Kind::Regular(_));
+        let Some(limit) = is_limited.then(|| self.job.largest_file(self.caller.process)).flatten()
+        else {
+            return Ok(len);
+        };
+        match limit.saturating_sub(destination(file, at, len)?.start) {
+            0 => Err(Errno(libc::EFBIG).into()),
+            room => Ok(len.min(room)),
+        }
+    }
+
+    /// For a call that makes the file at least `len` long.
+    pub fn check_growth(&self, file: &Description, len: u64) -> Outcome<()> {
+        let is_past = self.job.largest_file(self.caller.process).is_some_and(|limit| len > limit);
+        if is_past && matches!(file.kind, Kind::Regular(_)) && len > file.len()? {
+            return Err(Errno(libc::EFBIG).into());
+        }
+        Ok(())
     }
 
     fn turn_to_write(&self, file: &Description, at: Position, len: u64) -> Outcome<Turn> {
@@ -106,6 +132,7 @@ impl Request<'_> {
             let turn = self.turn_to_write(&to, at, len)?;
             self.settle(to.kind, true, || destination(&to, at, len)).map(|()| turn)?
         };
+        let len = self.within_limit(&to, at, len)?;
         let copy = || self.files.copy((&from, from_offset), (&to, to_offset), len as usize, send);
         self.files.will_read(&from)?;
         self.files.will_read_device(&from)?;
@@ -121,12 +148,24 @@ impl Request<'_> {
     }
 }
 
+impl OriginState {
+    /// That process's `RLIMIT_FSIZE`, if it has one.
+    pub(super) fn largest_file(&self, process: Tid) -> Option<u64> {
+        let [soft, _] =
+            self.table.lock().processes.get(&process)?.limits[libc::RLIMIT_FSIZE as usize];
+        (soft != libc::RLIM_INFINITY).then_some(soft)
+    }
+}
+
 impl LongWrite {
     /// Returns the bytes taken so far, and whether more are wanted.
     fn take(&mut self, request: &Request, chunk: &[u8]) -> Outcome<(u64, bool)> {
         let files = request.files;
+        // The caller does not know if its limit has shortened the write.
+        let at_most = |len: u64| &chunk[..chunk.len().min(len as usize)];
         match self {
             LongWrite::Placed { claim, start } => {
+                let chunk = at_most(claim.left.end - claim.left.start);
                 let count = match files.write(&claim.file, Position::At(claim.left.start), chunk) {
                     Err(stop) if claim.left.start == *start => return Err(stop),
                     // The caller meets the error again when it tries the rest.
@@ -136,7 +175,7 @@ impl LongWrite {
                 Ok((claim.left.start - *start, count > 0 && !claim.left.is_empty()))
             }
             LongWrite::Appended { file, at, bytes, total } => {
-                bytes.extend_from_slice(chunk);
+                bytes.extend_from_slice(at_most(*total - bytes.len() as u64));
                 if !chunk.is_empty() && (bytes.len() as u64) < *total {
                     return Ok((bytes.len() as u64, true));
                 }

@@ -52,7 +52,7 @@ const WARNINGS: [(&str, Option<&str>); 12] = [
     ("child_then_map", None),
     ("harmless_mappings", None),
     ("lower_memory", Some("RLIMIT_AS is not enforced")),
-    ("lower_file_size", Some("RLIMIT_FSIZE is not enforced")),
+    ("lower_file_size", None),
     ("lower_in_child", Some("RLIMIT_AS is not enforced")),
     ("harmless_limits", None),
     ("leave_child", Some("children that outlive the program")),

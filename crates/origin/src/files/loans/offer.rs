@@ -184,6 +184,9 @@ impl Lending<'_> {
         if !pledge.writes && is_inherited && self.job.has_descendant() {
             return None;
         }
+        if pledge.writes && self.job.largest_file(self.process).is_some() {
+            return None;
+        }
         // This may take a while, so it comes before the lock.
         let status = fstat(&file).ok()?;
         let vetted = Stamp::of(&status);
