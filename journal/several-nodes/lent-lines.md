@@ -166,6 +166,7 @@ The first measure of pages costs about 0.1 s. Pages are cold then, which favours
 
 **A stall can fool the judge.** With 32 nodes on four cores and a checkpoint every 6 s, lines fell from 260,000 a second to 200 for over a second. Pages then made 550, and won.
 The table was not found again in the remaining 40 s, and the job had not ended.
+So lines that have gained more than eightfold now earn a 32nd of that time, up to 30 s, which they must lose before pages are believed. Counting every gain kept a table that had turned false for too long.
 
 ### With default options
 

@@ -95,6 +95,10 @@ pub trait Machine {
     }
     /// As [`Machine::discard`], for those pages of a private mapping of a file that are known to hold no stores.
     fn discard_unchanged(&mut self, _span: Span) {}
+    /// As [`Machine::discard`], for pages of a private mapping that its file has lost. It may be a child's.
+    fn discard_cut_off(&mut self, span: Span) {
+        self.discard(span);
+    }
     /// Only a hint, which lasts until something else is mapped there.
     fn want_huge_pages(&mut self, _span: Span, _are_wanted: bool) {}
     /// The mapped parts of `span`, in ascending order.

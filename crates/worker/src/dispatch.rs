@@ -214,6 +214,10 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::EndFork(tid) => node.forks.on_end(tid),
         Peer::Freeze(asker, tid) => threads.freeze(asker, tid),
         Peer::Thaw => threads.thaw(),
+        Peer::CutOff(asker, span) => {
+            node.children.on_cut(span);
+            node.link.reply(asker, PeerReply::Ack)
+        }
         Peer::Telltales(asker, found) => {
             node.telltales.add(found);
             node.link.reply(asker, PeerReply::Ack)

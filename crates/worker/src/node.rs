@@ -14,7 +14,7 @@ use crate::cores::Cores;
 use crate::directory::Directory;
 use crate::discard::Discarder;
 use crate::eviction::evict;
-use crate::guest::{HostThreads, KnownTelltales, Services};
+use crate::guest::{Children, HostThreads, KnownTelltales, Services};
 use crate::huge::{HugeFrames, free_page_tables, make_huge_pages};
 use crate::lease::Lease;
 use crate::lines::LentLines;
@@ -60,6 +60,7 @@ pub struct Node {
     pub lulls: &'static Lulls,
     pub forks: &'static Forks,
     pub telltales: &'static KnownTelltales,
+    pub children: &'static Children,
     pub accounting: &'static Accounting,
     pub origin: &'static Origin,
     pub sampler: &'static Sampler,
@@ -123,6 +124,7 @@ impl Node {
         let visits = forever(Visits::new(faults, mailboxes, placer, lease.clone()));
         let lines = forever(LentLines::new(faults, mailboxes, lease.clone()));
         let telltales = forever(KnownTelltales::default());
+        let children = forever(Children::default());
         let services = Services {
             link,
             mailboxes,
@@ -130,7 +132,7 @@ impl Node {
             threads,
             forks,
             telltales,
-            children: Default::default(),
+            children,
             placer,
             lease,
             accounting,
@@ -168,6 +170,7 @@ impl Node {
             lulls,
             forks,
             telltales,
+            children,
             accounting,
             origin,
             sampler,

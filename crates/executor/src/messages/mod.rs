@@ -71,6 +71,8 @@ pub enum Peer {
     Thaw,
     /// Code with these has been mapped. Answered by `Ack`.
     Telltales(Asker, Telltales),
+    /// A file has lost the pages that a separate child keeps there. Answered by `Ack`.
+    CutOff(Asker, Span),
 
     Reply(Ticket, PeerReply),
 

@@ -310,7 +310,7 @@ fn settle_in_turn(
     for view in copies.filter_map(|region| View::any(region)?.clip(&overlap.bytes)) {
         match reply {
             Reply::File(FileReply::Number(_)) if drops_stores => {
-                machine.discard(view.span.page_aligned())
+                machine.discard_cut_off(view.span.page_aligned())
             }
             _ => view.follow(machine, caller)?,
         }
@@ -442,7 +442,7 @@ impl View {
         machine.discard_unchanged(pages);
         let len = ask_number(machine, caller, FileCall::MappedLen(self.file))?;
         if let Some(beyond) = self.clip(&(len.next_multiple_of(PAGE_SIZE)..u64::MAX)) {
-            machine.discard(beyond.span.page_aligned());
+            machine.discard_cut_off(beyond.span.page_aligned());
         }
         Ok(())
     }

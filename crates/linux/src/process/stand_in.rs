@@ -32,6 +32,12 @@ const NEED_SEPARATION: [Sysno; 27] = [
     Sysno::recvfrom, Sysno::recvmsg, Sysno::recvmmsg, Sysno::accept, Sysno::accept4, Sysno::connect,
 ];
 
+/// Calls whose result depends on whether anything is mapped at the span that they name first.
+#[rustfmt::skip]
+const FIND_GAPS: [Sysno; 7] = [
+    Sysno::mmap, Sysno::mincore, Sysno::msync, Sysno::mlock, Sysno::mlock2, Sysno::munlock, Sysno::mbind,
+];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Memory {
     Shared,
@@ -127,7 +133,16 @@ pub(crate) fn dispatch(cx: &mut Context) -> SysResult {
     let pages = |start, len| Span::at(Addr(start), len).page_aligned();
     let is_own = played(cx).own_mappings.iter().any(|own| own.covers(pages(start, len)));
     let has = |flag: i32| flags as i32 & flag != 0;
+    let is_unmapped =
+        |span: Span| cx.thread.child.iter().flat_map(|it| &it.unmapped).any(|it| it.overlaps(span));
     match call {
+        // What it has unmapped is only inaccessible, as these could tell.
+        _ if FIND_GAPS.contains(&call) && start != 0 && is_unmapped(pages(start, len)) => {
+            separate::and_call_again(cx)
+        }
+        Sysno::mremap if !has(libc::MREMAP_MAYMOVE) && is_unmapped(pages(start, third)) => {
+            separate::and_call_again(cx)
+        }
         Sysno::mmap if has(libc::MAP_SHARED) || has(libc::MAP_FIXED) && !is_own => {
             separate::and_call_again(cx)
         }

@@ -26,6 +26,9 @@ const PAGE_COST: f64 = 2.;
 const THRIFT: f64 = 32.;
 /// Lines that gain more than this are doubted less often.
 const CLEAR_GAIN: f64 = 8.;
+/// A stall slows lines and pages alike, and then either may seem better. So lines may lose a part in
+/// [`THRIFT`] of what they have saved beyond a clear gain, up to this, before pages are believed.
+const LONGEST_STALL: Duration = Duration::from_secs(30);
 const FIRST_BAN: Duration = Duration::from_secs(1);
 const MOST_DOUBLINGS: u32 = 6;
 
@@ -82,6 +85,8 @@ struct Case {
     lines: Option<Tally>,
     has_paid: bool,
     lost_seconds: f64,
+    /// What lines may yet lose: see [`LONGEST_STALL`].
+    spare_seconds: f64,
     strikes: [u32; 2],
     probes: u32,
     /// The time that lines have earned for the next probe.
@@ -171,7 +176,7 @@ impl Case {
     fn judge_pages(&mut self, pages: Tally) -> Verdict {
         (self.pages, self.strikes, self.credit) = (pages, [0; 2], 0.);
         let are_better = match self.lines {
-            Some(lines) => lines.gain_over(&pages) < 1.,
+            Some(lines) => lines.gain_over(&pages) < 1. && self.spare_seconds == 0.,
             None => {
                 pages.lines_per_wait() > AMPLE_LINES_PER_WAIT
                     || pages.useful_seconds > pages.core_seconds / 2.
@@ -191,6 +196,8 @@ impl Case {
         self.lines = Some(lines);
         self.lost_seconds = (self.lost_seconds + seconds * (1. - gain)).max(0.);
         self.has_paid |= self.lost_seconds == 0. && gain > 2.;
+        let saved = seconds * ((gain - CLEAR_GAIN).max(0.) / THRIFT + (gain - 1.).min(0.));
+        self.spare_seconds = (self.spare_seconds + saved).clamp(0., LONGEST_STALL.as_secs_f64());
         // Pages go to their keepers only once, so that time says nothing. What a list brings does.
         // A trickle is no excuse.
         let is_moving = lines.pages_kept > self.pages.waits_of_one_node();
@@ -269,6 +276,21 @@ mod tests {
         assert!(share_of_lines(rates(15e3, 10.), count) > 0.99);
         let walk = |age| if age < 30. { moving(rates(300., 1.)) } else { rates(5e4, 1.) };
         assert!((0.95..0.99).contains(&share_of_lines(rates(15e3, 1.5), walk)));
+    }
+
+    #[test]
+    fn a_stall_in_which_pages_seem_better_does_not_end_lines() {
+        let (mut judge, mut verdict) = (Judge::default(), Verdict::Pages);
+        for nth in 1..1000 {
+            let has_borrowed = verdict == Verdict::Lines;
+            let speeds = if (200..280).contains(&nth) { [550., 200.] } else { [5e3, 26e4] };
+            let rates = rates(speeds[usize::from(has_borrowed)], 2.);
+            let tally = rates.zip(rates, |it, _| it * REPORT_EVERY.as_secs_f64());
+            let report = Report { tally, has_borrowed, could_copy: false };
+            verdict =
+                judge.hear(NodeId(0), report, JobTime(0) + REPORT_EVERY * nth).unwrap_or(verdict);
+            assert!(!matches!(verdict, Verdict::Ban(_)), "at report {nth}");
+        }
     }
 
     #[test]

@@ -123,6 +123,11 @@ impl Machine for Guest {
         self.services.faults.discarder.drop_clean(&self.mailbox, span);
     }
 
+    fn discard_cut_off(&mut self, span: Span) {
+        child::announce_cut(self, span);
+        self.discard(span);
+    }
+
     fn want_huge_pages(&mut self, span: Span, are_wanted: bool) {
         self.services.faults.huge.advice.set(span, are_wanted);
     }

@@ -57,7 +57,7 @@ pub struct Services {
     pub queries: &'static Queries,
     pub threads: &'static ThreadTable,
     pub forks: &'static Forks,
-    pub children: Children,
+    pub children: &'static Children,
     pub telltales: &'static KnownTelltales,
     pub placer: &'static Placer,
     pub lease: Arc<Lease>,

@@ -14,6 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{Stat, fstat};
+use rustix::process::geteuid;
 use tessellate_hostfs::is_settled;
 use tessellate_linux::calls::{
     Call, Caller, Errand, FileCall, ProcessCall, ProcessReply, Reply, SigSet,
@@ -81,7 +82,7 @@ struct Watched {
 enum Depth {
     Times,
     /// If those may not tell, and somebody has the file open to write, it compares what was only read.
-    /// The other pages are compared when they are saved.
+    /// The other pages are compared when they are saved. A few of another user's file always are.
     ReadPages,
     AllPages,
 }
@@ -315,7 +316,14 @@ impl MappedFiles {
             is_timed = has_read && is_settled(&status) && make_timed(&file);
             is_changed = match depth {
                 Depth::AllPages => has_left_read() || self.has_left_baselines(id, &file),
-                _ => has_read && has_writer(&file) == Some(true) && has_left_read(),
+                _ => {
+                    // Neither a lease nor `/proc` may show that its owner can store to it.
+                    let is_foreign = status.st_uid != geteuid().as_raw();
+                    let is_unknown = || is_foreign && self.read_pages.are_few(id);
+                    let few_are_unknown = is_foreign && self.baselines.lock().are_few();
+                    has_read && has_writer(&file).unwrap_or_else(is_unknown) && has_left_read()
+                        || few_are_unknown && self.has_left_baselines(id, &file)
+                }
             };
         }
         let mut watch = self.watch.lock();

@@ -23,17 +23,18 @@ use std::time::Duration;
 use areas::{Areas, new_area, out_of_addresses};
 use machine::InChild;
 use parking_lot::{Mutex, MutexGuard};
+use rangemap::RangeSet;
 pub use runner::serve_child;
 use rustc_hash::FxHashMap;
 use space::Space;
 use tessellate_linux::calls::{Area, Call, Caller, Layout, ProcessCall, ProcessReply, Reply};
 use tessellate_linux::{Errno, Flow, Machine, Thread};
 use tessellate_sys::Trap;
-use tessellate_types::{NodeId, Sharing, Span, Tid, USER_SPACE};
+use tessellate_types::{Addr, NodeId, Sharing, Span, Tid, USER_SPACE};
 
 use crate::faults::Originals;
 use crate::guest::Guest;
-use crate::messages::unpack;
+use crate::messages::{Peer, PeerReply, unpack};
 
 /// Where all children run. It is the nearest to the origin, and every job has it.
 pub const NODE: NodeId = NodeId(0);
@@ -47,8 +48,18 @@ const PAUSE_POLL: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub struct Children(Mutex<FxHashMap<Tid, Arc<Child>>>);
 
+impl Children {
+    pub fn on_cut(&self, span: Span) {
+        self.0.lock().values().for_each(|it| it.cuts.lock().insert(span.start..span.end));
+    }
+}
+
+/// Addresses in the job whose pages have been cut off their files. A runner may still have stores to them.
+type Cuts = Arc<Mutex<RangeSet<Addr>>>;
+
 pub struct Child {
     id: Tid,
+    cuts: Cuts,
     /// Held while any of its threads runs, so they take turns. `None` before the first has run, and
     /// after the last has ended.
     space: Mutex<Option<Space>>,
@@ -65,7 +76,7 @@ impl Child {
         work: impl FnOnce(&mut Space, &mut Guest) -> T,
     ) -> T {
         let mut space = self.lock(guest);
-        work(space.get_or_insert_with(|| Space::load(guest, self.id)), guest)
+        work(space.get_or_insert_with(|| Space::load(guest, self)), guest)
     }
 
     /// Leaves all that there is of the child in the job's memory and at the origin.
@@ -78,7 +89,7 @@ impl Child {
 
     fn end(&self, guest: &mut Guest) {
         let mut locked = self.lock(guest);
-        let mut space = locked.take().unwrap_or_else(|| Space::load(guest, self.id));
+        let mut space = locked.take().unwrap_or_else(|| Space::load(guest, self));
         space.unmap(guest, USER_SPACE);
         guest.services.children.0.lock().remove(&self.id);
     }
@@ -87,7 +98,7 @@ impl Child {
 /// Takes a thread of child `id` to its next trap, and through that.
 pub(super) fn advance(guest: &mut Guest, id: Tid, thread: &mut Thread, is_poked: bool) -> Flow {
     let child = guest.child.get_or_insert_with(|| {
-        let new = || Arc::new(Child { id, space: Mutex::default() });
+        let new = || Arc::new(Child { id, cuts: Cuts::default(), space: Mutex::default() });
         guest.services.children.0.lock().entry(id).or_insert_with(new).clone()
     });
     let child = child.clone();
@@ -108,6 +119,14 @@ pub(super) fn advance(guest: &mut Guest, id: Tid, thread: &mut Thread, is_poked:
             thread.on_exception(&mut InChild { guest, child: &child }, exception)
         }
         _ => Flow::Resume,
+    }
+}
+
+/// Has the child whose pages are kept in `span`, if any, drop them before it next uses its memory.
+pub(super) fn announce_cut(guest: &mut Guest, span: Span) {
+    if guest.regions(span).iter().any(|it| it.mapping.sharing == Sharing::Forked) {
+        guest.link.tell(NODE, Peer::CutOff(guest.mailbox.asker(), span));
+        unpack!(guest.mailbox.peer_reply(), PeerReply::Ack => ());
     }
 }
 

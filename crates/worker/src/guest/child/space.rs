@@ -1,5 +1,6 @@
 //! A child's address space: changing it, reaching into it, and running code in it.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -11,11 +12,11 @@ use tessellate_types::{
 };
 
 use super::areas::{Areas, new_area};
-use super::ask_origin;
 use super::cache::Cache;
 use super::contest::{Contest, Swap};
 use super::runner::{CpuState, Order, Ran, Runner};
 use super::shared::{self, Commit, Copies, Found};
+use super::{Child, Cuts, ask_origin};
 use crate::discard::file_changes;
 use crate::faults::{Originals, Refusal};
 use crate::guest::Guest;
@@ -38,10 +39,11 @@ pub struct Space {
     last_load: Option<Registers>,
     /// As of the pages of files that are in the cache.
     file_changes: usize,
+    cuts: Cuts,
 }
 
 impl Space {
-    pub fn load(guest: &mut Guest, id: Tid) -> Space {
+    pub fn load(guest: &mut Guest, &Child { id, ref cuts, .. }: &Child) -> Space {
         let layout: Layout = ask_origin(guest, id, ProcessCall::LoadLayout(id));
         let mut areas = Areas::default();
         layout.areas.into_iter().for_each(|area| areas.insert(area));
@@ -57,6 +59,7 @@ impl Space {
             contest: Contest::default(),
             last_load: None,
             file_changes: 0,
+            cuts: cuts.clone(),
         }
     }
 
@@ -68,7 +71,28 @@ impl Space {
     }
 
     pub fn write_back(&mut self, guest: &mut Guest, span: Span) {
+        self.drop_cut_pages(guest);
         self.cache.write_back(guest, span.intersect(USER_SPACE));
+    }
+
+    /// From the job's memory too, since they may have been written back during the cut.
+    fn drop_cut_pages(&mut self, guest: &mut Guest) {
+        let cuts = std::mem::take(&mut *self.cuts.lock());
+        for Range { start, end } in cuts {
+            for span in self.private_files_kept_in(Span { start, end }) {
+                self.discard(guest, span);
+            }
+        }
+    }
+
+    /// By their addresses in the child.
+    fn private_files_kept_in(&self, kept: Span) -> Vec<Span> {
+        let is_there = |it: &Area| it.region.mapping.is_private_file() && it.kept().overlaps(kept);
+        let in_child = |area: Area| {
+            let part = area.kept().intersect(kept);
+            Span::at(area.region.span.start + (part.start - area.kept_at), part.len())
+        };
+        self.areas.within(USER_SPACE).into_iter().filter(is_there).map(in_child).collect()
     }
 
     /// Runs the thread for a time slice at most. Faults are served, and never returned.
@@ -104,16 +128,11 @@ impl Space {
             self.write_back(guest, USER_SPACE);
         }
         for changed in file_changes(&mut self.file_changes) {
-            let is_stale =
-                |it: &Area| it.region.mapping.is_private_file() && it.kept().overlaps(changed);
-            for area in self.areas.within(USER_SPACE).into_iter().filter(is_stale) {
-                let part = area.kept().intersect(changed);
-                self.write_back(
-                    guest,
-                    Span::at(area.region.span.start + (part.start - area.kept_at), part.len()),
-                );
+            for span in self.private_files_kept_in(changed) {
+                self.write_back(guest, span);
             }
         }
+        self.drop_cut_pages(guest);
         let mut copies = Copies::default();
         let mut state = CpuState { registers: *registers, vectors: guest.vector_state() };
         let mut trap = self.run_once(guest, &mut state, false);
@@ -187,6 +206,7 @@ impl Space {
         fault: PageFault,
         copies: &mut Copies,
     ) -> Result<(), Refusal> {
+        self.drop_cut_pages(guest);
         let area = self.areas.at(fault.addr).ok_or(Refusal::Unmapped)?;
         let Region { span, mapping: Mapping { prot, .. } } = area.region;
         if !prot.allows(fault.access) || fault.fetch && !prot.covers(Prot::EXEC) {
