@@ -6,6 +6,6 @@
 
 **Cause.** crates/hostfs/src/scratch.rs:75 replaces no path that follows a letter. Only read.
 
-**Open.** No fix has been tried yet.
+**Fix.** A path may also follow the letters of an option.
 
 **Test.** `tests/bugs/cases/joined-option-keeps-the-old-tmpdir`.

@@ -6,6 +6,6 @@
 
 **Cause.** Python lists its script's directory. crates/hosts/src/batch.rs:57 knows only the spooled names, and crates/rollback/src/restore/inputs.rs:216 excuses only logs that exist while their submission runs. Read, and the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** Files in `$PBS_O_WORKDIR` that PBS has named after the job count as the scheduler's logs. Those of another job name, or named by `-o`, do not.
 
 **Test.** `tests/bugs/cases/pbs-log-refuses-a-python-job`.

@@ -6,6 +6,8 @@
 
 **Cause.** The program learns each entry's kind from `getdents`. crates/identity/src/searches.rs:183 keeps only names. Only read.
 
-**Open.** No fix has been tried yet.
+**Fix.** A listing keeps each entry's kind.
+
+**Cost.** Format 4 has a number for each listed name.
 
 **Test.** `tests/bugs/cases/rerun-ignores-a-listed-file-that-became-a-directory`.

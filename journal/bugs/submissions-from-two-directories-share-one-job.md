@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/parameters/exceptions.txt lists PBS_O_WORKDIR, though the user chooses it. Another `>` file does not make it count (parameters/mod.rs, `that_differ`). Read, and the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** The directory of the submission counts, unless it is the working directory and the output is the same, as when a script submits itself again. The job's name counts with another `>` file. An engine gives each submission a new name, so otherwise it does not.
+
+**Cost.** A job that is submitted again from a third directory is refused. Submit it from the first, or use `resume`.
 
 **Test.** `tests/bugs/cases/submissions-from-two-directories-share-one-job`.

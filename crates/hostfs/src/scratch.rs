@@ -73,7 +73,8 @@ pub fn replace(text: &[u8], first: &[PathBuf], present: &Path) -> Vec<u8> {
         let after =
             first.iter().find_map(|it| rest.strip_prefix(it.as_os_str().as_encoded_bytes()));
         let is_whole = |after: &&[u8]| {
-            !after.first().is_some_and(is_of_name) && !result.last().is_some_and(is_of_name)
+            !after.first().is_some_and(is_of_name)
+                && (!result.last().is_some_and(is_of_name) || ends_in_option(&result))
         };
         let (piece, after) = match after.filter(is_whole) {
             Some(after) => (present.as_os_str().as_encoded_bytes(), after),
@@ -83,6 +84,12 @@ pub fn replace(text: &[u8], first: &[PathBuf], present: &Path) -> Vec<u8> {
         rest = after;
     }
     result
+}
+
+/// As in `sort -o/tmp/7/out`.
+fn ends_in_option(text: &[u8]) -> bool {
+    let word = text.rsplit(u8::is_ascii_whitespace).next();
+    matches!(word, Some([b'-', letters @ ..]) if letters.iter().all(u8::is_ascii_alphabetic))
 }
 
 /// With no slash at its end if the rest is empty.

@@ -59,7 +59,8 @@ impl Scheduler {
                 let streams = ["/proc/self/fd/1", "/proc/self/fd/2"].map(fs::read_link);
                 let is_log =
                     |it: &PathBuf| is_pbs_log(it, &id, name.as_deref().unwrap_or_default());
-                streams.into_iter().flatten().filter(is_log).collect()
+                let own = streams.into_iter().flatten().filter(is_log);
+                own.chain(name.iter().flat_map(|it| delivered_pbs_logs(it))).collect()
             }
         }
     }
@@ -130,6 +131,19 @@ pub(crate) fn allocation() -> Result<Option<Venue>> {
 fn lsf_hosts(pairs: &str) -> Result<Vec<Host>> {
     let words = Vec::from_iter(pairs.split_whitespace());
     hostfile::parse(&String::from_iter(words.chunks(2).map(|pair| pair.join(" ") + "\n")))
+}
+
+/// Those of earlier submissions, which PBS put where they were submitted once they had ended.
+fn delivered_pbs_logs(job_name: &str) -> Vec<PathBuf> {
+    let is_log = |name: &str| {
+        let end = name
+            .strip_prefix(job_name)
+            .and_then(|it| it.strip_prefix('.')?.strip_prefix(['o', 'e']));
+        end.is_some_and(|it| it.split(['.', '-']).all(|it| it.parse::<u64>().is_ok()))
+    };
+    let entries =
+        env::var_os("PBS_O_WORKDIR").into_iter().flat_map(fs::read_dir).flatten().flatten();
+    entries.filter(|it| it.file_name().to_str().is_some_and(is_log)).map(|it| it.path()).collect()
 }
 
 /// It is in PBS's spool, or else is written straight to its final name.

@@ -1,11 +1,11 @@
 //! What the job found when it looked for a name, or listed a directory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::sync::Arc;
 
-use rustix::fs::lstat;
+use rustix::fs::{FileType, lstat};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::{Kind, Location, SHORTCUT, is_left_by_restore};
 
@@ -16,8 +16,11 @@ pub struct Searches {
     /// By the first look, unless the job was waiting for the name to come or go.
     names: Arc<BTreeMap<Location, Finding>>,
     /// By the first.
-    listings: BTreeMap<Location, Arc<BTreeSet<OsString>>>,
+    listings: BTreeMap<Location, Arc<Listing>>,
 }
+
+/// Each name's kind, as in a mode. It is 0 if an older release listed it.
+type Listing = BTreeMap<OsString, u32>;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Finding {
@@ -127,10 +130,11 @@ impl Searches {
         }
         let listing = name.parent().and_then(|it| self.listings.get_mut(&it.into()));
         if let (Some(names), Some(entry)) = (listing, name.file_name()) {
-            match (names.contains(entry), !is_ours(entry) && is_there(name)) {
-                (true, false) => drop(Arc::make_mut(names).remove(entry)),
-                (false, true) => drop(Arc::make_mut(names).insert(entry.into())),
-                _ => {}
+            let status = name.symlink_metadata().ok().filter(|_| !is_ours(entry));
+            match status.map(|it| kind(it.file_type())) {
+                now if now == names.get(entry).copied() => {}
+                Some(now) => drop(Arc::make_mut(names).insert(entry.into(), now)),
+                None => drop(Arc::make_mut(names).remove(entry)),
             }
         }
     }
@@ -173,16 +177,31 @@ impl Searches {
     pub fn changed_entries(&self) -> impl Iterator<Item = (Location, Complaint)> {
         self.listings.iter().filter(|it| it.0.is_dir()).flat_map(|(directory, names)| {
             let now = names_in(directory);
-            let added = now.difference(names).map(|name| (name, Complaint::Added));
-            let lost = names.difference(&now).map(|name| (name, Complaint::Missing));
-            Vec::from_iter(added.chain(lost).map(|(it, what)| (directory.join(it).into(), what)))
+            let new = now.iter().filter_map(|(name, kind)| match names.get(name) {
+                None => Some((name, Complaint::Added)),
+                Some(old) => (old != kind && *old != 0).then_some((name, Complaint::OtherMode)),
+            });
+            let lost = names.keys().filter(|it| !now.contains_key(*it));
+            let lost = lost.map(|name| (name, Complaint::Missing));
+            Vec::from_iter(new.chain(lost).map(|(it, what)| (directory.join(it).into(), what)))
         })
     }
 }
 
-fn names_in(directory: &Location) -> BTreeSet<OsString> {
+fn names_in(directory: &Location) -> Listing {
     let entries = fs::read_dir(&**directory).into_iter().flatten().flatten();
-    entries.map(|entry| entry.file_name()).filter(|it| !is_ours(it)).collect()
+    let entries = entries.map(|it| (it.file_name(), it.file_type().map_or(0, kind)));
+    entries.filter(|it| !is_ours(&it.0)).collect()
+}
+
+/// All that are special count as one.
+fn kind(of: fs::FileType) -> u32 {
+    let plain = [
+        (of.is_file(), FileType::RegularFile),
+        (of.is_dir(), FileType::Directory),
+        (of.is_symlink(), FileType::Symlink),
+    ];
+    plain.iter().find(|it| it.0).map_or(FileType::Fifo, |it| it.1).as_raw_mode()
 }
 
 /// The program is not shown these.

@@ -11,6 +11,14 @@ pub const STEPS: &[Step] = &[
     // What a repeated command is held to.
     Zeroes("Recipe", &["umask"]),
     Zeroes("Ending'", &["sources"]),
+    Edit("Searches", |it| {
+        for listing in it.at("listings").list() {
+            listing.list()[1]
+                .list()
+                .iter_mut()
+                .for_each(|name| *name = List(vec![name.clone(), Zero]));
+        }
+    }),
     Zeroes("Inputs", &["waits"]),
     Zeroes("Thread", &["polls_until"]),
     // The job's files.

@@ -34,6 +34,11 @@ pub const SCRATCH_DIRECTORIES: &str = "APPTAINER_TMPDIR JOB_TMPDIR LOCAL_SCRATCH
     PBS_TMPDIR SCRATCH SCRATCHDIR SCRATCH_DIR SINGULARITY_TMPDIR SLURM_SCRATCH SLURM_TMPDIR TEMPDIR \
     TEMP_DIR TMPDIR TMP_DIR";
 
+/// The user chooses these with each submission, and a program may find its sample by them.
+pub const PLACES_OF_SUBMISSION: &str =
+    "LSB_SUBCWD LS_SUBCWD PBS_O_WORKDIR SGE_O_WORKDIR SLURM_SUBMIT_DIR";
+pub const NAMES_OF_SUBMISSION: &str = "JOB_NAME LSB_JOBNAME PBS_JOBNAME SLURM_JOB_NAME";
+
 pub fn follows_allocation(name: &OsStr) -> bool {
     is_among(name, OF_THE_ALLOCATION) || is_among(name, SCRATCH_DIRECTORIES)
 }

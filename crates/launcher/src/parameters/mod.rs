@@ -25,6 +25,7 @@ pub(crate) fn that_differ(earlier: &Recipe, now: &Recipe, site: &Site) -> Vec<Os
     let may_be_loop = is_other_file || is_pipe && !site.output_is_log;
     let mut names = differences(&earlier.env, &now.env);
     names.retain(|it| may_be_loop || !exceptions::follows_allocation(it));
+    names.extend(other_choices(earlier, now, is_other_file));
     if is_requeue(earlier, now) {
         // It is one submission, so Slurm has the same to say of its work, by whatever names.
         names.retain(|it| !it.as_bytes().starts_with(b"SLURM_"));
@@ -34,6 +35,23 @@ pub(crate) fn that_differ(earlier: &Recipe, now: &Recipe, site: &Site) -> Vec<Os
         names.retain(|it| !search_path::finds_the_same(it, values(it)));
     }
     names
+}
+
+/// Where it was submitted from, and under what name. A script that submits itself again does so from
+/// where it works, and an engine gives each submission a new name.
+fn other_choices(earlier: &Recipe, now: &Recipe, is_other_file: bool) -> Vec<OsString> {
+    let new_value = |name: &str| {
+        let [old, new] = [earlier, now].map(|it| value(&it.env, name.as_ref()));
+        new.filter(|new| old.is_some_and(|old| old != *new))
+    };
+    let is_elsewhere =
+        |it: &OsStr| fs::canonicalize(it).ok() != fs::canonicalize(&now.working_directory).ok();
+    let places = exceptions::PLACES_OF_SUBMISSION.split(' ');
+    let places =
+        places.filter(|it| new_value(it).is_some_and(|it| is_other_file || is_elsewhere(it)));
+    let names = exceptions::NAMES_OF_SUBMISSION.split(' ');
+    let names = names.filter(|it| is_other_file && new_value(it).is_some());
+    places.chain(names).map(Into::into).collect()
 }
 
 pub(crate) fn has_other_output(earlier: &Recipe, now: &Recipe) -> bool {

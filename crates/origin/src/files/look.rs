@@ -102,7 +102,7 @@ impl Request<'_> {
         let target = match target {
             Target::Real(name) => {
                 self.files.will_read_link(&name);
-                fs::readlinkat(name.from, name.path, Vec::new())?.into_bytes()
+                as_first_named(fs::readlinkat(name.from, name.path, Vec::new())?.into_bytes())
             }
             Target::MadeUp(_, Node::Link(target)) => target,
             Target::MadeUp(_, Node::Descriptor(file)) => as_first_named(file.shown_path()?),
