@@ -9,7 +9,8 @@ again() {
   touch "$dir/signs/go"; "${run[@]}" "${program[@]}" >"$dir/out"; status=$?
   [ $status != 125 ] || [ -n "${CONTROL:-}" ] || holds "refused"
   [ $status = 0 ] || unsure "the same command gave $status"
-  local native=$("${program[@]}")
+  local native
+  native=$("${program[@]}")
   [ "$(cat "$dir/out")" = "$native" ] || bug "status 0 with $(cat "$dir/out"), where Linux gives $native"
   holds "the native answer"
 }
