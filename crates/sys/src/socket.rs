@@ -3,10 +3,14 @@
 //! Some options and control messages hold pointers or descriptors, which would be taken for this
 //! process's own. Only those that are known to hold neither get through.
 
+use std::collections::HashSet;
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::path::PathBuf;
 
 use libc::*;
+use procfs::process::{FDTarget, Process};
 
 use crate::checked;
 
@@ -214,4 +218,27 @@ pub fn receive(
 pub fn is_lingering(port: u16) -> bool {
     let all = [procfs::net::tcp(), procfs::net::tcp6()].into_iter().flatten().flatten();
     all.filter(|it| it.local_address.port() == port).map(|it| it.inode).max() == Some(0)
+}
+
+/// A socket's own address.
+pub enum Bound {
+    Internet(SocketAddr),
+    /// An abstract name has `@` for each zero.
+    Unix(PathBuf),
+}
+
+/// Those of all the sockets that these processes can be seen to have.
+pub fn bound_by(pids: &[i32]) -> Vec<Bound> {
+    use procfs::net;
+    let files = pids.iter().flat_map(|&pid| Process::new(pid)?.fd()).flatten().flatten();
+    let inode = |target| if let FDTarget::Socket(inode) = target { Some(inode) } else { None };
+    let held: HashSet<u64> = files.filter_map(|it| inode(it.target)).collect();
+    let tcp = [net::tcp(), net::tcp6()].into_iter().flatten().flatten();
+    let udp = [net::udp(), net::udp6()].into_iter().flatten().flatten();
+    let unix = net::unix().into_iter().flatten();
+    (tcp.map(|it| (it.inode, Bound::Internet(it.local_address))))
+        .chain(udp.map(|it| (it.inode, Bound::Internet(it.local_address))))
+        .chain(unix.filter_map(|it| Some((it.inode, Bound::Unix(it.path?)))))
+        .filter_map(|(inode, bound)| held.contains(&inode).then_some(bound))
+        .collect()
 }

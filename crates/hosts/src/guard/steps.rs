@@ -35,7 +35,7 @@ impl Rules<'_> {
                 }
                 (self.files.has_input(&name) && !is_staged(&name)).then_some(Misstep::Removes(name))
             }
-            Use::Write | Use::Make | Use::Seek | Use::List | Use::Signal => None,
+            Use::Write | Use::Make | Use::Seek | Use::List | Use::Signal | Use::Reach => None,
         }
     }
 

@@ -9,7 +9,7 @@ use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ use super::guard::Extent;
 use super::request::{Outcome, Request, Stop};
 use super::resolve::Name;
 use super::{Description, Rollback};
+use crate::OriginState;
 
 pub const GO_HOME: &str = "go on there, or wherever the job's files are, with `tessellate resume`";
 const HEAD_BYTES: usize = 4096;
@@ -66,14 +67,21 @@ impl Request<'_> {
 }
 
 /// Otherwise the job is halted, and the child killed before it makes the call.
-pub fn child_may(Sighting { thread, usage, path, .. }: &Sighting, tracker: &Tracker) -> bool {
-    let need = match usage {
-        Use::Seek | Use::Read | Use::Signal => Need::Look,
-        Use::Make => Need::Make,
-        Use::List => Need::List,
-        Use::Write | Use::Replace => Need::Change,
+pub fn child_may(
+    Sighting { thread, usage, path, .. }: &Sighting,
+    tracker: &Tracker,
+    job: &Weak<OriginState>,
+) -> bool {
+    let check = |need| world::check(path.as_ref(), need);
+    let checked = match usage {
+        Use::Seek | Use::Read | Use::Signal => check(Need::Look),
+        Use::Make => check(Need::Make),
+        Use::List => check(Need::List),
+        Use::Write | Use::Replace => check(Need::Change),
+        // Nothing comes of what a child hears once its epoch has gone.
+        Use::Reach => job.upgrade().map_or(Ok(()), |it| it.check_peer(path.as_bytes())),
     };
-    let Err(doubt) = world::check(path.as_ref(), need) else { return true };
+    let Err(doubt) = checked else { return true };
     tracker.halt(format!("{doubt}: {GO_HOME}"));
     let _ = kill(*thread, libc::SIGKILL);
     false

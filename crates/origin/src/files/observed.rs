@@ -61,7 +61,7 @@ impl OriginState {
                 if let (Use::Signal, Some(job)) = (sighting.usage, job.upgrade()) {
                     return job.expect_signal(sighting.thread);
                 }
-                if !child_may(&sighting, &tracker) {
+                if !child_may(&sighting, &tracker, &job) || sighting.usage == Use::Reach {
                     return;
                 }
                 if tessellate_hostfs::scratch::to_present(sighting.path.as_ref()).is_some() {
@@ -126,7 +126,7 @@ impl OriginState {
 fn is_of_interest(Sighting { usage, path, .. }: &Sighting) -> bool {
     let takes_room = matches!(usage, Use::Write | Use::Make | Use::Replace);
     world::is_visited()
-        || may_matter(path.as_ref())
+        || *usage != Use::Reach && may_matter(path.as_ref())
         || takes_room && path != "/dev/null" && path != "/dev/tty"
 }
 
@@ -170,7 +170,7 @@ impl Rollback {
                 self.note_for_rerun(&place);
             }
             Use::List => self.will_list(&place),
-            Use::Signal => {}
+            Use::Signal | Use::Reach => {}
             Use::Make if found.is_some() => self.has_failed_at(path, Errno(libc::EEXIST)),
             Use::Write if found.as_ref().is_some_and(|it| !it.is_file()) => {}
             Use::Make | Use::Write | Use::Replace => {

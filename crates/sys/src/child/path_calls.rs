@@ -35,6 +35,8 @@ pub enum Use {
     Replace,
     /// Sends a signal. It has no path.
     Signal,
+    /// Connects or sends to a socket. The path is its address, in the kernel's layout.
+    Reach,
 }
 
 pub const DEBUGGER: &str = "was a debugger, or like one";
@@ -54,7 +56,7 @@ impl Sighting {
 pub fn sightings(thread: i32, call: Call) -> Result<Vec<Sighting>, &'static str> {
     use Use::*;
     use libc::*;
-    let Call::Native(number, [a, b, c, d, ..]) = call else { return Err("made 32-bit calls") };
+    let Call::Native(number, [a, b, c, d, e, f]) = call else { return Err("made 32-bit calls") };
     let word = |address| read_word(thread, address);
     let opening = |from, text, flags: u64| {
         Vec::from_iter(uses_of_open(flags as i32).iter().map(|&usage| (usage, from, text)))
@@ -86,6 +88,14 @@ pub fn sightings(thread: i32, call: Call) -> Result<Vec<Sighting>, &'static str>
         SYS_kill | SYS_rt_sigqueueinfo if b != 0 => {
             return Ok(vec![Sighting { thread, usage: Signal, path: OsString::new() }]);
         }
+        SYS_connect => return reaching(thread, b, c),
+        SYS_sendto => return reaching(thread, e, f),
+        SYS_sendmsg | SYS_sendmmsg => {
+            let count = if number == SYS_sendmsg { 1 } else { (c as u32).min(UIO_MAXIOV as u32) };
+            let headers = (b..u64::MAX - 8).step_by(size_of::<mmsghdr>()).take(count as usize);
+            let each = headers.map(|it| reaching(thread, word(it)?, word(it + 8)?));
+            return Ok(each.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect());
+        }
         SYS_chroot | SYS_pivot_root | SYS_mount | SYS_move_mount | SYS_setns => {
             return Err("had a view of the files of its own");
         }
@@ -109,6 +119,13 @@ pub fn sightings(thread: i32, call: Call) -> Result<Vec<Sighting>, &'static str>
         all.push(Sighting { thread, usage, path: path.into() });
     }
     Ok(all)
+}
+
+fn reaching(thread: i32, address: u64, len: u64) -> Result<Vec<Sighting>, &'static str> {
+    let mut bytes = vec![0; size_of::<libc::sockaddr_storage>().min(len as u32 as usize)];
+    let is_given = address != 0 && !bytes.is_empty() && read(thread, address, &mut bytes)?;
+    let sighting = Sighting { thread, usage: Use::Reach, path: OsString::from_vec(bytes) };
+    Ok(Vec::from_iter(is_given.then_some(sighting)))
 }
 
 /// The kernel opens a script's interpreter by itself.

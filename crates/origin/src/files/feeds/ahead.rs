@@ -76,7 +76,7 @@ impl Command {
     fn is_act(&self, Sighting { usage, path, .. }: &Sighting) -> bool {
         let path = Path::new(path);
         match usage {
-            Use::Seek | Use::Read | Use::List => false,
+            Use::Seek | Use::Read | Use::List | Use::Reach => false,
             Use::Signal => true,
             Use::Replace => !self.made.contains(path),
             Use::Make => !path.exists(),

@@ -77,19 +77,11 @@ impl Address {
         any
     }
 
-    /// Whether it means another socket on each machine, and is no path.
+    /// Whether it means another socket on each machine.
     pub fn is_of_this_machine(&self) -> bool {
         match self.internet().map(|it| it.ip().to_canonical()) {
             Some(host) => host.is_loopback() || host.is_unspecified(),
-            None => self.family() == libc::AF_UNIX && self.path().is_none(),
-        }
-    }
-
-    /// For such a one: whether it leads to a socket that is `bound` so.
-    pub fn reaches(&self, bound: &Address) -> bool {
-        match self.internet().zip(bound.internet()) {
-            Some((to, own)) => to.port() == own.port() && bound.is_of_this_machine(),
-            None => **self == **bound,
+            None => self.family() == libc::AF_UNIX,
         }
     }
 
@@ -104,7 +96,7 @@ impl Address {
 }
 
 /// `/var/run` is `/run`.
-fn is_under(path: &[u8], start: &[u8]) -> bool {
+pub fn is_under(path: &[u8], start: &[u8]) -> bool {
     path.starts_with(start) || path.strip_prefix(b"/var").is_some_and(|it| it.starts_with(start))
 }
 

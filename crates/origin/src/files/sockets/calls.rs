@@ -110,8 +110,8 @@ impl Request<'_> {
         to: &Address,
     ) -> Outcome<(Address, Option<OwnedFd>)> {
         let family = addressable(file)?.family;
+        self.job.check_peer(to).map_err(|doubt| self.go_home(doubt))?;
         let Some(path) = to.path().filter(|_| family == AF_UNIX) else {
-            self.check_peer(to)?;
             return Ok((to.clone(), None));
         };
         // Its clients map its memory, where no node would see it change. They can do without it.
@@ -121,31 +121,6 @@ impl Request<'_> {
         let name = self.lookalike(self.resolve(&Path::new(Fd::CWD, path), true)?)?;
         let found = locate(&name, OFlags::empty())?;
         Ok((Address::of_path(magic_link(&found).as_bytes()), Some(found)))
-    }
-
-    /// A node that stands in for the launcher has other servers than that one's machine had.
-    fn check_peer(&self, to: &Address) -> Outcome<()> {
-        if !tessellate_hostfs::world::is_visited()
-            || !to.is_of_this_machine()
-            || to.is_name_service()
-        {
-            return Ok(());
-        }
-        let is_peer = |file: &Description| {
-            file.socket_address(false).is_ok_and(|it| to.reaches(&(&it).into()))
-        };
-        let is_own = self
-            .files
-            .tables
-            .read()
-            .values()
-            .any(|table| table.lock().iter().any(|(_, it)| is_peer(&it.file)));
-        match is_own {
-            true => Ok(()),
-            false => {
-                Err(self.go_home(format!("{to} is not what it was on the launcher's machine")))
-            }
-        }
     }
 
     /// A TCP connection that is interrupted goes on being made, and the call that is made again

@@ -14,6 +14,7 @@
 mod address;
 mod calls;
 mod late_error;
+mod peers;
 mod restore;
 mod transfer;
 
