@@ -6,8 +6,8 @@
 
 **Cause.** crates/launcher/src/commit/coordinator/steps.rs:35 keeps the old roll at every opening on one machine, and a salvage needs more than half of each roll. Read; the outcome fits it.
 
-**Fix.** An epoch that keeps the rolls names its own members where a record names mirrors, so `--trust-copy` lets them do. The bug came with the fix of `whole-copy-on-a-restarted-node-cannot-be-resumed`. See [the rolls](../failures/renewing-the-rolls.md).
+**Fix.** The rolls are kept only while the job has a node that may come back. One that is resumed with just the survivor drops them, as after a drain, and needs no option. The bug came with the fix of `whole-copy-on-a-restarted-node-cannot-be-resumed`. See [the rolls](../failures/renewing-the-rolls.md).
 
 **Test.** `tests/bugs/cases/from-copies-needs-a-node-that-was-lost-long-ago`.
 
-**Cost.** Such a job needs `--trust-copy`, which before that fix it did not.
+**Cost.** If the survivor then loses its disk and the other node comes back, `resume` needs `--trust-copy`: see `whole-copy-on-a-node-that-was-left-out-cannot-be-resumed`.

@@ -4,8 +4,8 @@
 
 **Cause.** each commit must change the record, and etcd forgets a value only by a compaction, which takes the history of all of its keys. Deleting a key only adds to that.
 
-**Tried.** the bulk is written only once (`record-fills-etcd`). A lease could replace the rewriting between commits, but that only puts the day off. We will not compact a database that others may watch, so no fix is left on our side.
+**Fix.** After every fourth version the launcher lists etcd's keys. If all are records of jobs, it compacts. A lease in place of the rewriting would only have put the day off. With any other key there, the history is not ours to take: see `record-fills-a-shared-etcd`.
 
-**Open.** A fix is left to try.
+**Cost.** Two more requests every few seconds. Such an etcd keeps no old versions, nor those of keys that have been deleted.
 
 **Test.** `tests/bugs/cases/record-fills-etcd-in-the-end`.

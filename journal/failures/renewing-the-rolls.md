@@ -34,3 +34,6 @@ Its copies were counted, and the last epoch's late dismissal then deleted them. 
 Keeping the rolls seemed to cost a salvage nothing, since the copy of the record listed the old roll anyway. But a second opening used to drop it, and a tester showed the loss (`from-copies-needs-a-node-that-was-lost-long-ago`).
 The survivor cannot know that the other node did not go on without it. That is just a mirror's position, so the record now names it as one, and `--trust-copy` lets it do.
 The model does not take that path, whose safety is all in the user's word. A unit test holds it to that word.
+
+That still asked for an option where 0.2.0 had not. Taking the user's state file for that word was weighed and dropped: it cannot show that no launcher lives on the other node.
+So the rolls are kept only while the job has a node that may come back. If the user names just the survivor, it becomes the roll, and the word is needed on the other side: `resume --trust-copy` does without a roll of one lost store.

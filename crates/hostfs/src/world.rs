@@ -29,6 +29,8 @@ const OF_THE_SYSTEM: &str = "/bin /etc /lib /lib32 /lib64 /run /sbin /usr/bin /u
 const OF_USERS: &str = "/dev/mqueue /dev/shm /run/lock /run/media /run/shm /run/user";
 
 static VISITED: OnceLock<Visit> = OnceLock::new();
+/// The first path that was refused.
+static DOUBTED: OnceLock<(OsString, Need)> = OnceLock::new();
 
 /// The launching machine's files, as far as another needs to know them.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -41,6 +43,8 @@ pub struct World {
     /// What some names lead to. Any other in a directory that is `listed` leads nowhere.
     names: BTreeMap<OsString, Entry>,
     listed: BTreeSet<OsString>,
+    /// What earlier stand-ins have lacked.
+    wanted: Vec<(OsString, Need)>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -59,7 +63,7 @@ enum Entry {
     Other,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Need {
     /// To ask about it, or read it.
     Look,
@@ -108,9 +112,9 @@ impl World {
     }
 
     /// Leaves a token beside one of the job's `paths` on each file system that nothing else would prove.
-    /// A stand-in leaves its own only where it has found the launcher's.
+    /// A stand-in leaves its own only where it has found the launcher's, and hands the rest on.
     pub fn leave_tokens(&mut self, value: u64, paths: &[PathBuf]) {
-        self.tokens = Tokens::new(value);
+        self.tokens = self.tokens.succeeded_by(value);
         if let Some(visit) = VISITED.get() {
             return visit.there.tokens.places().for_each(|it| self.tokens.leave_in(it));
         }
@@ -143,7 +147,12 @@ impl World {
         let mut there = self.clone();
         there.tokens = self.tokens.found();
         VISITED.get_or_init(|| Visit { there, here });
-        Ok(())
+        self.wanted.iter().try_for_each(|(path, need)| check(path.as_ref(), *need))
+    }
+
+    /// Any later visitor must share the path that this process was refused. Says whether there is one.
+    pub fn insist_on_doubted(&mut self) -> bool {
+        DOUBTED.get().inspect(|&it| self.wanted.push(it.clone())).is_some()
     }
 
     fn entry(&self, name: &Path) -> Option<&Entry> {
@@ -168,6 +177,7 @@ pub fn check(path: &Path, need: Need) -> io::Result<()> {
         // The walk may have woken an automounter.
         *visit.here.write() = volumes()?;
         if !visit.shares(&way, &end, need) {
+            DOUBTED.get_or_init(|| (path.into(), need));
             return Err(io::Error::other(doubt(&end)));
         }
     }

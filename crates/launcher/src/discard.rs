@@ -34,7 +34,9 @@ impl<'a> Title<'a> {
             || last_used.is_some_and(|it| is_original(&it))
         {
             "is a copy"
-        } else if !is_over && Stamp::of(site, record).is_some_and(|it| it.is_behind(record)) {
+        } else if !is_over
+            && !Stamp::of(site, record).is_ok_and(|it| it.is_none_or(|it| !it.is_behind(record)))
+        {
             "is not where the job last ran"
         } else {
             return Some(Title(site));

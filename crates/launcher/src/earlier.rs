@@ -43,7 +43,7 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
     });
     let former = if is_own { None } else { former_job(job_dir, site)? };
     if let Some(former) = former.as_ref().filter(|it| it.is_unfinished()) {
-        let place = record::pointer(job_dir).unwrap_or("that directory".into());
+        let place = record::pointer(job_dir)?.unwrap_or("that directory".into());
         ensure!(
             former.standing.saved.is_none() && former.recipe.identity() != recipe.identity(),
             "{} holds an unfinished job, whose record is in {place}: {REMEDIES}",
@@ -120,7 +120,7 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
         None => Way::Clear(version),
     };
     former.inspect(|former| clear_up(job_dir, former));
-    if !is_own && site.record != record::pointer(job_dir) {
+    if !is_own && site.record != record::pointer(job_dir)? {
         record::remove_pointer(job_dir).context("cannot write in the job's directory")?;
     }
     Ok((register, way))
@@ -128,7 +128,7 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
 
 /// The directory's own, if its record is not the one that the command names.
 fn former_job(job_dir: &Path, site: &Site) -> Result<Option<JobRecord>> {
-    let location = record::pointer(job_dir);
+    let location = record::pointer(job_dir)?;
     if location == site.record || has_finished(job_dir) {
         return Ok(None);
     }
@@ -274,7 +274,7 @@ fn refuse_other_job(job_dir: &Path, known: &[JobId]) -> Result<()> {
 /// For `resume`, which has found this job in the record.
 pub fn check_resumption(site: &Site, job: JobId) -> Result<()> {
     let job_dir = site.job_dir.as_deref().expect("a record needs one");
-    if let Some(location) = record::pointer(job_dir).filter(|_| site.record.is_none()) {
+    if let Some(location) = record::pointer(job_dir)?.filter(|_| site.record.is_none()) {
         ensure!(
             is_its_job(job_dir, job) || last_status(job_dir).is_err(),
             "{location} now holds another job than the one in {}: name that job's directory",
@@ -305,7 +305,7 @@ pub fn rule_out_original(job_dir: &Path, job: JobId) -> Result<()> {
 
 /// Whether its program has failed, and `resume` could try again, for all that is known.
 pub fn is_kept_for_retry(job_dir: &Path) -> bool {
-    let found = || record::read(&record::open(job_dir, record::pointer(job_dir).as_deref())?);
+    let found = || record::read(&record::open(job_dir, record::pointer(job_dir)?.as_deref())?);
     !last_status(job_dir).is_ok_and(|it| it.exit_status == Some(0))
         && found().map_or(true, |it| it.is_some_and(|(_, record)| record.failed_with.is_some()))
 }

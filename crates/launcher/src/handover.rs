@@ -1,22 +1,26 @@
 //! What a launcher that holds the record does about deputies: those before it, those after it, or being one.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{process, thread};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Error, Result, anyhow};
+use tessellate_sys::thread::try_start;
 use tessellate_types::OWN_FAILURE;
 
 use crate::board::Board;
-use crate::deputy::{self, Commission, Will};
+use crate::deputy::{self, Commission, Trial, Will};
 use crate::order::Operation;
 use crate::pool::Pool;
 use crate::record::BEAT;
 use crate::signals::STOPPED;
-use crate::{Site, tell_user, warn_user};
+use crate::{Site, host_name, tell_user, warn_user};
 
 /// A call of the program's may be stuck.
 const STOP_PATIENCE: Duration = Duration::from_secs(30);
+/// After this the job starts, and the answer may come later.
+const TRIAL_PATIENCE: Duration = Duration::from_secs(1);
+const NO_DEPUTY: &str = "no node will be able to take the job over";
 
 /// Keep what it returns for as long as the job runs.
 pub fn arrange(site: &Site, pool: &Pool, board: &Arc<Board>) -> Result<Option<Will>> {
@@ -31,8 +35,49 @@ pub fn arrange(site: &Site, pool: &Pool, board: &Arc<Board>) -> Result<Option<Wi
     }
     let will =
         pool.succession.as_ref().map(|it| it.leave_brief(site, &board.keeper.record().recipe));
-    let warn = |error| warn_user(&format!("no node will be able to take the job over: {error:#}"));
-    Ok(will.and_then(|it| it.map_err(warn).ok()))
+    let warn = |error| warn_user(&format!("{NO_DEPUTY}: {error:#}"));
+    let will = will.and_then(|it| it.map_err(warn).ok());
+    let has_checkpoints = board.keeper.record().recipe.checkpoint_every.is_some();
+    if let Some(trial) =
+        pool.trial().filter(|_| will.is_some() && has_checkpoints && !site.is_standby)
+    {
+        within(TRIAL_PATIENCE, || warn_if_none_could(trial));
+    }
+    Ok(will)
+}
+
+fn warn_if_none_could(trial: Trial) {
+    let reasons: Option<Vec<_>> = trial.answers().map(|it| it?.err()).collect();
+    if let Some(first) = reasons.iter().flatten().next() {
+        warn_user(&format!("{NO_DEPUTY}: {first}; if it needs no standby, add --no-standby"));
+    }
+}
+
+/// The work goes on after that.
+fn within<T: Send + 'static>(
+    time: Duration,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let (tell, told) = mpsc::channel();
+    try_start("trial", move || drop(tell.send(work()))).ok()?;
+    told.recv_timeout(time).ok()
+}
+
+/// For a launcher whose job has halted. If it is a deputy that lacked a path which another node has,
+/// it ends as if its machine were lost.
+pub fn pass_on_if_possible(will: &mut Will, pool: &Pool, why: &Error) {
+    if will.insist_on_doubted()
+        && let Some(trial) = pool.trial()
+        && within(STOP_PATIENCE, move || trial.answers().any(|it| it == Some(Ok(())))) == Some(true)
+        && will.leave_standing().is_ok()
+    {
+        tell_user(format_args!("{why:#}"));
+        tell_user(format_args!(
+            "another node shares that, so {} leaves the job to it",
+            host_name()
+        ));
+        process::exit(OWN_FAILURE.into())
+    }
 }
 
 /// Leaves the job at its last checkpoint, since the user's script may have done anything to its files

@@ -19,7 +19,7 @@ const OUTAGE: Duration = Duration::from_secs(20);
 
 pub fn watch(site: &Site, board: &Arc<Board>) -> io::Result<()> {
     let Some(job_dir) = site.job_dir.clone() else { return Ok(()) };
-    let place = site.record.clone().or(crate::record::pointer(&job_dir));
+    let place = site.record.clone().or(crate::record::pointer(&job_dir).ok().flatten());
     let place = place.unwrap_or(job_dir.display().to_string());
     let rule = StopRule { signals: site.stop_signals.clone(), job_dir };
     let (board, max_wait) = (Arc::downgrade(board), site.max_wait);

@@ -65,7 +65,7 @@ impl Outlets {
         let credentials = pool.credentials.clone();
         let control =
             self.job_dir.map(|it| Control::serve(it, board.clone(), credentials)).transpose()?;
-        let _will = handover::arrange(site, &pool, &board)?;
+        let mut will = handover::arrange(site, &pool, &board)?;
         let outcome = open(&mut pool, &board).and_then(|opened| {
             let trust = witness::trust_in_directory(keeper);
             witness::report_outside(keeper);
@@ -91,6 +91,11 @@ impl Outlets {
             course.adoptee = site.adoptee.clone();
             let mut driver = Driver::new(course, site.max_wait);
             driver.drive(opened).inspect_err(|error| {
+                if let (State::Halted, Some(will)) = (State::after(Some(error)), &mut will)
+                    && !error.is::<Deposed>()
+                {
+                    handover::pass_on_if_possible(will, &driver.course.pool, error);
+                }
                 if let Some(former) =
                     former.filter(|_| !driver.course.has_run() && !error.is::<Deposed>())
                     && let Err(error) = commit::give_back(keeper, &mut driver.course.pool, former)

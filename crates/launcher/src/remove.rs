@@ -22,7 +22,7 @@ pub fn remove(site: &Site, force: bool) -> Result<()> {
     let register = record::locate(site)?.expect("there is a directory");
     let is_job = last_status(job_dir).is_ok() || record::is_in(job_dir);
     ensure!(is_job, "there is no job in {}", job_dir.display());
-    let is_shared = record::pointer(job_dir).is_some();
+    let is_shared = record::pointer(job_dir)?.is_some();
     match record::read(&register) {
         Ok(Some((_, it))) if is_shared && !is_its_job(job_dir, it.job) => {
             refuse_if_running(job_dir)?

@@ -7,6 +7,8 @@
 //! etcd keeps every value that a key has had. So the record's bulk is cut out and put under a second
 //! key, in the same transaction, and only when it changes. One checksum covers both.
 
+mod history;
+
 use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Mutex;
@@ -23,6 +25,8 @@ use crate::{Certificates, Entry, Error, Record, Version, seal};
 
 /// Begins a value whose bulk has been cut out. Where that was follows, and then the rest.
 const CUT: &[u8] = b"TESSCUT\x01";
+/// Ends the second key.
+const BULK: &str = "\0bulk";
 const DEFAULT_PORT: u16 = 2379;
 /// An election takes a second or two, and a request made just before it is never answered.
 const ATTEMPT_PATIENCE: Duration = Duration::from_secs(2);
@@ -125,11 +129,11 @@ impl Etcd {
         Ok(Etcd {
             endpoints: hosts.split(',').map(endpoint).collect(),
             key: BASE64.encode(key),
-            bulk_key: BASE64.encode(format!("{key}\0bulk")),
+            bulk_key: BASE64.encode(format!("{key}{BULK}")),
             written: Mutex::default(),
             patience: Duration::from_secs(10),
             favourite: AtomicUsize::new(0),
-            agent: settings.timeout_global(Some(ATTEMPT_PATIENCE)).build().into(),
+            agent: settings.build().into(),
         })
     }
 
@@ -139,10 +143,11 @@ impl Etcd {
         loop {
             let place = self.favourite.load(Ordering::Relaxed);
             let endpoint = &self.endpoints[place];
-            let Failure { why, is_lasting } = match self.post(endpoint, method, request) {
-                Ok(answer) => return Ok((answer, attempts > 0)),
-                Err(failure) => failure,
-            };
+            let Failure { why, is_lasting } =
+                match self.post(endpoint, method, request, ATTEMPT_PATIENCE) {
+                    Ok(answer) => return Ok((answer, attempts > 0)),
+                    Err(failure) => failure,
+                };
             attempts += 1;
             refusals = if is_lasting { refusals + 1 } else { 0 };
             self.favourite.store((place + 1) % self.endpoints.len(), Ordering::Relaxed);
@@ -153,10 +158,16 @@ impl Etcd {
         }
     }
 
-    fn post(&self, endpoint: &str, method: &str, request: &Value) -> Result<Value, Failure> {
+    fn post(
+        &self,
+        endpoint: &str,
+        method: &str,
+        request: &Value,
+        patience: Duration,
+    ) -> Result<Value, Failure> {
         let url = format!("{endpoint}/v3/kv/{method}");
-        let mut response =
-            self.agent.post(url).send(request.to_string()).map_err(Failure::passing)?;
+        let post = self.agent.post(url).config().timeout_global(Some(patience)).build();
+        let mut response = post.send(request.to_string()).map_err(Failure::passing)?;
         let body = response.body_mut().read_to_vec().map_err(Failure::passing)?;
         let answer: Value = serde_json::from_slice(&body).unwrap_or_default();
         if answer["header"].is_object() {
@@ -224,6 +235,7 @@ impl Record for Etcd {
         let now = found_in(&answer["responses"][0]["response_range"])?;
         if answer["succeeded"] == true || (was_repeated && self.holds(version, &sealed, now)?) {
             *self.written.lock().expect("a panic aborts") = Some((version, hash));
+            self.forget_history_if_due(version);
             return Ok(version);
         }
         Err(Error::Conflict)

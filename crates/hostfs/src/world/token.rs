@@ -25,13 +25,15 @@ struct Token {
     /// Without links.
     place: OsString,
     name: String,
+    value: u64,
     /// A copy of the directory has the token too, but not this.
     directory: FileIdentity,
 }
 
 impl Tokens {
-    pub(super) fn new(value: u64) -> Tokens {
-        Tokens { value, left: Vec::new() }
+    /// It keeps those that this machine is not shown, and so cannot renew.
+    pub(super) fn succeeded_by(&self, value: u64) -> Tokens {
+        Tokens { value, left: self.left.iter().filter(|it| !it.is_shown()).cloned().collect() }
     }
 
     /// Does nothing unless the directory is the user's alone, and can have one.
@@ -47,7 +49,12 @@ impl Tokens {
                 setxattr(place, &name, &self.value.to_le_bytes(), how).ok().and(Some(name))
             });
         let directory = FileIdentity::of(&status);
-        self.left.extend(name.map(|name| Token { place: place.into(), name, directory }));
+        self.left.extend(name.map(|name| Token {
+            place: place.into(),
+            name,
+            value: self.value,
+            directory,
+        }));
     }
 
     pub(super) fn places(&self) -> impl Iterator<Item = &Path> {
@@ -56,7 +63,7 @@ impl Tokens {
 
     /// Those that this machine is shown.
     pub(super) fn found(&self) -> Tokens {
-        let left = self.left.iter().filter(|it| it.has(self.value) && it.is_in_original());
+        let left = self.left.iter().filter(|it| it.is_shown());
         Tokens { value: self.value, left: left.cloned().collect() }
     }
 
@@ -66,9 +73,11 @@ impl Tokens {
 }
 
 impl Token {
-    fn has(&self, value: u64) -> bool {
+    fn is_shown(&self) -> bool {
         let mut found = [0; 8];
-        getxattr(&self.place, &self.name, &mut found).is_ok() && found == value.to_le_bytes()
+        getxattr(&self.place, &self.name, &mut found).is_ok()
+            && found == self.value.to_le_bytes()
+            && self.is_in_original()
     }
 
     /// A file server may show its clients no times of birth.

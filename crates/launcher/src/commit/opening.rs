@@ -171,6 +171,24 @@ pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
     open(keeper, pool, 0, None, true)
 }
 
+/// A store that was a whole roll has committed nothing by itself. It could only tell that the record
+/// is out of date, and the user has vouched for that.
+fn do_without_lone_store(
+    keeper: &Keeper,
+    answered: &BTreeSet<String>,
+    marked: BTreeSet<String>,
+) -> Result<()> {
+    let is_lost = |roll: &BTreeSet<String>| roll.len() == 1 && roll.is_disjoint(answered);
+    if !marked.is_empty() && keeper.record().standing.rolls.iter().any(is_lost) {
+        keeper.update(|record| {
+            record.standing.rolls.retain(|it| !is_lost(it));
+            record.standing.rolls.insert(marked);
+            record.may_have_rival = true;
+        })?;
+    }
+    Ok(())
+}
+
 /// Its members and mirrors are the `former` ones, or else the pool's choice.
 fn open(
     keeper: &Arc<Keeper>,
@@ -248,6 +266,10 @@ fn open(
     };
     let epochs = BTreeSet::from_iter(record.standing.stores().iter().map(deserted));
     let deserted_epoch = epochs.first().copied().flatten().filter(|_| epochs.len() == 1);
+    if keeper.trusts_copy && !keeper.is_trusted() && record.standing.saved.is_some() {
+        let marked = present.values().filter(|(_, it)| it.ledger.mark.is_some());
+        do_without_lone_store(keeper, &answered, marked.map(|it| it.0.store.clone()).collect())?;
+    }
     let disks = present.values().filter_map(|(_, inventory)| inventory.disk.clone()).collect();
     let formers = present.values().map(|(it, _)| it.clone());
     let formers: Vec<_> = formers.filter(|store| !members.contains(store)).collect();
@@ -281,7 +303,9 @@ fn open(
     let mut lost = known.iter().filter(|it| !is_local(it)).collect::<BTreeSet<_>>();
     let drained = present.values().map(|it| &it.0).filter(|it| !pool.is_candidate(&it.name));
     drained.chain(coordinator.in_use()).for_each(|it| _ = lost.remove(&it.store));
-    coordinator.open(has_newcomers && !has_run && manifest.is_some(), !lost.is_empty())?;
+    // The user may have named only the nodes that are left.
+    let may_return = !lost.is_empty() && coordinator.in_use().count() < pool.size();
+    coordinator.open(has_newcomers && !has_run && manifest.is_some(), may_return)?;
     keeper.trust();
     Ok(Opened {
         coordinator,

@@ -141,8 +141,9 @@ fn only_job(pool: &Pool) -> Result<JobId> {
     // Otherwise its user has been told to go on from the copies.
     let has_sound_record = |job| {
         let places = entries.iter().filter(|it| it.job == job).map(|it| &it.job_dir);
-        let read =
-            |it| record::read(&record::open(it, record::pointer(it).as_deref()).ok()?).ok()?;
+        let read = |it| {
+            record::read(&record::open(it, record::pointer(it).ok()?.as_deref()).ok()?).ok()?
+        };
         let mut records =
             places.filter(|it| !JobDir::may_be_copy(it, job)).filter_map(|it| read(it));
         records.any(|(_, it)| it.job == job && !is_outdated(pool, &it))

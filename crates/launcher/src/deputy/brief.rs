@@ -19,7 +19,7 @@ use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::process::{Resource, Rlimit, getegid, getgroups, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::Location;
-use tessellate_hostfs::world::{self, Need, Tokens, World};
+use tessellate_hostfs::world::{self, Need, World};
 use tessellate_sys::child::Sweeper;
 use tessellate_sys::descriptor::duplicate_inherited;
 use tessellate_sys::{ours, revalidate_paths};
@@ -53,13 +53,31 @@ pub struct Brief {
 
 /// The brief is there for as long as this is, unless the whole machine is lost.
 pub struct Will {
-    _sweeper: Sweeper,
-    tokens: Tokens,
+    sweeper: Option<Sweeper>,
+    path: PathBuf,
+    brief: Brief,
+}
+
+impl Will {
+    /// Holds the deputies to the path that this one has lacked. Says whether there is one.
+    pub fn insist_on_doubted(&mut self) -> bool {
+        self.brief.world.insist_on_doubted() && self.write().is_ok()
+    }
+
+    /// The brief then outlasts this process, as if its machine were lost.
+    pub fn leave_standing(&mut self) -> Result<()> {
+        self.sweeper = None;
+        self.write()
+    }
+
+    fn write(&self) -> Result<()> {
+        self.brief.write(&self.path)
+    }
 }
 
 impl Drop for Will {
     fn drop(&mut self) {
-        self.tokens.remove();
+        self.brief.world.tokens.remove();
     }
 }
 
@@ -74,16 +92,15 @@ impl Succession {
             None => Brief::of(job_dir, site, recipe, self.ranks)?,
         };
         let path = path_of(job_dir, Holder::this().token);
-        let _sweeper = Sweeper::new(&path)?;
+        let sweeper = Some(Sweeper::new(&path)?);
         let given = [&brief.working_directory]
             .into_iter()
             .chain(&brief.output)
             .chain(brief.written.values());
         let paths = Vec::from_iter(given.map(PathBuf::from).chain(paths_in(recipe)));
         brief.world.leave_tokens(Holder::this().token, &paths);
-        let will = Will { _sweeper, tokens: brief.world.tokens.clone() };
-        record::write_whole(&path, postcard::to_stdvec(&brief)?)?;
-        Ok(will)
+        let will = Will { sweeper, path, brief };
+        will.write().and(Ok(will))
     }
 }
 
@@ -132,6 +149,10 @@ impl Brief {
         })
     }
 
+    pub fn write(&self, path: &Path) -> Result<()> {
+        Ok(record::write_whole(path, postcard::to_stdvec(self)?)?)
+    }
+
     /// `None` if that launcher has ended, or has a successor of the user's.
     pub fn read(job_dir: &Path, launcher: u64) -> Result<Option<Brief>> {
         let path = path_of(job_dir, launcher);
@@ -177,7 +198,7 @@ fn paths_in(recipe: &Recipe) -> impl Iterator<Item = PathBuf> {
     parts.map(|it| OsStr::from_bytes(it).into())
 }
 
-fn path_of(job_dir: &Path, launcher: u64) -> PathBuf {
+pub fn path_of(job_dir: &Path, launcher: u64) -> PathBuf {
     notes(job_dir).join(format!("launcher-{launcher}"))
 }
 

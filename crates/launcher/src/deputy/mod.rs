@@ -6,6 +6,7 @@
 
 mod brief;
 mod office;
+mod trial;
 mod watch;
 
 use std::ffi::{OsStr, OsString};
@@ -30,6 +31,7 @@ pub use self::office::{
     Commission, ask_for_status, await_standby, await_vacancy, catch_up_on_log, commission,
     has_ended, holds, sources,
 };
+pub use self::trial::Trial;
 use self::watch::{Sight, TURN, Verdict, Watch};
 use crate::client::last_status;
 use crate::record::{self, BEAT, Holder};
@@ -47,6 +49,8 @@ pub struct Succession {
     /// How many deputies there are.
     ranks: u32,
     has_left: bool,
+    /// It is only to print why it could not take over, if there is a reason.
+    is_trial: bool,
     user: u32,
     job_dir: OsString,
 }
@@ -69,6 +73,7 @@ impl Succession {
             rank: 0,
             ranks: ranks as u32,
             has_left: false,
+            is_trial: false,
             user,
             job_dir,
         })
@@ -80,7 +85,7 @@ impl Succession {
 
     fn look(&self) -> Result<Sight> {
         let job_dir = self.job_dir();
-        let found = record::read(&record::open(job_dir, record::pointer(job_dir).as_deref())?)?;
+        let found = record::read(&record::open(job_dir, record::pointer(job_dir)?.as_deref())?)?;
         let Some((version, record)) = found else { return Ok(Sight::Over) };
         let status = last_status(job_dir)?;
         let is_over = record.exit_status.or(status.exit_status).is_some();
@@ -164,7 +169,8 @@ pub fn terms(succession: Option<&Succession>, rank: usize, peers: Vec<String>) -
     [false, true].map(|has_left| {
         let own = succession.map(|it| Succession { rank: rank as u32, has_left, ..it.clone() });
         let succession = own.map(|it| serde_json::json!(it).to_string());
-        Terms { launcher: Holder::this().token, succession, peers: peers.clone() }
+        let owes_farewell = commission().is_some();
+        Terms { launcher: Holder::this().token, succession, peers: peers.clone(), owes_farewell }
     })
 }
 
@@ -176,6 +182,9 @@ pub fn serve_deputy(succession: &str, own_key: Option<&Path>) -> Result<()> {
         && !brief.has_our_variables()
     {
         return Err(brief.command().args(std::env::args_os().skip(1)).exec().into());
+    }
+    if succession.is_trial {
+        return Ok(succession.rehearse().or_else(|why| write!(io::stdout(), "{why:#}"))?);
     }
     let steps = slurm::steps();
     match succession.judge() {

@@ -16,7 +16,7 @@ use tessellate_origin::Sources;
 use tessellate_record::Version;
 use tessellate_sys::{ours, revalidate_paths};
 
-use super::brief::{Brief, own_output};
+use super::brief::{Brief, own_output, path_of};
 use super::{DECLINES, end_allocation, leave_to_others};
 use crate::job_dir::{DEPUTY_LOG, DEPUTY_NOTES};
 use crate::record::{self, Deposed, Holder, JobRecord, Register};
@@ -82,9 +82,10 @@ impl Commission {
         Ok(record::await_vacancy(register, found)?.filter(|it| is_its(&it.1)).ok_or(Deposed)?)
     }
 
-    /// Or the user's command could take us for another of the user's.
-    pub fn will_claim(&self) -> io::Result<()> {
-        record::write_whole(&mark(&self.job_dir, Holder::this().token), "")
+    /// Or the user's command could take us for another of the user's, and nobody could follow us yet.
+    pub fn will_claim(&self) -> Result<()> {
+        record::write_whole(&mark(&self.job_dir, Holder::this().token), "")?;
+        self.brief.write(&path_of(&self.job_dir, Holder::this().token))
     }
 
     /// For when it has claimed the record.

@@ -8,6 +8,7 @@ use tessellate_hosts::Daemon;
 
 use super::post::{News, Post};
 use super::{Joiner, Pool};
+use crate::deputy::Trial;
 use crate::options::Name;
 use crate::{Nodes, standing_address};
 
@@ -46,6 +47,16 @@ impl Pool {
         let post = Post::open(daemon, (starter, host), (self.credentials.clone(), terms), tell)?;
         self.posts.insert(name.clone(), post.clone());
         Ok(post)
+    }
+
+    /// Of the nodes that are in the job, if it is to have deputies.
+    pub fn trial(&self) -> Option<Trial> {
+        let names = self.candidates.iter().filter(|it| self.has_daemon(it));
+        Some(Trial {
+            succession: self.succession.clone()?,
+            credentials: self.credentials.clone(),
+            nodes: names.map(|it| (self.label(it), self.locate(it).address)).collect(),
+        })
     }
 
     pub(super) fn close_posts(&mut self) {
@@ -92,6 +103,11 @@ impl Pool {
 
     pub(super) fn is_warned(&self, name: &Name) -> bool {
         self.posts.get(name).is_some_and(|post| post.warned().is_some())
+    }
+
+    /// How many nodes the job has, with spares and those that are away.
+    pub fn size(&self) -> usize {
+        self.candidates.len()
     }
 
     /// How many more members it could have.

@@ -137,9 +137,13 @@ impl Post {
         self.0.bell.ring();
     }
 
-    /// For one that is closed: returns once any daemon that it started has ended.
+    /// For one that is closed: returns once it has hung up, and any daemon that it started has ended.
     pub fn await_end(&self) {
-        self.0.changed.wait_while_for(&mut self.0.state.lock(), |it| it.has_started, END_PATIENCE);
+        self.0.changed.wait_while_for(
+            &mut self.0.state.lock(),
+            |it| it.has_started || it.is_up,
+            END_PATIENCE,
+        );
     }
 
     fn change(&self, act: impl FnOnce(&mut State)) {
@@ -267,6 +271,6 @@ impl Lookout {
             }
             tell(News::Signal(signal));
         }
-        Ok(())
+        line.change_terms(Terms { owes_farewell: false, ..self.terms().clone() })
     }
 }

@@ -60,7 +60,7 @@ impl Keeper {
         let (holder, is_contested) = (Holder::this(), register.is_some());
         record.holder = Some(holder.clone());
         let keeper = Arc::new(Keeper {
-            stamp: Stamp::of(site, &record),
+            stamp: Stamp::of(site, &record)?,
             job_dir: site.job_dir.clone(),
             trusts_copy: site.trust_copy,
             register,

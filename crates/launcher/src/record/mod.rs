@@ -69,7 +69,7 @@ pub struct JobRecord {
 /// `None` if the job has nowhere to keep a record.
 pub fn locate(site: &Site) -> Result<Option<Register>> {
     let job_dir = site.job_dir.as_deref();
-    job_dir.map(|job_dir| open(job_dir, location(site).as_deref())).transpose()
+    job_dir.map(|job_dir| open(job_dir, location(site)?.as_deref())).transpose()
 }
 
 /// The record at `location`, or else the one in the job's directory.
@@ -84,13 +84,25 @@ pub fn open(job_dir: &Path, location: Option<&str>) -> Result<Register> {
 }
 
 /// Where the record is, if not in the job's directory.
-fn location(site: &Site) -> Option<String> {
-    site.record.clone().or_else(|| pointer(site.job_dir.as_ref()?))
+fn location(site: &Site) -> Result<Option<String>> {
+    match (&site.record, &site.job_dir) {
+        (None, Some(job_dir)) => pointer(job_dir),
+        (given, _) => Ok(given.clone()),
+    }
 }
 
 /// Where the directory's last job kept its record, if not in it.
-pub fn pointer(job_dir: &Path) -> Option<String> {
-    Some(String::from_utf8(ours::read(&job_dir.join(POINTER)).ok()?).ok()?.trim().into())
+pub fn pointer(job_dir: &Path) -> Result<Option<String>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    let path = job_dir.join(POINTER);
+    match ours::read(&path).and_then(|it| io::read_to_string(&*it)) {
+        Ok(text) => Ok(Some(text.trim().into())),
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+        Err(error) => {
+            check_job_dir(job_dir)?;
+            Err(error).with_context(|| format!("cannot read {}", path.display()))
+        }
+    }
 }
 
 pub fn remove_pointer(job_dir: &Path) -> io::Result<()> {
@@ -120,7 +132,7 @@ pub fn write_whole(path: &Path, text: impl AsRef<[u8]>) -> io::Result<()> {
 
 /// A folder of that name is not enough, since it may be the user's.
 pub fn is_in(job_dir: &Path) -> bool {
-    pointer(job_dir).is_some()
+    job_dir.join(POINTER).is_file()
         || open(job_dir, None).is_ok_and(|it| matches!(it.read(), Ok(Some(_))))
 }
 

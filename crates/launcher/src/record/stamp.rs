@@ -25,11 +25,13 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    pub fn of(site: &Site, record: &JobRecord) -> Option<Stamp> {
-        let job_dir = site.job_dir.as_deref().filter(|_| super::location(site).is_some())?;
+    pub fn of(site: &Site, record: &JobRecord) -> Result<Option<Stamp>> {
+        let (Some(job_dir), Some(_)) = (&site.job_dir, super::location(site)?) else {
+            return Ok(None);
+        };
         let directory = JobDir::undo_directory(job_dir, record.job);
         let name = format!("{PREFIX}-{}", record.standing.epoch.0);
-        Some(Stamp { directory, name, may_be_lost: site.keep_new_files, written: 0.into() })
+        Ok(Some(Stamp { directory, name, may_be_lost: site.keep_new_files, written: 0.into() }))
     }
 
     pub fn write(&self, revision: u64) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Command, ExitStatus, Stdio};
 use std::sync::{Arc, LazyLock, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -12,6 +12,7 @@ use rustix::io::ioctl_fionbio;
 use rustix::net::{RecvFlags, recv};
 use signal_hook::iterator::Signals;
 use tessellate_net::{Credentials, Error, Purpose, Session};
+use tessellate_types::OWN_FAILURE;
 
 use super::{Bell, Opening, Terms, WARNING, Word};
 use crate::child;
@@ -21,6 +22,8 @@ use crate::tenancy::SILENCE_LIMIT;
 const REDIAL_TIME: Duration = Duration::from_secs(2);
 const BETWEEN_INQUIRIES: Duration = Duration::from_secs(3);
 const LOOK: Duration = Duration::from_millis(200);
+/// A deputy may be killed, or meet a fault that passes.
+const DEPUTIES_IN_A_ROW: u32 = 3;
 
 static NUMBER: LazyLock<u64> = LazyLock::new(rand::random);
 static KEY: OnceLock<PathBuf> = OnceLock::new();
@@ -116,6 +119,11 @@ pub(crate) fn serve(mut session: Session, credentials: &Credentials) -> Result<(
             let is_heard = STATE.lock().lines.values().any(|it| it.launcher == launcher);
             return session.send(&is_heard);
         }
+        Opening::Trial(succession) => {
+            let said = deputy(&succession).stdout(Stdio::piped()).output()?;
+            let text = String::from_utf8_lossy(&said.stdout);
+            return session.send(&said.status.success().then_some(text));
+        }
     };
     let (id, bell) = (rand::random(), Arc::new(Bell::new()?));
     change(|state| {
@@ -124,14 +132,21 @@ pub(crate) fn serve(mut session: Session, credentials: &Credentials) -> Result<(
         state.terms = Some(terms.clone());
     });
     let outcome = attend(session, &bell, id, told, &mut terms);
+    let has_vanished = outcome.is_ok() && terms.owes_farewell;
     change(|state| {
         state.lines.remove(&id);
+        // A hired daemon would end at once.
+        state.deputies += usize::from(has_vanished);
         state.aftermath = match outcome {
             Ok(()) => Attendance::Nobody,
             Err(_) => Attendance::CutOff(Instant::now()),
         };
     });
-    if outcome.is_err() && !is_back_within(REDIAL_TIME, &terms) {
+    if has_vanished {
+        let ran = run_deputy(&terms);
+        change(|state| state.deputies -= 1);
+        ran?;
+    } else if outcome.is_err() && !is_back_within(REDIAL_TIME, &terms) {
         run_deputy(&terms)?;
     }
     Ok(())
@@ -164,13 +179,32 @@ fn attend(
     }
 }
 
-/// The end of its standard input tells it that the launcher has called again, and a line that another
-/// daemon still hears it.
+fn deputy(succession: &str) -> Command {
+    let mut command = child::command("deputy");
+    command.arg(succession).args(KEY.get());
+    command
+}
+
+/// One that fails is replaced. The next finds out for itself whether anything is left to do.
 fn run_deputy(terms: &Terms) -> io::Result<bool> {
     let Some(succession) = &terms.succession else { return Ok(false) };
-    let mut command = child::command("deputy");
-    let mut deputy = command.arg(succession).args(KEY.get()).stdin(Stdio::piped()).spawn()?;
     change(|state| state.deputies += 1);
+    let mut ended = accompany(succession, terms);
+    for _ in 1..DEPUTIES_IN_A_ROW {
+        let is_done = |it: &ExitStatus| it.code().is_some_and(|it| it != i32::from(OWN_FAILURE));
+        if ended.as_ref().is_ok_and(is_done) || is_back_within(LOOK, terms) {
+            break;
+        }
+        ended = accompany(succession, terms);
+    }
+    change(|state| state.deputies -= 1);
+    ended.map(|_| true)
+}
+
+/// The end of its standard input tells it that the launcher has called again, and a line that another
+/// daemon still hears it.
+fn accompany(succession: &str, terms: &Terms) -> io::Result<ExitStatus> {
+    let mut deputy = deputy(succession).stdin(Stdio::piped()).spawn()?;
     let (mut asked_at, (tell, told)) = (Instant::now(), mpsc::channel());
     while matches!(deputy.try_wait(), Ok(None)) && !is_back_within(LOOK, terms) {
         if asked_at.elapsed() >= BETWEEN_INQUIRIES {
@@ -188,9 +222,7 @@ fn run_deputy(terms: &Terms) -> io::Result<bool> {
             let _ = ioctl_fionbio(input, true).and_then(|()| rustix::io::write(input, b"\n"));
         }
     }
-    let ended = deputy.wait();
-    change(|state| state.deputies -= 1);
-    ended.map(|_| true)
+    deputy.wait()
 }
 
 fn hears(peer: &str, launcher: u64) -> Result<bool, Error> {

@@ -10,6 +10,9 @@
 //! The kernel closes it in good order when the launcher ends, however that happens. If it breaks in
 //! any other way, the launcher's machine may be lost, and the daemon starts a *deputy* to find out.
 //! Meanwhile it asks other daemons, on such connections, whether theirs are whole.
+//!
+//! A launcher that is itself a deputy may be killed along with its daemon, and then by no wish of the
+//! job's user. So it must also say farewell.
 
 mod far;
 
@@ -36,6 +39,7 @@ pub struct Terms {
     pub succession: Option<String>,
     /// The addresses of a few of the job's other daemons.
     pub peers: Vec<String>,
+    pub owes_farewell: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,12 +47,27 @@ enum Opening {
     Launcher(Terms, usize),
     /// Another daemon asks whether this one has a lifeline to that launcher.
     Inquiry(u64),
+    /// A launcher asks what `tessellate deputy` prints, given this argument.
+    Trial(String),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Word {
     Release,
     Terms(Terms),
+}
+
+/// `None` if that daemon's deputy did not come to an answer.
+pub fn try_deputy(
+    address: &str,
+    credentials: &Credentials,
+    succession: String,
+) -> Result<Option<String>, Error> {
+    let (mut session, _): (_, u64) =
+        Session::dial(address, credentials, Purpose::Lifeline, SILENCE_LIMIT)?;
+    session.keep_alive(SILENCE_LIMIT)?;
+    session.send(&Opening::Trial(succession))?;
+    session.receive()
 }
 
 /// The launcher's end.

@@ -19,11 +19,11 @@ kill -9 "${daemons[1]}"; rm -rf "$dir/s1"
 is_alone() { [ "$(status "s['state'], len(s['nodes'])")" = "running 1" ]; }
 within 30 is_alone || unsure "the job did not go on with one node"
 kill $job; ends 30 $job && [ $status = 143 ] || unsure "the job did not stop"
-"$ts" resume "$dir/job" --hosts "${hosts%,*}" >/dev/null & job=$!
+"$ts" resume "$dir/job" --hosts "$([ -n "${BOTH:-}" ] && echo "$hosts" || echo "${hosts%,*}")" >/dev/null & job=$!
 within 40 is_alone || unsure "the job was not resumed"
 sleep 3
 kill -9 $job; wait $job; rm -rf "$dir/job"; touch "$dir/gate"
-timeout 40 "$ts" resume "$dir/new" --from-copies --trust-copy --keep-new-files --hosts "${hosts%,*}" --key "$dir/key" >/dev/null 2>"$dir/err"; status=$?
+timeout 40 "$ts" resume "$dir/new" --from-copies ${WORD:-} --keep-new-files --hosts "${hosts%,*}" --key "$dir/key" >/dev/null 2>"$dir/err"; status=$?
 [ $status = 0 ] && [ "$(xargs <out)" = "first half second half" ] && holds "it went on from the node that it last had"
 [ $status = 125 ] || unsure "resume gave $status"
-bug "with --trust-copy: $(tail -n 1 "$dir/err")"
+bug "$(tail -n 1 "$dir/err")"

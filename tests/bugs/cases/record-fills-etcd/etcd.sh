@@ -7,3 +7,10 @@ start_etcd() {
   within 20 grep -q "ready to serve client requests" "$dir/etcd.log" || unsure "etcd did not start"
 }
 eport=$(free_port) pport=$(free_port)
+# ask_etcd METHOD JSON
+ask_etcd() {
+  python3 -c 'import http.client, sys
+line = http.client.HTTPConnection("127.0.0.1", sys.argv[1])
+line.request("POST", "/v3/kv/" + sys.argv[2], sys.argv[3])
+sys.exit(line.getresponse().status != 200)' "$eport" "$@"
+}

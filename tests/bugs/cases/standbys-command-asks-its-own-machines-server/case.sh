@@ -7,7 +7,7 @@
 # Control: the launcher's machine is not lost.
 # Limit: 300
 . "$lib/common/machines.sh"
-build ask; build later; standing 2
+build ask; build later; standing 2; touch go
 for machine in 0 1 9; do
   on $machine mount -t tmpfs run /run || unsure "no /run of its own"
   for address in 7000 /run/table; do
@@ -15,6 +15,7 @@ for machine in 0 1 9; do
     within 30 on $machine "$dir/ask" $address || unsure "no server"
   done
 done
+rm go
 start() {
   on 9 "$ts" run "${where[@]}" --job-dir "$dir/job-$1" -- "${@:2}" >"$1.out" 2>"$dir/$1.err" & disown
   within 60 grep -q waiting "$dir/$1.err" && "$ts" checkpoint "$dir/job-$1" || unsure "no checkpoint: $(cat "$dir/$1.err")"

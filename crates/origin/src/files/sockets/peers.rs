@@ -65,12 +65,15 @@ fn leads_to(to: &Bound, bound: &Bound) -> bool {
         (Bound::Internet(to), Bound::Internet(own)) => {
             let (wanted, host) = (to.ip().to_canonical(), own.ip().to_canonical());
             // A client tries `localhost` in each family.
-            let is_near = wanted == host || wanted.is_unspecified() || wanted.is_ipv4() != host.is_ipv4();
+            let is_near =
+                wanted == host || wanted.is_unspecified() || wanted.is_ipv4() != host.is_ipv4();
             to.port() == own.port() && (host.is_unspecified() || host.is_loopback() && is_near)
         }
         // The kernel keeps a path as it was given, without its working directory.
         (Bound::Unix(to), Bound::Unix(own)) => {
-            let is_within = |whole: &Path, end: &Path| end.file_name().is_some() && whole.ends_with(end.strip_prefix(".").unwrap_or(end));
+            let is_within = |whole: &Path, end: &Path| {
+                end.file_name().is_some() && whole.ends_with(end.strip_prefix(".").unwrap_or(end))
+            };
             is_within(to, own) || is_within(own, to)
         }
         (Bound::Internet(_), Bound::Unix(_)) | (Bound::Unix(_), Bound::Internet(_)) => false,

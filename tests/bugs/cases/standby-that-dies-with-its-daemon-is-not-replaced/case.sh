@@ -1,0 +1,34 @@
+# Class: lost-job
+# Needs: two ordinary faults
+# Promise: `only-time`, `default-standby`: restarting a node costs only time.
+# Happens: a node has taken the job over. Its service is restarted, which kills the daemon and all that it has started. Another node should go on. None does.
+#   With HOW=alone only the new launcher is killed, as by the job's user, and then none may. With HOW=early each deputy is killed while it watches.
+# Cause: the kernel closes the lifelines in good order, and the daemons take that for the end of the job.
+# Control: nothing is killed after the takeover.
+# Limit: 300
+. "$lib/common/machines.sh"; here=$lib/common build script; ${SITE:-standing} 3
+on 9 "$ts" run "${where[@]}" --job-dir "$job_dir" -- "$dir/script" "append list a" "await go" "append list b" >out 2>"$dir/err" & disown
+within 60 grep -q tick "$dir/err" && checkpoint || unsure "no checkpoint: $(cat "$dir/err")"
+power_off 9
+has() { [ -n "$(pids "$@")" ]; }
+family() { echo "$1"; for it in $(ps -o pid= --ppid "$1"); do family "$it"; done; }
+if [ "${HOW:-}" = early ]; then
+  for i in 0 1 2; do within 60 has $i "tessellate deputy" || unsure "no deputy on $i"; pids $i "tessellate deputy" | xargs kill -9; done
+else
+  within 120 grep -q "going on from" "$job_dir/standby.log" || unsure "no node took over"
+  find_it() { for i in 0 1 2; do has $i --deputy-of && on $i "$ts" checkpoint "$job_dir" && return; done; }
+  within 60 find_it || unsure "the node does not run the job"
+  if [ "${HOW:-}" = alone ]; then
+    pids $i --deputy-of | xargs kill -9
+    is_quiet() { for i in 0 1 2; do ! has $i "tessellate deputy" && ! has $i --deputy-of || return; done; }
+    touch go; sleep 3
+    within 60 is_quiet && [ "$(xargs <list)" = a ] || bug "a node went on with a job that its user had killed"
+    holds "the job stayed killed"
+  fi
+  victims=$(for it in $(pids $i "$ts node") $(pids $i --deputy-of); do family "$it"; done)
+  [ -n "${CONTROL:-}" ] || { xargs kill -STOP <<<"$victims"; xargs kill -9 <<<"$victims"; }
+fi
+touch go
+within 120 is_in_state finished || bug "no node finished the job: $(tail -n 1 "$job_dir/standby.log")"
+[ "$(note "s['exit_status']") $(xargs <list)" = "0 a b" ] || bug "the list is '$(xargs <list)'"
+holds "a node finished the job"
