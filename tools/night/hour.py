@@ -9,6 +9,7 @@ import subprocess as sp
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from time import sleep
+from typing import NamedTuple
 
 from job import JOB, Job, leave, setting
 from machines import SHARED, Machine, now, say, sh
@@ -62,45 +63,47 @@ def answer() -> str:
     return digest
 
 
-def natively(repeats: int) -> tuple[str, float]:
-    """The answer, and the time of the main phase for each repeat."""
+class Native(NamedTuple):
+    seconds: float
+    answer: str
+    correcting: float
+
+
+def natively(repeats: int) -> Native:
+    began = now()
     log = sp.run(program(repeats), check=True, capture_output=True, text=True).stderr
     say("natively: " + next(line for line in log.splitlines() if line.startswith("correct ")))
-    return answer(), correcting_time(log.splitlines()) / repeats
+    return Native(now() - began, answer(), correcting_time(log.splitlines()))
 
 
 def hour() -> None:
     """It gives the native answer, ends on all of its nodes, and keeps 80% of the pace that it has without faults.
-    That pace is the better of two runs of about `calm` minutes, in their main phase. Between them comes the run with faults,
-    on the same reads repeated to last `minutes`, of which all counts."""
+    The reads are repeated to last `minutes`, as judged by a first run of about `calm` minutes. Every run's answer is compared."""
     job, chance, period = Job(32), random.Random(seed := setting("seed", random.randrange(10**6))), setting("period", 120)
 
-    def spread(repeats: int, faults: int) -> tuple[str, float]:
+    def spread(repeats: int, faults: int, native: Native) -> float:
         began = now()
         job.launch("run", *job.where, "--job-dir", JOB, *setting("options", "").split(), "--", *program(repeats))
         for turn in range(faults):
             job.run_for(began + (turn + 0.5) * period - now())
             if job.is_alive():
                 strike(job, FAULTS[(seed + turn) % len(FAULTS)], chance.choice([it for it in job.nodes if it is not job.front]))
-        job.run_for(3600 * repeats)
+        job.run_for(10 * native.seconds)
         seconds = now() - began
         if job.exit_status() != 0:
             leave(1, f"with {faults} faults it did not finish: status {job.exit_status()}")
         sleep(1)
-        return answer(), seconds
-
-    def calmly() -> float:
-        spread(1, 0)
-        return correcting_time(job.said)
+        if answer() != native.answer:
+            leave(1, f"A WRONG answer after {faults} faults")
+        return seconds
 
     make_reads(sample := 8000 + 2000 * len(os.sched_getaffinity(0)))
-    make_reads(setting("bases", 0) or int(sample * setting("calm", 3) * 60 / natively(1)[1]))
-    before = calmly()
-    repeats = min(max(1, round(setting("minutes", 60) * 60 / before)), MOST_COUNT // MIN_COUNT)
-    say(f"seed {seed}; {repeats} repeats")
-    given, stormy = spread(repeats, faults := max(1, int(repeats * before / period)))
-    count, faults = len(job.members()), min(faults, round(stormy / period))
-    calm = repeats * min(before, calmly())
-    say(text := f"after {faults} faults, in {stormy:.0f} s against {calm:.0f}: {calm / stormy:.0%} of its pace, ending on {count} nodes")
-    is_right = natively(repeats)[0] == given
-    leave(int(not is_right or calm / stormy < 0.8 or count < len(job.nodes)), f"{'the native' if is_right else 'A WRONG'} answer {text}")
+    make_reads(setting("bases", 0) or int(sample * setting("calm", 3) * 60 / natively(1).correcting))
+    spread(1, 0, natively(1))
+    repeats = min(max(1, round(setting("minutes", 60) * 60 / correcting_time(job.said))), MOST_COUNT // MIN_COUNT)
+    native = natively(repeats)
+    say(f"seed {seed}; {repeats} repeats, which natively take {native.seconds:.0f} s")
+    calm = spread(repeats, 0, native)
+    stormy, count = spread(repeats, faults := max(1, int(calm / period)), native), len(job.members())
+    text = f"the native answer after {faults} faults, in {stormy:.0f} s against {calm:.0f}: {calm / stormy:.0%} of its pace, ending on {count} nodes"
+    leave(int(calm / stormy < 0.8 or count < len(job.nodes)), text)

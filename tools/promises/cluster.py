@@ -144,7 +144,7 @@ class Machine:
 
     def __init__(self, number, folder):
         self.link = f'v{number}'
-        self.deputy_pid = 0
+        self.kill, self.spared = lambda pids: send(pids, signal.SIGKILL), 0
         self.ip, self.boot_id = f'10.94.{number}.2', folder / f'boot{number}'
         self.reboot()
         self.holder = sp.Popen(['unshare', '-n', '-m', '--propagation', 'slave', 'sh', '-c',
@@ -202,12 +202,11 @@ class Node(Machine):
             f.write(struct.pack('q', seconds_ahead))
 
     def pids(self):
-        """The daemon and its workers. A launcher that it has started is left out: to kill that is to end the job by hand."""
-        spared = family(self.deputy_pid) if self.deputy_pid else []
-        return [pid for pid in family(self.daemon.pid) if pid not in spared] if self.is_up() else []
+        return family(self.daemon.pid) if self.is_up() else []
 
     def down(self):
-        send(self.pids(), signal.SIGKILL)
+        spared = family(self.spared) if self.spared else []
+        self.kill([pid for pid in self.pids() if pid not in spared])
         if self.daemon:
             self.daemon.wait()
 

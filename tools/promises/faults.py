@@ -135,6 +135,7 @@ keeps-failing            hsb3m   kill
 warning                  hsb     lossless        warning
 slow-worker              hsb     lossless        slight-faults
 launcher-lost            hsfL3   -               default-standby
+standby-restart          hfL3    -               default-standby
 '''
 NEED_NO_OPERATOR = '''kill-worker kill-daemon kill-node restart empty-disk old-disk signal+kill kill-all short-pause short-launcher-pause short-cut drop-connections
 edge-pause edge-cut long-pause pause-worker launcher-pause isolate deaf mute launcher-one launcher-cut flap power-node damage damage-then-loss damage-ledger

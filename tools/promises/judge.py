@@ -256,9 +256,14 @@ class Judge:
         self.fault.setdefault('struck', e['t'])
         self.timed()
 
+    def on_standby_killed(self, e):
+        self.fault['took_launcher'] = True
+
     def timed(self):
         if self.struck and 'epoch' in self.struck and self.status['epoch'] > self.struck['epoch']:
             took, self.struck = self.event['t'] - self.struck['t'], None
+            if self.fault and self.fault.get('took_launcher'):
+                return self.on_took_over(dict(seconds=round(took, 1)))
             for expectation, (promise, limit) in LIMITS.items():
                 if self.expects(expectation) and not self.fault.get('halted'):
                     self.hold(promise, took <= limit, f'threads ran again after {took:.1f} s, with a load of {self.fault["load"]} for each core')

@@ -53,6 +53,8 @@ class Unattended:
 
     def run(self: Any) -> None:
         self.failures = Counter[Any]()
+        for node in self.nodes:
+            node.kill = self.kill_service
         if self.mode == "ssh":
             # As with a real ssh, the daemon is no child of the launcher's, and a machine that is off does not answer.
             ssh, refusal = self.folder / "ssh", f'[ -e {self.folder}/off-$host ] && echo "No route to host" >&2 && exit 255\n'
@@ -162,23 +164,47 @@ class Unattended:
         self.nap(1, 12)
         self.switch_on([self.node])
 
+    def kill_service(self: Any, pids: list[int]) -> None:
+        """A node's service may include the launcher, which another node must then replace."""
+        if self.launcher.pid not in pids:
+            return signal_each(pids, SIGKILL)
+        self.log("standby-killed")
+        self.lose_launcher(lambda: signal_each(pids, SIGSTOP, SIGKILL))
+
+    def kill_all(self: Any) -> None:
+        """As before any takeover, the launcher lives. For the other case, see the bug `standby-dies-with-every-daemon`."""
+        self.front.spared = self.launcher.pid
+        super().kill_all()  # type: ignore[misc]
+        self.front.spared = 0
+
     def launcher_lost(self: Any) -> None:
-        old, deputy = self.launcher, Deputy(len(self.launchers), self.front)
         if not self.before["checkpoints_committed"]:
             self.confirm()
+        self.node = machine = self.launcher.machine
+        self.lose_launcher(lambda: self.switch_off([machine]))
+        self.time_until("took-over", lambda _: True)
+        self.switch_on([machine])
+
+    def standby_restart(self: Any) -> None:
+        if not isinstance(self.launcher, Deputy):
+            self.launcher_lost()
+            self.start_nodes()
+            self.rejoin()
+        self.before, self.node = self.fresh_state() and self.ensure() or self.ensure(), self.front
+        self.restart()
+
+    def lose_launcher(self: Any, strike: Callable[[], object]) -> None:
+        old, deputy = self.launcher, Deputy(len(self.launchers), self.front)
         log = self.job / "standby.log"
         start = log.stat().st_size if log.exists() else 0
         self.log("killed", who=old.who)
-        self.switch_off([old.machine])
+        strike()
         old.waiter.join()
         self.launchers.append(deputy)
         self.log("launch", who=deputy.who, role="deputy", args=["resume"])
         self.promote(deputy)
         deputy.waiter = threading.Thread(target=self.follow_deputy, args=(deputy, old.pid, start), daemon=True)
         deputy.waiter.start()
-        self.time_until("took-over", lambda _: True)
-        self.switch_on([old.machine])
-        self.node = old.machine
 
     def follow_deputy(self: Any, deputy: Deputy, old_pid: int, offset: int) -> None:
         log = self.job / "standby.log"
@@ -188,7 +214,7 @@ class Unattended:
             note = json.loads((self.job / "status.json").read_text())
             if not deputy.pid and note["launcher_pid"] != old_pid:
                 self.front = deputy.machine = next((it for it in self.nodes if note["launcher_pid"] in pids_on(it)), self.front)
-                deputy.pid = deputy.machine.deputy_pid = note["launcher_pid"]
+                deputy.pid = note["launcher_pid"]
             with suppress(FileNotFoundError), log.open("rb") as file:
                 file.seek(offset)
                 for line in file.read().split(b"\n")[:-1]:

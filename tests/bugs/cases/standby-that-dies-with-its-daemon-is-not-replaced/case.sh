@@ -25,10 +25,11 @@ else
     within 60 is_quiet && [ "$(xargs <list)" = a ] || bug "a node went on with a job that its user had killed"
     holds "the job stayed killed"
   fi
-  victims=$(for it in $(pids $i "$ts node") $(pids $i --deputy-of); do family "$it"; done)
+  victims=$(for i in ${RESTARTED:-$i}; do for it in $(pids $i "$ts node") $(pids $i --deputy-of); do family "$it"; done; done)
   [ -n "${CONTROL:-}" ] || { xargs kill -STOP <<<"$victims"; xargs kill -9 <<<"$victims"; }
+  for i in ${RESTARTED:-}; do sleep 1; serve $i; done
 fi
 touch go
-within 120 is_in_state finished || bug "no node finished the job: $(tail -n 1 "$job_dir/standby.log")"
+within "${WAIT:-120}" is_in_state finished || bug "no node finished the job: $(tail -n 1 "$job_dir/standby.log")"
 [ "$(note "s['exit_status']") $(xargs <list)" = "0 a b" ] || bug "the list is '$(xargs <list)'"
 holds "a node finished the job"
