@@ -310,6 +310,7 @@ mod tests {
         let there = World {
             proven: "/jobs/1".into(),
             tokens: Tokens::default(),
+            wanted: Vec::new(),
             volumes: volumes("one", "s:/b"),
             names: [("/usr/bin/tool".into(), Entry::Other), ("/opt/bin/tool".into(), Entry::Other)]
                 .into(),
