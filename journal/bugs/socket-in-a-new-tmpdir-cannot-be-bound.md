@@ -6,6 +6,6 @@
 
 **Cause.** Only crates/origin/src/files/resolve.rs:153 maps the old name. Nothing in crates/origin/src/files/sockets calls `scratch::to_present`. Only read.
 
-**Open.** No fix has been tried yet.
+**Fix.** `bind` gives the kernel the present name. Connections already went through the map. `getsockname` shows the present name, which works too.
 
 **Test.** `tests/bugs/cases/socket-in-a-new-tmpdir-cannot-be-bound`.

@@ -6,6 +6,6 @@
 
 **Cause.** A restored link has the present name, and `readlink` shows that to the program. So does a child's output, as of `mktemp -d`. The third launcher maps only the first name (crates/launcher/src/options.rs, `move_of_scratch`). The leak was seen, and the rest read.
 
-**Open.** No fix has been tried yet.
+**Fix.** `readlink` gives the first name, and [later names are mapped too](third-tmpdir-hides-a-name-that-a-child-told.md).
 
 **Test.** `tests/bugs/cases/third-tmpdir-hides-files-named-in-the-second`.

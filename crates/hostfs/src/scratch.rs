@@ -35,6 +35,15 @@ impl Move {
         let first = [first.components().collect(), first.ancestors().find_map(without_links)?];
         Some(Move { present: present.canonicalize().ok().filter(|it| *it != first[1])?, first })
     }
+
+    /// Itself, and one for each name that the directory has had since. The present one joins those.
+    pub fn with_later_names(self, names: &mut Vec<OsString>) -> Vec<Move> {
+        names.retain(|it| *it != self.present);
+        let later =
+            Vec::from_iter(names.iter().filter_map(|it| Move::new(it.as_ref(), &self.present)));
+        names.push(self.present.clone().into());
+        [self].into_iter().chain(later).collect()
+    }
 }
 
 /// Call it before any checkpoint or undo log is read.

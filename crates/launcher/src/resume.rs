@@ -238,6 +238,7 @@ pub(crate) fn rerun(
         // Nothing on the former nodes is needed, so they need not be there.
         record.standing.rolls.clear();
         record.lacks_facts = false;
+        record.later_scratch.clear();
         tell_user(format_args!("starting afresh, since the job in {job_dir} has no checkpoint"));
     }
     let site = &Site { is_rerun: true, has_other_output, ..site.clone() };
@@ -264,7 +265,9 @@ impl Claim {
         let recipe = std::mem::replace(&mut record.recipe, former.recipe.clone());
         let nodes = nodes.with_store_of(&recipe.nodes);
         // A job that starts afresh has the present name, and its old files went with the old one.
-        scratch::set(site.moves_of_pipes().chain(recipe.move_of_scratch(site.is_rerun)));
+        let moved = recipe.move_of_scratch(site.is_rerun);
+        let moves = moved.map(|it| it.with_later_names(&mut record.later_scratch));
+        scratch::set(site.moves_of_pipes().chain(moves.into_iter().flatten()));
         let directory = Path::new(&recipe.working_directory);
         let directory = &scratch::to_present(directory).unwrap_or(directory.into());
         env::set_current_dir(directory)

@@ -78,6 +78,7 @@ fn run_with(outlets: Outlets, mut recipe: Recipe, site: &Site) -> Result<u8> {
         outputs: Default::default(),
         originals: Originals::of_launcher(site.output_is_log)?,
         lacks_facts: false,
+        later_scratch: Vec::new(),
     };
     let keeper = Keeper::claim(register, expected, record, site)?;
     let outcome = outlets

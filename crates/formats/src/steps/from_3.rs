@@ -9,6 +9,7 @@ pub const STEPS: &[Step] = &[
     Zeroes("JobRecord", &["stamped"]),
     Zeroes("SavedPages", &["zero_bytes"]),
     // What a repeated command is held to.
+    Zeroes("JobRecord", &["later_scratch"]),
     Zeroes("Recipe", &["umask"]),
     Zeroes("Ending'", &["sources"]),
     Edit("Searches", |it| {

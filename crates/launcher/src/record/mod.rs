@@ -64,6 +64,8 @@ pub struct JobRecord {
     pub originals: Originals,
     /// An earlier release began it, and did not note all that a repeated command is held to.
     pub lacks_facts: bool,
+    /// What `$TMPDIR` has been called since the first submission. A child may have told the program.
+    pub later_scratch: Vec<std::ffi::OsString>,
 }
 
 /// `None` if the job has nowhere to keep a record.

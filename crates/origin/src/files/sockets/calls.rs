@@ -10,7 +10,7 @@ use libc::{AF_INET, AF_INET6, AF_NETLINK, AF_UNIX, AF_UNSPEC, SOCK_CLOEXEC, SOCK
 use rustix::fs::OFlags;
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{self, Shutdown};
-use tessellate_hostfs::{Inode, Kind, Location, magic_link};
+use tessellate_hostfs::{Inode, Kind, Location, magic_link, scratch};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
     Accepted, Fd, FileReply, MOST_SIDE_DATA, Outgoing, Path, SocketCall, SocketOption,
@@ -243,6 +243,9 @@ pub(super) fn bind_from(
     socket: impl AsFd + Send,
     address: &Address,
 ) -> std::io::Result<()> {
+    let present = address.path().and_then(|it| scratch::to_present(OsStr::from_bytes(it).as_ref()));
+    let present = present.map(|it| Address::of_path(it.as_os_str().as_bytes()));
+    let address = present.as_ref().unwrap_or(address);
     let bind = move || {
         rustix::process::fchdir(directory)?;
         sys::bind(socket.as_fd(), address)
