@@ -31,6 +31,8 @@ pub enum Notice {
     Finished(Attempt),
     /// With the run's status.
     Unfinished(Attempt, u8),
+    /// From one guard to another: the same, after the launcher and its ancestors.
+    LeftBy(Vec<i32>, Attempt, u8),
 }
 
 impl Notice {
@@ -45,11 +47,12 @@ impl Notice {
         socket.shutdown(Shutdown::Write).map(|()| socket)
     }
 
-    /// Returns once the overseer has acted on it.
-    pub fn deliver(&self, inbox: &str) -> io::Result<()> {
+    /// Returns the overseer's [`Call::answer`], once that has acted on it.
+    pub fn deliver(&self, inbox: &str) -> io::Result<u8> {
         let mut socket = self.send(inbox, None)?;
         socket.set_read_timeout(Some(PATIENCE))?;
-        socket.read_exact(&mut [0])
+        let mut answer = [0];
+        socket.read_exact(&mut answer).map(|()| answer[0])
     }
 }
 
@@ -59,6 +62,7 @@ pub struct Inbox(pub UnixListener);
 pub struct Call {
     pub notice: Notice,
     pub pipe: Option<OwnedFd>,
+    pub answer: u8,
     socket: UnixStream,
 }
 
@@ -91,13 +95,13 @@ impl Call {
             RecvAncillaryMessage::ScmRights(mut files) => files.next(),
             _ => None,
         });
-        Ok(Call { notice: serde_json::from_reader(io::BufReader::new(&socket))?, pipe, socket })
+        Ok(Call { notice: serde_json::from_reader(io::BufReader::new(&socket))?, pipe, answer: 0, socket })
     }
 }
 
 impl Drop for Call {
     fn drop(&mut self) {
         // Most senders do not wait.
-        let _ = self.socket.write_all(&[0]);
+        let _ = self.socket.write_all(&[self.answer]);
     }
 }

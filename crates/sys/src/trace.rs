@@ -17,8 +17,8 @@ pub(crate) type Request = c_int;
 #[cfg(not(target_env = "musl"))]
 pub(crate) type Request = libc::c_uint;
 
-const DIE_WITH_US: c_int = libc::PTRACE_O_EXITKILL;
-const FOLLOW: c_int = libc::PTRACE_O_TRACEFORK
+pub(crate) const DIE_WITH_US: c_int = libc::PTRACE_O_EXITKILL;
+pub(crate) const FOLLOW: c_int = libc::PTRACE_O_TRACEFORK
     | libc::PTRACE_O_TRACEVFORK
     | libc::PTRACE_O_TRACECLONE
     | libc::PTRACE_O_TRACEEXEC;
@@ -56,17 +56,26 @@ pub enum Call {
 /// `None` once there is no tracee. `__WCLONE` takes in every tracee, and leaves out the children
 /// that a shell had before it became us, which may be waiting for our end.
 pub fn next_stop() -> io::Result<Option<(Tracee, Stop)>> {
-    match await_stop() {
-        Err(error) if error.kind() == io::ErrorKind::Interrupted => next_stop(),
+    next_stop_of(-1)
+}
+
+/// `which` is as for `waitpid`.
+pub fn next_stop_of(which: i32) -> io::Result<Option<(Tracee, Stop)>> {
+    match await_stop_of(which) {
+        Err(error) if error.kind() == io::ErrorKind::Interrupted => next_stop_of(which),
         next => next,
     }
 }
 
 /// The same, but a signal's handler makes it fail.
 pub(crate) fn await_stop() -> io::Result<Option<(Tracee, Stop)>> {
+    await_stop_of(-1)
+}
+
+fn await_stop_of(which: i32) -> io::Result<Option<(Tracee, Stop)>> {
     let mut status = 0;
     // SAFETY: the pointer is to a live number.
-    let id = match checked(unsafe { libc::waitpid(-1, &mut status, libc::__WCLONE) }) {
+    let id = match checked(unsafe { libc::waitpid(which, &mut status, libc::__WCLONE) }) {
         Err(error) if error.raw_os_error() == Some(libc::ECHILD) => return Ok(None),
         id => id?,
     };
@@ -192,6 +201,13 @@ impl Tracee {
     /// For one that is about to make a call.
     pub fn set_first_argument(self, value: i64) -> io::Result<()> {
         self.set_register(libc::RDI, value)
+    }
+
+    /// For one that is about to make a call, and makes this one instead.
+    pub fn replace_call(self, number: i64, [first, second]: [u64; 2]) -> io::Result<()> {
+        self.set_register(libc::ORIG_RAX, number)?;
+        self.set_register(libc::RDI, first as i64)?;
+        self.set_register(libc::RSI, second as i64)
     }
 
     fn set_register(self, register: c_int, value: i64) -> io::Result<()> {

@@ -63,7 +63,7 @@ impl Runs {
                     tessellate_overseer::note_files(|own| own.add(&attempt.files));
                     run.has_finished = false
                 }
-                Notice::Attempts(_) => {}
+                Notice::Attempts(_) | Notice::LeftBy(..) => {}
             }
         }
     }

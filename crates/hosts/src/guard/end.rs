@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use libc::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 use rustix::io::ioctl_fionread;
 use tessellate_sys::child::kill;
+use tessellate_sys::frozen::Freezing;
 use tessellate_sys::process::status;
 
 use super::family::{Family, first_value, stat, words};
@@ -51,8 +52,11 @@ pub fn end_script(family: &Family, run: &mut Unfinished, is_watched: bool) {
 
 /// For a script that goes on. Those end who would keep half an output, whatever the script does.
 pub fn end_consumers(family: &Family, run: &mut Unfinished) {
-    // Their deaths give a pipeline the status of a stop, which must not hide that of a halt.
-    let readers = if run.status == STOPPED { await_readers(family, run, true) } else { Vec::new() };
+    let mut readers = await_readers(family, run, true);
+    // `SIGTERM` gives a pipeline the status of a stop, which must not hide that of a halt.
+    if run.status != STOPPED {
+        end_with(&std::mem::take(&mut readers), run.status);
+    }
     // `make` deletes a half-made target only after a signal. It counts itself in its children's variable.
     let level = |pid| first_value(pid, "MAKELEVEL");
     let children = [family.launcher].into_iter().chain(family.ancestors.iter().copied());
@@ -64,6 +68,16 @@ pub fn end_consumers(family: &Family, run: &mut Unfinished) {
         send(&all, signal);
     }
     wait_until(SIGNAL_PATIENCE, || have_ended(&readers));
+}
+
+/// One that cannot be made to exit is killed.
+fn end_with(readers: &[i32], status: u8) {
+    let freeze = |&pid: &i32| (pid, Freezing::begin(pid).and_then(Freezing::finish));
+    // The last goes first, so that none sees the end of the one before.
+    for (pid, reader) in Vec::from_iter(readers.iter().rev().map(freeze)) {
+        let _ = reader.and_then(|mut it| it.call_unprepared(libc::SYS_exit_group, &[status.into()]));
+        send(stat(pid).map(|_| &pid), SIGKILL);
+    }
 }
 
 /// Returns them, once they have taken all that there is, and wait for more.

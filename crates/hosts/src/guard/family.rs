@@ -8,9 +8,10 @@ use std::path::PathBuf;
 use std::{env, fs, iter};
 
 use libc::{STDERR_FILENO, STDIN_FILENO, STDOUT_FILENO};
-use procfs::process::{FDPermissions, Process, Stat, all_processes};
+use procfs::process::{FDPermissions, FDTarget, Process, Stat, all_processes};
 use rustix::fs::{FileType, fstat};
 
+use super::sockets::End;
 use crate::{Scheduler, slurm};
 
 /// As `/proc` names it. To ask for a file's inode could wait for a server.
@@ -184,7 +185,16 @@ fn is_nameless(pipe: &Pipe) -> bool {
 }
 
 fn file(pid: i32, number: i32) -> Option<PathBuf> {
-    fs::read_link(format!("/proc/{pid}/fd/{number}")).ok()
+    file_for(pid, number, FDPermissions::empty())
+}
+
+/// A pair of sockets has one name, as a pipe does. `None` for an end that is shut down for `access`.
+fn file_for(pid: i32, number: i32, access: FDPermissions) -> Option<PathBuf> {
+    let name = fs::read_link(format!("/proc/{pid}/fd/{number}")).ok()?;
+    let Some(Ok(FDTarget::Socket(inode))) = name.to_str().map(str::parse) else { return Some(name) };
+    let Some(end) = End::of(inode as u32) else { return Some(name) };
+    let is_shut = access == FDPermissions::READ && !end.reads || access == FDPermissions::WRITE && !end.writes;
+    (!is_shut).then(|| format!("socket:[{}]", end.pair).into())
 }
 
 fn standard_outputs(pid: i32) -> BTreeSet<PathBuf> {
@@ -200,5 +210,5 @@ fn inputs(pid: i32) -> BTreeSet<PathBuf> {
 /// All that it has open in that way.
 pub fn files(pid: i32, access: FDPermissions) -> BTreeSet<PathBuf> {
     let descriptors = Process::new(pid).and_then(|it| it.fd()).into_iter().flatten().flatten();
-    descriptors.filter(|it| it.mode().contains(access)).filter_map(|it| file(pid, it.fd)).collect()
+    descriptors.filter(|it| it.mode().contains(access)).filter_map(|it| file_for(pid, it.fd, access)).collect()
 }

@@ -1,6 +1,7 @@
 //! Whether a script may act on a run's status, as by trying again or requeueing its job.
 //!
-//! Only a shell's text can show that it does not: it has no word that looks at a status.
+//! This is for a script that cannot be rehearsed. Only a shell's text can then show that it does not: it
+//! has no word that looks at a status.
 
 use std::fs::File;
 use std::io::Read;
@@ -57,7 +58,7 @@ fn is_run(command: &str) -> bool {
 
 /// In lower case.
 struct Text {
-    /// The command line, but for the script after `-c`.
+    /// The command line, up to a shell's script.
     options: String,
     /// Without comments. `None` if it cannot be found.
     script: Option<String>,
@@ -66,10 +67,13 @@ struct Text {
 impl Text {
     fn of(pid: i32) -> Text {
         let mut words = words(pid);
-        let script = match words.iter().position(|it| has_option(it, 'c')) {
-            Some(at) => (at + 1 < words.len()).then(|| words.remove(at + 1)),
-            None => words.iter().skip(1).find_map(|name| read_script(pid, name.as_ref())),
-        };
+        let found = (1..words.len()).find_map(|at| match has_option(&words[at - 1], 'c') {
+            true => Some((at, words[at].clone())),
+            false => Some((at, read_script(pid, words[at].as_ref())?)),
+        });
+        let (at, script) = found.unzip();
+        // What follows is the script's own.
+        words.truncate(at.filter(|_| is_shell(pid)).unwrap_or(words.len()));
         Text::new(&words.join(" "), script.as_deref())
     }
 

@@ -3,28 +3,41 @@
 //!
 //! A process has one tracer, so the first guard watches for all the later ones too.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
-use tessellate_overseer::{Attempt, Inbox, Notice};
+use tessellate_overseer::{Attempt, Call as Question, Inbox, Notice};
 use tessellate_sys::child::{Sighting, kill};
 use tessellate_sys::trace::{self, Call, Stop, Tracee};
 
 use super::family::{self, Family, birth, is_tessellate};
+use super::rehearsal::{self, Forecast, Step, Verdict};
 use super::steps::{Misstep, Rules};
-use super::{Unfinished, next_call, say};
+use super::{ENDING, Unfinished, next_call, say};
 use crate::slurm;
 
-/// Each with its run's status.
-type Debts = Vec<(Attempt, u8)>;
+pub struct Debt {
+    attempt: Attempt,
+    /// Its run's.
+    status: u8,
+    later_steps: BTreeSet<Step>,
+}
+
+type Debts = Arc<Mutex<Vec<Debt>>>;
 
 pub enum Watch {
-    Own(Inbox, Debts),
+    /// With the later guards' calls, which only the tracing thread can answer.
+    Own(Debts, Option<Receiver<Question>>),
     Anothers,
 }
+
+/// By a call's answer. One that is not taken gets the first.
+const VERDICTS: [Verdict; 3] = [Verdict::Passes, Verdict::Heeds, Verdict::Unknown];
 
 /// The name of the watcher's, if the script has one.
 pub fn inbox(script: i32) -> Option<String> {
@@ -34,32 +47,39 @@ pub fn inbox(script: i32) -> Option<String> {
 
 impl Watch {
     /// `None` if the script cannot be traced. If the watch is our own, it stands still until [`Watch::keep`].
-    pub fn begin(family: &Family, name: &str, run: &Unfinished) -> Option<Watch> {
-        let debt = || Notice::Unfinished(run.attempt.clone(), run.status);
+    pub fn begin(family: &Family, name: &str, run: &Unfinished) -> Option<(Watch, Verdict)> {
+        let (line, script) = ([&[family.launcher], &family.ancestors[..]].concat(), family.script);
+        let question = Notice::LeftBy(line.clone(), run.attempt.clone(), run.status);
         // A watcher may be just leaving.
         (0..3).find_map(|_| match Inbox::open(name) {
             Ok(inbox) => {
-                Tracee::seize_to_end(family.script).ok()?;
-                // One may have just ended, or be traced already.
-                let threads = family.ancestors.iter().flat_map(|&it| family::threads(it));
-                threads.for_each(|it| drop(Tracee::seize_to_end(it)));
-                Some(Watch::Own(inbox, vec![(run.attempt.clone(), run.status)]))
+                let (debts, (asker, questions)) = (Debts::default(), mpsc::channel());
+                let verdict = take_on(&line, &run.attempt, run.status, &debts)?;
+                let noted = debts.clone();
+                thread::spawn(move || take_notes(&inbox, &noted, &asker, script));
+                Some((Watch::Own(debts, Some(questions)), verdict))
             }
-            Err(_) => debt().deliver(name).ok().map(|()| Watch::Anothers),
+            Err(_) => Some((Watch::Anothers, VERDICTS[usize::from(question.deliver(name).ok()?)])),
         })
     }
 
+    /// The script is being ended, which waits for its other runs. So their guards must not wait for us.
+    pub fn take_no_more(&mut self) {
+        if let Watch::Own(_, questions) = self {
+            *questions = None;
+        }
+    }
+
     /// `end_script` is for one that turns out to have gone past its run.
-    pub fn keep(self, script: i32, end_script: impl FnOnce()) -> Result<()> {
-        let Watch::Own(inbox, debts) = self else { return Ok(()) };
-        let debts = Arc::new(Mutex::new(debts));
-        let noted = debts.clone();
-        thread::spawn(move || take_notes(&inbox, &noted));
+    pub fn keep(self, script: i32, mut end_script: impl FnMut()) -> Result<()> {
+        let Watch::Own(debts, mut questions) = self else { return Ok(()) };
         let (script, logs) = (Tracee(script), family::logs(script));
-        while let Some((tracee, stop)) = trace::next_stop()? {
+        loop {
+            questions.iter().flat_map(Receiver::try_iter).for_each(|it| answer(it, &debts));
+            let Some((tracee, stop)) = trace::next_stop()? else { break };
             let debts = debts.lock();
             let signal = if let Stop::Signalled(signal) = stop { signal } else { 0 };
-            let Some(&(_, status)) = debts.first() else {
+            let Some(&Debt { status, .. }) = debts.first() else {
                 // No later guard may be told that we are watching. Our end lets the other tracees go.
                 std::mem::forget(debts);
                 let _ = tracee.detach(signal);
@@ -75,10 +95,13 @@ impl Watch {
             let call = matches!(stop, Stop::AtCall).then(|| tracee.call()).flatten();
             let seen = call.map_or(Some(Vec::new()), |call| Sighting::of_call(tracee.0, call));
             let is_run = matches!(stop, Stop::Executed) && is_tessellate(tracee.0);
-            let misstep = debts.iter().find_map(|(Attempt { files, .. }, _)| {
-                let rules = Rules { files, logs: &logs };
+            let misstep = debts.iter().find_map(|debt| {
+                let rules = Rules { files: &debt.attempt.files, logs: &logs };
                 if is_run { rules.judge_run(tracee.0) } else { rules.judge_call(seen.as_ref()?) }
             });
+            let step = call.zip(seen.as_ref()).and_then(|(call, seen)| Step::of(call, seen));
+            let is_past =
+                step.is_some_and(|step| debts.iter().any(|it| it.later_steps.contains(&step)));
             drop(debts);
             if let Some(misstep) = misstep {
                 let (what, name) = match misstep {
@@ -91,9 +114,19 @@ impl Watch {
                     name.display()
                 ));
                 let line = family::line_between(tracee.0, script.0);
+                drop(questions);
                 end_script();
                 // A trap for `SIGTERM` would let them go on.
                 line.for_each(|it| _ = kill(it, libc::SIGKILL));
+                break;
+            }
+            if is_past && questions.take().is_some() {
+                say(ENDING);
+                let _ = tracee.skip_call(-libc::EINTR);
+                end_script();
+            } else if is_past {
+                // It has outlived its `SIGTERM`.
+                family::line_between(tracee.0, script.0).for_each(|it| _ = kill(it, libc::SIGKILL));
                 break;
             }
             // These fail only if it has just been killed.
@@ -110,6 +143,28 @@ impl Watch {
     }
 }
 
+/// Leaves the ancestors traced, and standing still. `None` if the script cannot be traced.
+fn take_on(line: &[i32], attempt: &Attempt, status: u8, debts: &Debts) -> Option<Verdict> {
+    let Forecast { verdict, later_steps } = rehearsal::forecast(line, status);
+    debts.lock().push(Debt { attempt: attempt.clone(), status, later_steps });
+    Tracee::seize_to_end(*line.last()?).ok()?;
+    // One may have just ended, or be traced already.
+    let threads = line[1..].iter().flat_map(|&it| family::threads(it));
+    threads.for_each(|it| drop(Tracee::seize_to_end(it)));
+    Some(verdict)
+}
+
+fn answer(mut question: Question, debts: &Debts) {
+    let Notice::LeftBy(line, attempt, status) = &question.notice else { return };
+    for tracee in line[1..].iter().map(|&it| Tracee(it)) {
+        if let Ok(Some((_, stop))) = tracee.interrupt().and_then(|()| trace::next_stop_of(tracee.0)) {
+            let _ = tracee.detach(if let Stop::Signalled(signal) = stop { signal } else { 0 });
+        }
+    }
+    let verdict = take_on(line, attempt, *status, debts).unwrap_or(Verdict::Unknown);
+    question.answer = VERDICTS.iter().take_while(|&&it| it != verdict).count() as u8;
+}
+
 fn is_success(script: Tracee, stop: &Stop) -> bool {
     match stop {
         Stop::AtCall => {
@@ -121,15 +176,22 @@ fn is_success(script: Tracee, stop: &Stop) -> bool {
     }
 }
 
-fn take_notes(inbox: &Inbox, debts: &Mutex<Debts>) {
+fn take_notes(inbox: &Inbox, debts: &Debts, asker: &Sender<Question>, script: i32) {
     loop {
         let _ = poll(&mut [PollFd::new(&inbox.0, PollFlags::IN)], None);
         while let Some(call) = next_call(inbox) {
             match &call.notice {
-                Notice::Unfinished(attempt, status) => {
-                    debts.lock().push((attempt.clone(), *status))
+                &Notice::Unfinished(ref attempt, status) => debts.lock().push(Debt {
+                    attempt: attempt.clone(),
+                    status,
+                    later_steps: BTreeSet::new(),
+                }),
+                Notice::LeftBy(..) => {
+                    drop(asker.send(call));
+                    // It does nothing but wake the script's tracer.
+                    let _ = kill(script, libc::SIGURG);
                 }
-                Notice::Finished(attempt) => debts.lock().retain(|it| !attempt.makes_good(&it.0)),
+                Notice::Finished(attempt) => debts.lock().retain(|it| !attempt.makes_good(&it.attempt)),
                 Notice::Writes(_) | Notice::Closed(_) | Notice::Attempts(_) => {}
             }
         }

@@ -2,6 +2,7 @@
 //!
 //! Every call must come from the one thread. If that ends, the other runs on.
 
+mod copy;
 mod rest;
 
 use std::cell::Cell;

@@ -1,0 +1,107 @@
+//! Finds out what a script will do about a run's status, by asking copies of its processes.
+//!
+//! `RUN; touch done` makes the same calls as `RUN || touch failed`, and a text can say either in
+//! endless ways. But only the first does the same if the run has succeeded. So one copy is told the
+//! truth, another that the run gave 0, and their steps are compared. No step is carried out.
+
+mod calls;
+mod stage;
+mod step;
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use tessellate_sys::frozen::{Freezing, Frozen};
+
+use self::stage::{Course, Premise};
+pub use self::step::Step;
+use super::family::stat;
+
+/// For all the copies together. The launcher waits longer.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Verdict {
+    /// It would succeed, and its next step is that of a success.
+    Passes,
+    /// It does something about the run first, or fails.
+    Heeds,
+    Unknown,
+}
+
+pub struct Forecast {
+    pub verdict: Verdict,
+    /// Those by which it would go on to succeed, as if the run had.
+    pub later_steps: BTreeSet<Step>,
+}
+
+/// `line` is the launcher and its ancestors, up to the script. None of those may be traced.
+pub fn forecast(line: &[i32], status: u8) -> Forecast {
+    let freeze = |&pid: &i32| Freezing::begin(pid).and_then(Freezing::finish).ok();
+    let cast = line[1..].iter().map_while(freeze).collect();
+    let found = Rehearsal { line, cast, deadline: Instant::now() + PATIENCE }.compare(status);
+    found.unwrap_or(Forecast { verdict: Verdict::Unknown, later_steps: BTreeSet::new() })
+}
+
+struct Rehearsal<'a> {
+    line: &'a [i32],
+    cast: Vec<Frozen>,
+    deadline: Instant,
+}
+
+impl Rehearsal<'_> {
+    fn compare(&mut self, status: u8) -> Option<Forecast> {
+        let heeds = Forecast { verdict: Verdict::Heeds, later_steps: BTreeSet::new() };
+        let truth = Premise { child: status, others: 0, is_terminated: false };
+        let mut failed = self.play(truth);
+        if failed.pop_if(|it| it.status.is_none()).is_some_and(|it| it.back_at_job > 0) {
+            return Some(heeds);
+        }
+        let has_all = failed.len() == self.line.len() - 1;
+        if failed.last()?.status != Some(0) {
+            return has_all.then_some(heeds);
+        }
+        // Those above cannot act on a status that is lost below. But they may be a notebook's.
+        let session = |pid: Option<&i32>| Some(stat(*pid?)?.session);
+        (has_all || session(self.line.first()) == session(self.line.last())).then_some(())?;
+        self.cast.truncate(failed.len());
+
+        // If this fails, the script needs what its commands would really have done.
+        let succeeded = self.play(Premise { child: 0, ..truth });
+        succeeded.iter().all(|it| it.status == Some(0)).then_some(())?;
+        // It may ask a command, such as `grep`, whether the run has finished.
+        let comes_back = |all: &[Course]| all.iter().any(|it| it.back_at_job > 0);
+        if !comes_back(&failed) && comes_back(&self.play(Premise { others: status, ..truth })) {
+            return Some(heeds);
+        }
+
+        let (taken, usual) = (steps(&failed), steps(&succeeded));
+        let shared = taken.iter().rev().zip(usual.iter().rev()).take_while(|(a, b)| a == b).count();
+        let back = failed.iter().rposition(|it| it.back_at_job > 0);
+        let back = back.map_or(0, |at| steps(&failed[..at]).len() + failed[at].back_at_job);
+        let (own, later) = taken.split_at(back.max(taken.len() - shared));
+        // What it does when a time limit ends it, such as a trap for its exit, it may still do.
+        let ended = self.play(Premise { is_terminated: true, ..truth });
+        let parting = steps(ended.iter().filter(|it| it.status.is_some_and(|it| it != 0)));
+        let later = later.iter().filter(|it| !own.contains(it) && !parting.contains(it));
+        let verdict = if own.is_empty() { Verdict::Passes } else { Verdict::Heeds };
+        Some(Forecast { verdict, later_steps: later.cloned().collect() })
+    }
+
+    /// Each is told the status of the one below it, as far as there is one.
+    fn play(&mut self, mut premise: Premise) -> Vec<Course> {
+        let mut courses = Vec::new();
+        for (original, &child) in self.cast.iter_mut().zip(self.line) {
+            let course = stage::play(original, child, self.line, premise, self.deadline);
+            let status = course.status;
+            courses.push(course);
+            let Some(status) = status else { break };
+            premise.child = status;
+        }
+        courses
+    }
+}
+
+fn steps<'a>(courses: impl IntoIterator<Item = &'a Course>) -> Vec<Step> {
+    courses.into_iter().flat_map(|it| it.steps.clone()).collect()
+}

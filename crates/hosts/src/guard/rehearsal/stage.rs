@@ -1,0 +1,141 @@
+//! Runs a copy of one process to its end, in a process group of its own and with descriptors of its own.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
+use std::sync::mpsc;
+use std::time::Instant;
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use libc::{O_ACCMODE, O_CLOEXEC, O_WRONLY, SIGCHLD, SIGKILL, SIGTERM};
+use procfs::process::{MMPermissions, Process, all_processes};
+use tessellate_sys::child::kill;
+use tessellate_sys::frozen::Frozen;
+use tessellate_sys::trace::{self, Stop};
+
+use super::calls::{LONGEST_NAME, Stage};
+use super::step::{Step, memory};
+
+/// Past the red zone, with room for a name.
+const BELOW_STACK: u64 = 384;
+/// A loop may be waiting for what no copy can bring about.
+const MOST_STEPS: usize = 1000;
+const MOST_STOPS: usize = 300_000;
+
+#[derive(Clone, Copy)]
+pub struct Premise {
+    /// The status of the child that leads to the run.
+    pub child: u8,
+    /// That of every other command, which ends at once and says nothing.
+    pub others: u8,
+    pub is_terminated: bool,
+}
+
+#[derive(Default)]
+pub struct Course {
+    pub steps: Vec<Step>,
+    /// How many it had taken when it last tried the job again, or had it submitted again.
+    pub back_at_job: usize,
+    /// `None` if it could not be followed to its end.
+    pub status: Option<u8>,
+}
+
+pub fn play(
+    original: &mut Frozen,
+    child: i32,
+    line: &[i32],
+    premise: Premise,
+    deadline: Instant,
+) -> Course {
+    let all = all_processes().into_iter().flatten().flatten().flat_map(|it| it.stat());
+    let others = all.filter(|it| it.ppid == original.id && it.pid != child);
+    let mut ended = VecDeque::from_iter(others.map(|it| (it.pid, premise.others)));
+    ended.push_front((child, premise.child));
+    let Ok(mut copy) = check(original).and_then(|()| Ok(original.copy()?)) else {
+        return Course::default();
+    };
+    let is_apart = set_apart(&mut copy).is_ok();
+    let copy = copy.into_tracee();
+    let (course, made, scratch) = (Course::default(), BTreeSet::new(), BTreeSet::new());
+    let mut stage = Stage { copy, line, premise, ended, made, scratch, course };
+    if is_apart {
+        let (alive, end) = mpsc::channel::<()>();
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                let _ = end.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+                let _ = kill(-copy.0, SIGKILL);
+            });
+            stage.course.status = follow(&mut stage).filter(|_| Instant::now() < deadline);
+            drop(alive);
+        });
+    } else {
+        let _ = kill(copy.0, SIGKILL);
+    }
+    while let Ok(Some(_)) = trace::next_stop_of(if is_apart { -copy.0 } else { copy.0 }) {}
+    let _ = original.reap(copy.0);
+    stage.course
+}
+
+fn check(original: &Frozen) -> Result<()> {
+    let process = Process::new(original.id)?;
+    ensure!(original.is_64_bit() && !original.is_suspended() && process.stat()?.num_threads == 1);
+    let shared = MMPermissions::SHARED | MMPermissions::WRITE;
+    ensure!(!process.maps()?.iter().any(|it| it.perms.contains(shared)));
+    Ok(())
+}
+
+/// A file that it reads gets an offset of its own. All else becomes an empty file that has its name.
+fn set_apart(copy: &mut Frozen) -> Result<()> {
+    let (id, place) = (copy.id, copy.registers().rsp - BELOW_STACK);
+    copy.call_unprepared(libc::SYS_setpgid, &[0, 0])?;
+    for entry in Vec::from_iter(fs::read_dir(format!("/proc/{id}/fdinfo"))?) {
+        let entry = entry?;
+        let number: u64 = entry.file_name().to_string_lossy().parse()?;
+        let info = fs::read_to_string(entry.path())?;
+        let field = |name| info.lines().find_map(|it| it.strip_prefix(name)).context("no field");
+        let flags = i32::from_str_radix(field("flags:\t")?, 8)?;
+        let link = format!("/proc/{id}/fd/{number}");
+        let is_read = flags & O_ACCMODE != O_WRONLY
+            && fs::metadata(&link)
+                .is_ok_and(|it| it.is_file() || it.is_dir());
+        let (call, mut name) = match is_read {
+            true => (libc::SYS_open, format!("/proc/self/fd/{number}").into_bytes()),
+            false => (libc::SYS_memfd_create, fs::read_link(link)?.into_os_string().into_vec()),
+        };
+        name.truncate(LONGEST_NAME);
+        name.push(0);
+        memory(id)?.write_all_at(&name, place)?;
+        let new = copy.call_unprepared(call, &[place, 0])?;
+        let offset = if is_read { field("pos:\t")?.parse()? } else { 0 };
+        copy.call_unprepared(libc::SYS_lseek, &[new, offset, 0])?;
+        copy.call_unprepared(libc::SYS_dup3, &[new, number, (flags & O_CLOEXEC) as u64])?;
+        copy.call_unprepared(libc::SYS_close, &[new])?;
+    }
+    Ok(())
+}
+
+fn follow(stage: &mut Stage) -> Option<u8> {
+    let copy = stage.copy;
+    kill(copy.0, SIGCHLD).ok()?;
+    if stage.premise.is_terminated {
+        kill(copy.0, SIGTERM).ok()?;
+    }
+    let _ = copy.resume_until_call(0);
+    for _ in 0..MOST_STOPS {
+        let (tracee, stop) = trace::next_stop_of(-copy.0).ok()??;
+        let signal = if let Stop::Signalled(signal) = stop { signal } else { 0 };
+        match stop {
+            Stop::Ended(status) if tracee == copy => {
+                return Some(status.code().or(status.signal().map(|it| 128 + it))? as u8);
+            }
+            Stop::AtCall => tracee.call().map_or(Some(()), |call| stage.answer(tracee, call))?,
+            Stop::Executed | Stop::Suspended => return None,
+            Stop::Ended(_) | Stop::Ending(_) | Stop::Signalled(_) | Stop::Other => {}
+        }
+        (stage.course.steps.len() < MOST_STEPS).then_some(())?;
+        let _ = tracee.resume_until_call(signal);
+    }
+    None
+}

@@ -1,0 +1,11 @@
+# `scripts-own-option-c-ends-its-retry`
+
+**Found by** a model that tested the clients and wrote none of them.
+
+**Showed.** A batch job runs `bash assemble.sh -c 32`, whose text is `until tessellate run ...`. The run stops, and the guard ends the batch job before the retry.
+
+**Cause.** crates/hosts/src/guard/heed.rs:70 looks for -c among all words, also the script's own arguments, and so takes "32" for the text. The control confirms it.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/scripts-own-option-c-ends-its-retry`.
