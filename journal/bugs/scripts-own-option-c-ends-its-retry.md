@@ -6,6 +6,8 @@
 
 **Cause.** crates/hosts/src/guard/heed.rs:70 looks for -c among all words, also the script's own arguments, and so takes "32" for the text. The control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** The rehearsal reads no text. Where there can be none, a shell's options end at its script.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/scripts-own-option-c-ends-its-retry`.

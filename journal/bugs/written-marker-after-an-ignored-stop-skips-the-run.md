@@ -6,6 +6,10 @@
 
 **Cause.** The guard [cannot tell](../operating/overseeing-a-script.md#judging-steps-and-not-text) that step from one of a script that has seen the status.
 
-**Open.** To end such a script at any new file would end the documented Snakemake retry, and scripts that note a stop before they requeue. To remove it afterwards is unsafe, since it may be another sample's result.
+**Tried first.** To end such a script at any new file would end the documented Snakemake retry, and scripts that note a stop before they requeue. To remove it afterwards is unsafe, since it may be another sample's result.
+
+**Fix.** The guard [rehearses the script](../operating/rehearsing-a-script.md), and ends it before a step that it would also take after a success.
+
+**Cost.** A script that would end with 0 regardless is ended sooner, so a loop does not go on to its next sample.
 
 **Test.** `tests/bugs/cases/written-marker-after-an-ignored-stop-skips-the-run`.

@@ -37,5 +37,4 @@ and the launcher tells it which files the job has written and read. No step can 
 | Remove the empty files that the script has made meanwhile | Built. It took [a finished sample's marker](../bugs/guard-removes-a-finished-samples-marker.md) |
 | Let a shell write no file once `$(...)` has had the output | Built. It ended [a retry that opened its log](../bugs/retrys-own-log-kills-its-script-in-silence.md) |
 
-**What is left.** A step that touches none of those files still runs, such as `date >done`. Its calls are those of `|| date >failed`, so no watching can tell the two apart. A shell can also write what `$(...)` has collected.
-A command that is refused before it has read its checkpoint knows only its redirections. After a halt a pipeline's readers see the end, since their deaths would turn its 125 into 143.
+No watching of calls can tell `date >done` from `|| date >failed`. [A rehearsal](rehearsing-a-script.md) can, and has taken the text's place.

@@ -143,6 +143,7 @@ pub fn catch_up() {
 fn empty(inbox: &Inbox) {
     let Listener { early, stage } = &mut *LISTENER.lock();
     for sent @ Sent { signal, .. } in std::iter::from_fn(|| take_in_order(inbox)).flatten() {
+        tessellate_overseer::has_heard(signal);
         match stage {
             // Those come of a write of our own, and that of a child of ours.
             _ if [SIGPIPE, SIGXFSZ].contains(&signal) && sent.sender == process::id() as i32 => {}

@@ -9,6 +9,7 @@
 mod attempt;
 mod footprint;
 mod notice;
+mod parent;
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -18,6 +19,7 @@ use std::{fs, io, process};
 pub use attempt::Attempt;
 pub use footprint::Footprint;
 pub use notice::{Call, Inbox, Notice};
+pub use parent::{die_if_due, has_heard};
 use parking_lot::Mutex;
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
 use tessellate_sys::descriptor::duplicate_inherited;
@@ -90,10 +92,11 @@ pub fn has_finished() {
 }
 
 /// The run will end with `status`, since it has stopped, halted or been refused. Returns once the
-/// overseer is ready for the script to see that.
+/// overseer is ready for the script to see that, unless it must [die](die_if_due).
 pub fn is_unfinished(status: u8) {
     let notice = Notice::Unfinished(ATTEMPT.lock().clone(), status);
     OVERSEER.get().inspect(|inbox| drop(notice.deliver(inbox)));
+    die_if_due(status, true);
 }
 
 pub fn exit_unfinished(status: u8) -> ! {

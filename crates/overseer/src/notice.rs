@@ -95,7 +95,12 @@ impl Call {
             RecvAncillaryMessage::ScmRights(mut files) => files.next(),
             _ => None,
         });
-        Ok(Call { notice: serde_json::from_reader(io::BufReader::new(&socket))?, pipe, answer: 0, socket })
+        Ok(Call {
+            notice: serde_json::from_reader(io::BufReader::new(&socket))?,
+            pipe,
+            answer: 0,
+            socket,
+        })
     }
 }
 

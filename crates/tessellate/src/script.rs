@@ -36,4 +36,5 @@ pub fn report(status: u8, error: Option<&anyhow::Error>) {
         true => tessellate_overseer::has_finished(),
         false => tessellate_overseer::is_unfinished(status),
     }
+    tessellate_overseer::die_if_due(status, false);
 }

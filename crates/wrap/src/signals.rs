@@ -83,6 +83,7 @@ impl Audience {
     }
 
     fn hear(&mut self, signal: i32, is_stop: bool) {
+        tessellate_overseer::has_heard(signal);
         if is_stop {
             // What a person has interrupted is not to be tried again by a machine.
             let is_persons = [SIGHUP, SIGINT].contains(&signal);

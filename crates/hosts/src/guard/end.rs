@@ -63,7 +63,7 @@ pub fn end_consumers(family: &Family, run: &mut Unfinished) {
     let is_make =
         |&(child, pid): &(i32, &i32)| level(child).is_some_and(|it| Some(it) != level(*pid));
     let makes = children.zip(&family.ancestors).filter(is_make).map(|it| it.1);
-    let all = Vec::from_iter(makes.take(1).chain(&readers).copied());
+    let all = Vec::from_iter(makes.chain(&readers).copied());
     for signal in [SIGSTOP, SIGTERM, SIGCONT] {
         send(&all, signal);
     }
@@ -75,7 +75,8 @@ fn end_with(readers: &[i32], status: u8) {
     let freeze = |&pid: &i32| (pid, Freezing::begin(pid).and_then(Freezing::finish));
     // The last goes first, so that none sees the end of the one before.
     for (pid, reader) in Vec::from_iter(readers.iter().rev().map(freeze)) {
-        let _ = reader.and_then(|mut it| it.call_unprepared(libc::SYS_exit_group, &[status.into()]));
+        let _ =
+            reader.and_then(|mut it| it.call_unprepared(libc::SYS_exit_group, &[status.into()]));
         send(stat(pid).map(|_| &pid), SIGKILL);
     }
 }

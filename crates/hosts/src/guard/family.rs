@@ -5,11 +5,13 @@ use std::ffi::{OsStr, OsString};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 use std::{env, fs, iter};
 
 use libc::{STDERR_FILENO, STDIN_FILENO, STDOUT_FILENO};
 use procfs::process::{FDPermissions, FDTarget, Process, Stat, all_processes};
 use rustix::fs::{FileType, fstat};
+use rustix::time::{ClockId, clock_gettime};
 
 use super::sockets::End;
 use crate::{Scheduler, slurm};
@@ -65,6 +67,16 @@ pub fn logs(script: i32) -> Vec<PathBuf> {
 /// Tells a process from a later one with its id.
 pub fn birth(pid: i32) -> Option<u64> {
     Some(stat(pid)?.starttime)
+}
+
+/// No later than the time of any file that it has made.
+pub fn time_of_birth(pid: i32) -> Option<SystemTime> {
+    let ticks = birth(pid)?.saturating_sub(1);
+    let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?;
+    Some(
+        SystemTime::now() - uptime
+            + Duration::from_millis(ticks * 1000 / procfs::ticks_per_second()),
+    )
 }
 
 pub fn words(pid: i32) -> Vec<String> {
@@ -191,9 +203,12 @@ fn file(pid: i32, number: i32) -> Option<PathBuf> {
 /// A pair of sockets has one name, as a pipe does. `None` for an end that is shut down for `access`.
 fn file_for(pid: i32, number: i32, access: FDPermissions) -> Option<PathBuf> {
     let name = fs::read_link(format!("/proc/{pid}/fd/{number}")).ok()?;
-    let Some(Ok(FDTarget::Socket(inode))) = name.to_str().map(str::parse) else { return Some(name) };
+    let Some(Ok(FDTarget::Socket(inode))) = name.to_str().map(str::parse) else {
+        return Some(name);
+    };
     let Some(end) = End::of(inode as u32) else { return Some(name) };
-    let is_shut = access == FDPermissions::READ && !end.reads || access == FDPermissions::WRITE && !end.writes;
+    let is_shut = access == FDPermissions::READ && !end.reads
+        || access == FDPermissions::WRITE && !end.writes;
     (!is_shut).then(|| format!("socket:[{}]", end.pair).into())
 }
 
@@ -210,5 +225,8 @@ fn inputs(pid: i32) -> BTreeSet<PathBuf> {
 /// All that it has open in that way.
 pub fn files(pid: i32, access: FDPermissions) -> BTreeSet<PathBuf> {
     let descriptors = Process::new(pid).and_then(|it| it.fd()).into_iter().flatten().flatten();
-    descriptors.filter(|it| it.mode().contains(access)).filter_map(|it| file_for(pid, it.fd, access)).collect()
+    descriptors
+        .filter(|it| it.mode().contains(access))
+        .filter_map(|it| file_for(pid, it.fd, access))
+        .collect()
 }

@@ -116,7 +116,8 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
             .iter()
             .for_each(|it| run.attempt.files.add_output(it));
     }
-    let (mut watch, verdict) = (!is_nested).then(|| Watch::begin(&family, &watcher, &run)).flatten().unzip();
+    let (mut watch, verdict) =
+        (!is_nested).then(|| Watch::begin(&family, &watcher, &run)).flatten().unzip();
     // Another session may be a notebook's, whose job must outlast one command.
     let session = |pid| family::stat(pid).map(|it| it.session);
     let is_apart = session(std::process::id() as i32) != session(family.script);
@@ -124,7 +125,9 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
         Verdict::Passes => true,
         Verdict::Heeds => false,
         Verdict::Unknown if is_apart => false,
-        Verdict::Unknown => is_hidden && watch.is_none() || !heed::may_be_heeded(&family, is_hidden),
+        Verdict::Unknown => {
+            is_hidden && watch.is_none() || !heed::may_be_heeded(&family, is_hidden)
+        }
     };
     if would_pass {
         watch.iter_mut().for_each(Watch::take_no_more);

@@ -27,7 +27,8 @@ impl End {
         send(&link, request.map(u32::to_ne_bytes).as_flattened(), SendFlags::empty()).ok()?;
         let mut reply = [0; 256];
         let (len, _) = recv(&link, &mut reply, RecvFlags::DONTWAIT).ok()?;
-        let words = Vec::from_iter(reply[..len].as_chunks().0.iter().map(|&it| u32::from_ne_bytes(it)));
+        let words =
+            Vec::from_iter(reply[..len].as_chunks().0.iter().map(|&it| u32::from_ne_bytes(it)));
         (words.get(1)? & 0xffff == BY_FAMILY).then_some(())?;
         // Each attribute that comes is of one word.
         let attributes = words.get(HEAD_WORDS..)?.as_chunks().0;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
+use std::time::SystemTime;
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -25,7 +26,8 @@ pub struct Debt {
     attempt: Attempt,
     /// Its run's.
     status: u8,
-    later_steps: BTreeSet<Step>,
+    forecast: Forecast,
+    line: Vec<(i32, SystemTime)>,
 }
 
 type Debts = Arc<Mutex<Vec<Debt>>>;
@@ -96,12 +98,15 @@ impl Watch {
             let seen = call.map_or(Some(Vec::new()), |call| Sighting::of_call(tracee.0, call));
             let is_run = matches!(stop, Stop::Executed) && is_tessellate(tracee.0);
             let misstep = debts.iter().find_map(|debt| {
-                let rules = Rules { files: &debt.attempt.files, logs: &logs };
+                let rules = Rules { files: &debt.attempt.files, logs: &logs, line: &debt.line };
                 if is_run { rules.judge_run(tracee.0) } else { rules.judge_call(seen.as_ref()?) }
             });
             let step = call.zip(seen.as_ref()).and_then(|(call, seen)| Step::of(call, seen));
-            let is_past =
-                step.is_some_and(|step| debts.iter().any(|it| it.later_steps.contains(&step)));
+            let is_among = |steps: &BTreeSet<_>| step.as_ref().is_some_and(|it| steps.contains(it));
+            let is_past = debts.iter().any(|it| is_among(&it.forecast.later_steps));
+            // Such a command may save the run's files, or show its log.
+            let is_reaction = matches!(step, Some(Step::Command(_)))
+                && debts.iter().all(|it| is_among(&it.forecast.reactions));
             drop(debts);
             if let Some(misstep) = misstep {
                 let (what, name) = match misstep {
@@ -133,6 +138,7 @@ impl Watch {
             let _ = match stop {
                 Stop::Ended(_) if tracee == script => break,
                 Stop::Suspended => tracee.leave_suspended(),
+                _ if tracee != script && is_reaction => tracee.detach(0),
                 // Such a one cannot work while it is traced.
                 _ if tracee != script && (is_run || seen.is_none()) => tracee.detach(0),
                 _ if is_run => script.follow_alone().and_then(|()| script.resume_until_call(0)),
@@ -145,8 +151,10 @@ impl Watch {
 
 /// Leaves the ancestors traced, and standing still. `None` if the script cannot be traced.
 fn take_on(line: &[i32], attempt: &Attempt, status: u8, debts: &Debts) -> Option<Verdict> {
-    let Forecast { verdict, later_steps } = rehearsal::forecast(line, status);
-    debts.lock().push(Debt { attempt: attempt.clone(), status, later_steps });
+    let forecast = rehearsal::forecast(line, status);
+    let verdict = forecast.verdict;
+    let births = line.iter().filter_map(|&it| Some((it, family::time_of_birth(it)?))).collect();
+    debts.lock().push(Debt { attempt: attempt.clone(), status, forecast, line: births });
     Tracee::seize_to_end(*line.last()?).ok()?;
     // One may have just ended, or be traced already.
     let threads = line[1..].iter().flat_map(|&it| family::threads(it));
@@ -157,7 +165,8 @@ fn take_on(line: &[i32], attempt: &Attempt, status: u8, debts: &Debts) -> Option
 fn answer(mut question: Question, debts: &Debts) {
     let Notice::LeftBy(line, attempt, status) = &question.notice else { return };
     for tracee in line[1..].iter().map(|&it| Tracee(it)) {
-        if let Ok(Some((_, stop))) = tracee.interrupt().and_then(|()| trace::next_stop_of(tracee.0)) {
+        if let Ok(Some((_, stop))) = tracee.interrupt().and_then(|()| trace::next_stop_of(tracee.0))
+        {
             let _ = tracee.detach(if let Stop::Signalled(signal) = stop { signal } else { 0 });
         }
     }
@@ -184,14 +193,17 @@ fn take_notes(inbox: &Inbox, debts: &Debts, asker: &Sender<Question>, script: i3
                 &Notice::Unfinished(ref attempt, status) => debts.lock().push(Debt {
                     attempt: attempt.clone(),
                     status,
-                    later_steps: BTreeSet::new(),
+                    forecast: Forecast::default(),
+                    line: Vec::new(),
                 }),
                 Notice::LeftBy(..) => {
                     drop(asker.send(call));
                     // It does nothing but wake the script's tracer.
                     let _ = kill(script, libc::SIGURG);
                 }
-                Notice::Finished(attempt) => debts.lock().retain(|it| !attempt.makes_good(&it.attempt)),
+                Notice::Finished(attempt) => {
+                    debts.lock().retain(|it| !attempt.makes_good(&it.attempt))
+                }
                 Notice::Writes(_) | Notice::Closed(_) | Notice::Attempts(_) => {}
             }
         }

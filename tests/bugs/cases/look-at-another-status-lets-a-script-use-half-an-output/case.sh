@@ -40,7 +40,7 @@ for steps in 'RUN >draft; cp draft out' 'RUN draft; sort -n -o out draft' 'RUN d
 done
 for steps in 'until RUN >draft; do sleep .1; done; mv draft out' 'RUN draft 2>>log || { tail log; rm draft; RUN draft; }; cp draft out' \
   'set -o pipefail; until RUN | cat >out; do date >>tries; done' 'lines=$(RUN) || lines=$(RUN); echo "$lines" >out' \
-  "RUN out || $ts resume $dir/job"; do
+  'RUN out || { tail out; cp out ../saved; RUN out; }' "RUN out || { $ts remove $dir/job; RUN out; }" "RUN out || $ts resume $dir/job"; do
   submit "$steps; rm in"
   [ $status = 0 ] && is_whole && [ ! -e in ] || bug "$steps: status $status, and the retry did not finish"
 done

@@ -20,19 +20,23 @@ use super::family::stat;
 /// For all the copies together. The launcher waits longer.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub enum Verdict {
     /// It would succeed, and its next step is that of a success.
     Passes,
     /// It does something about the run first, or fails.
     Heeds,
+    #[default]
     Unknown,
 }
 
+#[derive(Default)]
 pub struct Forecast {
     pub verdict: Verdict,
     /// Those by which it would go on to succeed, as if the run had.
     pub later_steps: BTreeSet<Step>,
+    /// Those that it takes only because the run has failed.
+    pub reactions: BTreeSet<Step>,
 }
 
 /// `line` is the launcher and its ancestors, up to the script. None of those may be traced.
@@ -40,7 +44,7 @@ pub fn forecast(line: &[i32], status: u8) -> Forecast {
     let freeze = |&pid: &i32| Freezing::begin(pid).and_then(Freezing::finish).ok();
     let cast = line[1..].iter().map_while(freeze).collect();
     let found = Rehearsal { line, cast, deadline: Instant::now() + PATIENCE }.compare(status);
-    found.unwrap_or(Forecast { verdict: Verdict::Unknown, later_steps: BTreeSet::new() })
+    found.unwrap_or_default()
 }
 
 struct Rehearsal<'a> {
@@ -51,31 +55,33 @@ struct Rehearsal<'a> {
 
 impl Rehearsal<'_> {
     fn compare(&mut self, status: u8) -> Option<Forecast> {
-        let heeds = Forecast { verdict: Verdict::Heeds, later_steps: BTreeSet::new() };
+        let heeds = Forecast { verdict: Verdict::Heeds, ..Forecast::default() };
         let truth = Premise { child: status, others: 0, is_terminated: false };
         let mut failed = self.play(truth);
         if failed.pop_if(|it| it.status.is_none()).is_some_and(|it| it.back_at_job > 0) {
             return Some(heeds);
         }
         let has_all = failed.len() == self.line.len() - 1;
+        self.cast.truncate(failed.len());
+        let succeeded = self.play(Premise { child: 0, ..truth });
+        // Otherwise the script needs what its commands would really have done.
+        let is_sound = succeeded.iter().all(|it| it.status == Some(0));
+        let (taken, usual) = (steps(&failed), steps(&succeeded));
+        let reactions =
+            taken.iter().filter(|it| is_sound && !usual.contains(it)).cloned().collect();
         if failed.last()?.status != Some(0) {
-            return has_all.then_some(heeds);
+            return has_all.then_some(Forecast { reactions, ..heeds });
         }
+        is_sound.then_some(())?;
         // Those above cannot act on a status that is lost below. But they may be a notebook's.
         let session = |pid: Option<&i32>| Some(stat(*pid?)?.session);
         (has_all || session(self.line.first()) == session(self.line.last())).then_some(())?;
-        self.cast.truncate(failed.len());
-
-        // If this fails, the script needs what its commands would really have done.
-        let succeeded = self.play(Premise { child: 0, ..truth });
-        succeeded.iter().all(|it| it.status == Some(0)).then_some(())?;
         // It may ask a command, such as `grep`, whether the run has finished.
         let comes_back = |all: &[Course]| all.iter().any(|it| it.back_at_job > 0);
         if !comes_back(&failed) && comes_back(&self.play(Premise { others: status, ..truth })) {
             return Some(heeds);
         }
 
-        let (taken, usual) = (steps(&failed), steps(&succeeded));
         let shared = taken.iter().rev().zip(usual.iter().rev()).take_while(|(a, b)| a == b).count();
         let back = failed.iter().rposition(|it| it.back_at_job > 0);
         let back = back.map_or(0, |at| steps(&failed[..at]).len() + failed[at].back_at_job);
@@ -85,7 +91,7 @@ impl Rehearsal<'_> {
         let parting = steps(ended.iter().filter(|it| it.status.is_some_and(|it| it != 0)));
         let later = later.iter().filter(|it| !own.contains(it) && !parting.contains(it));
         let verdict = if own.is_empty() { Verdict::Passes } else { Verdict::Heeds };
-        Some(Forecast { verdict, later_steps: later.cloned().collect() })
+        Some(Forecast { verdict, later_steps: later.cloned().collect(), reactions })
     }
 
     /// Each is told the status of the one below it, as far as there is one.

@@ -98,8 +98,7 @@ fn set_apart(copy: &mut Frozen) -> Result<()> {
         let flags = i32::from_str_radix(field("flags:\t")?, 8)?;
         let link = format!("/proc/{id}/fd/{number}");
         let is_read = flags & O_ACCMODE != O_WRONLY
-            && fs::metadata(&link)
-                .is_ok_and(|it| it.is_file() || it.is_dir());
+            && fs::metadata(&link).is_ok_and(|it| it.is_file() || it.is_dir());
         let (call, mut name) = match is_read {
             true => (libc::SYS_open, format!("/proc/self/fd/{number}").into_bytes()),
             false => (libc::SYS_memfd_create, fs::read_link(link)?.into_os_string().into_vec()),

@@ -1,0 +1,29 @@
+# Rehearsing a script
+
+**Problem.** [The guard](overseeing-a-script.md) let a script go on if its text had any word that looks at a status. Three open cases then made a marker, or wrote half of `$(RUN)`, and the next submission gave 0.
+Yet 0.2.0 promises that the example requeues itself, that an engine tries again, and that a script with `pipefail` is cancelled only if it ends with 0 too early.
+
+**Decision.** A script that would end with 0 takes no step that it would also have taken after a success. That is the promised rule, applied before the harm.
+
+To know, the guard has each of the run's ancestors fork, by `ptrace`, while the launcher waits. The copy is told that its child has ended, and its own status is told to the next one up.
+It has descriptors of its own, each command that it starts ends at once, and each change to a file is only noted. A call that is not on a list ends the rehearsal.
+
+| Rehearsal | What it shows |
+|---|---|
+| With the run's status | Whether the script fails by itself, and its steps |
+| With 0 | Which of those are a success's too. If this one fails, the script needs its commands' real effects, and the rehearsal is not believed |
+| Every other command fails too | `grep -q whole log \|\| scontrol requeue`, which never looks at the status |
+| With SIGTERM | Its traps, which a time limit would have let run |
+
+No shell is named anywhere. `set -e`, `pipefail`, functions, `source`, `timeout`, `make` and Python all just run. A script of one line takes about 0.3 s, with its refused run.
+
+| Option | Why it lost |
+|---|---|
+| End every script without `--script-checks-status` | The simplest, but it breaks all three promises |
+| Let a script change no file until the job has finished | It ends `until RUN; do date >>tries; done`, and Snakemake |
+| Undo the script's changes when it fails | That would take back a checkpoint that it had copied to safety, or its count of tries |
+| Run a copy in step with the real script, until they differ | `s=$?; date >>log; [ $s = 143 ] && requeue` differs only after its first change |
+| End at once whatever does the same in both | It ends `RUN; [ -e out ] \|\| sbatch $0`. So a `resume`, a requeue, the same script's submission and the very same command count as acting on the run |
+
+**What is left.** Without `ptrace`, with threads, or in a loop that waits for a command's effect, there is no rehearsal. To end all of those would break the example under Yama, so the text still judges them.
+A script that keeps the status, takes steps, and then fails with it goes on: `s=$?; touch done; exit $s` cannot be told from an engine's wrapper that writes its record.
