@@ -154,6 +154,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [checkpoint-format](operating/checkpoint-format.md): which releases may share a checkpoint, the test that guards that, and the packages
 - [stops-in-scripts-and-pipelines](operating/stops-in-scripts-and-pipelines.md): keeping a stop from passing for success
 - [overseeing-a-script](operating/overseeing-a-script.md): a run is unfinished unless it says otherwise
+- [rehearsing-a-script](operating/rehearsing-a-script.md): copies of a script show what it would do about a status
 
 ## Proof
 

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/parameters/exceptions.txt lacks them. The control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** They are exceptions.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/parallels-retry-is-refused`.

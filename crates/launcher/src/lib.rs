@@ -69,7 +69,7 @@ pub use earlier::{is_kept_for_retry, refuse_other_format};
 pub use job_dir::{DEFAULT_JOB_DIRS, DEPUTY_LOG, check_job_dir, is_job};
 pub use namesakes::{find_again, program_of_unknown_script, without_pids};
 pub use options::{Nodes, Recipe, Site, Watching, standing_address, without_scratch};
-pub use parameters::may_be_parameter;
+pub use parameters::{may_be_parameter, without_jobserver};
 pub use pool::hidden_on_loopback;
 pub use remove::remove;
 pub use resume::{Resumption, Source, resume};

@@ -10,7 +10,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use tessellate_launcher::{may_be_parameter, without_pids, without_scratch};
+use tessellate_launcher::{may_be_parameter, without_jobserver, without_pids, without_scratch};
 use tessellate_sys::process::Stat;
 
 #[derive(Default)]
@@ -65,7 +65,9 @@ fn variables(process: &Path) -> BTreeSet<Vec<u8>> {
     let env = environment(process);
     // A run with another `PATH` must find its stopped job, which says whether that will do.
     let parameters = env.iter().filter(|(name, _)| name != "PATH" && may_be_parameter(&env, name));
-    parameters.map(|(name, value)| [name.as_bytes(), value.as_bytes()].join(&b'=')).collect()
+    parameters
+        .map(|(name, value)| [name.as_bytes(), &without_jobserver(value.as_bytes())].join(&b'='))
+        .collect()
 }
 
 /// The regular files that it has open by a name, each after its number. Standard error is only a log.

@@ -79,8 +79,10 @@ pub(crate) fn is_requeue(earlier: &Recipe, now: &Recipe) -> bool {
 fn differences(before: &[(OsString, OsString)], after: &[(OsString, OsString)]) -> Vec<OsString> {
     let [old_id, new_id] = [before, after].map(|env| value(env, "SLURM_JOB_ID".as_ref()));
     let is_requeue = old_id.is_some() && old_id == new_id;
+    let general = |env, value: &OsStr| without_scratch(env, &without_jobserver(value.as_bytes()));
     let is_same = |name: &OsStr| match (value(before, name), value(after, name)) {
         (Some(old), Some(new)) if old == new => true,
+        (Some(old), Some(new)) if general(before, old) == general(after, new) => true,
         // A requeue's shell has named another machine, which Slurm may know by an alias.
         (Some(_), Some(new)) if name == "HOST" && is_requeue && *new == *crate::host_name() => true,
         // A script that submits itself again adds the same directories once more.
@@ -90,6 +92,12 @@ fn differences(before: &[(OsString, OsString)], after: &[(OsString, OsString)]) 
     let names = BTreeSet::from_iter(before.iter().chain(after).map(|(name, _)| name));
     let counts = |name: &OsStr| may_be_parameter(before, name) || may_be_parameter(after, name);
     names.into_iter().filter(|name| counts(name) && !is_same(name)).cloned().collect()
+}
+
+/// GNU make 4.4 names a pipe in its variables, with its pid.
+pub fn without_jobserver(value: &[u8]) -> Vec<u8> {
+    let words = value.split(|&byte| byte == b' ');
+    Vec::from_iter(words.filter(|it| !it.starts_with(b"--jobserver-auth=fifo:"))).join(&b' ')
 }
 
 fn value<'a>(env: &'a [(OsString, OsString)], name: &OsStr) -> Option<&'a OsStr> {
@@ -125,6 +133,19 @@ fn what_follows_from_another_submission_is_no_difference() {
     let alike = env("PMIN=1 LINES=9 JOB_ID=a SLURM_ARRAY_TASK_COUNT=2 SLURM_PROCID=1 SSH_KEYS=a");
     assert_eq!(differences(&alike, &[]).len(), alike.len());
     assert!(differences(&env("SLURM_PROCID=0 SLURM_JOB_ID_HET_GROUP_1=8"), &[]).is_empty());
+}
+
+#[test]
+fn an_engines_pipe_and_scratch_directory_are_no_difference() {
+    let env = |id: u32, k: u32| {
+        let flags = format!(" -j2 --jobserver-auth=fifo:/tmp/GMfifo{id} -- K={k}");
+        let scratch = ["TMPDIR", "TEMPDIR"].map(|name| (name, format!("/scratch/{id}")));
+        let rest =
+            [("MAKEFLAGS", flags), ("PBS_JOBID", id.to_string()), ("PARALLEL_PID", id.to_string())];
+        Vec::from_iter(scratch.into_iter().chain(rest).map(|(name, it)| (name.into(), it.into())))
+    };
+    assert!(differences(&env(71, 21), &env(72, 21)).is_empty());
+    assert_eq!(differences(&env(71, 21), &env(72, 31)), ["MAKEFLAGS"]);
 }
 
 #[test]

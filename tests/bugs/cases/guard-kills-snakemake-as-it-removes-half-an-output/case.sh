@@ -26,5 +26,5 @@ kill -USR1 "$(pgrep -of '^tessellate run')"; finish; grep -q 'stopped at checkpo
 within 20 eval '! pgrep -f "^tessellate guard"'
 touch "$dir/signs/go"; qsub bash job.sh; finish
 [ $status = 0 ] || unsure "the second submission gave $status"
-[ "$(xargs <assembly/contigs)" = "one two" ] || bug "status 0 and \"$(grep -o 'Nothing to be done' "$err")\", with half an assembly: $(ls assembly | xargs)"
+[ "$(xargs <assembly/contigs)" = "one two" ] || bug "status 0 and \"$(grep -o 'Nothing to be done' "$err")\", with half an assembly: $(ls -m assembly)"
 holds "the whole assembly"

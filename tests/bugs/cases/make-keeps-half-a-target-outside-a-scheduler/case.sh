@@ -14,7 +14,7 @@ run="$ts run --nodes 2 --job-dir $dir/job --"; [ -z "${CONTROL:-}" ] || run=
 printf 'out:\n\texec %s %s/printed-halves %s/go 30 >$@\n' "$run" "$dir" "$dir" >Makefile
 make >/dev/null 2>"$dir/err" & make=$!
 within 30 grep -q half "$dir/err" || unsure "the program did not start"
-kill -TERM $(ps -o pid= --ppid $make); ends 30 $make || unsure "make did not end"
+kill -TERM "$(pgrep -P $make)"; ends 30 $make || unsure "make did not end"
 cat "$dir/err"; touch "$dir/go"; make; status=$?
 [ $status = 0 ] || unsure "the second make gave $status"
 [ "$(cat out)" = "$(seq 60)" ] || bug "the second make gave 0, with $(wc -l <out) of 60 lines"
