@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::IsTerminal;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Context, Result};
-use procfs::process::{FDTarget, Process};
+use procfs::process::{FDInfo, FDTarget, Process};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat, major, minor};
 use rustix::net::{SocketAddrUnix, SocketType, getpeername, sockopt};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use tessellate_linux::calls::Fd;
-use tessellate_sys::process::FdInfo;
+use tessellate_sys::process::{FdInfo, have_same_description};
 
 use crate::Obstacles;
 
@@ -36,6 +37,16 @@ struct Open {
     inode: (u64, u64),
 }
 
+impl Open {
+    fn kind(&self) -> Result<FileType> {
+        Ok(FileType::from_raw_mode(fstat(&self.file)?.st_mode))
+    }
+
+    fn is_for(&self, access: OFlags) -> bool {
+        fcntl_getfl(&self.file).is_ok_and(|it| it & OFlags::ACCMODE == access)
+    }
+}
+
 pub fn take(process: &Process, obstacles: &mut Obstacles) -> Result<Descriptors> {
     let handle = pidfd_open(Pid::from_raw(process.pid).expect("it exists"), PidfdFlags::empty())?;
     let (mut descriptors, mut all) = (Descriptors::default(), Vec::new());
@@ -53,12 +64,22 @@ pub fn take(process: &Process, obstacles: &mut Obstacles) -> Result<Descriptors>
         all.push(Open { number, file, target, inode });
         descriptors.note(process.pid, number, obstacles)?;
     }
-    let own_pipes = own_pipes(process, &all)?;
+    let others = descriptors_of_others(process)?;
+    let own_pipes = own_pipes(&all, &others);
     let mut outside = BTreeSet::new();
     for open in &all {
         let is_own_pipe = matches!(open.target, FDTarget::Pipe(it) if own_pipes.contains(&it));
+        if feeds_itself(open, &all)? {
+            obstacles
+                .add(format!("its descriptor {} is a named pipe that it also reads", open.number));
+        }
         match leads_outside(open)? {
             Some(true) if !is_own_pipe => _ = outside.insert(open.inode),
+            Some(_) if shares_offset(process, open, &others)? => _ = outside.insert(open.inode),
+            Some(_) if has_unknown_name(open)? => obstacles.add(format!(
+                "its descriptor {} writes to a file that now has only other names",
+                open.number
+            )),
             Some(_) => {}
             None => {
                 let name = fs::read_link(format!("/proc/{}/fd/{}", process.pid, open.number))?;
@@ -158,24 +179,51 @@ fn is_connection(socket: &OwnedFd) -> bool {
         && getpeername(socket).ok().flatten().is_some_and(is_named)
 }
 
+/// Each with its process's id.
+fn descriptors_of_others(process: &Process) -> Result<Vec<(i32, FDInfo)>> {
+    let both = [process.pid, std::process::id() as i32];
+    let others = procfs::process::all_processes()?.flatten().filter(|it| !both.contains(&it.pid));
+    let of =
+        |other: Process| other.fd().into_iter().flatten().flatten().map(move |it| (other.pid, it));
+    Ok(others.flat_map(of).collect())
+}
+
+/// As a script does that has given it a file by `3>`.
+fn shares_offset(process: &Process, open: &Open, others: &[(i32, FDInfo)]) -> Result<bool> {
+    let is_same = |(pid, theirs): &(i32, FDInfo)| {
+        matches!((&theirs.target, &open.target), (FDTarget::Path(a), FDTarget::Path(b)) if a == b)
+            // It fails if the other has closed that since.
+            && have_same_description([process.pid, *pid], [open.number, theirs.fd]).unwrap_or(false)
+    };
+    Ok(open.kind()?.is_file() && others.iter().any(is_same))
+}
+
+/// As after `link` and `unlink`. A later epoch could write only to a copy.
+fn has_unknown_name(open: &Open) -> Result<bool> {
+    let FDTarget::Path(shown) = &open.target else { return Ok(false) };
+    Ok(shown.as_os_str().as_encoded_bytes().ends_with(b" (deleted)")
+        && !shown.metadata().is_ok_and(|it| (it.dev(), it.ino()) == open.inode)
+        && open.kind()?.is_file()
+        && !open.is_for(OFlags::RDONLY)
+        && fstat(&open.file)?.st_nlink > 0)
+}
+
+/// What it wrote there would be held until a checkpoint, as output.
+fn feeds_itself(open: &Open, all: &[Open]) -> Result<bool> {
+    Ok(pipe(&open.target).is_none()
+        && open.kind()?.is_fifo()
+        && open.is_for(OFlags::WRONLY)
+        && all.iter().any(|it| it.inode == open.inode && it.is_for(OFlags::RDONLY)))
+}
+
 /// The inodes of those of which it has both ends, and no other process has either.
-fn own_pipes(process: &Process, all: &[Open]) -> Result<BTreeSet<u64>> {
+fn own_pipes(all: &[Open], others: &[(i32, FDInfo)]) -> BTreeSet<u64> {
     let ends = |access| {
-        let ends = all
-            .iter()
-            .filter(|it| fcntl_getfl(&it.file).is_ok_and(|it| it & OFlags::ACCMODE == access));
+        let ends = all.iter().filter(|it| it.is_for(access));
         BTreeSet::from_iter(ends.filter_map(|open| pipe(&open.target)))
     };
-    let mut own = &ends(OFlags::RDONLY) & &ends(OFlags::WRONLY);
-    if !own.is_empty() {
-        let both = [process.pid, std::process::id() as i32];
-        let others =
-            procfs::process::all_processes()?.flatten().filter(|it| !both.contains(&it.pid));
-        for entry in others.flat_map(|other| other.fd()).flatten().flatten() {
-            pipe(&entry.target).inspect(|inode| _ = own.remove(inode));
-        }
-    }
-    Ok(own)
+    let theirs = others.iter().filter_map(|(_, it)| pipe(&it.target)).collect();
+    &(&ends(OFlags::RDONLY) & &ends(OFlags::WRONLY)) - &theirs
 }
 
 fn pipe(target: &FDTarget) -> Option<u64> {

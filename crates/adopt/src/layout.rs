@@ -98,11 +98,11 @@ impl Layout {
                 (false, true) => Sharing::Shared,
                 (false, false) => Sharing::SharedReadOnly,
             };
-        let file = path.and_then(|path| self.open(path, map.inode, sharing)).or_else(|| {
+        let file = path.and_then(|path| self.open(path, map, sharing)).or_else(|| {
             let links = self.open_files.iter().filter(|it| Some(&*it.0) == path);
             let links = Vec::from_iter(links.map(|it| it.1.clone()));
             let mut usable = links.iter().filter(|_| sharing == Sharing::Private);
-            usable.find_map(|link| self.open(link, map.inode, sharing))
+            usable.find_map(|link| self.open(link, map, sharing))
         });
         let has_own_pages = ["Anonymous", "Swap"].iter().any(|it| sizes.get(*it) != Some(&0));
         let changed = match (file, sharing) {
@@ -144,7 +144,7 @@ impl Layout {
                 done += len as u64;
             }
             let file = FileId(self.files.len() as u32);
-            self.files.push(AdoptedMapping { reader: copy.into(), writer: None, is_shared: false });
+            self.files.push(AdoptedMapping { reader: copy.into(), writer: None, shared_len: 0 });
             area.region.mapping.backing = Backing::File { file, offset: 0 };
             area.changed = Changed::Some;
         }
@@ -152,17 +152,20 @@ impl Layout {
     }
 
     /// `None` if the path no longer leads to that file.
-    fn open(&mut self, path: &Path, inode: u64, sharing: Sharing) -> Option<FileId> {
+    fn open(&mut self, path: &Path, map: &MemoryMap, sharing: Sharing) -> Option<FileId> {
+        let (inode, (start, end)) = (map.inode, map.address);
         let status = fs::metadata(path).ok().filter(|it| it.is_file() && it.ino() == inode)?;
         let known = self.inodes.iter().position(|&it| it == (status.dev(), inode));
         let index = known.unwrap_or(self.files.len());
         if known.is_none() {
             let reader = File::open(path).ok()?.into();
-            self.files.push(AdoptedMapping { reader, writer: None, is_shared: false });
+            self.files.push(AdoptedMapping { reader, writer: None, shared_len: 0 });
             self.inodes.push((status.dev(), inode));
         }
         let file = &mut self.files[index];
-        file.is_shared |= sharing != Sharing::Private;
+        if sharing != Sharing::Private {
+            file.shared_len = file.shared_len.max(end - start);
+        }
         if sharing == Sharing::Shared {
             file.writer = Some(File::options().write(true).open(path).ok()?.into());
         }

@@ -189,6 +189,7 @@ pub struct Site {
     /// How much of its piped output the job's reader already has, if the user says.
     pub output_received: Option<u64>,
     pub output_before_adoption: Option<u64>,
+    pub input_since_adoption: bool,
     pub keep_new_files: bool,
     pub trust_copy: bool,
     /// These stop a job that can be resumed, instead of going to the program.
@@ -234,6 +235,7 @@ impl Site {
             reset_connections: false,
             output_received: None,
             output_before_adoption: None,
+            input_since_adoption: false,
             keep_new_files: false,
             trust_copy: false,
             stop_signals: Vec::new(),

@@ -30,6 +30,10 @@ impl Stopped {
         let command = format!("`tessellate resume {}{}`", self.job_dir.display(), self.options());
         match &self.prospect.unfinished_inputs[..] {
             [] => command,
+            inputs if self.was_adopted => format!(
+                "{command}, with --input-since-adoption, and {} from where the adoption came",
+                inputs.join(" and ")
+            ),
             inputs => format!("{command}, with {} again from its first byte", inputs.join(" and ")),
         }
     }

@@ -25,7 +25,8 @@ pub struct AdoptedFiles {
 pub struct AdoptedMapping {
     pub reader: OwnedFd,
     pub writer: Option<OwnedFd>,
-    pub is_shared: bool,
+    /// Of its longest shared mapping, if it has any.
+    pub shared_len: u64,
 }
 
 impl Origin {

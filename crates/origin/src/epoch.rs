@@ -232,6 +232,7 @@ impl Origin {
         if let Some(image) = image {
             origin.committed(image);
         }
+        origin.0.table.lock().has_proxy = host.has_proxy();
         Ok(origin)
     }
 

@@ -124,6 +124,10 @@ impl Host {
         self.remove_sign_of_life()
     }
 
+    pub(crate) fn has_proxy(&self) -> bool {
+        self.first_process.has_proxy
+    }
+
     pub(crate) fn first_process(&self, program: &Path) -> Table {
         let mut table = self.first_process.clone();
         let process = table.process(table.job);

@@ -36,7 +36,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 pub use again::SavedInput;
-use anyhow::{Error, Result};
+use anyhow::{Error, Result, ensure};
 pub use breaks::{Break, Breaks, Doubts, SIGNAL_SPREAD};
 pub use dialogue::Standstill;
 pub use errors::ErrorFile;
@@ -50,12 +50,15 @@ use rustix::fs::fstat;
 pub use spool::Spool;
 pub use takeover::{is_log, take_output_over};
 use tessellate_hostfs::Inode;
-use tessellate_rollback::{Fence, Launch, Observer, Role, Source};
+use tessellate_rollback::{Fence, Launch, Observer, Role, Settings, Source};
 
 use crate::spool::Full;
 
 /// No wait is longer, so that a thread notices if it is no longer needed.
 const PAUSE: Duration = Duration::from_millis(50);
+
+const GIVE_THE_REST: &str = "give `resume` that stream from the first byte that the program had not \
+    read when it was adopted, and say so with --input-since-adoption";
 
 /// Our end of the guest's pipe for each stream, by the launcher's number for the stream.
 pub type Pipes = BTreeMap<i32, OwnedFd>;
@@ -241,7 +244,17 @@ impl Streams {
         let take_up = |(&number, saved): (&i32, &SavedInput)| {
             let is_open = is_open(number);
             let is_rerun = launch.settings.is_rerun;
+            let Settings { was_adopted, input_since_adoption, ref originals, .. } = launch.settings;
+            // Nothing shows how much an adopted program had read before, so that cannot be skipped.
+            let is_adrift =
+                was_adopted && !input_since_adoption && originals.is_some() && saved.name.is_none();
+            ensure!(
+                !(is_adrift && saved.is_unfinished(is_open)),
+                "{} was a pipe that the job had not finished reading: {GIVE_THE_REST}",
+                saved.label(number)
+            );
             let real = match &saved.name {
+                _ if is_adrift => None,
                 // It has not started again whatever wrote to the pipe.
                 _ if launch.settings.is_standby => None,
                 None => launch.given.input(number),
@@ -254,6 +267,9 @@ impl Streams {
                 }
             };
             let input = ReplayedInput::new(number, real, fence, saved, is_open, is_rerun)?;
+            if is_adrift {
+                input.remedy.get_or_init(|| GIVE_THE_REST);
+            }
             if saved.name.is_some() && !is_open {
                 input.was_closed()?;
             }

@@ -4,7 +4,7 @@
 //! left the guest's. Positions count bytes since the job began.
 
 use std::os::fd::OwnedFd;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -34,6 +34,8 @@ pub struct ReplayedInput {
     name: Option<Location>,
     /// Whether this launcher was.
     was_given: bool,
+    /// What to do if it was not, unless that is to give it again.
+    pub(crate) remedy: OnceLock<&'static str>,
     takings: Takings,
     started: Once,
     state: Mutex<State>,
@@ -109,7 +111,16 @@ impl ReplayedInput {
             wanted_since: None,
         });
         let (name, started, changed) = (saved.name.clone(), Once::new(), Condvar::new());
-        Ok(Arc::new(ReplayedInput { label, name, was_given, takings, started, state, changed }))
+        Ok(Arc::new(ReplayedInput {
+            label,
+            name,
+            was_given,
+            remedy: OnceLock::new(),
+            takings,
+            started,
+            state,
+            changed,
+        }))
     }
 
     /// Returns the guest's end of a new pipe, which goes on from where `saved` has it.
@@ -130,9 +141,9 @@ impl ReplayedInput {
     pub fn start(self: &Arc<Self>) -> Result<()> {
         ensure!(
             self.was_given || self.state.lock().has_ended,
-            "{} was a pipe, and the program now wants it: go on with the job, and give it that \
-             pipe again",
-            self.label
+            "{} was a pipe, and the program now wants it: {}",
+            self.label,
+            self.remedy.get().unwrap_or(&"go on with the job, and give it that pipe again")
         );
         self.state.lock().wanted_since.get_or_insert_with(Instant::now);
         self.started.call_once(|| {

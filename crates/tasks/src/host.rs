@@ -28,6 +28,7 @@ pub fn adopted_table(adopted: AdoptedProcess) -> Table {
     let uid = process::getuid().as_raw();
     let mut table = Table::new(adopted.pid, uid, SigSet::EMPTY, adopted.limits);
     (table.group, table.session) = (adopted.group, adopted.session);
+    table.has_proxy = true;
     table.semaphores.left_behind = adopted.semaphores;
     let process = table.process(adopted.pid);
     process.children_cpu = adopted.children_cpu;
@@ -70,7 +71,10 @@ impl Table {
     pub fn parent_of(&self, id: Tid) -> Tid {
         match self.children.get(&id) {
             Some(child) => child.parent.or(child.real_parent).unwrap_or(Tid(1)),
-            None => relatives()[0],
+            None => {
+                let proxy = self.has_proxy.then(|| Stat::of(self.job.0)).flatten();
+                proxy.map_or_else(|| relatives()[0], |it| Tid(it.relatives()[0]))
+            }
         }
     }
 }

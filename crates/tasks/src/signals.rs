@@ -279,8 +279,14 @@ impl Table {
             }
             _ => {}
         }
+        let Process { main, threads, last_ticked, .. } = &self.processes[&id];
+        new.aim.take_if(|it| it == main || !threads.contains_key(it));
+        if new.timer.is_some() && thread.or(new.aim).is_none() && !threads.contains_key(main) {
+            // It is passed on from there, as from the main thread.
+            let mut others = last_ticked.iter().chain(threads.keys()).copied();
+            new.aim = others.find(|&it| threads.contains_key(&it) && !self.is_away(id, it));
+        }
         let process = self.process(id);
-        new.aim.take_if(|it| *it == process.main || !process.threads.contains_key(it));
         let receiver = thread.or(new.aim).unwrap_or(process.main);
         new.is_kept = thread.is_none();
         let queue = match thread {

@@ -64,6 +64,9 @@ pub struct Table {
     /// From a restore until the threads run.
     #[serde(skip)]
     pub are_timers_held: bool,
+    /// This launcher has adopted the program, whose real process stays with its parent.
+    #[serde(skip)]
+    pub has_proxy: bool,
     pub outbox: Vec<Notice>,
     /// The thread that is working on shared mappings of files, once for each nested turn.
     turns: Vec<Tid>,
@@ -222,6 +225,7 @@ impl Table {
             grace: None,
             is_finished: false,
             are_timers_held: false,
+            has_proxy: false,
             outbox: Vec::new(),
             turns: Vec::new(),
             last_id: OWN_IDS.start - 1,

@@ -170,6 +170,7 @@ pub fn resume(mut arguments: ResumeArguments) -> Result<u8> {
         reset_connections: arguments.reset_connections,
         output_received: arguments.output_received,
         output_before_adoption: arguments.output_before_adoption,
+        input_since_adoption: arguments.input_since_adoption,
         keep_new_files: arguments.keep_new_files,
         trust_copy: arguments.trust_copy,
         is_standby: arguments.standby,

@@ -39,21 +39,22 @@ impl Files {
         table.umask = files.umask;
         table.limit = files.limit;
 
-        let mut mapped = BTreeMap::new();
-        for (id, AdoptedMapping { reader, writer, is_shared }) in (0..).zip(files.mapped) {
+        let (mut mapped, mut direct) = (BTreeMap::new(), Vec::new());
+        for (id, AdoptedMapping { reader, writer, shared_len }) in (0..).zip(files.mapped) {
             let (reader, writer) = (Description::new(reader)?, writer.map(Description::new));
             let file = Mapped {
                 reader,
                 writer: writer.transpose()?,
-                was_shared: is_shared,
+                was_shared: shared_len > 0,
                 was_copied: true,
                 has_lock_bytes: files.has_locks,
                 since: std::time::UNIX_EPOCH,
             };
+            direct.extend(file.can_begin_direct(shared_len).then_some(FileId(id)));
             mapped.insert(FileId(id), file);
         }
         let next = mapped.len() as u32;
-        self.mapped.restore(mapped, next, &[]);
+        self.mapped.restore(mapped, next, &direct);
         self.mapped.note_all_served()?;
         self.has_locks.store(files.has_locks, Relaxed);
         *self.image.lock() = files.image;

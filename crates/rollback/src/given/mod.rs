@@ -110,6 +110,9 @@ impl Given {
         if let Some(originals) = settings.originals.as_ref().filter(|_| settings.is_standby) {
             originals.set_logs_apart(&mut slots);
         }
+        if let Some(originals) = settings.originals.as_ref().filter(|_| settings.was_adopted) {
+            originals.refuse_moved_outputs(&slots)?;
+        }
         Ok(Given {
             locked: slots.values().filter(|it| has_lock(&it.file)).map(|it| it.inode).collect(),
             slots: slots.into(),

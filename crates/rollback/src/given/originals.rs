@@ -121,19 +121,35 @@ impl Originals {
         Ok(())
     }
 
+    /// Each output for which this launcher has another file: its number, its name, and that other.
+    fn moved_outputs(&self, slots: &BTreeMap<i32, Slot>) -> Vec<(i32, &Location, Inode)> {
+        let outputs = self.0.iter().filter(|(_, it)| it.role == Role::Written);
+        let moved = outputs.filter_map(|(number, original)| {
+            let (name, own) = original.name.as_ref().zip(slots.get(number))?;
+            let is_output = name.leads_to(own.inode) || name.once_led_to(&own.file);
+            (own.role == Role::Written && !is_output && name.parent().is_some_and(Path::is_dir))
+                .then_some((*number, name, own.inode))
+        });
+        moved.collect()
+    }
+
     /// Nobody looks for the job's output in a standby's own log, so that takes no file's place.
     pub(super) fn set_logs_apart(&self, slots: &mut BTreeMap<i32, Slot>) {
-        for (number, original) in self.0.iter().filter(|(_, it)| it.role == Role::Written) {
-            let Some((name, own)) = original.name.as_ref().zip(slots.get(number)) else { continue };
-            let is_output = name.leads_to(own.inode) || name.once_led_to(&own.file);
-            if own.role == Role::Written && !is_output && name.parent().is_some_and(Path::is_dir) {
-                let inode = own.inode;
-                slots
-                    .values_mut()
-                    .filter(|it| it.inode == inode)
-                    .for_each(|it| it.role = Role::Passed);
-            }
+        for (_, _, inode) in self.moved_outputs(slots) {
+            slots.values_mut().filter(|it| it.inode == inode).for_each(|it| it.role = Role::Passed);
         }
+    }
+
+    /// Nothing shows whether an adopted program was given such a file, or opened it by `freopen`.
+    pub(super) fn refuse_moved_outputs(&self, slots: &BTreeMap<i32, Slot>) -> Result<()> {
+        let Some((number, name, _)) = self.moved_outputs(slots).into_iter().next() else {
+            return Ok(());
+        };
+        bail!(
+            "the job was adopted, and may have opened its output itself, so that cannot move to \
+             another file: go on with `{number}>>{}`",
+            name.display()
+        )
     }
 }
 

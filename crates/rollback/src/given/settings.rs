@@ -23,6 +23,8 @@ pub struct Settings {
     /// How many of those the program wrote before it was adopted.
     pub output_before_adoption: Option<u64>,
     pub was_adopted: bool,
+    /// Each piped input begins with the first byte that the program had not read by its adoption.
+    pub input_since_adoption: bool,
     /// If the undo log is lost: what has appeared since the checkpoint is not the job's.
     pub keep_new_files: bool,
     /// Standard output is a stream even if it is a file, and nobody needs it in one piece.

@@ -23,11 +23,19 @@ use rustix::process::getuid;
 pub fn have_same_files(one: i32, other: i32) -> io::Result<bool> {
     const KCMP_FILES: i32 = 2;
     const KCMP_FS: i32 = 3;
-    let order = |kind: i32| {
-        // SAFETY: for these kinds it takes only numbers.
-        crate::checked(unsafe { libc::syscall(libc::SYS_kcmp, one, other, kind, 0, 0) })
-    };
-    Ok(order(KCMP_FILES)? == 0 && order(KCMP_FS)? == 0)
+    Ok(share(KCMP_FILES, [one, other], [0; 2])? && share(KCMP_FS, [one, other], [0; 2])?)
+}
+
+/// Whether a descriptor of each of two processes leads to one open file, with one offset.
+pub fn have_same_description(processes: [i32; 2], numbers: [i32; 2]) -> io::Result<bool> {
+    const KCMP_FILE: i32 = 0;
+    share(KCMP_FILE, processes, numbers.map(i64::from))
+}
+
+fn share(kind: i32, [one, other]: [i32; 2], [first, second]: [i64; 2]) -> io::Result<bool> {
+    // SAFETY: for these kinds it takes only numbers.
+    let order = unsafe { libc::syscall(libc::SYS_kcmp, one, other, kind, first, second) };
+    Ok(crate::checked(order)? == 0)
 }
 
 pub struct Stat(procfs::process::Stat);

@@ -242,6 +242,9 @@ pub struct ResumeArguments {
     /// How many of those bytes the program wrote before it was adopted
     #[arg(long, value_name = "BYTES", requires = "output_received")]
     pub output_before_adoption: Option<u64>,
+    /// Piped input begins with the first byte that the program had not read when it was adopted
+    #[arg(long)]
+    pub input_since_adoption: bool,
     /// The undo log is lost: go on, since all that must not happen twice has been undone by hand
     #[arg(long)]
     pub keep_new_files: bool,

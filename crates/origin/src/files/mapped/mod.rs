@@ -106,6 +106,12 @@ pub struct Mapped {
     pub since: SystemTime,
 }
 
+impl Mapped {
+    pub fn can_begin_direct(&self, len: u64) -> bool {
+        len <= direct::LARGEST && self.writer.as_deref().and_then(Direct::of).is_some()
+    }
+}
+
 impl MappedFiles {
     fn map(
         &self,
