@@ -115,6 +115,8 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
     layout.extend_stack(adopted.limits[libc::RLIMIT_STACK as usize][0]);
     layout.copy_lost_files(&original.memory)?;
     let mut pages = Pages::find(&process, File::try_clone(&original.memory)?, &layout)?;
+    let mut own = layout.areas.iter().filter(|it| it.region.span != original.vdso);
+    let generates_code = own.any(|it| it.region.mapping.may_have_generated_code());
     vdso::replace(&original, &mut layout, &mut pages)?;
     let threads = threads::read(&process, &mut original, &mut pages)?;
     let high_spans = layout.high_spans(heap, &mut obstacles);
@@ -127,6 +129,7 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
         non_blocking: descriptors.non_blocking,
         has_locks: descriptors.has_locks,
         mapped: layout.files,
+generates_code,
         cwd: descriptors::working_directory(pid)?,
         umask: process.status()?.umask.unwrap_or_default(),
         limit: adopted.limits[libc::RLIMIT_NOFILE as usize][0],

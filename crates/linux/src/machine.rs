@@ -162,6 +162,8 @@ pub trait Machine {
     // Time.
 
     fn now(&self) -> JobTime;
+    /// The program is getting memory from which it may run code that is in no file of its own.
+    fn may_generate_code(&mut self) {}
     /// A library that reads the wall clocks as their system calls do, on any node.
     fn vdso(&self) -> Option<&'static [u8]> {
         None

@@ -253,12 +253,13 @@ impl Origin {
             return Err(NotNow("a file is on loan".into()));
         }
         if job.has_descendant() {
-            job.files.let_writers_finish(job.family.mark, job.cluster.memory_bytes)?;
+            job.let_writers_finish()?;
         }
-        let table = job.table.lock().saved().map_err(|why| NotNow(why.into()))?;
+        let mut table = job.table.lock().saved().map_err(|why| NotNow(why.into()))?;
         if job.has_descendant() {
             return Err(NotNow("a process that a child has started is running".into()));
         }
+job.note_abandoned_feeds(&mut table);
         job.files.children_have_ended();
         job.files.disks.names.lock().prune();
         let (outputs, inputs) = host.streams.cut()?;

@@ -66,7 +66,7 @@ pub struct Feed {
     /// `None` once it is over, which closes both pipes.
     state: Mutex<Option<State>>,
     is_over: AtomicBool,
-    lead: Mutex<Lead>,
+    lead: Arc<Mutex<Lead>>,
     /// Its writer may have done anything while it was ahead.
     is_unseen: AtomicBool,
     /// A save may outlast the state.
@@ -149,7 +149,7 @@ impl LoadedFeed {
             tracker,
             state: Some(state).into(),
             is_over,
-            lead: Lead::None.into(),
+            lead: Arc::new(Lead::None.into()),
             is_unseen: is_unseen.into(),
             stock: stock.into(),
         });
@@ -178,6 +178,11 @@ impl Feed {
             Lead::Of(_) if self.is_unseen.load(Relaxed) => Lead::None,
             lead => lead,
         }
+    }
+
+    /// As of its last pumping. This can outlast the feed and its spool.
+    pub fn shared_lead(&self) -> Arc<Mutex<Lead>> {
+        self.lead.clone()
     }
 
     /// From now on the job halts if the guest abandons it.

@@ -36,6 +36,15 @@ pub struct Child {
     cpu: CpuTimes,
 }
 
+/// Of a command whose output has been taken early.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RanAhead {
+    /// How it would end on Linux if its pipe were closed unread, if that is known.
+    pub if_abandoned: Option<Ending>,
+    /// As of the last checkpoint.
+    pub is_abandoned: bool,
+}
+
 impl Child {
     pub fn has_ended(&self) -> bool {
         matches!(self.event, Some(ChildEvent::Ended(_)))
@@ -87,6 +96,7 @@ impl Table {
             cpu: CpuTimes::default(),
         };
         self.children.insert(id, child);
+self.ran_ahead.remove(&id);
         self.heed_fatal_signal(parent.process);
         true
     }

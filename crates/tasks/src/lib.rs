@@ -26,6 +26,7 @@ mod tests;
 mod timers;
 
 pub use adopted::{AdoptedProcess, NativeSet};
+pub use children::RanAhead;
 pub use host::{
     adopted_table, describe, effective_ids, first_table, ignored_signals, process_group, random,
 };

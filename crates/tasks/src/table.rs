@@ -13,7 +13,7 @@ use tessellate_linux::calls::{
 };
 use tessellate_types::{Addr, JobTime, Tid};
 
-use crate::children::Child;
+use crate::children::{Child, RanAhead};
 use crate::orphans::GracePeriod;
 use crate::outside::Repeat;
 use crate::segments::Segments;
@@ -56,6 +56,10 @@ pub struct Table {
     /// A file has been mapped for writing, or a System V key used. So the job ends as a separate child
     /// does: its threads are told to go, and the last saves the mappings and segments.
     pub saves_at_end: bool,
+    /// The program has had memory from which it could run code that is in no file.
+    pub generates_code: bool,
+    /// By the child, and then by the number of the feed that has let it.
+    pub ran_ahead: BTreeMap<Tid, BTreeMap<u32, RanAhead>>,
     pub left_locks: Vec<RobustLocks>,
     /// Set once the program has ended, if forked children have not.
     #[serde(rename = "vigil")]
@@ -221,6 +225,8 @@ impl Table {
             semaphores: Semaphores::default(),
             segments: Segments::default(),
             saves_at_end: false,
+generates_code: false,
+ran_ahead: BTreeMap::new(),
             left_locks: Vec::new(),
             grace: None,
             is_finished: false,

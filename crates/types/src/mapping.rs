@@ -86,6 +86,10 @@ impl Mapping {
         self.is_private_file() && self.prot.covers(Prot::WRITE)
     }
 
+    pub fn may_have_generated_code(self) -> bool {
+        self.prot.covers(Prot::EXEC) && (!self.is_private_file() || self.prot.covers(Prot::WRITE))
+    }
+
     pub fn anonymous(prot: Prot) -> Mapping {
         Mapping { prot, backing: Backing::Zeroes, sharing: Sharing::Private }
     }

@@ -49,6 +49,7 @@ use anyhow::Context;
 pub(crate) use description::Description;
 pub(crate) use loans::Exclusion;
 use parking_lot::{Mutex, RwLock};
+pub use self::feeds::CUT_SHORT;
 pub use room::BorrowedRoom;
 use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use rustix::process::{Resource, getrlimit};

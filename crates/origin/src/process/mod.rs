@@ -10,6 +10,7 @@ mod hand_back;
 mod orphans;
 mod outside;
 mod placeholder;
+mod ran_ahead;
 mod remains;
 mod separate;
 
@@ -27,7 +28,7 @@ use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
 use tessellate_sys::process::keys;
 use tessellate_tasks::{Fate, Notice, Table, describe, effective_ids, random};
-use tessellate_types::Tid;
+use tessellate_types::{Telltales, Tid};
 
 use crate::OriginState;
 use crate::cancel::Cancel;
@@ -47,7 +48,7 @@ pub(crate) fn may_block(call: &ProcessCall) -> bool {
             | AwaitAffinity(_)
             | Send(Target::Process(Tid(..=0)), _)
             | BeginTurn
-            | FindTelltales
+            | FindTelltales { .. }
             | Fork { .. }
             | Spawn { .. }
             | HandBack { .. }
@@ -76,7 +77,12 @@ pub(crate) fn serve(
         ProcessCall::AwaitAffinity(target) => job
             .wait_until(cancel, |table| table.knows_affinity(caller, target).then_some(()))?
             .into(),
-        ProcessCall::FindTelltales => job.files.telltales().into(),
+        ProcessCall::FindTelltales { generates_code } => {
+            job.table.lock().generates_code |= generates_code;
+            // That cannot be searched, so all that can be answered is.
+            let unseen = job.table.lock().generates_code.then_some([Telltales::RDTSC, Telltales::RDTSCP]);
+            Telltales::from_iter(unseen.into_iter().flatten().chain([job.files.telltales()])).into()
+        }
         ProcessCall::BeginTurn => {
             job.wait_until(cancel, |table| table.begin_turn(caller.thread))?.into()
         }
@@ -149,7 +155,10 @@ pub(crate) fn serve(
         }
         ProcessCall::Wait { children, options } if options & libc::WNOHANG == 0 => {
             let attempt = |table: &mut Table| table.try_wait(caller, children, options).transpose();
-            reply(job.wait_until(cancel, attempt)?.map(Some))
+            reply(job.as_if_cut_short(job.wait_until(cancel, attempt)?.map(Some))?)
+        }
+        ProcessCall::Wait { children, options } => {
+            reply(job.as_if_cut_short(job.update(|table| table.try_wait(caller, children, options)))?)
         }
         call => job.update(|table| serve_from_table(job, table, caller, call)),
     })
@@ -224,7 +233,6 @@ fn serve_from_table(
         IsShared(span) => table.is_shared(span).into(),
         Abandon(span) => table.abandon(span).into(),
         TakeAbandoned => table.take_abandoned().into(),
-        Wait { children, options } => reply(table.try_wait(caller, children, options)),
         call => unreachable!("`serve` answers {call:?}"),
     }
 }

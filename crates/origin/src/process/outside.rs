@@ -7,7 +7,7 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::{Caller, Message, SigSet, Target};
 use tessellate_rollback::LoggedSignal;
 use tessellate_sys::child::{Sent, kill};
-use tessellate_sys::process::Stat;
+use tessellate_sys::process::{Stat, status};
 use tessellate_tasks::{
     RealProcesses, Repeat, Stance, Welcome, is_ending, is_known, process_group,
 };
@@ -125,6 +125,9 @@ impl OriginState {
         if has_other_pids(sent.sender) || is_placeholder(sent.sender) {
             return false;
         }
+        if pid == 0 {
+            return self.programs_group_of(sent.sender).is_some_and(|it| self.signal_group(Tid(-it.0), sent));
+        }
         if pid < 0 {
             return self.signal_group(id, sent);
         }
@@ -163,6 +166,25 @@ impl OriginState {
             return true;
         }
         sent.signal == 0 || self.claim_signal(child, sent)
+    }
+
+    /// The program's group, if that command is in it. To the kernel it is then in the launcher's.
+    fn programs_group_of(&self, thread: i32) -> Option<Tid> {
+        let launchers = process_group();
+        (Stat::of(thread)?.relatives()[1] == launchers.0).then_some(())?;
+        let mut line = std::iter::successors(status(thread).ok(), |it| status(it.ppid).ok());
+        let started = line.find_map(|it| self.running_sender(it.tgid));
+        let table = self.table.lock();
+        // One that was started before the program left stays where it was.
+        let is_left = started.is_some_and(|it| table.group_and_session(it)[0] == launchers);
+        (!is_left).then_some(table.group)
+    }
+
+    /// Those by which the job knows a process, but which the kernel is free to give out.
+    pub(crate) fn lost_pids(&self) -> Vec<i32> {
+        let all = Vec::from_iter(self.table.lock().processes.keys().map(|it| it.0));
+        let is_held = |&it: &i32| it as u32 == std::process::id() || self.placeholder(Tid(it)) == Some(it);
+        all.into_iter().filter(|it| !is_held(it)).collect()
     }
 
     /// Takes a command's signal for a group of the table's. `id` is negative, as for `kill`.

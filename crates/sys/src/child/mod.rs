@@ -6,6 +6,7 @@
 mod family;
 mod helper;
 mod line;
+mod lost_pids;
 mod observer;
 mod own_place;
 mod path_calls;

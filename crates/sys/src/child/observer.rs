@@ -16,7 +16,7 @@ use super::placeholder::set_death_signal;
 use super::postponed::Postponed;
 use super::reserved::{receive, send};
 use super::shield::Shields;
-use super::{Sent, fork_helper, kill, reap, set_group};
+use super::{Sent, fork_helper, kill, lost_pids, reap, set_group};
 use crate::process::Stat;
 use crate::signals::replace_mask;
 use crate::trace::{Call, Stop, Tracee, await_stop};
@@ -50,8 +50,9 @@ const FORBIDDEN: &str = "could not be traced";
 
 impl Observer {
     /// For a process that waits for its program. An error completes "a child ...".
-    pub fn new(child: i32, matters: fn(&Sighting) -> bool) -> Result<Observer, String> {
-        let forked = fork_helper(|socket| life(&socket, child, matters));
+    /// Its descendants are kept off the `lost` pids.
+    pub fn new(child: i32, matters: fn(&Sighting) -> bool, lost: &[i32]) -> Result<Observer, String> {
+        let forked = fork_helper(|socket| life(&socket, child, matters, lost));
         let (pid, socket) = forked.map_err(|_| FORBIDDEN)?;
         let observer = Observer { pid, socket };
         match receive(&observer.socket) {
@@ -106,14 +107,14 @@ impl Drop for Observer {
     }
 }
 
-fn life(socket: &UnixStream, child: i32, matters: fn(&Sighting) -> bool) -> io::Result<()> {
+fn life(socket: &UnixStream, child: i32, matters: fn(&Sighting) -> bool, lost: &[i32]) -> io::Result<()> {
     // If we were stopped with the launcher's group, we could not end when it is killed.
     set_group(0, 0)?;
     let launcher = Launcher::heed()?;
     Tracee::seize_calls(child)?;
     send(socket, &Report::Attached)?;
     let mut shields = Shields::default();
-    let is_urgent = follow(socket, matters, &launcher, &mut shields).unwrap_or(true);
+    let is_urgent = follow(socket, matters, lost, &launcher, &mut shields).unwrap_or(true);
     // If we ended now, these threads and all that they start would keep our masks for good.
     while shields.threads().next().is_some() {
         if is_urgent || launcher.has_ended() {
@@ -136,7 +137,7 @@ fn signal_in(call: &Call, sender: Tracee) -> Option<Report> {
     let Call::Native(libc::SYS_kill, [pid, signal, ..]) = *call else { return None };
     let (pid, signal, uid) = (pid as i32, signal as i32, rustix::process::getuid().as_raw());
     let sent = Sent { signal, code: libc::SI_USER, sender: sender.0, uid, ..Sent::default() };
-    (![0, -1].contains(&pid) && (0..=libc::SIGRTMAX()).contains(&signal))
+    (pid != -1 && (0..=libc::SIGRTMAX()).contains(&signal))
         .then_some(Report::Sends(pid, sent))
 }
 
@@ -144,6 +145,7 @@ fn signal_in(call: &Call, sender: Tracee) -> Option<Report> {
 fn follow(
     mut socket: &UnixStream,
     matters: fn(&Sighting) -> bool,
+    lost: &[i32],
     launcher: &Launcher,
     shields: &mut Shields,
 ) -> io::Result<bool> {
@@ -161,6 +163,7 @@ fn follow(
             Stop::AtCall => match tracee.call() {
                 Some(call) => {
                     shields.raise(tracee, &call);
+lost_pids::pass_before(&call, lost);
                     sends = signal_in(&call, tracee);
                     seen = sightings(tracee.0, call);
                     if let Some(result) = launcher.result_if_gone(tracee, call, &seen)

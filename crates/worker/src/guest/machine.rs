@@ -81,7 +81,7 @@ impl Machine for Guest {
         let start = self.mappings.map_region(place, len, mapping)?;
         self.want_huge_pages(Span::at(start, len), false);
         if mapping.prot.covers(Prot::EXEC) && mapping.file().is_some() {
-            super::telltales::on_new_code(self);
+            super::telltales::on_new_code(self, false);
         }
         Ok(start)
     }
@@ -217,6 +217,8 @@ impl Machine for Guest {
     fn now(&self) -> JobTime {
         self.link.now()
     }
+
+    fn may_generate_code(&mut self) { super::telltales::on_generated_code(self); }
 
     fn vdso(&self) -> Option<&'static [u8]> {
         Some(tessellate_sys::vdso::image())

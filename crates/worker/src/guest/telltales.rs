@@ -16,6 +16,8 @@ use crate::messages::{Peer, PeerReply, unpack};
 pub struct KnownTelltales {
     found: AtomicU8,
     has_asked: AtomicBool,
+    /// The origin has heard from this node that the program generates code.
+    has_told: AtomicBool,
 }
 
 impl KnownTelltales {
@@ -30,8 +32,8 @@ impl KnownTelltales {
 }
 
 /// The thread has mapped code, which any node may run once its call has returned.
-pub(super) fn on_new_code(guest: &mut Guest) {
-    let found = find_telltales(guest);
+pub(super) fn on_new_code(guest: &mut Guest, generates_code: bool) {
+    let found = find_telltales(guest, generates_code);
     if found.0 & !guest.services.telltales.get().0 != 0 {
         let asker = guest.mailbox.asker();
         guest.link.all().for_each(|node| guest.link.tell(node, Peer::Telltales(asker, found)));
@@ -39,15 +41,22 @@ pub(super) fn on_new_code(guest: &mut Guest) {
     }
 }
 
-fn find_telltales(guest: &mut Guest) -> Telltales {
-    child::ask_origin(guest, guest.tid, ProcessCall::FindTelltales)
+pub(super) fn on_generated_code(guest: &mut Guest) {
+    if !guest.services.telltales.has_told.load(SeqCst) {
+        on_new_code(guest, true);
+        guest.services.telltales.has_told.store(true, SeqCst);
+    }
+}
+
+fn find_telltales(guest: &mut Guest, generates_code: bool) -> Telltales {
+    child::ask_origin(guest, guest.tid, ProcessCall::FindTelltales { generates_code })
 }
 
 /// Comes before each run of the thread's code.
 pub(super) fn prepare(guest: &mut Guest, thread: &Thread) {
     let known = &guest.services.telltales;
     if !known.has_asked.load(SeqCst) {
-        known.add(find_telltales(guest));
+        known.add(find_telltales(guest, false));
     }
     let found = known.get();
     let names_core = found.has(Telltales::RDTSCP) || found.has(Telltales::RDPID);

@@ -8,8 +8,9 @@
 mod ahead;
 mod holders;
 mod named;
+mod sigpipe;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -18,23 +19,31 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::Result;
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl, fstatvfs};
+use rustix::io::ioctl_fionread;
 use rustix::pipe::{PipeFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with};
 use tessellate_hostfs::{Attributes, Inode, Location, examine, reopen};
+use tessellate_linux::calls::Ending;
 use tessellate_rollback::OpenFile;
-use tessellate_streams::{Feed, FeedCut, LoadedFeed, SavedFeed, size_to_hold};
+use tessellate_streams::{Feed, FeedCut, Lead, LoadedFeed, SavedFeed, size_to_hold};
 use tessellate_sys::child::Mark;
 
 pub use self::ahead::Command;
+pub use self::sigpipe::CUT_SHORT;
 use super::description::Former;
 use super::{Description, Files, Rollback};
 
 /// A spool may take this part of its disk's free space. The stores may need two copies of it.
 const DISK_SHARE: u64 = 8;
 
+/// Takes a feed's number, a process that may get ahead by it, and how that would end if its pipe were closed.
+type NoteWriter<'a> = &'a dyn Fn(u32, i32, Option<Ending>);
+
 #[derive(Default)]
 pub struct Feeds {
     /// By a number that lasts through a restore.
     all: Mutex<BTreeMap<u32, Arc<Feed>>>,
+    /// These stay until the first cut after their feeds.
+    leads: Mutex<BTreeMap<u32, Arc<Mutex<Lead>>>>,
     next: AtomicU32,
     by_tracer: Mutex<ahead::ByTracer>,
 }
@@ -44,6 +53,11 @@ impl Feeds {
         let mut all = self.all.lock();
         all.retain(|_, feed| !feed.is_over());
         all.iter().map(|(&number, feed)| (number, feed.clone())).collect()
+    }
+
+    fn add(&self, number: u32, feed: Arc<Feed>) {
+        self.leads.lock().insert(number, feed.shared_lead());
+        self.all.lock().insert(number, feed);
     }
 
     fn find(&self, pipe: Inode) -> Option<Arc<Feed>> {
@@ -89,7 +103,7 @@ impl Feeds {
         }
         let writer = reopen(reader, OFlags::WRONLY | OFlags::NONBLOCK)?;
         self.next.fetch_max(number + 1, Relaxed);
-        self.all.lock().insert(number, loaded.start(reader.inode, writer, tracker));
+        self.add(number, loaded.start(reader.inode, writer, tracker));
         Ok(())
     }
 
@@ -99,11 +113,27 @@ impl Feeds {
 }
 
 impl Files {
+    /// Those whose pipes the guest has closed while their writers were ahead.
+    pub fn abandoned_feeds(&self, is_for_cut: bool) -> BTreeSet<u32> {
+        self.feeds.catch_up();
+        let (running, mut leads) = (self.feeds.running(), self.feeds.leads.lock());
+        let abandoned = leads.iter().filter(|it| *it.1.lock() == Lead::Abandoned).map(|it| *it.0).collect();
+        leads.retain(|number, _| !is_for_cut || running.iter().any(|it| it.0 == *number));
+        abandoned
+    }
+
+    /// The table may know of one that was over before the checkpoint.
+    pub fn never_reuse_feed(&self, number: u32) {
+        self.feeds.next.fetch_max(number + 1, Relaxed);
+    }
+
     /// The guest must be stopped. A program that never ends is held to `most_bytes`.
-    pub fn let_writers_finish(&self, mark: Mark, most_bytes: u64) -> Result<()> {
+    pub fn let_writers_finish(&self, mark: Mark, most_bytes: u64, note: NoteWriter) -> Result<()> {
         let mut pipes = self.pipes_only_read()?;
+// An empty one holds nobody up, and its writer may not have been started yet.
+pipes.retain(|it| ioctl_fionread(it) != Ok(0));
         holders::keep_only_written(&mut pipes, mark)?;
-        pipes.chunk_by(is_same_pipe).try_for_each(|olds| self.feed(olds, mark, most_bytes))
+        pipes.chunk_by(is_same_pipe).try_for_each(|olds| self.feed(olds, mark, most_bytes, note))
     }
 
     /// By inode.
@@ -137,7 +167,7 @@ impl Files {
     }
 
     /// `olds` are of one pipe. There are several if the guest has opened it again, as `/dev/fd/N`.
-    fn feed(&self, olds: &[Arc<Description>], mark: Mark, most_bytes: u64) -> Result<()> {
+    fn feed(&self, olds: &[Arc<Description>], mark: Mark, most_bytes: u64, note: NoteWriter) -> Result<()> {
         let old = &olds[0];
         let Rollback { host, tracker } = self.rollback.as_ref().expect("checkpoints are on");
         let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
@@ -151,6 +181,10 @@ impl Files {
         let source = reopen(old, OFlags::RDONLY | OFlags::NONBLOCK)?;
 
         let (writers, bystanders) = holders::of(old, mark)?;
+        let number = self.feeds.next.fetch_add(1, Relaxed);
+        for pid in mark.living()?.into_iter().filter(|it| !bystanders.contains(it)) {
+            note(number, pid, sigpipe::ending_of(pid, &writers));
+        }
 
         let copy = |old: &Arc<Description>| {
             let end = reopen(&reader, OFlags::RDONLY | OFlags::NONBLOCK)?;
@@ -178,7 +212,7 @@ impl Files {
         if !host.settings.rerun_children {
             ahead::note_writers(&mut by_tracer, &feed, &writers, bystanders);
         }
-        self.feeds.all.lock().insert(self.feeds.next.fetch_add(1, Relaxed), feed);
+        self.feeds.add(number, feed);
         Ok(())
     }
 }

@@ -1,0 +1,100 @@
+//! What a command would do on Linux if its pipe were closed, in the few shapes of which that is certain.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+
+use tessellate_linux::calls::{Ending, SigSet};
+use tessellate_sys::process::{is_shell, status};
+
+/// By SIGPIPE, and as a shell reports that.
+pub const CUT_SHORT: [Ending; 2] =
+    [Ending::Killed(libc::SIGPIPE), Ending::Exited(128 + libc::SIGPIPE as u8)];
+
+/// How `first` would end. `holders` are all that have the pipe, which has been written to.
+pub fn ending_of(first: i32, holders: &[i32]) -> Option<Ending> {
+    let others = Vec::from_iter(holders.iter().copied().filter(|&it| it != first));
+    match others[..] {
+        [] => dies_of_it(first).then_some(CUT_SHORT[0]),
+        [writer] => {
+            let is_last = status(writer).ok()?.ppid == first && only_joins_programs(first, '|');
+            (is_last && dies_of_it(writer)).then_some(CUT_SHORT[1])
+        }
+        _ => None,
+    }
+}
+
+/// Whether this process of the command `first` would have got here all the same, as after a `;`.
+pub fn is_spared(first: i32, process: i32) -> bool {
+    let has_written_nothing = |counts: String| {
+        fs::read_to_string(counts).is_ok_and(|it| it.lines().any(|line| line == "wchar: 0"))
+    };
+    // Only the counts of a whole process include those of its children.
+    let is_next = status(process).is_ok_and(|it| it.ppid == first)
+        && has_written_nothing(format!("/proc/{process}/io"));
+    (is_next || process == first)
+        && has_written_nothing(format!("/proc/{first}/task/{first}/io"))
+        && only_joins_programs(first, ';')
+}
+
+/// A shell may have others write for it later.
+fn dies_of_it(pid: i32) -> bool {
+    let heeded = status(pid).map(|it| SigSet(it.sigign | it.sigcgt | it.sigblk));
+    heeded.is_ok_and(|it| !it.contains(libc::SIGPIPE))
+        && fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| !is_shell(&it))
+}
+
+/// Whether it is `sh -c`, with nothing between its programs but that operator.
+fn only_joins_programs(pid: i32, operator: char) -> bool {
+    let read = |name| fs::read(format!("/proc/{pid}/{name}")).unwrap_or_default();
+    let (line, environment) = (read("cmdline"), read("environ"));
+    let variable =
+        |name: &[u8]| environment.split(|&it| it == 0).find_map(|it| it.strip_prefix(name));
+    let line = String::from_utf8_lossy(&line);
+    let ([_, "-c", "--", text] | [_, "-c", text]) = Vec::from_iter(line.split_terminator('\0'))[..] else {
+        return false;
+    };
+    let path = OsStr::from_bytes(variable(b"PATH=").unwrap_or(b"/usr/bin:/bin"));
+    let is_program =
+        |name: &str| name.contains('/') || std::env::split_paths(path).any(|it| it.join(name).is_file());
+    fs::read_link(format!("/proc/{pid}/exe")).ok() == fs::canonicalize("/bin/sh").ok()
+        && variable(b"SHELLOPTS=").is_none()
+        && first_words(text, operator).is_some_and(|all| all.iter().all(|it| is_program(it)))
+}
+
+/// Of each simple command. `None` if there is another operator, or a status may be looked at.
+fn first_words(text: &str, operator: char) -> Option<Vec<String>> {
+    if ["$?", "${", "$(", "$'", "`", "<<"].iter().any(|it| text.contains(it)) {
+        return None;
+    }
+    let (mut bare, mut quote, mut letters) = (String::new(), None, text.chars());
+    while let Some(letter) = letters.next() {
+        match (quote, letter) {
+            (None | Some('"'), '\\') => bare.extend(letters.next().map(|_| '\\')),
+            (Some(_), _) if quote == Some(letter) => quote = None,
+            (Some(_), ' ' | '\t' | '\n' | '|' | ';' | '>' | '<') => bare.push('\\'),
+            (None, '"' | '\'') => quote = Some(letter),
+            (None, '&') if bare.ends_with(['>', '<']) => {}
+            (None, '|' | ';' | '&' | '(' | ')' | '#' | '\n') if letter != operator => return None,
+            _ => bare.push(letter),
+        }
+    }
+    let first = |command: &str| {
+        let word = command.split_whitespace().find(|it| !it.contains('='));
+        word.filter(|it| !it.contains(['<', '>'])).map(String::from)
+    };
+    bare.split(operator).map(first).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_plain_texts_have_first_words() {
+        let words = |text, operator| super::first_words(text, operator).map(|it| it.join(" "));
+        assert_eq!(words("zcat 'a|b' 2>&1 | LC_ALL=C cut -f1", '|').unwrap(), "zcat cut");
+        assert_eq!(words("set -e; zcat \"a;b\"; rm a", ';').unwrap(), "set zcat rm");
+        for text in ["a || b", "a && b", "a; b", "a &", "(a)", "a | b $?", "a $(b)"] {
+            assert_eq!(words(text, '|'), None, "{text}");
+        }
+    }
+}
