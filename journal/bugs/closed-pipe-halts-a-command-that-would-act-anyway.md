@@ -6,6 +6,8 @@
 
 **Cause.** crates/origin/src/files/feeds/ahead.rs:79 halts for any act of a command whose feed was abandoned, though Linux would have let that process act. Only read; the message and the control fit.
 
-**Open.** It is the cost of mending [a wrong answer](abandoned-command-runs-to-its-end.md): once `gzip` has ended with 0, `; rm` and `&& rm` make the same calls. To hold the writer at its exit would keep every checkpoint from a plain `gzip -dc`, whose shell waits in the same way. `--rerun-children` goes on.
+**Tried.** Once `gzip` has ended with 0, `; rm` and `&& rm` make the same calls. To hold the writer at its exit would keep every checkpoint from a plain `gzip -dc`, whose shell waits in the same way.
+
+**Fix.** The shell's text tells them apart. If `sh -c` has only programs and `;`, then the shell, or a child of it that has written nothing, may act after the pipe's close. For any other text the job still halts, and `--rerun-children` goes on.
 
 **Test.** `tests/bugs/cases/closed-pipe-halts-a-command-that-would-act-anyway`.

@@ -6,6 +6,6 @@
 
 **Cause.** The child keeps its first pid, which the kernel is free to give to another process.
 
-**Open.** [The halt](signal-for-a-childs-old-pid-hits-a-command.md) took away the wrong answer. Keeping commands off that pid has not been tried.
+**Fix.** Before a traced command makes a task, the tracer looks at the last pid given out. If one of the job's old pids is among the next 256, it uses them up with short threads. [The halt](signal-for-a-childs-old-pid-hits-a-command.md) stays for when others take more than that in the same instant.
 
 **Test.** `tests/bugs/cases/command-gets-a-childs-old-pid`.

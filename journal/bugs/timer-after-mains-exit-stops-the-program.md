@@ -6,6 +6,6 @@
 
 **Cause.** crates/tasks/src/signals.rs:293 (post) calls offer_to_all at every tick once the main thread has gone. Only read; the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** Once the main thread has gone, a timer's signal is kept for the thread that took the last one, or for any one other, and is passed on from there. The case shows the bug only on slow enough cores, so a unit test of `crates/tasks` also counts the threads that a tick wakes.
 
 **Test.** `tests/bugs/cases/timer-after-mains-exit-stops-the-program`.

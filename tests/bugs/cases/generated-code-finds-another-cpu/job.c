@@ -1,0 +1,1 @@
+../rdtscp-gives-pinned-thread-another-cpu/job.c

@@ -1,0 +1,1 @@
+../rdtsc-goes-back-on-another-machine/job.c

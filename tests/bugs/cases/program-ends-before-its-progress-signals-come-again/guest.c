@@ -1,0 +1,1 @@
+../progress-signals-keep-a-job-from-ending/guest.c
