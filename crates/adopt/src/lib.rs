@@ -129,7 +129,7 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
         non_blocking: descriptors.non_blocking,
         has_locks: descriptors.has_locks,
         mapped: layout.files,
-generates_code,
+        generates_code,
         cwd: descriptors::working_directory(pid)?,
         umask: process.status()?.umask.unwrap_or_default(),
         limit: adopted.limits[libc::RLIMIT_NOFILE as usize][0],

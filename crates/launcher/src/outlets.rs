@@ -161,6 +161,7 @@ pub fn host(site: &Site, record: JobRecord, trust: Trust) -> Result<Option<Host>
         reset_connections: recipe.reset_connections || site.reset_connections,
         output_received: site.output_received,
         output_before_adoption: site.output_before_adoption,
+        input_since_adoption: site.input_since_adoption,
         was_adopted: recipe.adopted_spans.is_some(),
         keep_new_files: site.keep_new_files,
         output_is_log: site.output_is_log,

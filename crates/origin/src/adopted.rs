@@ -34,7 +34,7 @@ impl Origin {
     /// For the first epoch of a host that is adopting, before any call.
     pub fn adopt_files(&self, files: AdoptedFiles) -> Result<()> {
         self.0.table.lock().saves_at_end = files.mapped.iter().any(|it| it.writer.is_some());
-self.0.table.lock().generates_code = files.generates_code;
+        self.0.table.lock().generates_code = files.generates_code;
         self.0.files.adopt(self.0.pid, files)?;
         self.0.files.was_adopted();
         Ok(())

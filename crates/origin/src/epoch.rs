@@ -259,7 +259,7 @@ impl Origin {
         if job.has_descendant() {
             return Err(NotNow("a process that a child has started is running".into()));
         }
-job.note_abandoned_feeds(&mut table);
+        job.note_abandoned_feeds(&mut table);
         job.files.children_have_ended();
         job.files.disks.names.lock().prune();
         let (outputs, inputs) = host.streams.cut()?;

@@ -96,7 +96,7 @@ impl Table {
             cpu: CpuTimes::default(),
         };
         self.children.insert(id, child);
-self.ran_ahead.remove(&id);
+        self.ran_ahead.remove(&id);
         self.heed_fatal_signal(parent.process);
         true
     }

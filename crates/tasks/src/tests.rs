@@ -70,6 +70,19 @@ fn a_main_thread_that_exits_passes_its_signals_on() {
 }
 
 #[test]
+fn a_tick_wakes_one_thread_after_the_main_one_has_gone() {
+    let (mut table, _) = two_threads();
+    (0..100).for_each(|_| drop(table.new_thread(MAIN, u32::MAX).unwrap()));
+    table.exit_thread(MAIN, 0);
+    for _ in 0..3 {
+        let tick = Pending::new(SigInfo::from_kernel(USR1), Some(TimerId::Alarm));
+        table.post(JOB, None, tick).unwrap();
+        let [thread] = pokes(&mut table)[..] else { panic!("it did not wake just one") };
+        assert_eq!(take(&mut table, Caller { process: JOB, thread }, SigSet::ALL), Some(USR1));
+    }
+}
+
+#[test]
 fn a_signal_sent_while_ignored_never_reaches_a_later_handler() {
     let (mut table, _) = two_threads();
     post(&mut table, libc::SIGCHLD);

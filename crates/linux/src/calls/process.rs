@@ -46,7 +46,9 @@ pub enum ProcessCall {
     /// Blocks until that thread can no longer go by an old mask.
     AwaitAffinity(Tid),
     /// Of all the code that is mapped. Any caller will do.
-    FindTelltales { generates_code: bool },
+    FindTelltales {
+        generates_code: bool,
+    },
     /// Answers the old value.
     SwapSetting(Setting, Option<i32>),
     /// Answers this many bytes.

@@ -25,7 +25,9 @@ pub fn mmap(
     }
     let len = pages(Addr::NULL, len, Errno::ENOMEM)?.len();
     let mapping = describe(cx, Prot(prot as u8 & 7), flags, Fd(fd), offset, len)?;
-    if mapping.may_have_generated_code() { cx.machine.may_generate_code(); }
+    if mapping.may_have_generated_code() {
+        cx.machine.may_generate_code();
+    }
     let mut replaced = Vec::new();
     let start = make(cx, addr, len, flags, mapping, &mut replaced);
     match mapping.backing {

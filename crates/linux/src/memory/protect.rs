@@ -22,7 +22,9 @@ pub fn mprotect(cx: &mut Context, start: Addr, len: u64, flags: u64) -> SysResul
         _ => return Err(Errno::EINVAL.into()),
     }
 
-    if prot.covers(Prot::EXEC) { cx.machine.may_generate_code(); }
+    if prot.covers(Prot::EXEC) {
+        cx.machine.may_generate_code();
+    }
     if prot != Prot::READ_WRITE {
         heaps::note_change(cx.machine, span);
     }

@@ -45,11 +45,11 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+pub use self::feeds::CUT_SHORT;
 use anyhow::Context;
 pub(crate) use description::Description;
 pub(crate) use loans::Exclusion;
 use parking_lot::{Mutex, RwLock};
-pub use self::feeds::CUT_SHORT;
 pub use room::BorrowedRoom;
 use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use rustix::process::{Resource, getrlimit};

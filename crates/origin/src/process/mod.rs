@@ -80,7 +80,8 @@ pub(crate) fn serve(
         ProcessCall::FindTelltales { generates_code } => {
             job.table.lock().generates_code |= generates_code;
             // That cannot be searched, so all that can be answered is.
-            let unseen = job.table.lock().generates_code.then_some([Telltales::RDTSC, Telltales::RDTSCP]);
+            let unseen =
+                job.table.lock().generates_code.then_some([Telltales::RDTSC, Telltales::RDTSCP]);
             Telltales::from_iter(unseen.into_iter().flatten().chain([job.files.telltales()])).into()
         }
         ProcessCall::BeginTurn => {
@@ -157,9 +158,9 @@ pub(crate) fn serve(
             let attempt = |table: &mut Table| table.try_wait(caller, children, options).transpose();
             reply(job.as_if_cut_short(job.wait_until(cancel, attempt)?.map(Some))?)
         }
-        ProcessCall::Wait { children, options } => {
-            reply(job.as_if_cut_short(job.update(|table| table.try_wait(caller, children, options)))?)
-        }
+        ProcessCall::Wait { children, options } => reply(
+            job.as_if_cut_short(job.update(|table| table.try_wait(caller, children, options)))?,
+        ),
         call => job.update(|table| serve_from_table(job, table, caller, call)),
     })
 }

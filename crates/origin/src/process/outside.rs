@@ -126,7 +126,9 @@ impl OriginState {
             return false;
         }
         if pid == 0 {
-            return self.programs_group_of(sent.sender).is_some_and(|it| self.signal_group(Tid(-it.0), sent));
+            return self
+                .programs_group_of(sent.sender)
+                .is_some_and(|it| self.signal_group(Tid(-it.0), sent));
         }
         if pid < 0 {
             return self.signal_group(id, sent);
@@ -183,7 +185,8 @@ impl OriginState {
     /// Those by which the job knows a process, but which the kernel is free to give out.
     pub(crate) fn lost_pids(&self) -> Vec<i32> {
         let all = Vec::from_iter(self.table.lock().processes.keys().map(|it| it.0));
-        let is_held = |&it: &i32| it as u32 == std::process::id() || self.placeholder(Tid(it)) == Some(it);
+        let is_held =
+            |&it: &i32| it as u32 == std::process::id() || self.placeholder(Tid(it)) == Some(it);
         all.into_iter().filter(|it| !is_held(it)).collect()
     }
 

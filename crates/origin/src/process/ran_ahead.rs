@@ -40,9 +40,12 @@ impl OriginState {
             return Ok(waited);
         };
         let feeds = self.table.lock().ran_ahead.get(child).cloned();
-        let Some((feeds, rollback)) = feeds.zip(self.files.rollback.as_ref()) else { return Ok(waited) };
+        let Some((feeds, rollback)) = feeds.zip(self.files.rollback.as_ref()) else {
+            return Ok(waited);
+        };
         let abandoned = self.files.abandoned_feeds(false);
-        for (_, it) in feeds.iter().filter(|(feed, it)| it.is_abandoned || abandoned.contains(feed)) {
+        for (_, it) in feeds.iter().filter(|(feed, it)| it.is_abandoned || abandoned.contains(feed))
+        {
             match it.if_abandoned {
                 _ if CUT_SHORT.contains(ending) || matches!(ending, Ending::Killed(_)) => {}
                 Some(known) => *ending = known,

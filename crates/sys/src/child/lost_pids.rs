@@ -12,8 +12,7 @@ const MARGIN: i32 = 256;
 
 pub fn pass_before(call: &Call, lost: &[i32]) {
     use libc::{SYS_clone, SYS_clone3, SYS_fork, SYS_vfork};
-    let makes_task =
-        matches!(call, Call::Native(it, _) if [SYS_fork, SYS_vfork, SYS_clone, SYS_clone3].contains(it));
+    let makes_task = matches!(call, Call::Native(it, _) if [SYS_fork, SYS_vfork, SYS_clone, SYS_clone3].contains(it));
     let is_near = |last: i32| lost.iter().any(|it| (1..=MARGIN).contains(&(it - last)));
     // They may lie all round the circle.
     let mut tries = 0..lost.len() * MARGIN as usize;

@@ -51,7 +51,11 @@ const FORBIDDEN: &str = "could not be traced";
 impl Observer {
     /// For a process that waits for its program. An error completes "a child ...".
     /// Its descendants are kept off the `lost` pids.
-    pub fn new(child: i32, matters: fn(&Sighting) -> bool, lost: &[i32]) -> Result<Observer, String> {
+    pub fn new(
+        child: i32,
+        matters: fn(&Sighting) -> bool,
+        lost: &[i32],
+    ) -> Result<Observer, String> {
         let forked = fork_helper(|socket| life(&socket, child, matters, lost));
         let (pid, socket) = forked.map_err(|_| FORBIDDEN)?;
         let observer = Observer { pid, socket };
@@ -107,7 +111,12 @@ impl Drop for Observer {
     }
 }
 
-fn life(socket: &UnixStream, child: i32, matters: fn(&Sighting) -> bool, lost: &[i32]) -> io::Result<()> {
+fn life(
+    socket: &UnixStream,
+    child: i32,
+    matters: fn(&Sighting) -> bool,
+    lost: &[i32],
+) -> io::Result<()> {
     // If we were stopped with the launcher's group, we could not end when it is killed.
     set_group(0, 0)?;
     let launcher = Launcher::heed()?;
@@ -137,8 +146,7 @@ fn signal_in(call: &Call, sender: Tracee) -> Option<Report> {
     let Call::Native(libc::SYS_kill, [pid, signal, ..]) = *call else { return None };
     let (pid, signal, uid) = (pid as i32, signal as i32, rustix::process::getuid().as_raw());
     let sent = Sent { signal, code: libc::SI_USER, sender: sender.0, uid, ..Sent::default() };
-    (pid != -1 && (0..=libc::SIGRTMAX()).contains(&signal))
-        .then_some(Report::Sends(pid, sent))
+    (pid != -1 && (0..=libc::SIGRTMAX()).contains(&signal)).then_some(Report::Sends(pid, sent))
 }
 
 /// Returns whether the children must be let go without waiting for the ends of their calls.
@@ -163,7 +171,7 @@ fn follow(
             Stop::AtCall => match tracee.call() {
                 Some(call) => {
                     shields.raise(tracee, &call);
-lost_pids::pass_before(&call, lost);
+                    lost_pids::pass_before(&call, lost);
                     sends = signal_in(&call, tracee);
                     seen = sightings(tracee.0, call);
                     if let Some(result) = launcher.result_if_gone(tracee, call, &seen)

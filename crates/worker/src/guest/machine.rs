@@ -218,7 +218,9 @@ impl Machine for Guest {
         self.link.now()
     }
 
-    fn may_generate_code(&mut self) { super::telltales::on_generated_code(self); }
+    fn may_generate_code(&mut self) {
+        super::telltales::on_generated_code(self);
+    }
 
     fn vdso(&self) -> Option<&'static [u8]> {
         Some(tessellate_sys::vdso::image())

@@ -11,7 +11,7 @@ use tessellate_streams::{Feed, Lead, RAN_AHEAD};
 use tessellate_sys::child::{Sighting, Use, kill};
 use tessellate_sys::process::status;
 
-use super::Feeds;
+use super::{Feeds, sigpipe};
 
 /// A guest that reads nothing for so long may be waiting for the very act.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -35,6 +35,7 @@ impl Outlet {
 
 /// A started program and its descendants, which have one tracer.
 pub struct Command {
+    first: i32,
     tracer: i32,
     /// What it has made itself. To remove that leaves no trace.
     made: BTreeSet<PathBuf>,
@@ -45,7 +46,7 @@ pub struct Command {
 impl Command {
     pub fn new(first: i32) -> Command {
         let tracer = status(first).map_or(0, |it| it.tracerpid);
-        Command { tracer, made: BTreeSet::new(), held: (Vec::new(), Instant::now()) }
+        Command { first, tracer, made: BTreeSet::new(), held: (Vec::new(), Instant::now()) }
     }
 
     /// Whether a call can be made by now. If it never can, its process is killed.
@@ -53,7 +54,11 @@ impl Command {
         let Some(act) = call.iter().find(|it| self.is_act(it)) else { return true };
         let feeds =
             Vec::from_iter(outlets.iter().filter(|it| it.concerns(act.thread)).map(|it| &it.feed));
-        let leads = Vec::from_iter(feeds.iter().map(|it| it.lead()));
+        let mut leads = Vec::from_iter(feeds.iter().map(|it| it.lead()));
+        if leads == [Lead::Abandoned] && sigpipe::is_spared(self.first, act.thread) {
+            // Its pipe is closed by now, so from here on it does what it would on Linux.
+            (*feeds[0].shared_lead().lock(), leads[0]) = (Lead::None, Lead::None);
+        }
         if leads.iter().all(|&it| it == Lead::None) {
             let is_new = |it: &&Sighting| it.usage != Use::Replace && !Path::new(&it.path).exists();
             self.made.extend(call.iter().filter(is_new).map(|it| it.path.clone().into()));

@@ -117,7 +117,8 @@ impl Files {
     pub fn abandoned_feeds(&self, is_for_cut: bool) -> BTreeSet<u32> {
         self.feeds.catch_up();
         let (running, mut leads) = (self.feeds.running(), self.feeds.leads.lock());
-        let abandoned = leads.iter().filter(|it| *it.1.lock() == Lead::Abandoned).map(|it| *it.0).collect();
+        let abandoned =
+            leads.iter().filter(|it| *it.1.lock() == Lead::Abandoned).map(|it| *it.0).collect();
         leads.retain(|number, _| !is_for_cut || running.iter().any(|it| it.0 == *number));
         abandoned
     }
@@ -130,8 +131,8 @@ impl Files {
     /// The guest must be stopped. A program that never ends is held to `most_bytes`.
     pub fn let_writers_finish(&self, mark: Mark, most_bytes: u64, note: NoteWriter) -> Result<()> {
         let mut pipes = self.pipes_only_read()?;
-// An empty one holds nobody up, and its writer may not have been started yet.
-pipes.retain(|it| ioctl_fionread(it) != Ok(0));
+        // An empty one holds nobody up, and its writer may not have been started yet.
+        pipes.retain(|it| ioctl_fionread(it) != Ok(0));
         holders::keep_only_written(&mut pipes, mark)?;
         pipes.chunk_by(is_same_pipe).try_for_each(|olds| self.feed(olds, mark, most_bytes, note))
     }
@@ -167,7 +168,13 @@ pipes.retain(|it| ioctl_fionread(it) != Ok(0));
     }
 
     /// `olds` are of one pipe. There are several if the guest has opened it again, as `/dev/fd/N`.
-    fn feed(&self, olds: &[Arc<Description>], mark: Mark, most_bytes: u64, note: NoteWriter) -> Result<()> {
+    fn feed(
+        &self,
+        olds: &[Arc<Description>],
+        mark: Mark,
+        most_bytes: u64,
+        note: NoteWriter,
+    ) -> Result<()> {
         let old = &olds[0];
         let Rollback { host, tracker } = self.rollback.as_ref().expect("checkpoints are on");
         let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;

@@ -51,12 +51,14 @@ fn only_joins_programs(pid: i32, operator: char) -> bool {
     let variable =
         |name: &[u8]| environment.split(|&it| it == 0).find_map(|it| it.strip_prefix(name));
     let line = String::from_utf8_lossy(&line);
-    let ([_, "-c", "--", text] | [_, "-c", text]) = Vec::from_iter(line.split_terminator('\0'))[..] else {
+    let ([_, "-c", "--", text] | [_, "-c", text]) = Vec::from_iter(line.split_terminator('\0'))[..]
+    else {
         return false;
     };
     let path = OsStr::from_bytes(variable(b"PATH=").unwrap_or(b"/usr/bin:/bin"));
-    let is_program =
-        |name: &str| name.contains('/') || std::env::split_paths(path).any(|it| it.join(name).is_file());
+    let is_program = |name: &str| {
+        name.contains('/') || std::env::split_paths(path).any(|it| it.join(name).is_file())
+    };
     fs::read_link(format!("/proc/{pid}/exe")).ok() == fs::canonicalize("/bin/sh").ok()
         && variable(b"SHELLOPTS=").is_none()
         && first_words(text, operator).is_some_and(|all| all.iter().all(|it| is_program(it)))
