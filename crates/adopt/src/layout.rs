@@ -167,7 +167,7 @@ impl Layout {
             file.shared_len = file.shared_len.max(end - start);
         }
         if sharing == Sharing::Shared {
-            file.writer = Some(File::options().write(true).open(path).ok()?.into());
+            file.writer = Some(File::options().read(true).write(true).open(path).ok()?.into());
         }
         Some(FileId(index as u32))
     }

@@ -4,7 +4,7 @@
 # Cause: The status that was kept is that of the whole run.
 # Control: No checkpoint and no stop.
 build job; mv "$dir/job" "$dir/program"
-commands=("seq 200000" "exec seq 200000" "seq 200000 | cut -c1-9 2>/dev/null" "seq 9" "seq '200000'" "exec seq 200000")
+commands=("seq 200000" "exec seq 200000" "seq 200000 | cut -c1-9 2>/dev/null" "seq 9" "seq '200000' | sort" "exec seq 200000")
 "$dir/program" / / "${commands[@]}" >"$dir/native" && rm ready closed || unsure "it fails natively"
 "$ts" run -n 2 --job-dir "$dir/job" -- "$dir/program" "$dir/go" "$dir/end" "${commands[@]}" >>out & job=$!
 within 60 test -e ready || unsure "it did not start"

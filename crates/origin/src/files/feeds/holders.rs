@@ -34,6 +34,10 @@ pub fn of(pipe: &Description, mark: Mark) -> io::Result<(Vec<i32>, BTreeSet<i32>
     Ok((writers, others.into_keys().collect()))
 }
 
+pub fn has(pid: i32, pipe: &Description) -> bool {
+    pipe.path().is_ok_and(|path| ends_of(pid).iter().flatten().any(|it| it.0 == path))
+}
+
 /// Keeps the pipes that one of them writes, not in packets, and that none can read.
 pub fn keep_only_written(pipes: &mut Vec<Arc<Description>>, mark: Mark) -> io::Result<()> {
     if pipes.is_empty() {

@@ -189,9 +189,8 @@ impl Files {
 
         let (writers, bystanders) = holders::of(old, mark)?;
         let number = self.feeds.next.fetch_add(1, Relaxed);
-        for pid in mark.living()?.into_iter().filter(|it| !bystanders.contains(it)) {
-            note(number, pid, sigpipe::ending_of(pid, &writers));
-        }
+        let certain = Vec::from_iter(writers.iter().copied().filter(|&it| holders::has(it, old)));
+        sigpipe::endings(&certain).into_iter().for_each(|(pid, ending)| note(number, pid, ending));
 
         let copy = |old: &Arc<Description>| {
             let end = reopen(&reader, OFlags::RDONLY | OFlags::NONBLOCK)?;

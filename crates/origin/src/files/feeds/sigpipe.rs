@@ -1,5 +1,6 @@
 //! What a command would do on Linux if its pipe were closed, in the few shapes of which that is certain.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
@@ -11,9 +12,22 @@ use tessellate_sys::process::{is_shell, status};
 pub const CUT_SHORT: [Ending; 2] =
     [Ending::Killed(libc::SIGPIPE), Ending::Exited(128 + libc::SIGPIPE as u8)];
 
-/// How `first` would end. `holders` are all that have the pipe, which has been written to.
-pub fn ending_of(first: i32, holders: &[i32]) -> Option<Ending> {
-    let others = Vec::from_iter(holders.iter().copied().filter(|&it| it != first));
+/// How each process would end that has the pipe, or has a descendant among its `holders`.
+pub fn endings(holders: &[i32]) -> Vec<(i32, Option<Ending>)> {
+    let mut below = BTreeMap::<i32, Vec<i32>>::new();
+    for holder in holders.iter().flat_map(status) {
+        let pid = holder.tgid;
+        let line = std::iter::successors(Some(holder), |it| status(it.ppid).ok());
+        line.for_each(|it| below.entry(it.tgid).or_default().extend((it.tgid != pid).then_some(pid)));
+    }
+    let ending = |(first, others): (i32, Vec<i32>)| {
+        let is_alone = holders.iter().all(|it| *it == first || others.contains(it));
+        (first, ending_of(first, &others).filter(|_| is_alone))
+    };
+    below.into_iter().map(ending).collect()
+}
+
+fn ending_of(first: i32, others: &[i32]) -> Option<Ending> {
     match others[..] {
         [] => dies_of_it(first).then_some(CUT_SHORT[0]),
         [writer] => {
@@ -37,10 +51,15 @@ pub fn is_spared(first: i32, process: i32) -> bool {
         && only_joins_programs(first, ';')
 }
 
-/// A shell may have others write for it later.
 fn dies_of_it(pid: i32) -> bool {
-    let heeded = status(pid).map(|it| SigSet(it.sigign | it.sigcgt | it.sigblk));
-    heeded.is_ok_and(|it| !it.contains(libc::SIGPIPE))
+    let Ok(status) = status(pid) else { return false };
+    let (caught, heeded) = (SigSet(status.sigcgt), SigSet(status.sigcgt | status.sigign));
+    // As `sort` and `xz` do, to tidy up and then die of it. A language's runtime catches faults too.
+    let only_tidies_up = !caught.contains(libc::SIGSEGV)
+        && [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGXCPU].iter().all(|&it| heeded.contains(it));
+    (!caught.contains(libc::SIGPIPE) || only_tidies_up)
+        && !SigSet(status.sigign | status.sigblk).contains(libc::SIGPIPE)
+        // A shell may have others write for it later.
         && fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| !is_shell(&it))
 }
 

@@ -1,0 +1,1 @@
+../abandoned-command-gives-status-zero/job.c
