@@ -42,6 +42,7 @@ pub const STEPS: &[Step] = &[
     Step::Add("Repeat", "welcome", || crate::value::variant("Unknown", [])),
     Zeroes("Sent", &["thread"]),
     // What the program has been told.
+    Zeroes("Table", &["generates_code", "ran_ahead"]),
     Step::Outlives("vDSO"),
     Zeroes("Cluster", &["counter"]),
     Zeroes("Usage", &["spare_bytes"]),

@@ -20,7 +20,7 @@ else
 fi
 for _ in 1 2 3; do "$dir/turns" shared post; done
 ends 40 $pid || bug "it never saw the posts"
-[ $status = 0 ] && grep -q done out && holds "it saw the posts"
+[ $status = 0 ] && grep -q "done" out && holds "it saw the posts"
 within 10 grep -q error "$dir/err"; cat "$dir/err"
 timeout 30 "$ts" resume "$dir/job" >>out
 bug "status $status, and resume gives $?: $(grep -v 'adopted process' "$dir/err" | head -n 1)"

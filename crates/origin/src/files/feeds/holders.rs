@@ -35,7 +35,10 @@ pub fn of(pipe: &Description, mark: Mark) -> io::Result<(Vec<i32>, BTreeSet<i32>
 }
 
 pub fn has(pid: i32, pipe: &Description) -> bool {
-    pipe.path().is_ok_and(|path| ends_of(pid).iter().flatten().any(|it| it.0 == path))
+    // It may be closing others meanwhile.
+    let entries = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let mut targets = entries.flat_map(|it| fs::read_link(it.path()));
+    pipe.path().is_ok_and(|path| targets.any(|it| it.into_os_string().into_vec() == path))
 }
 
 /// Keeps the pipes that one of them writes, not in packets, and that none can read.

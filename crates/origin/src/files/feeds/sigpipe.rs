@@ -18,7 +18,9 @@ pub fn endings(holders: &[i32]) -> Vec<(i32, Option<Ending>)> {
     for holder in holders.iter().flat_map(status) {
         let pid = holder.tgid;
         let line = std::iter::successors(Some(holder), |it| status(it.ppid).ok());
-        line.for_each(|it| below.entry(it.tgid).or_default().extend((it.tgid != pid).then_some(pid)));
+        line.for_each(|it| {
+            below.entry(it.tgid).or_default().extend((it.tgid != pid).then_some(pid))
+        });
     }
     let ending = |(first, others): (i32, Vec<i32>)| {
         let is_alone = holders.iter().all(|it| *it == first || others.contains(it));
@@ -56,9 +58,11 @@ fn dies_of_it(pid: i32) -> bool {
     let (caught, heeded) = (SigSet(status.sigcgt), SigSet(status.sigcgt | status.sigign));
     // As `sort` and `xz` do, to tidy up and then die of it. A language's runtime catches faults too.
     let only_tidies_up = !caught.contains(libc::SIGSEGV)
-        && [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGXCPU].iter().all(|&it| heeded.contains(it));
-    (!caught.contains(libc::SIGPIPE) || only_tidies_up)
-        && !SigSet(status.sigign | status.sigblk).contains(libc::SIGPIPE)
+        && [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGXCPU]
+            .iter()
+            .all(|&it| heeded.contains(it));
+    (!SigSet(status.sigcgt | status.sigblk).contains(libc::SIGPIPE) || only_tidies_up)
+        && !SigSet(status.sigign).contains(libc::SIGPIPE)
         // A shell may have others write for it later.
         && fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| !is_shell(&it))
 }
