@@ -6,11 +6,14 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Access, access};
 use tessellate_store::seal;
 use tessellate_sys::ours;
 use tessellate_types::JobId;
+
+use crate::client::last_status;
+use crate::record;
 
 /// Holds the directories of jobs that were given none.
 pub const DEFAULT_JOB_DIRS: &str = ".tessellate";
@@ -56,7 +59,8 @@ impl JobDir {
     }
 
     pub fn check(path: &Path) -> Result<()> {
-        check_job_dir(path).with_context(|| unusable(path))
+        check_job_dir(path).with_context(|| unusable(path))?;
+        refuse_users_files(path).with_context(|| unusable(path))
     }
 
     pub fn undo_directory(job_dir: &Path, job: JobId) -> PathBuf {
@@ -112,6 +116,24 @@ impl JobDir {
         }
         Ok(())
     }
+}
+
+/// A launcher replaces these, so they must not be there before the first.
+fn refuse_users_files(path: &Path) -> Result<()> {
+    let notes = [LAST_STATUS, LAST_LIVE].map(|it| path.join(it));
+    let drafts = notes.each_ref().map(|it| it.with_extension("new"));
+    let is_there = |it: &PathBuf| it.symlink_metadata().is_ok() && ours::check_owner(it).is_ok();
+    let Some(file) = notes.into_iter().chain(drafts).chain([path.join(seal::NAME)]).find(is_there)
+    else {
+        return Ok(());
+    };
+    let has_had_job = last_status(path).is_ok()
+        || record::is_in(path)
+        || seal::fits(path).is_some()
+        || fs::read_dir(path)?.flatten().any(|it| it.file_name().to_str().is_some_and(is_undo));
+    // A job's own may have been removed meanwhile.
+    ensure!(has_had_job || !is_there(&file), "the job would overwrite {}", file.display());
+    Ok(())
 }
 
 fn is_undo(name: &str) -> bool {

@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use tessellate_record::{Error, Version};
 use tessellate_store::Store;
+use tessellate_sys::ours;
 
 use crate::client::{has_launcher_here, last_status, may_have_launcher_elsewhere, status};
 use crate::discard::{LEFT, Title, is_its_job};
@@ -20,6 +21,9 @@ const RUNNING: &str = "the job is running: stop it first";
 pub fn remove(site: &Site, force: bool) -> Result<()> {
     let job_dir = site.job_dir.as_deref().expect("it is what is to be removed");
     let register = record::locate(site)?.expect("there is a directory");
+    // It keeps a new job out. If a launcher has it, the record decides.
+    let _lock = ours::open(job_dir).inspect(|it| _ = it.try_lock());
+    let last_user = user_of(job_dir);
     let is_job = last_status(job_dir).is_ok() || record::is_in(job_dir);
     ensure!(is_job, "there is no job in {}", job_dir.display());
     let is_shared = record::pointer(job_dir)?.is_some();
@@ -56,7 +60,19 @@ pub fn remove(site: &Site, force: bool) -> Result<()> {
             _ => return Err(error),
         },
     }
+    ensure!(
+        user_of(job_dir) == last_user,
+        "another command has used {} meanwhile, so it is left as it is",
+        job_dir.display()
+    );
     clear(job_dir).with_context(|| format!("cannot empty {}", job_dir.display()))
+}
+
+/// A directory's lock may not reach other machines. This changes if a launcher comes from one.
+fn user_of(job_dir: &Path) -> impl PartialEq {
+    let own = record::open(job_dir, None).and_then(|it| record::read(&it)).ok().flatten();
+    let noted = last_status(job_dir).ok().map(|it| (it.job, it.launcher_host, it.launcher_pid));
+    (own.map(|it| it.1.job), noted)
 }
 
 /// For a directory that no record speaks for.

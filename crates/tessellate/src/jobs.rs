@@ -64,7 +64,10 @@ pub fn run(arguments: &JobsArguments) -> Result<u8> {
 
 fn remove_older(jobs: &[Job], age: Duration, force: bool) -> Result<u8> {
     let mut exit_status = 0;
-    for job in jobs.iter().filter(|it| !it.status.state.is_active() && it.status.age() >= age) {
+    let is_old = |it: &Status| !it.state.is_active() && it.age() >= age;
+    // One may run while those before it are being removed.
+    let is_still_old = |it: &&Job| last_status(&it.directory).is_ok_and(|it| it.age() >= age);
+    for job in jobs.iter().filter(|it| is_old(&it.status)).filter(is_still_old) {
         let (name, size) = (shown(&job.directory), Size(bytes_in(&job.directory)));
         match crate::run::remove(&job.directory, force) {
             Ok(()) => show(format!("removed {name} ({size})"))?,

@@ -13,6 +13,11 @@ impl Coordinator {
     pub fn borrow_store_of(&mut self, Joiner { name, label, daemon }: &Joiner) -> Result<bool> {
         let address = daemon.address.clone();
         let inventory = mend_ledger(&self.client, &address, self.client.list(&address)?)?;
+        // First, so that whoever ends the job knows where to look.
+        let mirror = matches!(daemon.mirror, Some(Ok(_))).then(|| mirror_of(label));
+        let mirror = mirror
+            .filter(|_| self.mirrors.is_some() && self.lacks_mirrors() && !daemon.has_job_dir);
+        self.keeper.update(|it| it.stores.extend(mirror.into_iter().chain([name.clone()])))?;
         self.client.fence(&address)?;
         let store = Member { name: name.clone(), address, store: inventory.identity };
         let needs_its_disk = self.mirrors.is_none() || self.lacks_mirrors();
