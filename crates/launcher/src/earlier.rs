@@ -15,7 +15,7 @@ use tessellate_types::JobId;
 
 use crate::client::{has_gone_back, last_status};
 use crate::discard::{Title, is_its_job, is_last_job};
-use crate::job_dir::{JobDir, is_local};
+use crate::job_dir::{JobDir, is_local, refuse_users_files};
 use crate::record::{self, JobRecord, OtherFormat, Register};
 use crate::state_files::{Entry, StateFiles};
 use crate::status::{State, Status};
@@ -35,6 +35,7 @@ pub enum Way {
 
 /// Clears up after earlier jobs, unless one has a checkpoint to go on from or files to undo.
 pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Register, Way)> {
+    refuse_users_files(job_dir, names_a_job)?;
     let register = record::open(job_dir, site.record.as_deref())?;
     record_late_exit(job_dir, &register)?;
     // One key has many spellings, since any of etcd's members may be left out.
@@ -124,6 +125,10 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
         record::remove_pointer(job_dir).context("cannot write in the job's directory")?;
     }
     Ok((register, way))
+}
+
+fn names_a_job(job_dir: &Path) -> bool {
+    last_status(job_dir).is_ok() || record::is_in(job_dir)
 }
 
 /// The directory's own, if its record is not the one that the command names.
@@ -274,6 +279,7 @@ fn refuse_other_job(job_dir: &Path, known: &[JobId]) -> Result<()> {
 /// For `resume`, which has found this job in the record.
 pub fn check_resumption(site: &Site, job: JobId) -> Result<()> {
     let job_dir = site.job_dir.as_deref().expect("a record needs one");
+    refuse_users_files(job_dir, names_a_job)?;
     if let Some(location) = record::pointer(job_dir)?.filter(|_| site.record.is_none()) {
         ensure!(
             is_its_job(job_dir, job) || last_status(job_dir).is_err(),

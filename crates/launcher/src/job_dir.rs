@@ -12,9 +12,6 @@ use tessellate_store::seal;
 use tessellate_sys::ours;
 use tessellate_types::JobId;
 
-use crate::client::last_status;
-use crate::record;
-
 /// Holds the directories of jobs that were given none.
 pub const DEFAULT_JOB_DIRS: &str = ".tessellate";
 pub const SOCKET: &str = "control.sock";
@@ -59,8 +56,7 @@ impl JobDir {
     }
 
     pub fn check(path: &Path) -> Result<()> {
-        check_job_dir(path).with_context(|| unusable(path))?;
-        refuse_users_files(path).with_context(|| unusable(path))
+        check_job_dir(path).with_context(|| unusable(path))
     }
 
     pub fn undo_directory(job_dir: &Path, job: JobId) -> PathBuf {
@@ -119,7 +115,7 @@ impl JobDir {
 }
 
 /// A launcher replaces these, so they must not be there before the first.
-fn refuse_users_files(path: &Path) -> Result<()> {
+pub fn refuse_users_files(path: &Path, names_a_job: fn(&Path) -> bool) -> Result<()> {
     let notes = [LAST_STATUS, LAST_LIVE].map(|it| path.join(it));
     let drafts = notes.each_ref().map(|it| it.with_extension("new"));
     let is_there = |it: &PathBuf| it.symlink_metadata().is_ok() && ours::check_owner(it).is_ok();
@@ -127,12 +123,16 @@ fn refuse_users_files(path: &Path) -> Result<()> {
     else {
         return Ok(());
     };
-    let has_had_job = last_status(path).is_ok()
-        || record::is_in(path)
+    let has_had_job = names_a_job(path)
         || seal::fits(path).is_some()
         || fs::read_dir(path)?.flatten().any(|it| it.file_name().to_str().is_some_and(is_undo));
     // A job's own may have been removed meanwhile.
-    ensure!(has_had_job || !is_there(&file), "the job would overwrite {}", file.display());
+    ensure!(
+        has_had_job || !is_there(&file),
+        "{}: the job would overwrite {}",
+        unusable(path),
+        file.display()
+    );
     Ok(())
 }
 

@@ -194,6 +194,8 @@ impl Rounds {
             }
             while outcome.as_ref().is_err_and(Error::is::<Delayed>)
                 && started.elapsed() < DELAY_PATIENCE
+                // A stop has a wait of its own.
+                && (matches!(operation, Operation::Stop) || !self.board.is_stopping())
             {
                 self.rest(RETRY_PAUSE)?;
                 self.inspect_if_due();
