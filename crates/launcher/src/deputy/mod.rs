@@ -49,8 +49,8 @@ pub struct Succession {
     /// How many deputies there are.
     ranks: u32,
     has_left: bool,
-    /// It is only to print why it could not take over, if there is a reason.
-    is_trial: bool,
+    /// The launcher's boot id, if the deputy is only to print why it could not take over.
+    trial_for: Option<String>,
     user: u32,
     job_dir: OsString,
 }
@@ -73,7 +73,7 @@ impl Succession {
             rank: 0,
             ranks: ranks as u32,
             has_left: false,
-            is_trial: false,
+            trial_for: None,
             user,
             job_dir,
         })
@@ -183,7 +183,7 @@ pub fn serve_deputy(succession: &str, own_key: Option<&Path>) -> Result<()> {
     {
         return Err(brief.command().args(std::env::args_os().skip(1)).exec().into());
     }
-    if succession.is_trial {
+    if succession.trial_for.is_some() {
         return Ok(succession.rehearse().or_else(|why| write!(io::stdout(), "{why:#}"))?);
     }
     let steps = slurm::steps();

@@ -15,7 +15,7 @@ within 30 grep -q first out && "$ts" drain "$dir/job" 1 || unsure "no drain"
 # A short pause of the worker lets the stop come while the join is under way.
 held=$(worker 0); kill -STOP $held
 "$ts" join "$dir/job" ${hosts##*,} & joiner=$!
-is_fenced() { ls "$dir/s2" | grep -qE '^[0-9a-f]{16}$'; }
+is_fenced() { find "$dir/s2" -maxdepth 1 | grep -qE '/[0-9a-f]{16}$'; }
 within 5 is_fenced || unsure "the join did not begin"
 [ -z "${CONTROL:-}" ] || { kill -CONT $held; wait $joiner; }
 kill -TERM $job
