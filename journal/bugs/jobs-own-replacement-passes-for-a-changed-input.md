@@ -6,6 +6,6 @@
 
 **Cause.** Not traced. The replaced file seems to stay among the inputs (crates/rollback/src/restore/mod.rs:242, `check_inputs`).
 
-**Open.** No fix has been tried yet.
+**Fix.** A file that the job has moved to a name is compared with its own content at the cut, and not only with what had that name. The cause was in `is_as_left`.
 
 **Test.** `tests/bugs/cases/jobs-own-replacement-passes-for-a-changed-input`.

@@ -6,6 +6,6 @@
 
 **Cause.** The paused launcher still has the description. crates/origin/src/files/saved/locks.rs:215 deals only with the checkpoint's locks, and crates/rollback/src/restore/turns.rs:120 (`is_launchers`) sees this one, and passes over it. Read; the control fits it.
 
-**Open.** No fix has been tried yet.
+**Fix.** The successor ends a paused launcher on its machine that holds a lock which the log has. One on another machine keeps it until it wakes, or the server gives it up.
 
 **Test.** `tests/bugs/cases/paused-launcher-keeps-a-lock-from-its-successor`.

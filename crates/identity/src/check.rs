@@ -117,6 +117,11 @@ impl Inputs {
         complain(changes, rest)
     }
 
+    /// The length and time of what the job read there, and has since rewritten, removed or moved.
+    pub fn used_up_at(&self, name: &Location) -> Option<(u64, tessellate_hostfs::Time)> {
+        self.used_up.get(name).map(Version::len_and_time)
+    }
+
     pub fn has_changed(&self, name: &Location, comparer: &Comparer) -> bool {
         self.files.get(name).is_some_and(|it| comparer.complaint(&it.version, name).is_some())
     }
@@ -183,7 +188,11 @@ impl Inputs {
 
     /// Whether others have only added to what a child wrote. A new run would make its own file anew.
     fn may_be_shared_log(&self, name: &Location, left: &Version, now: &Circumstances) -> bool {
-        (now.occasion < Occasion::Rerun || !self.is_childs(name)) && left.may_be_start_of(name)
+        let is_input = now.occasion >= Occasion::Requeue
+            && self.get(name).is_some_and(|it| it.was_read_by_child);
+        !is_input
+            && (now.occasion < Occasion::Rerun || !self.is_childs(name))
+            && left.may_be_start_of(name)
     }
 
     fn changes_since_first_use(&self, now: &Circumstances) -> Changes {

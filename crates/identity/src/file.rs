@@ -22,6 +22,8 @@ pub struct Input {
     pub usage: Usage,
     /// Whether it was open or mapped at the cut.
     pub is_open: bool,
+    /// Its usage does not say so once a child has opened it to write.
+    pub(crate) was_read_by_child: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -112,7 +114,7 @@ fn ctime(status: &Stat) -> Time {
 impl Input {
     pub fn new(status: &Stat, usage: Usage) -> Input {
         let (version, inode) = (Version::of(status), Inode::of(status));
-        Input { version, inode, usage, is_open: false }
+        Input { version, inode, usage, is_open: false, was_read_by_child: false }
     }
 
     /// Its bytes may still have changed, which the next hash will show.
@@ -201,6 +203,10 @@ impl Input {
 impl Version {
     pub fn of(status: &Stat) -> Version {
         Version { stamp: Stamp::of(status), changed: ctime(status), digest: Digest::Unhashed }
+    }
+
+    pub(crate) fn len_and_time(&self) -> (u64, Time) {
+        (self.stamp.len, (self.stamp.modified.0, self.stamp.modified.1 as i64))
     }
 
     fn hash(&self) -> Option<Hash> {

@@ -16,6 +16,7 @@ mod file;
 mod hash;
 mod link;
 mod searches;
+mod sources;
 mod waiting;
 mod words;
 
@@ -51,6 +52,10 @@ pub struct Inputs {
     former_links: BTreeMap<Location, Link>,
     /// As it first read those that it has itself rewritten, removed or moved away.
     used_up: BTreeMap<Location, Version>,
+    /// Where it found the files that it has linked or moved to these names.
+    first_names: BTreeMap<Location, Location>,
+    /// Others' directories and short files that it has removed. Its script may make them each time.
+    pub cleared: BTreeSet<Location>,
     searches: Searches,
     children: Children,
     /// Why the job may have inputs that we do not know of.
@@ -59,6 +64,9 @@ pub struct Inputs {
     pub named_pipe: Option<Location>,
     /// Each thread's latest looks in vain, in order, since it last moved on.
     waits: BTreeMap<i32, Vec<Location>>,
+    /// Those of them that each has begun to compute without.
+    #[serde(skip)]
+    overdue: BTreeMap<i32, Vec<Location>>,
     /// Those of them that had appeared when its command was given again.
     pub awaited: BTreeSet<Location>,
     /// The scheduler's job that last ran it.
@@ -100,6 +108,7 @@ impl Inputs {
         let is_new = !self.files.contains_key(location) && !self.is_childs(location);
         let input = self.files.entry(location.clone()).or_insert(Input::new(status, usage));
         input.usage = input.usage.max(usage);
+        input.was_read_by_child |= usage == Usage::ByChild;
         is_new.then_some(*input)
     }
 
@@ -208,7 +217,8 @@ impl Inputs {
                 self.former_files.entry(location.clone()).or_insert(former);
             }
             let Some(status) = status else {
-                if is_own {
+                let input = *input;
+                if is_own && !self.return_to_source(location, input) {
                     self.use_up(location);
                 }
                 self.files.remove(location);
@@ -223,7 +233,9 @@ impl Inputs {
         let Some(input) = self.files.remove(location) else { return };
         let first = self.former_files.remove(location).and_then(|it| it.1);
         if ![Usage::Held, Usage::Left].contains(&input.usage) && !self.is_childs(location) {
-            self.used_up.entry(location.clone()).or_insert(first.unwrap_or(input.version));
+            for name in self.source_of(location).into_iter().chain([location.clone()]) {
+                self.used_up.entry(name).or_insert(first.unwrap_or(input.version));
+            }
         }
     }
 
@@ -266,6 +278,7 @@ impl Inputs {
         for location in Vec::from_iter(doubtful.cloned()) {
             self.look_again(&location, doings);
         }
+        self.first_names.retain(|name, _| is_the_jobs(name));
         if is_blind {
             self.searches.list_again();
         }

@@ -61,7 +61,16 @@ impl Inputs {
     /// Fails if the command was let go on only since that thread seemed to be waiting.
     pub fn moves_on(&mut self, thread: i32, doings: Doings) -> Result<()> {
         let names = self.waits.remove(&thread).unwrap_or_default();
+        self.overdue.remove(&thread);
         self.does_without(names, doings)
+    }
+
+    /// The thread has ended a stint of computing. It does without what it has lacked for all of that.
+    pub fn has_computed(&mut self, thread: i32, doings: Doings) -> Result<()> {
+        let names = self.waits.get(&thread).cloned().unwrap_or_default();
+        let mut overdue = self.overdue.insert(thread, names.clone()).unwrap_or_default();
+        overdue.retain(|it| names.contains(it));
+        self.does_without(overdue, doings)
     }
 
     pub fn all_move_on(&mut self, doings: Doings) -> Result<()> {

@@ -67,6 +67,8 @@ pub struct SavedFile {
     pub content: Option<Arc<Blocks>>,
     /// Whether the job had only appended to it, as others may do too.
     pub is_appended: bool,
+    /// Whether others had appended to it too, since the job first did.
+    pub has_others_lines: bool,
     /// Whether others may have added to it between the job's writes, though those were no appends.
     pub is_shared: bool,
     /// Whether the job had locked it or mapped it directly, as programs do that share a file.

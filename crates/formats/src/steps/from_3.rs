@@ -20,10 +20,11 @@ pub const STEPS: &[Step] = &[
                 .for_each(|name| *name = List(vec![name.clone(), Zero]));
         }
     }),
-    Zeroes("Inputs", &["waits"]),
+    Zeroes("Inputs", &["waits", "first_names", "cleared"]),
+    Zeroes("Input", &["was_read_by_child"]),
     Zeroes("Thread", &["polls_until"]),
     // The job's files.
-    Zeroes("SavedFile", &["takes_turns", "is_watched"]),
+    Zeroes("SavedFile", &["takes_turns", "is_watched", "has_others_lines"]),
     Zeroes("SavedFiles", &["left_standing"]),
     Edit("SavedFiles", |it| {
         it.at("parents").list().iter_mut().for_each(|name| *name = List(vec![name.clone(), Zero]));

@@ -417,9 +417,8 @@ fn record(ledger: &mut Ledger, places: &[(Option<Location>, Intent)]) -> anyhow:
     for (location, intent) in places {
         let Some(location) = location else { continue };
         match intent {
-            Intent::Create | Intent::Claim | Intent::Link => {
-                ledger.will_make(location, &mut renaming)?
-            }
+            Intent::Create | Intent::Claim => ledger.will_make(location, &mut renaming)?,
+            Intent::Link => ledger.will_link(location, &mut renaming)?,
             Intent::MakeDirectory => ledger.will_make_directory(location, &mut renaming)?,
             // The call will fail.
             _ if location.find()?.is_none() => {}

@@ -132,7 +132,7 @@ impl Request<'_> {
                 self.with_table(|table| Ok(table.waiting_readers.remove(self.caller.thread)))?;
                 Ok(DONE)
             }
-            MovedOn => Ok(DONE),
+            MovedOn | Computed => Ok(DONE),
             ReadLocated { done } => self.read_located(done),
             Unread { fd, at, ref bytes } => self.unread(fd, at, bytes),
             Write { fd, at, ref bytes, total } => self.write(fd, at, bytes, total),

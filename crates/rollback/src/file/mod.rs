@@ -59,6 +59,8 @@ pub struct State {
     pub is_orphan: bool,
     /// The last committed image had to do without it, so it must be copied before the next write.
     pub is_left_out: bool,
+    /// The same, for an image that has yet to be committed.
+    pub is_being_left_out: bool,
     /// Whether this generation's log has it.
     pub is_logged: bool,
     /// Whether all is ready for a write in this generation.
@@ -127,7 +129,8 @@ impl State {
     pub fn begin_generation(&mut self, mark: Mark) {
         (self.generation, self.is_logged, self.is_writable) = (mark, false, false);
         (self.deeds, self.watch.is_imprint_logged) = (Vec::new(), false);
-        self.is_base_of_last_cut = false;
+        (self.is_base_of_last_cut, self.watch.len_at_cut) = (false, self.status.0);
+        self.is_being_left_out = false;
     }
 
     /// For one that has gone. Returns whether its base is all of it, and then leaves nothing to save.
@@ -168,6 +171,7 @@ impl State {
             was_read: self.was_read,
             content: None,
             is_appended: self.tail.is_some(),
+            has_others_lines: self.watch.has_others_lines,
             is_shared: self.shared_tail.is_some(),
             takes_turns: self.watch.takes_turns,
             is_watched: true,

@@ -165,6 +165,9 @@ impl State {
     pub(super) fn spoil_save(&mut self) {
         if let Some(saving) = self.saving.as_mut().filter(|it| it.len > BLOCK) {
             saving.is_torn = true;
+            self.is_being_left_out = self.given.is_none()
+                && !self.is_writable
+                && (self.watch.takes_turns || !self.is_own);
         }
     }
 

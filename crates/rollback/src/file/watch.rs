@@ -31,6 +31,10 @@ pub struct Watch {
     pub retimers: u32,
     /// Whether the job has written over any of its bytes.
     pub is_overwritten: bool,
+    /// Its length when the generation began.
+    pub len_at_cut: u64,
+    /// Whether others have added to it since the job first wrote it.
+    pub has_others_lines: bool,
     /// Whether others have done more than to add to it.
     is_contended: bool,
     /// Others have written to it, and the log has yet to hear of that.

@@ -21,9 +21,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 pub use fence::{Fence, OUTPUT_COPY, OUTPUT_LIST, remove_if_there};
 pub use frame::{frame, unframe};
+use rustix::fs::Statx;
 use serde::{Deserialize, Serialize};
 use tessellate_formats::{self as formats, Kind};
-use tessellate_hostfs::Location;
+use tessellate_hostfs::{FileIdentity, Location, boot_id};
 pub use upgrade::upgrade;
 
 use self::imprint::Imprint;
@@ -72,7 +73,7 @@ pub enum Record {
     /// How the job left that file as it released a lock.
     Left(Key, Imprint),
     /// The job has removed a name that may have served it as a lock.
-    Released(Location),
+    Released(Location, Option<Removed>),
     /// The job was about to make one by this name.
     MadeDirectory(Location),
     /// The job was about to remove a symbolic link that it had not made.
@@ -82,6 +83,26 @@ pub enum Record {
     },
     /// A restore has dealt with the locks and links so far.
     TurnsUndone,
+}
+
+/// What the job has removed. A loss of power may bring it back.
+#[derive(Serialize, Deserialize)]
+pub struct Removed {
+    identity: FileIdentity,
+    boot: String,
+}
+
+impl Removed {
+    pub fn new(status: &Statx) -> Removed {
+        Removed { identity: FileIdentity::of(status), boot: boot_id().to_string() }
+    }
+
+    /// Under one kernel it can only be another's, that has got its number within a tick of the clock.
+    pub fn is_back_at(&self, name: &Location) -> bool {
+        let FileIdentity { inode, born, .. } = self.identity;
+        let is_it = |it: Statx| (it.stx_ino, FileIdentity::of(&it).born) == (inode.number, born);
+        self.boot != boot_id() && born != (0, 0) && name.examine().ok().flatten().is_some_and(is_it)
+    }
 }
 
 /// One from outside, which a later launcher must repeat.
@@ -122,6 +143,10 @@ pub enum Deed {
     SomebodyWrote,
     /// The job has changed the names of a file that it wrote, and so its time of change.
     Relinked,
+    /// The job has changed or cut bytes that it had when the generation began.
+    Overwrote,
+    /// It is about to be copied for a cut that is to do without it, should that be committed.
+    LeftOut,
 }
 
 impl Deed {

@@ -331,7 +331,8 @@ impl Plan<'_> {
         let survivor = self.survivors.get(&key).and_then(|it| it.name.as_ref());
         let has_others = self.may_end_in_others_bytes(key, wanted)
             || wanted.may_hold_others_writes() && !wanted.is_only_copy();
-        let Some(name) = survivor.filter(|_| has_others) else {
+        let is_front_doubted = self.has_left_front_alone(wanted);
+        let Some(name) = survivor.filter(|_| has_others || is_front_doubted) else {
             return Ok(());
         };
         let Some(old) = regular(name)?.as_ref().map(Inode::of_statx) else { return Ok(()) };
@@ -339,7 +340,10 @@ impl Plan<'_> {
             let old = self.open_named(name)?;
             let may_be_rewritten =
                 wanted.is_appended && !wanted.is_new() || wanted.may_hold_others_writes();
-            let patch = match may_be_rewritten.then(|| self.compare(&old, key, wanted)) {
+            let patch = match (may_be_rewritten || is_front_doubted)
+                .then(|| self.compare(&old, key, wanted))
+            {
+                Some(Err(_)) if !may_be_rewritten => None,
                 Some(Err(error)) if errno(&error) == Some(libc::EIO) => {
                     return self.keep_unreadable(name, key, observer).context(error);
                 }

@@ -11,9 +11,9 @@ use tessellate_identity::{
     Circumstances, Comparer, Inputs, Occasion, PUT_BACK, Usage, regular_file_at,
 };
 
-use super::Plan;
 use super::removal::Owners;
 use super::survey::regular;
+use super::{Plan, Wanted};
 use crate::launch::Launch;
 use crate::log::kept::{self, Form};
 use crate::saved::{Absences, Entry, Key, SavedFiles};
@@ -126,7 +126,13 @@ impl Plan<'_> {
         let is_command = self.launch.settings.is_rerun && !self.is_recovery;
         let Some(image) = self.image.filter(|_| is_command) else { return Ok(()) };
         let owners = self.owners();
-        image.inputs.check_used_up(|name| self.is_as_left(name, &owners))?;
+        image.inputs.check_used_up(|name| {
+let as_read = image.inputs.used_up_at(name);
+            let is_it = |it: &Wanted| it.is_only_copy() && Some((it.saved.len, it.saved.attributes.modified)) == as_read;
+            let was_put_back = matches!(self.names.get(name), Some(Entry::File(key))
+                if is_it(&self.files[key]) && self.survivors.get(key).is_some_and(|it| name.leads_to(it.inode)));
+            Ok(!was_put_back && self.is_as_left(name, &owners)?)
+        })?;
         // Nothing shows whether it has read those that it first changed after the cut.
         for (name, entry) in &self.names {
             let Entry::File(key) = *entry else { continue };
@@ -180,11 +186,20 @@ impl Plan<'_> {
         {
             return Ok(true);
         }
-        let Some(Entry::File(key)) = self.names.get(name) else { return Ok(false) };
-        let at_cut = &self.files[key];
-        Ok(status.stx_size == at_cut.saved.len
-            && at_cut.saved.content.is_some()
-            && self.compare(&*self.open_named(name)?, *key, at_cut)?.is_empty())
+        // It may have moved another of its files there.
+        let had_name =
+            if let Some(Entry::File(key)) = self.names.get(name) { Some(key) } else { None };
+        for (key, at_cut) in
+            had_name.into_iter().chain(key).filter_map(|it| self.files.get_key_value(it))
+        {
+            if status.stx_size == at_cut.saved.len
+                && at_cut.saved.content.is_some()
+                && self.compare(&*self.open_named(name)?, *key, at_cut)?.is_empty()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The job has linked an input to a name of its own, and the user has since put another file at

@@ -12,7 +12,9 @@ use std::fs::{self, File};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{OFlags, Statx};
-use tessellate_hostfs::{Attributes, FileIdentity, Inode, Location, Translation, examine, time};
+use tessellate_hostfs::{
+    Attributes, FileIdentity, Inode, Location, Translation, examine, is_set_aside, time,
+};
 
 use super::sharers::has_waiter;
 use super::survey::regular;
@@ -271,6 +273,9 @@ impl Plan<'_> {
         if may_stay && wanted.is_appended && !has_lost_lock && has_only_grown()? {
             return Ok(Verdict::Stays { is_changed: true });
         } else if !(may_stay || is_vouched_for) || !wanted.is_common() || !is_later || is_gone {
+            if may_stay && self.is_shared_with_jobs(file) {
+                self.refuse_reviving_lines(file)?;
+            }
             return Ok(Verdict::IsSpared);
         } else if !(saved.takes_turns && len != saved.len || self.differs_in_front(file)?) {
             return Ok(if len == saved.len { Verdict::GoesBack } else { Verdict::IsSpared });
@@ -322,20 +327,9 @@ impl Plan<'_> {
         if others_wrote_last && self.begins_anew() && is_older && !takes_turns && is_replaced()? {
             return Ok(Verdict::IsGivenUp);
         }
-        // Our copy has lines of others', which a rollback of theirs may have taken out.
-        let is_joint = is_older
-            && !self.follows_script()
-            && wanted.is_appended
-            && !wanted.is_own()
-            && status.stx_size > 0;
-        ensure!(
-            !(is_joint
-                && (others_wrote_last || wanted.others_wrote())
-                && !self.is_vouched_for()
-                && self.differs_in_front(file)?),
-            "another process has cut or rewritten it since the checkpoint, and to go back would bring back lines that \
-             are not the job's; add --keep-new-files to `tessellate resume` to have them, or else {MOVE_IT}"
-        );
+        if others_wrote_last || wanted.others_wrote() {
+            self.refuse_reviving_lines(file)?;
+        }
         if takes_turns && wanted.is_new() && self.names.get(name) == Some(&Entry::Absent) {
             // Whoever holds its lock, or waits for it, would not keep the job out of a new one.
             if status.stx_size == 0 && !wanted.deeds.contains(&Deed::Took) {
@@ -389,6 +383,47 @@ impl Plan<'_> {
         } else {
             Verdict::GoesBack
         })
+    }
+
+    /// Our copy of a file that the job appends to has lines of others', which their rollback may have taken out.
+    fn refuse_reviving_lines(&self, file: &Present) -> Result<()> {
+        let Present { wanted, status, .. } = file;
+        if !wanted.is_appended
+            || wanted.is_new()
+            || wanted.saved.given.is_some()
+            || self.is_vouched_for()
+        {
+            return Ok(());
+        }
+        // A script may begin its log anew, and an output that was emptied must come back.
+        let is_joint = !self.follows_script() && !wanted.is_own() && status.stx_size > 0
+            || self.is_shared_with_jobs(file);
+        ensure!(
+            !(is_joint && self.differs_in_front(file)?),
+            "another process has cut or rewritten it since the checkpoint, and to go back would bring back lines that \
+             are not the job's; add --keep-new-files to `tessellate resume` to have them, or else {MOVE_IT}"
+        );
+        Ok(())
+    }
+
+    /// Whether others have appended while the job ran, or another job's rollback has since set aside
+    /// lines from a file that had some before the job's first.
+    fn is_shared_with_jobs(&self, Present { wanted, name, status, .. }: &Present) -> bool {
+        let Some(image) = self.image.filter(|_| wanted.is_appended && !self.is_recovery) else {
+            return false;
+        };
+        let is_recent_aside = |it: fs::DirEntry| {
+            is_set_aside(&it.file_name())
+                && regular(&it.path().into())
+                    .ok()
+                    .flatten()
+                    .is_some_and(|it| time(it.stx_mtime) > image.cut_at)
+        };
+        let beside = || name.parent().into_iter().flat_map(fs::read_dir).flatten().flatten();
+        wanted.saved.has_others_lines && status.stx_size > 0
+            || !wanted.is_own()
+                && !wanted.deeds.contains(&Deed::Restored)
+                && beside().any(is_recent_aside)
     }
 
     pub(super) fn open_named(&self, name: &Location) -> Result<Opened> {
@@ -477,7 +512,11 @@ impl Plan<'_> {
                 name.display()
             );
             let may_be_left = self.begins_anew() || self.is_recovery && is_untouched || is_edited;
-            if wanted.is_some_and(|it| it.1.saved.given.is_some()) {
+            if let Some((key, _)) = wanted.filter(|it| it.1.saved.given.is_some()) {
+                // To bring it back without the job's output would make that pass for finished.
+                if self.is_final && name.find()?.is_none() {
+                    self.give_up(key);
+                }
                 continue;
             } else if is_lost && is_untouched {
                 // A command that is given again must leave all of its results.

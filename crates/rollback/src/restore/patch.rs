@@ -12,6 +12,7 @@ use tessellate_hostfs::{Inode, Location, disk, inode_of};
 
 use super::removal::has_only_messages;
 use super::shorten::{shorten_beside_step, shorten_output, shorten_shared};
+use super::wanted::Writer;
 use super::{Plan, Wanted};
 use crate::blocks::{BLOCK, block_len, each_block_with_data, read_block};
 use crate::bulk::Source;
@@ -78,6 +79,18 @@ impl Plan<'_> {
     fn has_added_nothing(&self, wanted: &Wanted) -> bool {
         let has_appended = wanted.deeds.contains(&Deed::Appended);
         wanted.is_appended && !has_appended && self.knows_every_write(wanted)
+    }
+
+    /// Then whatever differs there is another's write, even if no length or time has shown it.
+    pub(super) fn has_left_front_alone(&self, wanted: &Wanted) -> bool {
+        let saved = &wanted.saved;
+        saved.is_watched
+            && saved.content.is_some()
+            && !(saved.takes_turns || wanted.is_appended)
+            && (saved.given.is_none() || self.is_recovery)
+            && wanted.last_writer == Some(Writer::Job)
+            && !wanted.deeds.contains(&Deed::Overwrote)
+            && self.knows_every_write(wanted)
     }
 
     pub(super) fn may_end_in_others_bytes(&self, key: Key, wanted: &Wanted) -> bool {
@@ -281,11 +294,12 @@ impl Plan<'_> {
         let mut blocks = BTreeSet::from_iter(patch.missing.iter().chain(&patch.surplus).copied());
         let is_end_spared = wanted.is_shared()
             || self.may_end_in_others_bytes(key, wanted) && !self.tails.contains_key(&key);
-        if patch.changes_len && len > patch.len && !is_end_spared {
+        if patch.changes_len && len > patch.len && !is_end_spared && wanted.may_hold_others_writes()
+        {
             blocks.extend(patch.len / BLOCK..len.div_ceil(BLOCK));
         }
         blocks.retain(|index| index * BLOCK < len);
-        let is_needed = wanted.may_hold_others_writes()
+        let is_needed = (wanted.may_hold_others_writes() || self.has_left_front_alone(wanted))
             && !blocks.is_empty()
             && !has_only_messages(file, wanted.new_front.get())?;
         let Some(name) = Location::of(file).filter(|_| is_needed) else { return Ok(()) };

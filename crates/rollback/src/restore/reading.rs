@@ -118,7 +118,7 @@ impl<'a> Plan<'a> {
                 Record::Did(key, deed) => drop(files.entry(key).and_modify(|it| it.note(deed))),
                 Record::Left(key, left) => drop(files.entry(key).and_modify(|it| it.left = left)),
                 Record::Locked { .. }
-                | Record::Released(_)
+                | Record::Released(..)
                 | Record::MadeDirectory(_)
                 | Record::TookLink { .. }
                 | Record::TurnsUndone => {}

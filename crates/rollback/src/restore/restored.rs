@@ -74,6 +74,8 @@ impl Plan<'_> {
             state.shared_tail = self.files[&key].is_shared().then(|| Tail::at(saved.len));
             state.can_be_linked = saved.can_be_linked;
             state.watch.takes_turns = saved.takes_turns;
+            (state.watch.len_at_cut, state.watch.has_others_lines) =
+                (saved.len, saved.has_others_lines);
             let wanted = &self.files[&key];
             let status = examine(&found)?;
             let stays = wanted.stays

@@ -91,17 +91,26 @@ fn own_number() -> Option<Pid> {
 }
 
 impl Plan<'_> {
-    /// Ends the earlier launchers, if that is possible and some file must keep its inode.
+    /// Ends the earlier launchers, if that is possible and some file must keep its inode, or they hold a lock.
     pub(super) fn clear_way_to_shared_files(&mut self, observer: &dyn Observer) -> Result<()> {
         if self.is_alone {
             return Ok(());
         }
         self.look_for_unknown_names()?;
         let mut written = self.files.iter().filter(|(_, it)| it.was_ever_written());
-        if written.any(|(key, wanted)| self.must_keep_inode(*key, wanted)) {
+        if written.any(|(key, wanted)| self.must_keep_inode(*key, wanted))
+            || self.turns.locked.keys().any(|it| self.is_locked_by_earlier_launcher(it))
+        {
             self.is_alone = self.end_earlier_launchers(observer)?;
         }
         Ok(())
+    }
+
+    /// The program would come to that lock again, and wait for its own past.
+    fn is_locked_by_earlier_launcher(&self, name: &Location) -> bool {
+        let open = self.descriptors.get_or_init(Descriptors::list).0.get(&**name);
+        let mut lockers = open.into_iter().flatten().filter(|it| it.holds_lock());
+        lockers.any(|locker| self.earlier_launchers().any(|it| it.0.process == locker.process))
     }
 
     /// Others may have linked a file since the cut. Only its count of links tells.

@@ -35,9 +35,11 @@ const IF_NO_GUARD: &str =
 #[derive(Default)]
 pub struct Turns {
     /// Each as the job first found it.
-    locked: BTreeMap<Location, Imprint>,
+    pub locked: BTreeMap<Location, Imprint>,
     pub wholly_locked: BTreeSet<Location>,
     released: BTreeSet<Location>,
+    /// Those of them that are still the job's, since their removal never reached the disk.
+    revived: BTreeSet<Location>,
     pub made_directories: BTreeSet<Location>,
     /// The names and targets of the links that it has removed, and had not made.
     pub taken_links: Vec<(Location, Location)>,
@@ -52,7 +54,10 @@ impl Turns {
         if let Record::Locked { name, is_whole, found } = record {
             self.locked.entry(name.clone()).or_insert(*found);
             self.wholly_locked.extend(is_whole.then(|| name.clone()));
-        } else if let Record::Released(name) = record {
+        } else if let Record::Released(name, removed) = record {
+            if removed.as_ref().is_some_and(|it| it.is_back_at(name)) {
+                self.revived.insert(name.clone());
+            }
             self.released.insert(name.clone());
         } else if let Record::Name(name, _) = record {
             self.released.remove(name);
@@ -78,9 +83,20 @@ impl Plan<'_> {
         self.launch.settings.is_rerun && !self.is_recovery
     }
 
+    /// Whether the script may have made it again, as it had before the job first came to that name.
+    fn may_be_scripts(&self, name: &Location) -> bool {
+        let was_found_since = self.names.get(name) != Some(&Entry::Absent)
+            && self.image.is_none_or(|it| !it.names.contains_key(name));
+        self.follows_script()
+            && (was_found_since || self.image.is_some_and(|it| it.inputs.cleared.contains(name)))
+    }
+
     /// Those that the job has given back, and that no child of its own may have made again.
     fn released_names(&self) -> impl Iterator<Item = &Location> {
-        self.turns.released.iter().filter(|it| !self.changed_by_children.contains(it))
+        self.turns
+            .released
+            .difference(&self.turns.revived)
+            .filter(|it| !self.changed_by_children.contains(it))
     }
 
     /// A database or an HDF5 file is locked for its own sake.
@@ -130,7 +146,7 @@ impl Plan<'_> {
         }
         for guard in self
             .released_names()
-            .filter(|it| self.names.get(it) == Some(&Entry::Absent) && !self.follows_script())
+            .filter(|it| self.names.get(it) == Some(&Entry::Absent) && !self.may_be_scripts(it))
         {
             wait_for(guard, &|| guard.symlink_metadata().is_err())?;
         }
@@ -155,7 +171,7 @@ impl Plan<'_> {
     /// The job will find such a name taken, as if its holder had come just after the cut.
     pub(super) fn leave_locks_to_others(&mut self) -> Result<()> {
         for name in Vec::from_iter(self.released_names().cloned()) {
-            let may_be_scripts = self.follows_script() && name.is_dir();
+            let may_be_scripts = self.may_be_scripts(&name) && name.is_dir();
             if self.names.get(&name) == Some(&Entry::Absent)
                 && name.find()?.is_some()
                 && !may_be_scripts
@@ -213,6 +229,13 @@ impl Plan<'_> {
         })
     }
 
+    /// A directory in which the job has kept nothing can hardly have had another use.
+    fn is_bare_lock(&self, name: &Location, entry: &Entry) -> bool {
+        matches!(entry, Entry::Directory(it) if it.real.born == it.modified)
+            && self.names.range(name.below()).next().is_none()
+            && self.image.is_some_and(|it| it.names.contains_key(name))
+    }
+
     /// What has those names from now on is the job's again.
     pub(super) fn log_claims(&self) -> Result<()> {
         let names = self.released_names().filter_map(|it| self.names.get_key_value(it));
@@ -228,7 +251,7 @@ impl Plan<'_> {
         }
         self.check_merged_logs()?;
         self.check_lost_logs()?;
-        for (name, _) in self.lost_names().filter(|_| !self.follows_script()) {
+        for (name, _) in self.lost_names().filter(|it| !self.may_be_scripts(it.0)) {
             ensure!(
                 name.find()?.is_none(),
                 "the job had {} at its checkpoint, as one has a lock, and another process has it now; \
@@ -239,9 +262,11 @@ impl Plan<'_> {
         let lost = self.launch.locks.lost.lock().clone();
         // These may well be a scratch file, or an output that is locked for its own sake.
         let is_doubtful = |name: &&Location| matches!(self.names.get(name), Some(Entry::File(it)) if self.files[it].saved.is_written && self.files[it].saved.len > 0);
-        let (mut doubtful, sure): (Vec<_>, Vec<_>) =
+        let (mut doubtful, mut sure): (Vec<_>, Vec<_>) =
             lost.iter().filter(|it| self.is_guard(it)).partition(is_doubtful);
-        doubtful.extend(self.lost_names().map(|it| it.0));
+        for (name, entry) in self.lost_names() {
+            if self.is_bare_lock(name, entry) { &mut sure } else { &mut doubtful }.push(name);
+        }
         if let Some(guard) = sure.first().or(doubtful.first()) {
             let stays = |it: &&Wanted| it.others_wrote() && it.stays && !it.is_appended;
             let left = self.files.values().filter(stays).find_map(|it| it.names.first());

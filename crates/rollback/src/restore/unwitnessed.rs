@@ -1,18 +1,20 @@
-//! With no witness left, a new name in the working directory may be the work of a run that the job's
+//! With no witness left, a new name in the working directory, or in one of the job's,
+//! may be the work of a run that the job's
 //! directory has forgotten, by going back to a snapshot. Only the user can tell.
 
 use std::env;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use tessellate_hostfs::{Time, time};
+use tessellate_hostfs::{Time, is_silly_name, time};
 
 use super::Plan;
 use super::unlogged::shell_word;
 use crate::log::remove_if_there;
-use crate::saved::{Absences, SavedFiles};
+use crate::saved::{Absences, Entry, SavedFiles};
 
 const NOTE: &str = "unwitnessed";
 const MOST_SHOWN: usize = 10;
@@ -32,7 +34,14 @@ impl Plan<'_> {
             return Ok(());
         }
         if let Some((image, absence)) = self.image.zip(absences.0.last()) {
-            let entries = fs::read_dir(env::current_dir()?).into_iter().flatten().flatten();
+            let own = self.fence.device()?;
+            // The others would have gone back with the snapshot.
+            let is_elsewhere = |it: &PathBuf| it.metadata().is_ok_and(|it| it.dev() != own);
+            let made = image.names.iter().filter(|it| matches!(it.1, Entry::Directory(_)));
+            let places =
+                made.map(|it| it.0.to_path_buf()).filter(is_elsewhere).chain([env::current_dir()?]);
+            let entries = places.flat_map(fs::read_dir).flatten().flatten();
+            let entries = entries.filter(|it| !is_silly_name(&it.file_name()));
             let new = entries.map(|it| it.path()).filter(|it| self.came_in(*absence, image, it));
             let new = Vec::from_iter(new.take(MOST_SHOWN).map(|it| shell_word(&it)));
             ensure!(

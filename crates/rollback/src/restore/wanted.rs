@@ -82,7 +82,12 @@ impl Wanted {
             }
             Deed::TookTurns => self.saved.takes_turns = true,
             Deed::Moved | Deed::Copied | Deed::Emptied | Deed::Altered | Deed::Relinked => {}
-            Deed::OthersWrote | Deed::SomebodyWrote | Deed::Took => {}
+            Deed::LeftOut if self.is_only_copy() => return self.note(Deed::Settled),
+            Deed::OthersWrote
+            | Deed::SomebodyWrote
+            | Deed::Took
+            | Deed::Overwrote
+            | Deed::LeftOut => {}
         }
         if !self.deeds.contains(&deed) {
             self.deeds.push(deed);

@@ -179,6 +179,13 @@ impl Kept {
         self.fence.sync_directory()
     }
 
+    /// Its copy, if it has one, is right only for earlier cuts.
+    pub fn outdate_copy(&mut self, key: Key) {
+        if let Some(item) = self.files.get_mut(&key).filter(|it| it.has_copy) {
+            item.copied_before_child = Some(Mark::default());
+        }
+    }
+
     pub fn will_start_child(&mut self, now: Mark) {
         for item in self.files.values_mut().filter(|it| it.has_copy) {
             item.copied_before_child.get_or_insert(now);

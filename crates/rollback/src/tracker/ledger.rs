@@ -251,6 +251,7 @@ impl Ledger {
     /// record tells it from what others may put there later.
     pub fn was_born(&mut self, location: &Location) -> Result<()> {
         location.status()?.map(|status| self.files.remove(&Inode::of(&status)));
+        self.inputs.forget_source(location);
         let (entry, found) = self.look(location)?;
         if let Entry::Directory(it) | Entry::Symlink(_, it) | Entry::Special(_, it) = &entry {
             self.newborn.insert((it.real.inode, it.real.born));
@@ -304,7 +305,14 @@ impl Ledger {
             state.watch.others_wrote_in = None;
             self.log.add(Record::Did(file.key, Deed::Settled));
         }
-        if is_first || is_new_copy {
+        let is_being_left_out =
+            std::mem::take(&mut file.state.lock().is_being_left_out) && !is_left_out;
+        if is_being_left_out {
+            file.state.lock().deeds.retain(|it| *it != Deed::OthersWrote);
+            self.log.add(Record::Did(file.key, Deed::LeftOut));
+            self.kept.outdate_copy(file.key);
+        }
+        if is_first || is_new_copy || is_being_left_out {
             self.keep_copy(&file, open)?;
         }
         let mut state = file.state.lock();

@@ -56,7 +56,10 @@ impl Tracker {
             (Part::Within(bytes), &Ok(len)) if cut.is_none() => bytes.start..bytes.end.min(len),
             _ => 0..0,
         };
+        let is_first_overwrite = !state.deeds.contains(&Deed::Overwrote)
+            && matches!(&asked, Part::Within(bytes) if bytes.start < state.watch.len_at_cut);
         if state.covers_others_bytes(&within)
+            || is_first_overwrite
             || state.watch.has_news
             || state.watch.has_doubt
             || state.watch.is_imprint_logged
@@ -71,6 +74,7 @@ impl Tracker {
                 }
                 cut.map(|from| ledger.keep_others_bytes(file, open, from)).transpose()?;
                 ledger.keep_covered_bytes(file, open, within)?;
+                is_first_overwrite.then(|| ledger.will_do(file, Deed::Overwrote));
                 ledger.log.flush()
             })?;
             state = file.state.lock();
@@ -166,6 +170,8 @@ impl Ledger {
             return self.will_do(file, Deed::SomebodyWrote);
         }
         state.watch.others_wrote_in = Some(self.log.mark);
+        let len = rustix::fs::fstat(open).map_or(0, |it| it.st_size as u64);
+        state.watch.has_others_lines |= state.tail.is_some_and(|it| it.is_shared(len));
         drop(state);
         self.will_do(file, Deed::OthersWrote);
         if rustix::fs::fstat(open).is_ok_and(|it| it.st_size == 0) {

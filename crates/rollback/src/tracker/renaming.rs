@@ -13,14 +13,17 @@ use tessellate_hostfs::{Inode, Kind, Location, disk, examine, examine_at, is_sil
 use super::Tracker;
 use super::ledger::{Found, Ledger};
 use crate::file::{State, Tracked};
+use crate::locks::LONGEST_IN_NAME_LOCK;
 use crate::log::kept::Form;
-use crate::log::{Deed, Record};
+use crate::log::{Deed, Record, Removed};
 use crate::saved::Entry;
 
 /// What a call will have done to names, if it succeeds.
 #[derive(Default)]
 pub struct Renaming {
     gained: Vec<(Arc<Tracked>, Location)>,
+    /// The old and new names of files, and whether the job has yet to write them.
+    carried: Vec<(Location, Location, bool)>,
     /// The file that it unlinks.
     loser: Option<Arc<Tracked>>,
     /// The file that it moves or alters, and where that will be.
@@ -29,10 +32,12 @@ pub struct Renaming {
     new_name: Option<Location>,
     /// Others that are not the job's, and are in the log only for this call.
     strangers: Vec<Location>,
-    /// The name that it removes or moves, and whether that may be to release a lock.
-    old_name: Option<(Location, bool)>,
+    /// The name that it removes or moves, and what has it, if that may be a lock.
+    old_name: Option<(Location, Option<Removed>)>,
     /// The name that it makes, if the job had released that.
     retaken: Option<Location>,
+    /// The name that it removes, if that is another's and looks like a lock.
+    cleared: Option<Location>,
 }
 
 impl Tracker {
@@ -102,6 +107,15 @@ impl Ledger {
         Ok(())
     }
 
+    /// The file that was last said to be altered is about to get this name too.
+    pub fn will_link(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
+        let source = renaming.subject.as_ref();
+        renaming.carried.extend(
+            source.map(|(file, from)| (from.clone(), name.clone(), !file.state.lock().is_written)),
+        );
+        self.will_make(name, renaming)
+    }
+
     /// It must have just been looked at.
     pub fn will_alter_file(&mut self, file: &Tracked) {
         self.touch_file(file);
@@ -118,6 +132,7 @@ impl Ledger {
 
     pub fn will_remove(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
         renaming.old_name = Some((name.clone(), self.may_release(name)?));
+        self.note_if_cleared(name, renaming)?;
         self.will_unlink(name, renaming)
     }
 
@@ -202,7 +217,8 @@ impl Ledger {
         renaming: &mut Renaming,
     ) -> Result<()> {
         self.will_make(to, renaming)?;
-        renaming.old_name = Some((from.clone(), false));
+        renaming.old_name = Some((from.clone(), None));
+        self.note_if_cleared(from, renaming)?;
         renaming.subject = self.will_move(from, to, renaming)?.map(|it| (it, to.clone()));
         let mark = self.log.mark;
         let moved = renaming.gained.iter().filter(|(file, _)| !file.state.lock().is_written);
@@ -211,6 +227,18 @@ impl Ledger {
             true => self.will_move(to, from, renaming).map(drop),
             false => self.will_unlink(to, renaming),
         }
+    }
+
+    fn note_if_cleared(&self, name: &Location, renaming: &mut Renaming) -> Result<()> {
+        let status = (!self.turns.claimed.contains(name)).then(|| name.examine()).transpose()?;
+        let may_be_scripts = |it: &Statx| {
+            FileType::from_raw_mode(it.stx_mode.into()).is_dir()
+                || it.stx_size <= LONGEST_IN_NAME_LOCK
+                    && !self.touched.contains(name)
+                    && !self.names.contains_key(name)
+        };
+        renaming.cleared = status.flatten().filter(may_be_scripts).map(|_| name.clone());
+        Ok(())
     }
 
     fn note_if_stranger(&self, name: &Location, renaming: &mut Renaming) {
@@ -263,6 +291,8 @@ impl Ledger {
         self.touch(to)?;
         let moved = self.will_lose(from, renaming)?.map(|(file, _)| file);
         renaming.gained.extend(moved.clone().map(|file| (file, to.clone())));
+        let is_unwritten = moved.as_ref().map(|it| !it.state.lock().is_written);
+        renaming.carried.extend(is_unwritten.map(|it| (from.clone(), to.clone(), it)));
         Ok(moved)
     }
 
@@ -275,10 +305,15 @@ impl Ledger {
     }
 
     pub fn has_renamed(&mut self, renaming: Renaming) -> Result<()> {
-        let Renaming { gained, loser, subject, old_name, .. } = renaming;
-        if let Some((name, is_released)) = old_name {
+        let Renaming { gained, loser, subject, old_name, carried, cleared, .. } = renaming;
+        self.inputs.cleared.extend(cleared);
+        for (from, to, is_unwritten) in carried {
+            let is_anothers = is_unwritten && !self.inputs.is_childs(&from);
+            self.inputs.note_new_name(&from, &to, is_anothers);
+        }
+        if let Some((name, lock)) = old_name {
             self.turns.claimed.remove(&name);
-            is_released.then(|| self.has_released(name)).transpose()?;
+            lock.map(|it| self.has_released(name, Some(it))).transpose()?;
         }
         for (file, name) in gained {
             // Only to forget the name that it had.
@@ -323,7 +358,7 @@ impl Ledger {
             self.log.add(Record::NotMade(name));
         }
         if let Some(name) = renaming.retaken.filter(|it| !self.turns.released.contains(it)) {
-            self.has_released(name)?;
+            self.has_released(name, None)?;
         }
         self.log.flush()
     }

@@ -13,8 +13,8 @@ use super::ledger::Ledger;
 use super::renaming::Renaming;
 use crate::file::Tracked;
 use crate::locks::LONGEST_IN_NAME_LOCK;
-use crate::log::Record;
 use crate::log::imprint::Imprint;
+use crate::log::{Record, Removed};
 use crate::standing::Standing;
 
 #[derive(Default)]
@@ -65,19 +65,21 @@ impl Ledger {
         self.turns.claimed.insert(name.clone());
     }
 
-    /// The job is about to remove the name. Returns whether that may be to release a lock.
-    pub(super) fn may_release(&self, name: &Location) -> Result<bool> {
+    /// The job is about to remove the name. Returns what has it, if that may be a lock.
+    pub(super) fn may_release(&self, name: &Location) -> Result<Option<Removed>> {
         let status = self.turns.claimed.contains(name).then(|| name.examine()).transpose()?;
-        Ok(status.flatten().is_some_and(|it| match FileType::from_raw_mode(it.stx_mode.into()) {
-            // One file in it may name the holder.
-            FileType::Directory => self.touched.range(name.below()).nth(1).is_none(),
-            _ => it.stx_size <= LONGEST_IN_NAME_LOCK,
-        }))
+        let lock =
+            status.flatten().filter(|it| match FileType::from_raw_mode(it.stx_mode.into()) {
+                // One file in it may name the holder.
+                FileType::Directory => self.touched.range(name.below()).nth(1).is_none(),
+                _ => it.stx_size <= LONGEST_IN_NAME_LOCK,
+            });
+        Ok(lock.as_ref().map(Removed::new))
     }
 
-    pub(super) fn has_released(&mut self, name: Location) -> Result<()> {
+    pub(super) fn has_released(&mut self, name: Location, removed: Option<Removed>) -> Result<()> {
         self.turns.released.insert(name.clone());
-        self.log.add(Record::Released(name));
+        self.log.add(Record::Released(name, removed));
         self.log.flush()
     }
 

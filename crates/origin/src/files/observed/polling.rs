@@ -56,6 +56,9 @@ impl Request<'_> {
         // Either is noted in the ledger, which may be held for long.
         if !self.may_wait && (is_polling || is_first_read()) {
             return Err(Stop::WouldWait);
+        } else if is_polling && matches!(call, FileCall::Computed) {
+            let noted = tracker.with_inputs(|inputs, doings| inputs.has_computed(thread, doings));
+            return Ok(noted.map_err(|why| tracker.halt(why.to_string()))?);
         } else if !is_polling || !self.is_work(call) {
             return Ok(());
         }

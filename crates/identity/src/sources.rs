@@ -1,0 +1,40 @@
+//! An input may be read under a name that the job has given it, by a link or a rename. A command that
+//! is given again would find it under the first.
+
+use tessellate_hostfs::Location;
+
+use crate::{Input, Inputs, regular_file_at};
+
+impl Inputs {
+    /// What was at `from` is at `to` now. `is_anothers` says that the job did not put it at `from`.
+    pub fn note_new_name(&mut self, from: &Location, to: &Location, is_anothers: bool) {
+        let source = self.source_of(from).or_else(|| is_anothers.then(|| from.clone()));
+        match source.filter(|it| it != to) {
+            Some(source) => self.first_names.insert(to.clone(), source),
+            None => self.first_names.remove(to),
+        };
+    }
+
+    /// The job has made something new there.
+    pub fn forget_source(&mut self, name: &Location) {
+        self.first_names.remove(name);
+    }
+
+    pub(crate) fn source_of(&self, name: &Location) -> Option<Location> {
+        self.first_names.get(name).cloned()
+    }
+
+    /// The input has lost that name. It stays one if it is still, or again, at its first.
+    pub(crate) fn return_to_source(&mut self, name: &Location, mut input: Input) -> bool {
+        let Some(source) = self.source_of(name) else { return false };
+        let Some(status) = regular_file_at(&source).filter(|it| input.is(it)) else { return false };
+        input.was_altered(&status);
+        input.is_open = false;
+        if let Some(former) = self.former_files.remove(name) {
+            self.former_files.entry(source.clone()).or_insert(former);
+        }
+        let known = self.files.entry(source).or_insert(input);
+        known.usage = known.usage.max(input.usage);
+        true
+    }
+}
