@@ -36,6 +36,8 @@ pub struct Stats {
     #[serde(default)]
     pub visits: u64,
     #[serde(default)]
+    pub stays: u64,
+    #[serde(default)]
     pub prefetch_requests: u64,
 }
 

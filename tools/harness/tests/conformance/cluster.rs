@@ -5,7 +5,7 @@ use libtest_mimic::Trial;
 use tessellate_harness::{Mode, Outcome, Run, Stats, Status};
 
 use crate::guest::Guest;
-use crate::{recovery, trial};
+use crate::{forcing, recovery, trial};
 
 pub fn trials() -> Vec<Trial> {
     let mut trials = vec![
@@ -17,6 +17,7 @@ pub fn trials() -> Vec<Trial> {
         trial("cluster::spread_uses_every_node".into(), spread_uses_every_node),
         trial("cluster::churn_moves_threads".into(), churn_moves_threads),
         trial("cluster::churn_keeps_to_the_budget".into(), churn_keeps_to_the_budget),
+        trial("cluster::shortcuts_are_forced".into(), shortcuts_are_forced),
         trial("cluster::recovery_restores_all_state".into(), || recovery::restores("restored.c")),
         trial("cluster::recovery_restores_a_child".into(), || recovery::restores("watchdog.c")),
         trial("cluster::everyday_programs_are_quiet".into(), everyday_programs_are_quiet),
@@ -158,6 +159,18 @@ fn spread_uses_every_node() -> Result<()> {
 fn churn_moves_threads() -> Result<()> {
     let stats = stats_of("registers.c", Mode::Churn)?;
     ensure!(stats.migrations >= 40, "{stats:#?}");
+    Ok(())
+}
+
+fn shortcuts_are_forced() -> Result<()> {
+    let (mut visits, mut stays, mut lines) = (0, 0, 0);
+    for file in ["barrier.c", "condvar.c", "mutex.c"] {
+        let stats = |option| succeed(&Guest::named(file)?, &forcing(option), &[])?.stats();
+        let visiting = stats("--visits")?;
+        (visits, stays) = (visits + visiting.visits, stays + visiting.stays);
+        lines += stats("--lines")?.lines_lent;
+    }
+    ensure!(visits > 0 && stays > 0 && lines > 0, "{visits} visits, {stays} stays, {lines} lines");
     Ok(())
 }
 

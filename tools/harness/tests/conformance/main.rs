@@ -29,6 +29,11 @@ const MIGHT_NOTICE_TRANSLATION: [&str; 9] = [
     "straddle",
 ];
 
+/// Spread, with a shortcut forced that these small programs would seldom earn.
+const FORCED: [&str; 2] = ["--visits", "--lines"];
+/// Their threads fight for words, which is what those shortcuts are for.
+const CONTENDERS: [&str; 13] = ["barrier", "condvar", "futex", "mprotect", "mutex", "once", "openmp", "robust_mutex", "rwlock", "semaphore", "spinlock", "standard_library", "straddle"];
+
 type Check = fn(&Guest) -> Result<()>;
 const HANDOVERS: [(&str, Check); 3] = [
     ("resumed", |it| compare(it, &handover::resumed(it.run()?, None)?, &on_linux(it)?)),
@@ -48,6 +53,13 @@ fn main() -> Result<()> {
             let guest = guest.clone();
             let name = format!("{}::{}", mode.name(), guest.name);
             add(trial(name, move || agrees_with_linux(&guest, mode)));
+        }
+        let contends = CONTENDERS.iter().any(|name| guest.name.starts_with(name));
+        for option in FORCED.into_iter().filter(|_| contends) {
+            let guest = guest.clone();
+            add(trial(format!("{}::{}", option.trim_start_matches('-'), guest.name), move || {
+                compare(&guest, &guest.run()?.under_tessellate(forcing(option)).finish()?, &on_linux(&guest)?)
+            }));
         }
         if MIGHT_NOTICE_TRANSLATION.iter().any(|name| guest.name.starts_with(name)) {
             let guest = guest.clone();
@@ -83,6 +95,10 @@ fn agrees_with_linux(guest: &Guest, mode: Mode) -> Result<()> {
     let native = on_linux(guest)?;
     let actual = guest.run()?.under_tessellate(mode.options(&guest.memory)).finish()?;
     compare(guest, &actual, &native)
+}
+
+fn forcing(option: &str) -> Vec<&str> {
+    [Mode::Spread.options(""), vec![option, "random"]].concat()
 }
 
 fn agrees_when_translated(guest: &Guest) -> Result<()> {
