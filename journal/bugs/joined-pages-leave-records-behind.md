@@ -1,13 +1,13 @@
 # `joined-pages-leave-records-behind`
 
-**Showed.** pages are split, joined and unmapped, at ever new addresses. The workers grow, outside their budgets.
+**Showed.** Pages are split and unmapped, at ever new addresses. The workers grow, outside their budgets.
 
-**Cause.** at the end of its term a page is pinned to be joined, even if it has been unmapped, which leaves a record of its extent: 30 a second here.
+**Cause.** At the end of its term a page was pinned to be joined, even if it had been unmapped, which left a record of its extent.
 
-**Tried.** the parts and the policy's records, which were nearly all of it, are now given back (journal/bugs/parts-of-whole-pages-keep-their-records.md). This case is too short to show that, since buffers and tables grow by 20 MB in the first 40 s. To skip the join where the node has no rights is not safe: the page may only have been protected, and would stay split without counting against the limit of split pages.
+**Fix.** A node that has no rights to the page asks its authority, and skips the join only if nothing is mapped there. To skip it wherever there are no rights is not safe: the page may only have been protected. After some 1,300 splits, 950 entries were left. Now it is 50 to 200, of which up to 85 are there with no split. The rest are pages that were unmapped in the midst of a conversion.
 
-**Seen.** every time.
+The case used to measure the workers' memory, which buffers and tables raise by 20 MB in the first 40 s, with or without the bug. It now counts the directory's entries.
 
-**Open.** A fix is left to try.
+**Cost.** One round trip before such a join.
 
 **Test.** `tests/bugs/cases/joined-pages-leave-records-behind`.

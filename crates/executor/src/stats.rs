@@ -81,13 +81,19 @@ impl Stats {
         self.fault_us.all().map(|it| it.lock().0.len()).sum()
     }
 
-    pub fn report(&self, usage: Usage, decisions: Vec<Decision>) -> NodeStats {
+    pub fn report(
+        &self,
+        usage: Usage,
+        decisions: Vec<Decision>,
+        directory_entries: u64,
+    ) -> NodeStats {
         let Waits(mut histogram) = Waits::default();
         self.fault_us.all().for_each(|it| histogram += &it.lock().0);
         let buckets = histogram.iter_recorded();
         NodeStats {
             usage,
             decisions,
+            directory_entries,
             remote_faults: histogram.len(),
             fault_us: buckets.map(|b| (b.value_iterated_to(), b.count_at_value())).collect(),
             directory_requests: self.directory_requests.get(),

@@ -157,6 +157,7 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         "input_bytes_read_directly": total(|node| node.input_bytes_read_directly),
         "calls_on_loan": total(|node| node.calls_on_loan),
         "input_bytes_saved": total(|node| node.input_bytes_saved),
+        "directory_entries": total(|node| node.directory_entries),
         "calls_on_lines": total(|node| node.calls_on_lines),
         "evicted_pages": total(|node| node.evicted_pages),
         "migrations": total(|node| node.migrations),

@@ -174,6 +174,8 @@ pub struct NodeStats {
     pub input_bytes_saved: u64,
     /// Those of the first that went through shared memory.
     pub calls_on_lines: u64,
+    /// How many extents its share of the directory has at the end.
+    pub directory_entries: u64,
     /// Running threads that arrived from another node.
     pub migrations: u64,
     /// Requests for pages that had to wait for room to send them.

@@ -17,7 +17,7 @@ use crate::eviction::{adopt, still_to_come};
 use crate::link::Queries;
 use crate::mailbox::Mail;
 use crate::memory::{Actions, Memory};
-use crate::messages::{Peer, PeerReply, Question, Search};
+use crate::messages::{Peer, PeerReply, Question, SHARDS, Search};
 use crate::node::{Node, Surroundings};
 
 pub struct Inbox {
@@ -145,9 +145,12 @@ impl Inbox {
                 crate::tracing::flush(mesh);
                 relay.add_figures(node.sampler.take_last());
                 let decisions = node.placer.decisions.lock().clone();
-                relay.answer(Answer::Finished(Box::new(
-                    node.stats.report(node.accounting.usage(), decisions),
-                )));
+                let entries = |index| node.memory.with_shard(index, |it| it.directory_len() as u64);
+                relay.answer(Answer::Finished(Box::new(node.stats.report(
+                    node.accounting.usage(),
+                    decisions,
+                    (0..SHARDS).map(entries).sum(),
+                ))));
             }
         }
     }

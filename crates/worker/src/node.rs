@@ -21,7 +21,7 @@ use crate::lines::LentLines;
 use crate::link::{Link, Queries, Relay};
 use crate::lulls::Lulls;
 use crate::mailbox::Mailboxes;
-use crate::mappings::Mappings;
+use crate::mappings::{MappingClient, Mappings};
 use crate::memory::Memory;
 use crate::messages::Peer;
 use crate::origin::{Lines, Loans, Origin};
@@ -188,7 +188,14 @@ impl Node {
         link.spawn("copier", || predictors.copier.run(link, memory));
         link.spawn("evictor", || evict(link, memory, stats, mailboxes.open()));
         if link.plan.shortcuts.split_pages {
-            link.spawn("splitter", || splitter.serve(mailboxes.open(), || placer.is_spread()));
+            link.spawn("splitter", || {
+                let client = MappingClient::new(mappings, mailboxes.open().into());
+                splitter.serve(
+                    mailboxes.open(),
+                    || placer.is_spread(),
+                    |page| client.ask_rights(page.addr()).is_some(),
+                )
+            });
         }
         link.spawn("placement", || placement::watch(placer, directory, sampler));
         link.spawn("sampler", || sampler::watch(sampler, memory, threads));

@@ -1,7 +1,8 @@
 //! Calls that ask or tell something about pages, and change no mapping.
 
-use tessellate_types::{Addr, Backing, PAGE_SIZE, Region, Sharing, Span};
+use tessellate_types::{Addr, Backing, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE};
 
+use super::populate::{copy_private_pages, populate};
 use super::{Contents, pages, shared_files};
 use crate::context::{Context, SysResult};
 use crate::{Errno, files};
@@ -10,12 +11,11 @@ const MADV_COLLAPSE: i32 = 25;
 
 /// Advice that a program cannot tell was ignored.
 #[rustfmt::skip]
-const HINTS: [i32; 17] = [
+const HINTS: [i32; 15] = [
     libc::MADV_NORMAL, libc::MADV_RANDOM, libc::MADV_SEQUENTIAL, libc::MADV_WILLNEED,
     libc::MADV_DOFORK, libc::MADV_KEEPONFORK, libc::MADV_MERGEABLE,
     libc::MADV_UNMERGEABLE, libc::MADV_HUGEPAGE, libc::MADV_NOHUGEPAGE, MADV_COLLAPSE,
     libc::MADV_DONTDUMP, libc::MADV_DODUMP, libc::MADV_COLD, libc::MADV_PAGEOUT,
-    libc::MADV_POPULATE_READ, libc::MADV_POPULATE_WRITE,
 ];
 
 pub fn madvise(cx: &mut Context, start: Addr, len: u64, advice: i32) -> SysResult {
@@ -25,6 +25,12 @@ pub fn madvise(cx: &mut Context, start: Addr, len: u64, advice: i32) -> SysResul
         libc::MADV_FREE => may_free,
         libc::MADV_REMOVE => may_remove,
         libc::MADV_DONTFORK => return cx.refuse("MADV_DONTFORK", Errno::EINVAL),
+        libc::MADV_POPULATE_READ => {
+            |cx, it| Ok(populate(cx.machine, it, Prot::READ).and(Ok(false))?)
+        }
+        libc::MADV_POPULATE_WRITE => {
+            |cx, it| Ok(populate(cx.machine, it, Prot::WRITE).and(Ok(false))?)
+        }
         _ if HINTS.contains(&advice) => |_, _| Ok(false),
         _ => return Err(Errno::EINVAL.into()),
     };
@@ -91,22 +97,41 @@ pub fn mincore(cx: &mut Context, start: Addr, len: u64, report: Addr) -> SysResu
 }
 
 pub fn mlock(cx: &mut Context, start: Addr, len: u64) -> SysResult {
+    mlock2(cx, start, len, 0)
+}
+
+pub fn munlock(cx: &mut Context, start: Addr, len: u64) -> SysResult {
+    around(cx, start, len)?.verdict()
+}
+
+fn around(cx: &mut Context, start: Addr, len: u64) -> Result<Contents, Errno> {
     let Span { start, end } = Span::at(start, len).page_aligned();
-    Contents::of(cx.machine, pages(start, end - start, Errno::ENOMEM)?).verdict()
+    Ok(Contents::of(cx.machine, pages(start, end - start, Errno::ENOMEM)?))
 }
 
 pub fn mlock2(cx: &mut Context, start: Addr, len: u64, flags: u32) -> SysResult {
-    if flags & !libc::MLOCK_ONFAULT == 0 {
-        mlock(cx, start, len)
-    } else {
-        Err(Errno::EINVAL.into())
+    if flags & !libc::MLOCK_ONFAULT != 0 {
+        return Err(Errno::EINVAL.into());
     }
+    let contents = around(cx, start, len)?;
+    contents.verdict()?;
+    if flags != libc::MLOCK_ONFAULT {
+        contents.regions.iter().for_each(|&it| copy_private_pages(cx.machine, it));
+    }
+    Ok(0)
 }
 
-pub fn mlockall(_: &mut Context, flags: i32) -> SysResult {
+pub fn mlockall(cx: &mut Context, flags: i32) -> SysResult {
     let which = flags & !libc::MCL_ONFAULT;
     let is_valid = which != 0 && which & !(libc::MCL_CURRENT | libc::MCL_FUTURE) == 0;
-    if is_valid { Ok(0) } else { Err(Errno::EINVAL.into()) }
+    if !is_valid {
+        return Err(Errno::EINVAL.into());
+    }
+    if flags & !libc::MCL_FUTURE == libc::MCL_CURRENT {
+        let all = Contents::of(cx.machine, USER_SPACE).regions;
+        all.into_iter().for_each(|it| copy_private_pages(cx.machine, it));
+    }
+    Ok(0)
 }
 
 pub fn munlockall(_: &mut Context) -> SysResult {

@@ -82,6 +82,10 @@ fn check_growth(
     if more == 0 {
         return Ok(());
     }
+    // On Linux the new part has what it had before the mapping shrank, or else gives `SIGBUS`.
+    if source.mapping.backing == Backing::Zeroes && source.mapping.sharing.is_shared() {
+        return cx.refuse("growing a shared mapping that has no file", Errno::ENOMEM);
+    }
     if source.mapping.backing == Backing::Zeroes && source.mapping.prot.covers(Prot::WRITE) {
         commit(cx, more)?;
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use tessellate_linux::{Errno, Place};
-use tessellate_protocol::mapping::{Area, COMMONS, Reply, Request, authorities};
+use tessellate_protocol::mapping::{Area, COMMONS, Reply, Request, ZONED_SPAN, authorities};
 use tessellate_sys::guest_span_at;
 use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span, USER_SPACE};
 
@@ -90,7 +90,25 @@ impl MappingClient {
         [(self.link.id, Area::Own), (COMMONS, Area::Commons)]
             .into_iter()
             .find_map(try_in)
-            .ok_or(Errno::ENOMEM)
+            .map_or_else(|| self.map_across_zones(len, mapping), Ok)
+    }
+
+    /// From the top down, since each node uses its lowest zone first.
+    fn map_across_zones(&self, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
+        loop {
+            let mut end = ZONED_SPAN.end;
+            for Region { span, .. } in self.list_regions(ZONED_SPAN).into_iter().rev() {
+                if end - span.end.min(end) < len {
+                    end = span.start.max(ZONED_SPAN.start);
+                }
+            }
+            if end - ZONED_SPAN.start < len {
+                return Err(Errno::ENOMEM);
+            }
+            if self.map_vacant(Region { span: Span::at(end - len, len), mapping }).is_ok() {
+                return Ok(end - len);
+            }
+        }
     }
 
     fn map_vacant(&self, region: Region) -> Result<(), Errno> {

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 pub use reliance::Reliance;
 use reliance::Reliances;
 use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::Outcome;
 use tessellate_protocol::mapping::{Asker, Authority, Effect, Reply};
 use tessellate_types::{Addr, NodeId, Span};
 
@@ -56,8 +57,25 @@ impl Mappings {
 
     pub fn on_revoke(&self, asker: Asker, span: Span, revoke_lines: impl FnOnce()) {
         self.memory.cached_mappings.revoke(span);
+        self.end_dependent_waits(span);
         revoke_lines();
         self.reliances.acknowledge(self.link, asker, span);
+    }
+
+    /// Each is answered as if there were no room, and so begins again. What it sent for is then only a guess.
+    fn end_dependent_waits(&self, span: Span) {
+        let waits = self.memory.cached_mappings.dependent_waits.lock().clone();
+        for (page, ticket) in waits.into_iter().filter(|it| span.contains(it.0.addr())) {
+            let was_waiting = self.memory.as_handler(|actions| {
+                self.memory.shard(page.extent()).step(actions, |shard, host| {
+                    let is_waiting = !shard.is_pinned(page.extent(), ticket);
+                    is_waiting.then(|| shard.release(host, page.extent(), ticket)).is_some()
+                })
+            });
+            if was_waiting {
+                self.mailboxes.deliver(ticket, Mail::Pages(Outcome::NoRoom));
+            }
+        }
     }
 
     pub fn on_reply(&self, ticket: Ticket, reply: Reply) {

@@ -1,6 +1,6 @@
 //! Which addresses this node's threads may touch, apart from which pages are here.
 
-use antidote::RwLock;
+use antidote::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::{Asker, Regions, Request, authorities};
@@ -23,6 +23,8 @@ pub struct CachedMappings {
     window: &'static Window,
     /// Taken before `state`. It is apart so that work which holds it can still look at the rights.
     revocations: RwLock<()>,
+    /// The waits for pages that must end if the rights to those do.
+    pub dependent_waits: Mutex<Vec<(Page, Ticket)>>,
     state: RwLock<State>,
 }
 
@@ -46,6 +48,7 @@ impl CachedMappings {
             link,
             window,
             revocations: RwLock::new(()),
+            dependent_waits: Mutex::default(),
             state: RwLock::new(State::default()),
         }
     }

@@ -1,7 +1,7 @@
 //! Getting a page and all of its parts, to split it or to join it.
 
 use tessellate_linux::Interrupted;
-use tessellate_protocol::coherence::{Goal, Need, Outcome, PinSet, conversion_needs};
+use tessellate_protocol::coherence::{Goal, Holdings, Need, Outcome, PinSet, conversion_needs};
 use tessellate_types::{Backing, Page, PageSet};
 
 use crate::mailbox::{Mail, Mailbox, Patience};
@@ -50,14 +50,53 @@ impl Converter<'_> {
         all.retain(|&it| self.with_pins(|pins| self.begin(it, pins)) != Ok(Some(false)));
     }
 
-    /// Whether the page is known to hold a store. It is fetched for reading.
-    pub fn is_written(&self, page: Page) -> bool {
+    /// Whether the page is known to hold a store. It is fetched for reading. `None` if there is no room.
+    fn is_written(&self, page: Page) -> Result<Option<bool>, Interrupted> {
         let (extent, pages) = (page.extent(), page.as_set());
         let need = Need { extent, goal: Goal::Read, pages, want: PageSet::EMPTY };
         self.with_pins(|pins| {
-            self.pin(need, pins) == Ok(true)
-                && !self.memory.holdings(extent).unwritten().overlaps(pages)
+            let is_written = || !self.memory.holdings(extent).unwritten().overlaps(pages);
+            Ok(self.pin(need, pins)?.then(is_written))
         })
+    }
+
+    /// A pin for writing counts as a store, after which a page follows no file. So it is taken only of
+    /// a page that follows none, and only while the mapping is the one that showed that. Returns whether
+    /// it was taken, or `None` to try again.
+    fn pin_page(
+        &self,
+        page: Page,
+        need: Need,
+        pins: &mut PinSet,
+    ) -> Result<Option<bool>, Interrupted> {
+        let cached = &self.memory.cached_mappings;
+        let region = cached.region(page.addr()).map(|it| it.clip(page.span()));
+        let is_marker = |has: Holdings| has.split.contains(page.slot());
+        if region.is_none_or(|it| it.mapping.is_anyones_private_file())
+            && !is_marker(self.memory.holdings(need.extent))
+            && let verdict @ (None | Some(false)) = self.is_written(page)?
+        {
+            return Ok(verdict);
+        }
+        let ticket = self.mailbox.ticket();
+        let has_asked = self.memory.step(need.extent, |shard, host| {
+            let is_marker = is_marker(shard.holdings(need.extent));
+            let ask = || {
+                cached.dependent_waits.lock().push((page, ticket));
+                pins.add(need.extent, ticket);
+                shard.acquire(host, ticket, need)
+            };
+            match region {
+                Some(region) => cached.while_mapped(region, ask),
+                None => is_marker.then(ask),
+            }
+        });
+        if has_asked.is_none() {
+            return Ok(region.is_none().then_some(false));
+        }
+        let mail = self.mailbox.wait_with(self.patience);
+        cached.dependent_waits.lock().retain(|it| it.1 != ticket);
+        Ok((unpack!(mail?, Mail::Pages(it) => it) != Outcome::NoRoom).then_some(true))
     }
 
     /// `None` if there is no room.
@@ -67,6 +106,9 @@ impl Converter<'_> {
         pins: &mut PinSet,
     ) -> Result<Option<bool>, Interrupted> {
         let Some(is_due) = self.begin(conversion, pins)? else { return Ok(None) };
+        if pins.is_empty() {
+            return Ok(Some(false));
+        }
         for need in conversion.needs().skip(1).filter(|_| is_due) {
             if !self.pin(need, pins)? {
                 return Ok(None);
@@ -91,8 +133,9 @@ impl Converter<'_> {
         pins: &mut PinSet,
     ) -> Result<Option<bool>, Interrupted> {
         let mut needs = conversion.needs();
-        if !self.pin(needs.next().expect("the page is first"), pins)? {
-            return Ok(None);
+        let first = needs.next().expect("the page is first");
+        if let verdict @ (None | Some(false)) = self.pin_page(conversion.page(), first, pins)? {
+            return Ok(verdict);
         }
         let is_due = match conversion {
             Conversion::Join(page) => self.memory.holdings(page.extent()).split,

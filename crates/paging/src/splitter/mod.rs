@@ -191,8 +191,13 @@ impl Splitter {
         self.thread.get().inspect(|thread| thread.unpark());
     }
 
-    /// The splitter's own thread.
-    pub fn serve(&self, mailbox: Mailbox, is_spread: impl Fn() -> bool) {
+    /// The splitter's own thread. `is_mapped` asks the page's authority for rights.
+    pub fn serve(
+        &self,
+        mailbox: Mailbox,
+        is_spread: impl Fn() -> bool,
+        is_mapped: impl Fn(Page) -> bool,
+    ) {
         self.thread.get_or_init(thread::current);
         let (mut next_tick, mut was_spread) = (self.link.now(), false);
         let idle_tick = TICK.max(IDLE_TICK_PER_NODE * self.link.plan.nodes.into());
@@ -210,7 +215,7 @@ impl Splitter {
                 Vec::from_iter(self.suggestions.lock().extract_if(.., |_, _| true).take(BATCH));
             match batch.is_empty() {
                 true => thread::park_timeout(next_tick.since(now)),
-                false => self.follow(&mailbox, batch),
+                false => self.follow(&mailbox, batch, &is_mapped),
             }
         }
     }
@@ -227,7 +232,12 @@ impl Splitter {
         ended.for_each(|(&page, _)| self.suggest(Join(page)));
     }
 
-    fn follow(&self, mailbox: &Mailbox, batch: Vec<(Conversion, Vec<Wanted>)>) {
+    fn follow(
+        &self,
+        mailbox: &Mailbox,
+        batch: Vec<(Conversion, Vec<Wanted>)>,
+        is_mapped: impl Fn(Page) -> bool,
+    ) {
         let (mut terms, memory) = (self.terms.lock(), self.memory);
         if memory.is_refusing_offers() {
             return;
@@ -240,15 +250,15 @@ impl Splitter {
         let mut due = Vec::from_iter(batch.iter().filter_map(|&(conversion, ref wanted)| {
             let is_guess = is_at_random || !wanted.is_empty();
             let is_harmful = matches!(conversion, Split(page)
-                if self.may_follow_file(page) && (is_guess || !converter.is_written(page)));
+                if self.may_follow_file(page) && is_guess);
             (!is_harmful).then_some(conversion)
         }));
         // To fetch a page that has been unmapped since would leave a record of it for good.
-        let is_late = |page: Page| {
-            memory.window.split().contains(page)
-                || memory.cached_mappings.region(page.addr()).is_none()
-        };
-        due.retain(|it| !matches!(it, Split(page) if is_late(*page)));
+        let has_rights = |page: Page| memory.cached_mappings.region(page.addr()).is_some();
+        due.retain(|&it| match it {
+            Split(page) => !memory.window.split().contains(page) && has_rights(page),
+            Join(page) => has_rights(page) || is_mapped(page),
+        });
         due.truncate(due.partition_point(|it| matches!(it, Join(_))) + room);
         converter.prepare(&mut due);
         for &(conversion, ref wanted) in &batch {

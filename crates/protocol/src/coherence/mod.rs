@@ -364,6 +364,10 @@ impl<C> Shard<C> {
         self.directory.range(first..=last).map(|(extent, _)| *extent)
     }
 
+    pub fn directory_len(&self) -> usize {
+        self.directory.len()
+    }
+
     /// Whether no transfer, recall or request is under way here.
     pub fn is_settled(&self) -> bool {
         self.active.values().all(|state| state.is_settled())

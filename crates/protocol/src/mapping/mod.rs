@@ -24,7 +24,7 @@ pub use authority::{Authority, Effect};
 pub use regions::Regions;
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span};
-pub use zones::{COMMONS, authorities};
+pub use zones::{COMMONS, ZONED_SPAN, authorities};
 
 use crate::Ticket;
 

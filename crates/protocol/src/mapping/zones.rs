@@ -5,6 +5,9 @@ use tessellate_types::{Addr, NodeId, Span, USER_SPACE, WINDOW};
 /// The lower half of the window, where programs are loaded and very large mappings go.
 pub(super) const COMMONS_SPAN: Span = Span { start: WINDOW.start, end: Addr(WINDOW.end.0 / 2) };
 
+/// The upper half.
+pub const ZONED_SPAN: Span = Span { start: COMMONS_SPAN.end, end: WINDOW.end };
+
 /// Nothing new is put here, but an adopted process may have most of its memory here.
 const ABOVE_WINDOW: Span = Span { start: WINDOW.end, end: USER_SPACE.end };
 

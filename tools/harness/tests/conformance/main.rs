@@ -32,7 +32,21 @@ const MIGHT_NOTICE_TRANSLATION: [&str; 9] = [
 /// Spread, with a shortcut forced that these small programs would seldom earn.
 const FORCED: [&str; 2] = ["--visits", "--lines"];
 /// Their threads fight for words, which is what those shortcuts are for.
-const CONTENDERS: [&str; 13] = ["barrier", "condvar", "futex", "mprotect", "mutex", "once", "openmp", "robust_mutex", "rwlock", "semaphore", "spinlock", "standard_library", "straddle"];
+const CONTENDERS: [&str; 13] = [
+    "barrier",
+    "condvar",
+    "futex",
+    "mprotect",
+    "mutex",
+    "once",
+    "openmp",
+    "robust_mutex",
+    "rwlock",
+    "semaphore",
+    "spinlock",
+    "standard_library",
+    "straddle",
+];
 
 type Check = fn(&Guest) -> Result<()>;
 const HANDOVERS: [(&str, Check); 3] = [
@@ -58,7 +72,11 @@ fn main() -> Result<()> {
         for option in FORCED.into_iter().filter(|_| contends) {
             let guest = guest.clone();
             add(trial(format!("{}::{}", option.trim_start_matches('-'), guest.name), move || {
-                compare(&guest, &guest.run()?.under_tessellate(forcing(option)).finish()?, &on_linux(&guest)?)
+                compare(
+                    &guest,
+                    &guest.run()?.under_tessellate(forcing(option)).finish()?,
+                    &on_linux(&guest)?,
+                )
             }));
         }
         if MIGHT_NOTICE_TRANSLATION.iter().any(|name| guest.name.starts_with(name)) {

@@ -21,7 +21,7 @@ use tessellate_linux::calls::{
 };
 use tessellate_types::{FileId, Tid};
 
-use super::copies::WHOLE_FILE;
+use super::copies::{WHOLE_FILE, is_memory_file};
 use super::{MappedFiles, is_code};
 use crate::OriginState;
 use crate::files::Description;
@@ -70,6 +70,8 @@ struct Watched {
     mixed_at: Option<Instant>,
     /// Counts the beginnings and ends of the job's own changes, which spoil a look that they overlap.
     version: u64,
+    /// For a memfd whose stamp is trusted only because no child has lived since then.
+    unshared_since: Option<Instant>,
     /// By another process.
     is_changed: bool,
     may_be_private: bool,
@@ -185,6 +187,7 @@ impl MappedFiles {
                 right_at: Instant::now(),
                 mixed_at: None,
                 version: 0,
+                unshared_since: None,
                 is_changed: false,
                 may_be_private: false,
                 is_behind: false,
@@ -283,15 +286,35 @@ impl MappedFiles {
                 is_settled(status)
                     && (has_writer(file) == Some(false) || show_next_store(job, file))
             };
+            let unshared_since = Some(Instant::now()).filter(|_| {
+                is_private
+                    && self.reader(id).is_some_and(|it| is_memory_file(&it))
+                    && !job.has_descendant()
+            });
             let status = self.reader(id).and_then(|file| {
-                fstat(&file).ok().filter(|status| !is_private || will_tell(&file, status))
+                fstat(&file).ok().filter(|status| {
+                    !is_private || unshared_since.is_some() || will_tell(&file, status)
+                })
             });
             self.watch.lock().files.entry(id).and_modify(|it| {
+                it.unshared_since = unshared_since;
                 (it.stamp, it.is_timed, it.version) = (status.map(stamp_of), false, it.version + 1);
                 (it.is_changed, it.is_behind) = (false, it.may_be_private);
             });
         }
         changed
+    }
+
+    /// First forgets the stamps that a child may have made worthless.
+    fn files_to_look_at(&self, job: &OriginState) -> Vec<FileId> {
+        let files =
+            Vec::from_iter(self.watch.lock().files.iter().map(|(&id, it)| (id, it.unshared_since)));
+        for &(id, since) in &files {
+            if since.is_some_and(|it| job.has_had_descendant_since(it)) {
+                self.watch.lock().files.entry(id).and_modify(|it| it.stamp = None);
+            }
+        }
+        files.into_iter().map(|(id, _)| id).collect()
     }
 
     fn look(&self, id: FileId, depth: Depth) {
@@ -388,8 +411,7 @@ impl OriginState {
             _ => taken.as_ref().is_some_and(|it| it.signal.is_some()).then_some(Depth::ReadPages),
         };
         if let Some(depth) = depth {
-            let files = Vec::from_iter(mapped.watch.lock().files.keys().copied());
-            for id in files {
+            for id in mapped.files_to_look_at(self) {
                 // Its change may have been undone by the next periodic look.
                 let is_in_doubt = mapped.watch.lock().stored_by_others.contains(&id);
                 mapped.look(id, if is_in_doubt { Depth::AllPages } else { depth });
@@ -440,8 +462,7 @@ impl OriginState {
                 rest = PERIOD;
                 continue;
             }
-            let files = Vec::from_iter(mapped.watch.lock().files.keys().copied());
-            for id in files {
+            for id in mapped.files_to_look_at(&job) {
                 mapped.look_and_time(id, Depth::AllPages, |file| show_next_store(&job, file));
             }
             rest = PERIOD.max(start.elapsed() * REST_PER_WORK);
