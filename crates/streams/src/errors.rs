@@ -2,22 +2,29 @@
 //!
 //! That file is also ours, the script's and the scheduler's, so it is neither cut nor replaced. Each
 //! write is noted first, without a sync, and a rollback overwrites those very bytes with spaces.
+//! What came before the cut is given again from a [`copy`], if the file has lost it.
+
+mod copy;
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
 use blake3::Hasher;
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, fcntl_getfl, fstat, tell};
+use rustix::pipe::PIPE_BUF;
 use serde::{Deserialize, Serialize};
 use tessellate_formats::Kind;
+use tessellate_hostfs::terminal;
 use tessellate_hostfs::{FileIdentity, Location, Time, examine, inode_of, reopen};
 use tessellate_rollback::{Fence, Launch, Tracker, frame, unframe};
 
+use self::copy::ErrorCopy;
 use crate::log::{find, read};
 
 /// The mark of the undo log follows.
@@ -36,13 +43,18 @@ enum Entry {
     },
 }
 
+/// As in its [`Entry`].
+type Written = (u64, u64, [u8; 32]);
+
 #[derive(Default)]
-pub struct ErrorFile(Mutex<Option<Notes>>);
+pub struct ErrorFile(Mutex<(Option<Notes>, ErrorCopy)>);
 
 /// Those since one cut.
 struct Notes {
     fence: Arc<Fence>,
     name: String,
+    /// The first entry.
+    head: Vec<u8>,
     file: Option<File>,
     /// Where the entry of `last` belongs.
     place: u64,
@@ -59,10 +71,13 @@ struct Stretch {
 impl ErrorFile {
     /// For when the tracker has just been restored or cut.
     pub fn begin(&self, tracker: &Tracker) {
-        let (fence, name) =
-            (tracker.fence.clone(), format!("{PREFIX}{}", tracker.ledger.lock().log.mark));
-        *self.0.lock() =
-            Some(Notes { fence, name, file: None, place: 0, last: Stretch::default() });
+        let (fence, mark) = (tracker.fence.clone(), tracker.ledger.lock().log.mark.to_string());
+        let (notes, copy) = &mut *self.0.lock();
+        if let Some(Notes { head, last, .. }) = notes.take().filter(|it| it.last.hasher.count() > 0) {
+            let _ = copy.seal(&fence, &mark, &[head, last.entry()].concat());
+        }
+        let (name, last) = (format!("{PREFIX}{mark}"), Stretch::default());
+        *notes = Some(Notes { fence, name, head: Vec::new(), file: None, place: 0, last });
     }
 
     /// `write` is to put `bytes` in `file`, at `offset` or else at its own.
@@ -73,7 +88,7 @@ impl ErrorFile {
         bytes: &[u8],
         write: impl FnOnce() -> rustix::io::Result<usize>,
     ) -> rustix::io::Result<usize> {
-        let mut notes = self.0.lock();
+        let (notes, copy) = &mut *self.0.lock();
         let notes = notes.as_mut().expect("an epoch has begun");
         let appends = fcntl_getfl(&file)?.contains(OFlags::APPEND);
         let place_after = |count: usize| match offset {
@@ -85,6 +100,7 @@ impl ErrorFile {
         notes.save(&file, &Stretch::of(at, bytes));
         let outcome = write();
         let written = &bytes[..outcome.unwrap_or(0)];
+        copy.add(&notes.fence, written);
         let is_alone = place_after(written.len()) == Ok(at + written.len() as u64);
         let found = || find(&*open_again(launch, &file, OFlags::RDONLY)?, at, written).ok()?;
         if let Some(at) = if is_alone { Some(at) } else { found() } {
@@ -97,30 +113,29 @@ impl ErrorFile {
     }
 
     /// All that was written since the cut with that `mark`, or ever. It can be tried again.
-    pub fn take_back(launch: &Launch, fence: &Fence, mark: Option<String>) -> Result<()> {
+    pub fn take_back(&self, launch: &Launch, fence: &Fence, mark: Option<String>) -> Result<()> {
+        let (notes, copy) = &mut *self.0.lock();
+        let is_new_launcher = notes.take().is_none();
+        let seal;
+        (*copy, seal) = ErrorCopy::at(fence, mark.as_deref())?;
+        let seal = seal.filter(|_| is_new_launcher);
+        let (sealed, last) = seal.as_ref().map_or(Ok((None, Vec::new())), |it| load(launch, it))?;
+        let is_lost = !sealed.as_ref().is_some_and(|file| last.iter().all(|it| is_in(file, it)));
+        // All that it holds now is another's.
+        let rewritten = sealed.filter(|_| is_lost).and_then(|it| inode_of(&it));
         for name in fence.list(PREFIX)?.into_iter().filter(|it| Some(it) >= mark.as_ref()) {
             let path = fence.own(format!("{PREFIX}{name}"));
-            let notes = fs::read(&path)?;
-            let (mut rest, mut file) = (&notes[..], None);
-            while let Some((entry, more)) = unframe(Kind::ERROR_ENTRY, rest) {
-                match (entry, &file) {
-                    (Entry::File(name, born), _) => {
-                        let found = find_file(launch, name)
-                            .filter(|it| birth(it).zip(born).is_none_or(|(now, then)| now == then));
-                        file = found.and_then(|it| open_again(launch, it, OFlags::RDWR));
-                    }
-                    (Entry::Written { at, len, hash }, Some(file)) => blank(file, at, len, hash)?,
-                    (Entry::Written { .. }, None) => {}
-                }
-                rest = more;
-            }
+            let (file, written) = load(launch, &path)?;
+            let file = file.filter(|it| inode_of(it) != rewritten);
+            file.iter().try_for_each(|file| written.iter().try_for_each(|it| blank(file, it)))?;
             file.iter().try_for_each(|it| it.sync_data())?;
             fs::remove_file(path)?;
         }
-        Ok(())
+        seal.filter(|_| is_lost).map_or(Ok(()), |seal| refill(launch, fence, copy, &seal))
     }
 
     pub fn discard_before(fence: &Fence, mark: String) -> io::Result<()> {
+        ErrorCopy::commit(fence, &mark)?;
         let mut names = fence.list(PREFIX)?.into_iter().filter(|it| *it < mark);
         names.try_for_each(|name| fs::remove_file(fence.own(format!("{PREFIX}{name}"))))
     }
@@ -130,10 +145,10 @@ impl Notes {
     /// A full disk must not keep the program from saying so.
     fn save(&mut self, written: impl AsFd, next: &Stretch) {
         if self.file.is_none() {
-            let head = frame(&Entry::File(Location::of(&written), birth(&written)));
+            self.head = head(&written);
             let file = File::create(self.fence.own(&self.name)).ok();
-            self.file = file.filter(|it| it.write_all_at(&head, 0).is_ok());
-            self.place = head.len() as u64;
+            self.file = file.filter(|it| it.write_all_at(&self.head, 0).is_ok());
+            self.place = self.head.len() as u64;
         }
         let both = [self.last.entry(), next.entry()].concat();
         let _ = self.file.as_ref().map(|it| it.write_all_at(&both, self.place));
@@ -163,6 +178,46 @@ impl Stretch {
     }
 }
 
+fn head(file: impl AsFd) -> Vec<u8> {
+    frame(&Entry::File(Location::of(&file), birth(&file)))
+}
+
+/// The file that these notes are of, if it is still there, and what was written to it.
+fn load(launch: &Launch, notes: &Path) -> io::Result<(Option<Arc<File>>, Vec<Written>)> {
+    let notes = fs::read(notes)?;
+    let (mut rest, mut file, mut written) = (&notes[..], None, Vec::new());
+    while let Some((entry, more)) = unframe(Kind::ERROR_ENTRY, rest) {
+        match entry {
+            Entry::File(name, born) => {
+                let found = find_file(launch, name)
+                    .filter(|it| birth(it).zip(born).is_none_or(|(now, then)| now == then));
+                file = found.and_then(|it| open_again(launch, it, OFlags::RDWR));
+            }
+            Entry::Written { at, len, hash } => written.push((at, len, hash)),
+        }
+        rest = more;
+    }
+    Ok((file, written))
+}
+
+fn refill(launch: &Launch, fence: &Fence, copy: &ErrorCopy, seal: &Path) -> Result<()> {
+    // One that we may not read may have lost nothing. One that is standard output too has its own offsets.
+    let own = find_file(launch, None).and_then(|it| open_again(launch, it, OFlags::RDWR));
+    let Some(own) = own.filter(|it| inode_of(it).and_then(|it| launch.given.passed(it)).is_some()) else {
+        return Ok(());
+    };
+    if !copy.is_whole() {
+        terminal::tell("warning: the program's earlier standard error is lost: use `2>>` to keep it");
+        return Ok(());
+    }
+    let (bytes, at) = (copy.bytes(fence)?, own.metadata()?.len());
+    io::stderr().write_all(&bytes)?;
+    let last = &bytes[bytes.len().saturating_sub(PIPE_BUF)..];
+    let at = at + (bytes.len() - last.len()) as u64;
+    let at = find(&own, at, last)?.unwrap_or(at);
+    Ok(fs::write(seal, [head(&own), Stretch::of(at, last).entry()].concat())?)
+}
+
 fn birth(file: impl AsFd) -> Option<Time> {
     examine(file).ok().map(|it| FileIdentity::of(&it).born).filter(|&it| it != (0, 0))
 }
@@ -183,10 +238,14 @@ fn open_again(launch: &Launch, file: impl AsFd, access: OFlags) -> Option<Arc<Fi
     Some(file)
 }
 
+fn is_in(file: &File, &(at, len, hash): &Written) -> bool {
+    read(file, at, len).is_ok_and(|it| blake3::hash(&it) == hash)
+}
+
 /// Unless the file has other bytes there by now.
-fn blank(file: &File, at: u64, len: u64, hash: [u8; 32]) -> io::Result<()> {
+fn blank(file: &File, written @ &(at, len, _): &Written) -> io::Result<()> {
     let bytes = read(file, at, len)?;
-    if blake3::hash(&bytes) != hash {
+    if !is_in(file, written) {
         return Ok(());
     }
     file.write_all_at(&vec![BLANK; bytes.strip_suffix(b"\n").unwrap_or(&bytes).len()], at)

@@ -143,6 +143,16 @@ impl StandIn for Runs {
         ];
         [&self.options[..], &inner].concat()
     }
+
+    /// The script may list its directory next.
+    fn tidy(&self, choice: &Choice) {
+    if self.list().exists()
+        && self.unfinished(choice).next().is_none()
+        && fs::remove_file(self.list()).is_ok()
+    {
+        venue::tidy_above(&self.list());
+    }
+}
 }
 
 /// One run of the binary.
@@ -168,12 +178,7 @@ pub fn run(arguments: &RunArguments) -> Result<u8> {
             Vec::from_iter(outcome.others).join(", ")
         ));
     }
-    if runs.list().exists()
-        && runs.unfinished(&choice).next().is_none()
-        && fs::remove_file(runs.list()).is_ok()
-    {
-        venue::tidy_above(&runs.list());
-    }
+    runs.tidy(&choice);
     if let Some(status) = outcome.status_after_stop {
         tessellate_overseer::exit_unfinished(status);
     } else if outcome.status == 0 {

@@ -50,6 +50,9 @@ pub trait StandIn {
     /// Tessellate's arguments for this run. The binary's own, with its name first, will follow them.
     /// It must report to `inbox`, or it counts as unfinished.
     fn arguments(&mut self, binary: &Path, number: u32, pid: i32, inbox: &str) -> Vec<OsString>;
+
+    /// A run has finished, which the script has yet to see, and no other is under way.
+    fn tidy(&self, choice: &Choice);
 }
 
 /// Returns when all that the script started has ended.
@@ -97,6 +100,9 @@ pub fn run(
                 } else {
                     // If another of its threads has called `exec`, we hear no more of it.
                     audience.forget(tracee);
+                    if audience.launchers.is_empty() {
+                        stand_in.tidy(choice);
+                    }
                     tracee.resume(0)
                 }
             }
