@@ -6,6 +6,8 @@
 
 **Cause.** crates/streams/src/errors.rs notes only hashes of what came after the cut. No checkpoint holds what came before it. Read.
 
-**Open.** No fix has been tried yet.
+**Fix.** The job's directory keeps a copy of what the program writes to that file, and each cut notes where its last bytes are. If they have gone when the job goes on, its standard error gets the copy first.
+
+**Cost.** One more write for each to standard error, and three syncs after a checkpoint that follows one. Beyond 64 MiB there is only a warning. What a command wrote there is not in the copy.
 
 **Test.** `tests/bugs/cases/same-command-loses-results-on-standard-error`.

@@ -6,7 +6,7 @@ Yet 0.2.0 promises that the example requeues itself, that an engine tries again,
 **Decision.** A script that would end with 0 takes no step that it would also have taken after a success. That is the promised rule, applied before the harm.
 
 To know, the guard has each of the run's ancestors fork, by `ptrace`, while the launcher waits. The copy is told that its child has ended, and its own status is told to the next one up.
-It has descriptors of its own, each command that it starts ends at once, and each change to a file is only noted. A call that is not on a list ends the rehearsal.
+It has descriptors of its own, each command that it starts ends at once, and each change to a file is only noted. A file that it has written, or named to a command, then seems to be there. A call that is not on a list ends the rehearsal.
 
 | Rehearsal | What it shows |
 |---|---|
@@ -25,5 +25,5 @@ No shell is named anywhere. `set -e`, `pipefail`, functions, `source`, `timeout`
 | Run a copy in step with the real script, until they differ | `s=$?; date >>log; [ $s = 143 ] && requeue` differs only after its first change |
 | End at once whatever does the same in both | It ends `RUN; [ -e out ] \|\| sbatch $0`. So a `resume`, a requeue, the same script's submission and the very same command count as acting on the run |
 
-**What is left.** Without `ptrace`, with threads, or in a loop that waits for a command's effect, there is no rehearsal. To end all of those would break the example under Yama, so the text still judges them.
+**What is left.** Without `ptrace`, if a second thread has started the run, or in a loop that waits for a command's effect, there is no rehearsal. To end all of those would break the example under Yama, so the text still judges them.
 A script that keeps the status, takes steps, and then fails with it goes on: `s=$?; touch done; exit $s` cannot be told from an engine's wrapper that writes its record.

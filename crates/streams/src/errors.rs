@@ -73,8 +73,12 @@ impl ErrorFile {
     pub fn begin(&self, tracker: &Tracker) {
         let (fence, mark) = (tracker.fence.clone(), tracker.ledger.lock().log.mark.to_string());
         let (notes, copy) = &mut *self.0.lock();
-        if let Some(Notes { head, last, .. }) = notes.take().filter(|it| it.last.hasher.count() > 0) {
-            let _ = copy.seal(&fence, &mark, &[head, last.entry()].concat());
+        match notes.take().filter(|it| Arc::ptr_eq(&it.fence, &fence)) {
+            None => *copy = ErrorCopy::at(&fence, Some(&mark)).unwrap_or_default().0,
+            Some(Notes { last, .. }) if last.hasher.count() == 0 => {}
+            Some(Notes { head, last, .. }) => {
+                _ = copy.seal(&fence, &mark, &[head, last.entry()].concat())
+            }
         }
         let (name, last) = (format!("{PREFIX}{mark}"), Stretch::default());
         *notes = Some(Notes { fence, name, head: Vec::new(), file: None, place: 0, last });
@@ -113,12 +117,8 @@ impl ErrorFile {
     }
 
     /// All that was written since the cut with that `mark`, or ever. It can be tried again.
-    pub fn take_back(&self, launch: &Launch, fence: &Fence, mark: Option<String>) -> Result<()> {
-        let (notes, copy) = &mut *self.0.lock();
-        let is_new_launcher = notes.take().is_none();
-        let seal;
-        (*copy, seal) = ErrorCopy::at(fence, mark.as_deref())?;
-        let seal = seal.filter(|_| is_new_launcher);
+    pub fn take_back(launch: &Launch, fence: &Fence, mark: Option<String>) -> Result<()> {
+        let (copy, seal) = ErrorCopy::at(fence, mark.as_deref())?;
         let (sealed, last) = seal.as_ref().map_or(Ok((None, Vec::new())), |it| load(launch, it))?;
         let is_lost = !sealed.as_ref().is_some_and(|file| last.iter().all(|it| is_in(file, it)));
         // All that it holds now is another's.
@@ -131,7 +131,7 @@ impl ErrorFile {
             file.iter().try_for_each(|it| it.sync_data())?;
             fs::remove_file(path)?;
         }
-        seal.filter(|_| is_lost).map_or(Ok(()), |seal| refill(launch, fence, copy, &seal))
+        seal.filter(|_| is_lost).map_or(Ok(()), |seal| refill(launch, fence, &copy, &seal))
     }
 
     pub fn discard_before(fence: &Fence, mark: String) -> io::Result<()> {
@@ -203,11 +203,14 @@ fn load(launch: &Launch, notes: &Path) -> io::Result<(Option<Arc<File>>, Vec<Wri
 fn refill(launch: &Launch, fence: &Fence, copy: &ErrorCopy, seal: &Path) -> Result<()> {
     // One that we may not read may have lost nothing. One that is standard output too has its own offsets.
     let own = find_file(launch, None).and_then(|it| open_again(launch, it, OFlags::RDWR));
-    let Some(own) = own.filter(|it| inode_of(it).and_then(|it| launch.given.passed(it)).is_some()) else {
+    let Some(own) = own.filter(|it| inode_of(it).and_then(|it| launch.given.passed(it)).is_some())
+    else {
         return Ok(());
     };
     if !copy.is_whole() {
-        terminal::tell("warning: the program's earlier standard error is lost: use `2>>` to keep it");
+        terminal::tell(
+            "warning: the program's earlier standard error is lost: use `2>>` to keep it",
+        );
         return Ok(());
     }
     let (bytes, at) = (copy.bytes(fence)?, own.metadata()?.len());

@@ -146,13 +146,13 @@ impl StandIn for Runs {
 
     /// The script may list its directory next.
     fn tidy(&self, choice: &Choice) {
-    if self.list().exists()
-        && self.unfinished(choice).next().is_none()
-        && fs::remove_file(self.list()).is_ok()
-    {
-        venue::tidy_above(&self.list());
+        if self.list().exists()
+            && self.unfinished(choice).next().is_none()
+            && fs::remove_file(self.list()).is_ok()
+        {
+            venue::tidy_above(&self.list());
+        }
     }
-}
 }
 
 /// One run of the binary.

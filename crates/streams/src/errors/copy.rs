@@ -49,7 +49,12 @@ impl ErrorCopy {
             let fits = |it: &&File| {
                 start / CHECKED_EVERY == end / CHECKED_EVERY || can_grow(it, end).unwrap_or(false)
             };
-            if self.file.as_ref().filter(fits).is_some_and(|it| it.write_all_at(bytes, start).is_ok()) {
+            if self
+                .file
+                .as_ref()
+                .filter(fits)
+                .is_some_and(|it| it.write_all_at(bytes, start).is_ok())
+            {
                 self.hasher.update(bytes);
             }
         }

@@ -27,6 +27,7 @@ for shell in bash dash ksh93 zsh; do
     'RUN || RUN; date >mark' 'trap "date >termed" TERM; RUN; touch mark' 'x=$(RUN); echo "$x" >mark' 'RUN & wait; touch mark' \
     'timeout 60 RUN; touch mark' '(RUN; true) && touch mark' 'RUN; mkdir a; cd a || exit; touch ../mark' 'RUN; qsub list' \
     'while read s; do RUN </dev/null >$s; touch mark; done <list' 'RUN\ntouch mark\ncat <<END\nx\nEND' 'make -s' \
+    'RUN; touch mark; sort list >sorted; [ -e mark -a -s sorted ]' 'RUN; touch mark; i=0; while [ $i -lt 1100 ]; do : >$i; i=$((i + 1)); done' \
     'set -eo pipefail; RUN | cat | perl -e "<>; mkdir q(mark)"' "python3 -c 'import os; os.system(\"RUN\"); open(\"mark\", \"w\")'"; do
     [[ $shell = dash && $steps = *pipefail* ]] && continue
     submit "$steps"

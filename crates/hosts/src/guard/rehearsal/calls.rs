@@ -1,6 +1,8 @@
 //! Answers a copy's system calls. Only those that touch nothing outside the copies are really made.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::fs;
+use std::mem::offset_of;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -19,11 +21,16 @@ pub struct Stage<'a> {
     pub line: &'a [i32],
     pub premise: Premise,
     /// The original's children, each with the status that the copy will be told.
-    pub ended: VecDeque<(i32, u8)>,
+    ended: VecDeque<(i32, u8)>,
     /// The files that it believes to have written.
-    pub made: BTreeSet<PathBuf>,
+    made: BTreeSet<PathBuf>,
     /// Those of them whose names are new each time, as for a here-document.
-    pub scratch: BTreeSet<PathBuf>,
+    scratch: BTreeSet<PathBuf>,
+    /// Its commands' words, any of which may be a file's that they would have made.
+    named: BTreeSet<PathBuf>,
+    taken: BTreeSet<Step>,
+    /// Since its last new step.
+    pub stale_stops: usize,
     pub course: Course,
 }
 
@@ -38,7 +45,7 @@ const HARMLESS: &[i64] = {
     use libc::*;
     &[
         // Its memory and its signals.
-        SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_futex,
+        SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise,
         SYS_set_robust_list, SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn,
         SYS_rt_sigsuspend, SYS_rt_sigpending, SYS_sigaltstack, SYS_alarm, SYS_setitimer,
         SYS_fork, SYS_vfork, SYS_exit, SYS_exit_group, SYS_umask, SYS_fchdir,
@@ -67,7 +74,17 @@ const LEFT_OUT: &[i64] = {
     ]
 };
 
-impl Stage<'_> {
+impl<'a> Stage<'a> {
+    pub fn new(
+        copy: Tracee,
+        line: &'a [i32],
+        premise: Premise,
+        ended: VecDeque<(i32, u8)>,
+    ) -> Self {
+        let (made, scratch, named, taken, stale_stops, course) = Default::default();
+        Stage { copy, line, premise, ended, made, scratch, named, taken, stale_stops, course }
+    }
+
     /// `None` if the call is not known, and must not be made.
     pub fn answer(&mut self, tracee: Tracee, call: Call) -> Option<()> {
         match self.choose(tracee, call)? {
@@ -81,12 +98,20 @@ impl Stage<'_> {
     fn choose(&mut self, tracee: Tracee, call: Call) -> Option<Answer> {
         use Answer::*;
         use libc::*;
-        let Call::Native(number, [a, b, ..]) = call else { return None };
+        let Call::Native(number, [a, b, c, ..]) = call else { return None };
         let seen = Sighting::of_call(tracee.0, call)?;
         let (path, step) = (seen.first().map(|it| Path::new(&it.path)), Step::of(call, &seen));
         let is_copy = |pid| self::stat(pid as i32).is_some_and(|it| it.pgrp == self.copy.0);
         let forks = CSIGNAL | CLONE_VM | CLONE_VFORK | CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID;
+        let is_due =
+            |it: &Path| (self.made.contains(it) || self.named.contains(it)) && !it.exists();
+        let is_imagined = self.premise.others == 0 && path.is_some_and(is_due);
         Some(match number {
+            SYS_stat | SYS_lstat if is_imagined => imagine_file(tracee, b)?,
+            SYS_newfstatat if is_imagined => imagine_file(tracee, c)?,
+            SYS_access | SYS_faccessat | SYS_faccessat2 if is_imagined => Pretended(0),
+            // It has no other thread to wait for.
+            SYS_futex if b as i32 & FUTEX_CMD_MASK == FUTEX_WAKE => Pretended(0),
             SYS_execve if !path?.exists() => Pretended(-ENOENT),
             SYS_execve => self.command(tracee, step?),
             SYS_open | SYS_creat => self.open(tracee, a, &seen, step)?,
@@ -120,6 +145,11 @@ impl Stage<'_> {
     fn command(&mut self, tracee: Tracee, step: Step) -> Answer {
         if step.comes_back(tracee.0, self.line) {
             self.course.back_at_job = self.course.steps.len() + 1;
+        }
+        if let Step::Command(words) = &step
+            && let Ok(directory) = fs::read_link(format!("/proc/{}/cwd", tracee.0))
+        {
+            self.named.extend(words.iter().skip(1).map(|it| directory.join(it)));
         }
         self.note(step);
         Answer::Instead(libc::SYS_exit_group, [self.premise.others.into(), 0])
@@ -159,7 +189,19 @@ impl Stage<'_> {
 
     fn note(&mut self, step: Step) {
         if !matches!(&step, Step::Change(name) if self.scratch.contains(name)) {
+            if self.taken.insert(step.clone()) {
+                self.stale_stops = 0;
+            }
             self.course.steps.push(step);
         }
     }
+}
+
+/// It is plain, and not empty.
+fn imagine_file(tracee: Tracee, place: u64) -> Option<Answer> {
+    let mut status = [0; size_of::<libc::stat>()];
+    status[offset_of!(libc::stat, st_mode)..][..4]
+        .copy_from_slice(&(libc::S_IFREG | 0o644).to_ne_bytes());
+    status[offset_of!(libc::stat, st_size)] = 1;
+    memory(tracee.0).ok()?.write_all_at(&status, place).ok().map(|()| Answer::Pretended(0))
 }

@@ -67,8 +67,7 @@ impl Rehearsal<'_> {
         // Otherwise the script needs what its commands would really have done.
         let is_sound = succeeded.iter().all(|it| it.status == Some(0));
         let (taken, usual) = (steps(&failed), steps(&succeeded));
-        let reactions =
-            taken.iter().filter(|it| is_sound && !usual.contains(it)).cloned().collect();
+        let reactions = if is_sound { &set(&taken) - &set(&usual) } else { BTreeSet::new() };
         if failed.last()?.status != Some(0) {
             return has_all.then_some(Forecast { reactions, ..heeds });
         }
@@ -89,9 +88,9 @@ impl Rehearsal<'_> {
         // What it does when a time limit ends it, such as a trap for its exit, it may still do.
         let ended = self.play(Premise { is_terminated: true, ..truth });
         let parting = steps(ended.iter().filter(|it| it.status.is_some_and(|it| it != 0)));
-        let later = later.iter().filter(|it| !own.contains(it) && !parting.contains(it));
+        let later_steps = &(&set(later) - &set(own)) - &set(&parting);
         let verdict = if own.is_empty() { Verdict::Passes } else { Verdict::Heeds };
-        Some(Forecast { verdict, later_steps: later.cloned().collect(), reactions })
+        Some(Forecast { verdict, later_steps, reactions })
     }
 
     /// Each is told the status of the one below it, as far as there is one.
@@ -106,6 +105,10 @@ impl Rehearsal<'_> {
         }
         courses
     }
+}
+
+fn set(steps: &[Step]) -> BTreeSet<Step> {
+    steps.iter().cloned().collect()
 }
 
 fn steps<'a>(courses: impl IntoIterator<Item = &'a Course>) -> Vec<Step> {

@@ -1,6 +1,6 @@
 //! Runs a copy of one process to its end, in a process group of its own and with descriptors of its own.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
@@ -20,9 +20,8 @@ use super::step::{Step, memory};
 
 /// Past the red zone, with room for a name.
 const BELOW_STACK: u64 = 384;
-/// A loop may be waiting for what no copy can bring about.
-const MOST_STEPS: usize = 1000;
-const MOST_STOPS: usize = 300_000;
+/// Without a new step. A loop may be waiting for what no copy can bring about.
+const MOST_STOPS: usize = 100_000;
 
 #[derive(Clone, Copy)]
 pub struct Premise {
@@ -53,13 +52,12 @@ pub fn play(
     let others = all.filter(|it| it.ppid == original.id && it.pid != child);
     let mut ended = VecDeque::from_iter(others.map(|it| (it.pid, premise.others)));
     ended.push_front((child, premise.child));
-    let Ok(mut copy) = check(original).and_then(|()| Ok(original.copy()?)) else {
+    let Ok(mut copy) = check(original, child).and_then(|()| Ok(original.copy()?)) else {
         return Course::default();
     };
     let is_apart = set_apart(&mut copy).is_ok();
     let copy = copy.into_tracee();
-    let (course, made, scratch) = (Course::default(), BTreeSet::new(), BTreeSet::new());
-    let mut stage = Stage { copy, line, premise, ended, made, scratch, course };
+    let mut stage = Stage::new(copy, line, premise, ended);
     if is_apart {
         let (alive, end) = mpsc::channel::<()>();
         thread::scope(|scope| {
@@ -78,9 +76,14 @@ pub fn play(
     stage.course
 }
 
-fn check(original: &Frozen) -> Result<()> {
+fn check(original: &Frozen, child: i32) -> Result<()> {
     let process = Process::new(original.id)?;
-    ensure!(original.is_64_bit() && !original.is_suspended() && process.stat()?.num_threads == 1);
+    ensure!(original.is_64_bit() && !original.is_suspended());
+    // The copy has only this thread.
+    ensure!(
+        process.stat()?.num_threads == 1
+            || process.task_main_thread()?.children()?.contains(&(child as u32))
+    );
     let shared = MMPermissions::SHARED | MMPermissions::WRITE;
     ensure!(!process.maps()?.iter().any(|it| it.perms.contains(shared)));
     Ok(())
@@ -122,7 +125,8 @@ fn follow(stage: &mut Stage) -> Option<u8> {
         kill(copy.0, SIGTERM).ok()?;
     }
     let _ = copy.resume_until_call(0);
-    for _ in 0..MOST_STOPS {
+    while stage.stale_stops < MOST_STOPS {
+        stage.stale_stops += 1;
         let (tracee, stop) = trace::next_stop_of(-copy.0).ok()??;
         let signal = if let Stop::Signalled(signal) = stop { signal } else { 0 };
         match stop {
@@ -133,7 +137,6 @@ fn follow(stage: &mut Stage) -> Option<u8> {
             Stop::Executed | Stop::Suspended => return None,
             Stop::Ended(_) | Stop::Ending(_) | Stop::Signalled(_) | Stop::Other => {}
         }
-        (stage.course.steps.len() < MOST_STEPS).then_some(())?;
         let _ = tracee.resume_until_call(signal);
     }
     None
