@@ -179,6 +179,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [reading-as-a-newcomer](proof/reading-as-a-newcomer.md): what was dead, repeated or untrue after much had been built side by side
 - [promise-check](proof/promise-check.md): each run of the check from outside, with its seeds
 - [promise-check-of-the-core](proof/promise-check-of-the-core.md): 319 faults at 10ef0cda, and which of 138 promises they tried
+- [promise-check-of-the-operators-tools](proof/promise-check-of-the-operators-tools.md): 1,613 faults and moves at 9886dfa4
 - [a-steady-gate](proof/a-steady-gate.md): forcing states in place of waiting for a policy, three flaky tests, and where the time went
 - [without-root-on-two-cores](proof/without-root-on-two-cores.md): the tests on a small machine
 
@@ -187,4 +188,5 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - What was tried against each group of fixes: [adoption](reviews/adoption.md), [capacity](reviews/capacity.md), [children](reviews/children.md), [commit](reviews/commit.md), [durability](reviews/durability.md), [files-and-stores](reviews/files-and-stores.md), [identity](reviews/identity.md), [mapped](reviews/mapped.md), [memory](reviews/memory.md), [outside](reviews/outside.md), [progress](reviews/progress.md), [restore](reviews/restore.md), [same-command-and-outside](reviews/same-command-and-outside.md), [strangers](reviews/strangers.md), [streams](reviews/streams.md), [tests](reviews/tests.md)
 - [changed-tests](reviews/changed-tests.md): whether each test that changed for 0.3.0 is as strict
 - [suspicions](reviews/suspicions.md): what came of the doubts that reading the code had raised
+- [suspected-losses](reviews/suspected-losses.md): the same for each loss or wrong answer that was suspected at 10ef0cda
 - [cost-of-the-fixes](bugs/cost-of-the-fixes.md): their times. Each other page in `bugs/` is of one bug
