@@ -69,6 +69,7 @@ impl Request<'_> {
             return Ok(len);
         };
         match limit.saturating_sub(destination(file, at, len)?.start) {
+            _ if fcntl_getfl(file)? & OFlags::ACCMODE == OFlags::RDONLY => Ok(len),
             0 => Err(Errno(libc::EFBIG).into()),
             room => Ok(len.min(room)),
         }
@@ -132,7 +133,12 @@ impl Request<'_> {
             let turn = self.turn_to_write(&to, at, len)?;
             self.settle(to.kind, true, || destination(&to, at, len)).map(|()| turn)?
         };
-        let len = self.within_limit(&to, at, len)?;
+        let len = self.within_limit(&to, at, len).or_else(|too_large| {
+            let source = from_offset.map_or(Position::Current, Position::At);
+            let has_ended = matches!(from.kind, Kind::Regular(_))
+                && span(&from, source, len)?.start >= from.len()?;
+            if has_ended { Ok(0) } else { Err(too_large) }
+        })?;
         let copy = || self.files.copy((&from, from_offset), (&to, to_offset), len as usize, send);
         self.files.will_read(&from)?;
         self.files.will_read_device(&from)?;
