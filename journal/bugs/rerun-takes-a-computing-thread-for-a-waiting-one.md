@@ -12,4 +12,4 @@
 
 **Cost.** A stored field in each thread. A poller that computes for longer between two looks needs `resume`.
 
-The limit was 0.1 s at first. Then the gate once refused the command of `stop-saves-a-forked-childs-death-by-sigpipe`, whose pollers print 100 lines between looks. By reading, our own work on those calls had counted as computing.
+The limit was 0.1 s at first. Then the gate once refused the command of `stop-saves-a-forked-childs-death-by-sigpipe`, whose pollers print 100 lines between looks. By reading, our own work on those calls had counted as computing. [A later fix](rerun-takes-short-stints-for-waiting.md) leaves that out.

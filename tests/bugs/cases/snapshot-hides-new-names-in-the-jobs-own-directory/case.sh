@@ -2,15 +2,21 @@
 # Promise: the brief, promise 5: state from before and after a crash never mixes.
 # Happens: A job makes a directory on another file system, and numbers its parts by counting those there. Its own directory and its witnesses go back to a snapshot. It counts the forgotten run's part, and ends with status 0.
 # Cause: Only the working directory was searched for a forgotten run's names.
-needs_root; needs unshare
+needs_root; needs mkfs.ext4 unshare
 [ -n "${IS_PRIVATE:-}" ] || IS_PRIVATE=1 exec unshare -m bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
 . "$here/turns.sh"
-mkdir ../disk; mount -t tmpfs own /var/tmp && mount -t tmpfs own ../disk || unsure "cannot mount a tmpfs"
-export XDG_STATE_HOME=$dir/state
-begin 'mkdir ../disk/parts' 'meet one' 'count ../disk/parts' 'write ../disk/parts/0 x' 'meet two' print
-at one; stop; mkdir ../snapshot; cp -a ../job ../state ../snapshot
-pass one; resume; at two; stop
-rm -r ../job ../state; mv ../snapshot/* ..; forget_landmarks
-pass two; resume; finish
-[ "$(cat "$dir/out")" = 0 ] || bug "status 0, and it counted the forgotten run's part"
+mkdir ../home; mount -t tmpfs own /var/tmp && truncate -s 128M ../disk && mkfs.ext4 -q ../disk || unsure "cannot make a file system"
+attach() { mount -o loop ../disk ../home || unsure "cannot mount a loop device"; }
+detach() { within 10 umount ../home || unsure "cannot unmount"; }
+export XDG_STATE_HOME=$dir/home/state
+go() { "$ts" "$@" >/dev/null 2>>"$dir/err" & job=$!; }
+attach
+go run --nodes 2 --memory-per-node 256M --job-dir "$dir/home/job" -- "$dir/turns" 'mkdir parts' 'meet one' 'count parts' 'write parts/0 x' 'meet two' 'store count w'
+at one; stop; detach; cp --sparse=always ../disk ../snapshot; attach
+pass one; go resume "$dir/home/job"; at two; stop
+detach; mv ../snapshot ../disk; attach; forget_landmarks; mount -t tmpfs new /var/tmp
+pass two; go resume "$dir/home/job"; ends 40 $job || unsure "the job did not end"
+[ $status = 125 ] && grep -q 'names have appeared.*parts/0' "$dir/err" && holds "it halted, and named the part"
+[ $status = 0 ] || unsure "status $status: $(tail -n 1 "$dir/err")"
+[ "$(cat count)" = 0 ] || bug "status 0, and it counted the forgotten run's part"
 holds "it counted none"
