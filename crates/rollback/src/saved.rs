@@ -81,6 +81,8 @@ pub struct SavedFile {
     pub given: Option<i32>,
     /// What `/proc` called it, if it had no name.
     pub last_name: Option<Location>,
+    /// Whether another process could still write to such a one.
+    pub is_fed: bool,
     /// Whether it came from `O_TMPFILE`, and Linux would still give it a name.
     pub can_be_linked: bool,
     /// A memfd's.

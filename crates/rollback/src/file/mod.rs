@@ -3,6 +3,8 @@
 //! There may be millions, so we keep no descriptor for one. It is reached by a name, or through a
 //! descriptor of the guest's.
 
+pub mod descriptors;
+pub mod feeders;
 mod saving;
 mod watch;
 
@@ -57,6 +59,8 @@ pub struct State {
     pub was_read: bool,
     /// It was open at a cut by a name that had gone, so only an image can bring it back.
     pub is_orphan: bool,
+    /// It has no name, and no other process has it open to write.
+    pub has_no_feeder: bool,
     /// The last committed image had to do without it, so it must be copied before the next write.
     pub is_left_out: bool,
     /// The same, for an image that has yet to be committed.
@@ -178,6 +182,7 @@ impl State {
             links: self.links,
             given,
             last_name: None,
+            is_fed: false,
             can_be_linked: self.can_be_linked,
             seals: None,
         }

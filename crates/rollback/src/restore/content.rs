@@ -188,6 +188,9 @@ impl Plan<'_> {
         if let Some(staged) = self.stage_given(key, wanted, source.as_deref_mut(), observer)? {
             return Ok(Some(staged));
         }
+        if let Some(file) = self.fed.get(&key) {
+            return Staged::held_open(file.clone()).map(Some);
+        }
         let has_no_use = wanted.names.is_empty() && wanted.saved.content.is_none();
         if has_no_use && !wanted.needs_own_inode() {
             return Ok(None);
@@ -263,6 +266,9 @@ impl Plan<'_> {
     }
 
     fn stage_survivor(&self, key: Key, wanted: &Wanted, survivor: &Survivor) -> Result<Staged> {
+        if survivor.name.is_none() && wanted.names.is_empty() && self.open.contains(&key) {
+            return self.stage_without_name(key);
+        }
         let link = || kept::path(self.fence, key, Form::Link);
         let way = Way::Name(survivor.name.as_ref().map_or_else(link, |it| it.to_path_buf()));
         let stray = survivor.name.clone().filter(|name| !wanted.names.contains(name));

@@ -12,6 +12,7 @@ mod foresight;
 mod given;
 mod idle;
 mod inputs;
+mod nameless;
 mod names;
 mod nodes;
 mod others;
@@ -47,6 +48,7 @@ use self::scratch::Scratch;
 use self::survey::Survivor;
 use self::wanted::Wanted;
 use crate::bulk::Source;
+use crate::file::feeders::FedFiles;
 use crate::given::Trust;
 use crate::launch::Launch;
 use crate::locks::Opened;
@@ -104,6 +106,7 @@ pub struct Plan<'a> {
     /// Whether no epoch will follow.
     is_final: bool,
     survivors: BTreeMap<Key, Survivor>,
+    fed: FedFiles,
     owners: removal::Owners,
     descriptors: OnceCell<sharers::Descriptors>,
     sharers: Sharers,
@@ -245,6 +248,7 @@ impl<'a> Plan<'a> {
         self.find_new_files()?;
         let guards = self.take_guards()?;
         self.regard_others(observer)?;
+        self.keep_fed_files(last)?;
         self.refuse_new_input()?;
         let sight = self.foresee()?;
         self.check_inputs(comparer, |it| sight.may_change(it))?;

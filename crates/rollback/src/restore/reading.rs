@@ -189,6 +189,7 @@ impl<'a> Plan<'a> {
             lost_locks: BTreeSet::new(),
             unwritten_outputs: BTreeSet::new(),
             idle: None,
+            fed: BTreeMap::new(),
             owners: BTreeMap::new(),
             is_final: false,
             adrift,

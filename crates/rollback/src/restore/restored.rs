@@ -72,6 +72,7 @@ impl Plan<'_> {
             (state.links, state.tail) =
                 (saved.links, saved.is_appended.then(|| Tail::at(saved.len)));
             state.shared_tail = self.files[&key].is_shared().then(|| Tail::at(saved.len));
+            state.has_no_feeder = names.is_empty() && !self.fed.contains_key(&key);
             state.can_be_linked = saved.can_be_linked;
             state.watch.takes_turns = saved.takes_turns;
             (state.watch.len_at_cut, state.watch.has_others_lines) =
@@ -105,6 +106,7 @@ impl Plan<'_> {
             }
             files.insert(key, (file, way, attributes));
         }
+        ledger.fed = self.fed.clone();
         self.idle.iter().for_each(|it| it.hand_to(&mut ledger));
         for (&key, wanted) in &self.files {
             let link = wanted.may_have_link().then(|| self.kept_link(key)).transpose()?.flatten();

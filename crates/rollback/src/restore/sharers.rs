@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -13,11 +12,11 @@ use anyhow::{Result, ensure};
 use rustix::fs::{Statx, StatxAttributes};
 use rustix::process::{Pid, Signal, geteuid, pidfd_send_signal};
 use tessellate_hostfs::{Inode, Location, is_left_by_restore};
-use tessellate_sys::process::FdInfo;
-use tessellate_sys::process::Stat;
 
 use super::survey::regular;
 use super::{Plan, Wanted};
+pub(super) use crate::file::descriptors::Descriptors;
+use crate::file::descriptors::{Descriptor, own_number, parent_of};
 use crate::log::Deed;
 use crate::observer::Observer;
 use crate::saved::Key;
@@ -26,68 +25,11 @@ use crate::tracker::cut::parents;
 /// For a launcher to die. One that is stuck in the kernel does not.
 pub(super) const PATIENCE: Duration = Duration::from_secs(5);
 
-/// The descriptors of the other processes that we may look into, by the names of their files.
-pub struct Descriptors(pub(super) BTreeMap<PathBuf, Vec<Descriptor>>);
-
-pub(super) struct Descriptor {
-    /// As `/proc` numbers it, which may be of another PID namespace than ours.
-    pub(super) process: Pid,
-    link: PathBuf,
-}
-
-impl Descriptors {
-    /// It follows no link, which could lead to a server that does not answer.
-    pub(super) fn list() -> Descriptors {
-        let (mut all, own) = (BTreeMap::<_, Vec<_>>::new(), own_number());
-        for entry in fs::read_dir("/proc").into_iter().flatten().flatten() {
-            let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
-            let Some(process) = number.and_then(Pid::from_raw).filter(|it| Some(*it) != own) else {
-                continue;
-            };
-            // A launcher's first thread has none of its files. Threads are listed oldest first.
-            let threads = fs::read_dir(entry.path().join("task")).into_iter().flatten().flatten();
-            let links = threads.take(2).flat_map(|it| fs::read_dir(it.path().join("fd")));
-            let links = links.flatten().flatten();
-            for link in links.map(|it| it.path()).chain([entry.path().join("cwd")]) {
-                if let Ok(name) = fs::read_link(&link) {
-                    all.entry(name).or_default().push(Descriptor { process, link });
-                }
-            }
-        }
-        Descriptors(all)
-    }
-
-    /// Those that can write the file, and still could a moment ago.
-    fn writers(&self, name: &Location) -> impl Iterator<Item = &Descriptor> {
-        self.0.get(&**name).into_iter().flatten().filter(|it| it.writes(name))
-    }
-}
-
-impl Descriptor {
-    pub(super) fn writes(&self, name: &Location) -> bool {
-        rustix::fs::lstat(&self.link).is_ok_and(|it| it.st_mode & libc::S_IWUSR != 0)
-            && rustix::fs::stat(&self.link).is_ok_and(|it| name.leads_to(Inode::of(&it)))
-    }
-
-    pub(super) fn holds_lock(&self) -> bool {
-        let info = FdInfo::at(self.link.to_string_lossy().replace("/fd/", "/fdinfo/"));
-        info.is_ok_and(|info| info.has_lock())
-    }
-}
-
 /// Whether a process on this machine is waiting for a lock on it.
 pub fn has_waiter(file: &Statx) -> bool {
     let (all, number) =
         (fs::read_to_string("/proc/locks").unwrap_or_default(), format!(":{} ", file.stx_ino));
     all.lines().any(|it| it.contains("->") && it.contains(&number))
-}
-
-fn parent_of(process: Pid) -> Option<Pid> {
-    Pid::from_raw(Stat::of(process)?.relatives()[0])
-}
-
-fn own_number() -> Option<Pid> {
-    Pid::from_raw(fs::read_link("/proc/self").ok()?.to_str()?.parse().ok()?)
 }
 
 impl Plan<'_> {

@@ -22,6 +22,7 @@ use tessellate_types::{Block, Segment};
 use super::Tracker;
 use super::ledger::Ledger;
 use crate::bulk::Sink;
+use crate::file::feeders::Feeders;
 use crate::file::{EVERYTHING, Spool, Tracked};
 use crate::log::{self, Log};
 use crate::saved::{Entry, Key, MOST_AT_HOME, Mark, SavedFile, SavedFiles};
@@ -62,7 +63,7 @@ impl Tracker {
         ensure!(!ledger.is_saving, "the last checkpoint is still being saved");
         ledger.refresh_names(open.saved.iter().flat_map(|(_, name)| name))?;
         let (mut nameless, mut described) = (BTreeMap::new(), BTreeMap::new());
-        let mut in_use = BTreeSet::new();
+        let (mut in_use, mut feeders) = (BTreeSet::new(), Feeders::default());
         for (description, name) in &open.saved {
             let file = ledger.track(description, name.as_ref())?;
             in_use.insert(file.key);
@@ -71,7 +72,12 @@ impl Tracker {
                 let seals = state.read(description, |it| Ok(fcntl_get_seals(it).ok()))?;
                 let last_name = Some(OsString::from_vec(description.shown_path()?).into());
                 let seals = seals.map(|seals| seals.bits());
-                described.insert(file.key, SavedFile { last_name, seals, ..state.describe() });
+                let fed = feeders.find(&file, &mut state, description)?;
+                let is_fed = fed.is_some()
+                    || described.get(&file.key).is_some_and(|it: &SavedFile| it.is_fed);
+                ledger.fed.extend(fed.map(|it| (file.key, it)));
+                described
+                    .insert(file.key, SavedFile { last_name, seals, is_fed, ..state.describe() });
                 let needs_link = state.is_written && state.links > 0
                     || state.can_be_linked && ledger.kept.has_link(file.key);
                 drop(state);
@@ -211,6 +217,7 @@ impl Tracker {
             ledger.unsynced.clear();
         }
         let in_use = BTreeSet::from_iter(parents(&ledger.touched));
+        ledger.fed.retain(|key, _| image.files.get(key).is_some_and(|it| it.is_fed));
         ledger.renamed.retain(|_, mark| *mark >= image.mark);
         ledger.directories.retain(|_, path| in_use.contains(path));
         log::discard_before(&self.fence, image.mark)?;

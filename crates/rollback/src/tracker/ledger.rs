@@ -16,6 +16,7 @@ use super::busy::Busy;
 use super::keeping::Kept;
 use super::losses::Losses;
 use super::turns::Turns;
+use crate::file::feeders::FedFiles;
 use crate::file::{Held, State, Tracked};
 use crate::log::appends::Tail;
 use crate::log::imprint::Imprint;
@@ -47,6 +48,7 @@ pub struct Ledger {
     pub named: BTreeMap<Key, Arc<Tracked>>,
     /// Earlier epochs' records know these by their keys, which must last as long as the records.
     pub restored: Vec<Arc<Tracked>>,
+    pub(crate) fed: FedFiles,
     pub inputs: Inputs,
     pub absences: Absences,
     pub translation: Arc<Translation>,
@@ -83,6 +85,7 @@ impl Ledger {
             files: BTreeMap::new(),
             named: BTreeMap::new(),
             restored: Vec::new(),
+            fed: FedFiles::new(),
             inputs: Inputs::default(),
             absences: Absences::default(),
             translation: Arc::default(),
@@ -132,6 +135,7 @@ impl Ledger {
             if name.is_none() {
                 let shown = Location::shown(open).to_string_lossy().into_owned();
                 state.links = if shown.ends_with(" (deleted)") { 0 } else { status.stx_nlink };
+                state.has_no_feeder = true;
                 // The kernel calls a file from `O_TMPFILE` by a number.
                 let number = shown.rsplit_once("/#").and_then(|it| it.1.strip_suffix(" (deleted)"));
                 state.can_be_linked = number.is_some_and(|it| it.parse::<u64>().is_ok());
