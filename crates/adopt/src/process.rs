@@ -99,6 +99,10 @@ pub fn check(process: &Process, obstacles: &mut Obstacles) -> Result<()> {
         if filters(&format!("{its}/task/{}", task.tid))? != filters(ours)? {
             obstacles.add("it has a seccomp filter");
         }
+        // The commands that it starts will be our children.
+        if tessellate_sys::process::status(task.tid)?.nonewprivs == Some(1) {
+            rustix::thread::set_no_new_privs(true)?;
+        }
     }
     let stats = procfs::process::all_processes()?.flatten().filter_map(|other| other.stat().ok());
     for child in stats.filter(|stat| stat.ppid == process.pid) {

@@ -71,6 +71,9 @@ pub struct Pending {
     /// How many threads have passed it on.
     #[serde(skip)]
     passes: usize,
+    /// Those that were poked when it was opened to all, and have yet to look. Its sender waits for them.
+    #[serde(skip)]
+    unaware: BTreeSet<Tid>,
 }
 
 impl Pending {
@@ -79,8 +82,18 @@ impl Pending {
     }
 
     pub fn new(info: SigInfo, timer: Option<TimerId>) -> Pending {
-        let (is_kept, aim, shown_to, was_ignored) = Default::default();
-        Pending { info, timer, is_kept, aim, shown_to, was_ignored, is_news: true, passes: 0 }
+        let (is_kept, aim, shown_to, was_ignored, unaware) = Default::default();
+        Pending {
+            info,
+            timer,
+            is_kept,
+            aim,
+            shown_to,
+            was_ignored,
+            is_news: true,
+            passes: 0,
+            unaware,
+        }
     }
 
     /// For a process, with first refusal for this thread of it.
@@ -377,27 +390,35 @@ impl Table {
             |it: &Pending| it.is_kept_for(thread, process.main) && signals.contains(it.info.signal);
         let mut kept = process.pending.0.iter_mut().filter(|it| is_meant(it)).peekable();
         if kept.peek().is_some() {
-            kept.for_each(|it| (it.is_kept, it.is_news, it.was_ignored) = (false, false, false));
             let others = process.threads.keys().filter(|&&other| other != thread);
+            for it in kept {
+                (it.is_kept, it.is_news, it.was_ignored) = (false, false, false);
+                if it.timer.is_none() {
+                    it.unaware = others.clone().copied().collect();
+                }
+            }
             self.outbox.extend(others.copied().map(Notice::Poke));
         }
     }
 
-    /// Whether the thread that was poked for a signal of process `id` has yet to react.
+    /// Whether a thread that was poked for a signal of process `id` has yet to react.
     pub fn awaits_receiver(&self, id: Tid, target: Target, signal: i32) -> bool {
         let process = &self.processes[&id];
         let main = process.main;
-        let late = match target {
+        // One that is playing a child looks before it is itself again, and may need the sender first.
+        let will_look = |it: &Tid| process.threads.contains_key(it) && !self.is_away(id, *it);
+        match target {
             Target::Thread { thread, .. } => process
                 .find_thread(id, thread)
-                .filter(|it| !process.threads[it].unseen().is_empty()),
+                .is_some_and(|it| !process.threads[&it].unseen().is_empty() && will_look(&it)),
             Target::Process(_) => {
-                let kept = process.pending.signals_that(|it| it.is_kept_for(main, main));
-                kept.contains(signal).then_some(main)
+                let is_unheard = |it: &Pending| {
+                    it.is_kept_for(main, main) && will_look(&main)
+                        || it.unaware.iter().any(will_look)
+                };
+                process.pending.signals_that(is_unheard).contains(signal)
             }
-        };
-        // One that is playing a child looks before it is itself again, and may need the sender first.
-        late.is_some_and(|thread| !self.is_away(id, thread))
+        }
     }
 
     /// Whether Linux would have delivered this signal by now, so that its action must not change yet.
@@ -481,6 +502,9 @@ impl Table {
             self.process(caller.process).paused.remove(&caller.thread);
         }
         self.process(caller.process).note_seen_by(caller.thread, SigSet::ALL - awaited);
+        for it in &mut self.process(caller.process).pending.0 {
+            it.unaware.remove(&caller.thread);
+        }
         self.pass_on(caller, SigSet::ALL - awaited);
         // It has had its pick. It may not come back for the rest, if it blocks them.
         self.offer_to_all(caller.process, caller.thread, SigSet::ALL - awaited);

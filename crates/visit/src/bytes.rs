@@ -108,6 +108,11 @@ impl<'a, H: Host> Bytes<'a, H> {
         self.check_canonical(addr)?;
         while !into.is_empty() {
             let len = self.read_some(addr, into).ok_or_else(|| self.refuse(addr))?;
+            // An aligned vector is loaded at one instant, so only one half may be within others' reach.
+            let is_half = (len, into.len()) == (8, 16) && addr.0.is_multiple_of(16);
+            if is_half && self.private(addr).is_none() && self.private(addr + 8).is_none() {
+                return Err(self.refuse(addr + 8));
+            }
             (addr, into) = (addr + len as u64, &mut into[len..]);
         }
         Ok(())

@@ -3,7 +3,9 @@
 use tessellate_types::{Addr, Tid};
 
 use crate::Errno;
-use crate::calls::{CANNOT_SEND, LAST_SIGNAL, Message, ProcessCall, SigInfo, Target};
+use crate::calls::{
+    CANNOT_SEND, LAST_SIGNAL, Message, ProcessCall, SigInfo, SigSet, Taken, Target,
+};
 use crate::context::{Context, SysResult};
 
 impl Context<'_> {
@@ -83,8 +85,9 @@ fn send(cx: &mut Context, target: Target, message: Message) -> SysResult {
             sent => sent?,
         };
     }
+    let leaves_it = || !cx.thread.is_main || cx.thread.signals.mask.contains(signal);
     let is_for_another = match target {
-        Target::Process(_) => was_sent || to_own_process && signal != 0 && !cx.thread.is_main,
+        Target::Process(_) => was_sent || to_own_process && signal != 0 && leaves_it(),
         // A child's other threads are its parent's, which may all be stopped.
         Target::Thread { .. } => !to_self && signal != 0 && cx.thread.child.is_none(),
     };
@@ -93,9 +96,14 @@ fn send(cx: &mut Context, target: Target, message: Message) -> SysResult {
     if is_for_another {
         cx.progress.done = 1;
         cx.hold_signals();
+        if to_own_process && !was_sent {
+            // The sender gets no poke, and would wait for its own look.
+            cx.query::<Taken>(ProcessCall::Accept(SigSet::EMPTY))?;
+            cx.thread.signals.recheck();
+        }
         cx.query_blocking::<()>(ProcessCall::AwaitReceiver(target, signal))?;
     }
-    // In place of a poke. Even a main thread that blocks the signal must ask, to pass it on.
+    // In place of a poke.
     if signal != 0 && (to_own_process || to_self) {
         cx.thread.signals.recheck();
     }

@@ -1,0 +1,1 @@
+../vsyscall-gives-the-nodes-core/job.c
