@@ -5,7 +5,7 @@
 **Cause.** `syncfs` tells of any failure that no `syncfs` has told of, however old.
 
 **Fix.** A new job syncs each local disk once, just before its first write there or its first child, and passes over the result. It stops doing so once a failure could be its own:
-see `old-write-error-on-another-disk-halts-a-job`, which is open.
+see `old-write-error-on-another-disk-halts-a-job`.
 
 **Test.** `tests/bugs/cases/old-write-error-halts-a-job`.
 

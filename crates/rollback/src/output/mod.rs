@@ -13,13 +13,14 @@ mod listed;
 mod names;
 mod other;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -28,6 +29,7 @@ pub use listed::{Output, Outputs};
 pub use names::Names;
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, StatVfsMountFlags, fstat, fstatvfs, syncfs};
+use rustix::time::Timespec;
 use tessellate_hostfs::disk::{self, open_directory};
 use tessellate_hostfs::{Location, reopen};
 use tessellate_sys::Disk;
@@ -78,6 +80,8 @@ pub struct Disks {
     lost: Mutex<Option<LostWrite>>,
     /// The devices whose old failures are behind us. `None` once any failure may be the job's.
     cleared: Mutex<Option<BTreeSet<u64>>>,
+    /// When the first child started, unless the job may have written before this epoch.
+    first_child: OnceLock<Timespec>,
     /// The devices that were mounted before the job began. It may want to unmount any other.
     older: BTreeSet<u64>,
 }
@@ -106,6 +110,7 @@ impl Disks {
             doubt,
             lost,
             cleared,
+            first_child: OnceLock::new(),
             older,
         })
     }
@@ -121,8 +126,35 @@ impl Disks {
     ) {
         let mut cleared = self.cleared.lock();
         if cleared.as_mut().is_some_and(|it| it.insert(device))
-            && ends_soon(sync)
+            && answer_soon(sync).is_some()
             && let Ok(newer) = reopen(&*listener, OFlags::RDONLY)
+        {
+            *listener = newer.into();
+        }
+    }
+
+    /// The same, for a disk that the job first meets once a child has run. A failure there is another's
+    /// only if every child was followed, none wrote there, and a search finds no change either, as a
+    /// service could have made for one. Otherwise `listener` stays, and still hears of it.
+    fn clear_others_failures(
+        &self,
+        device: u64,
+        listener: &mut File,
+        sync: impl FnOnce() -> io::Result<bool> + Send + 'static,
+    ) {
+        let is_new_to_job = || {
+            !self.is_unseen()
+                && !self.childrens.lock().contains_key(&device)
+                && !self.own.lock().contains_key(&device)
+        };
+        // A sync that is under way has no listener there, and would miss the news.
+        if let Some(&since) = self.first_child.get()
+            && let Some(_no_sync) = self.lost.try_lock()
+            && is_new_to_job()
+            && answer_soon(sync) == Some(false)
+            && let Ok(newer) = reopen(&*listener, OFlags::RDONLY)
+            && other::is_untouched(device, since)
+            && is_new_to_job()
         {
             *listener = newer.into();
         }
@@ -140,6 +172,14 @@ impl Disks {
                 }
                 if let Some(listener) = listener.as_mut().filter(|_| is_synced_whole) {
                     let path = directory.to_owned();
+                    if let Some(doubt) = &mut *self.doubt.lock()
+                        && let Entry::Vacant(place) = doubt.listeners.entry(device)
+                        && let Some(heard) = place.insert(self.listen(device, path.clone()))
+                        && let Ok(newer) = reopen(&*heard, OFlags::RDONLY)
+                    {
+                        // That one answers for all that has failed so far.
+                        *listener = newer.into();
+                    }
                     self.clear_old_failures(device, listener, move || Ok(sync_place(&path)));
                 }
                 self.own.lock().entry(device).or_insert(listener.map(Arc::new));
@@ -197,20 +237,26 @@ impl Disks {
         let doubt = doubt.get_or_insert_with(Doubt::new);
         let places = self.places.lock().clone();
         for (device, path) in places {
-            doubt.listeners.entry(device).or_insert_with(|| {
-                let mut directory = open_place(&path)?;
-                // A server refuses other people's writes all the time, and the news waits for a sync.
-                if disk::may_be_remote(&directory) {
-                    let _ = syncfs(&directory);
-                } else if self.older.contains(&device) {
-                    // The exit may need no sync of its own, and must not wait for this one.
-                    let sync = move || ask_at_a_distance(|| sync_place(&path));
-                    self.clear_old_failures(device, &mut directory, sync);
-                }
-                self.older.contains(&device).then_some(directory)
-            });
+            doubt.listeners.entry(device).or_insert_with(|| self.listen(device, path));
         }
-        *self.cleared.lock() = None;
+        if self.cleared.lock().take().is_some() {
+            self.first_child.get_or_init(|| doubt.outset.at);
+        }
+    }
+
+    /// Opens a directory that will hear of any failure there that may be the job's.
+    fn listen(&self, device: u64, path: PathBuf) -> Option<File> {
+        let mut directory = open_place(&path)?;
+        // A server refuses other people's writes all the time, and the news waits for a sync.
+        if disk::may_be_remote(&directory) {
+            let _ = syncfs(&directory);
+        } else if self.older.contains(&device) {
+            // The exit may need no sync of its own, and must not wait for this one.
+            let sync = move || ask_at_a_distance(|| sync_place(&path));
+            self.clear_old_failures(device, &mut directory, sync.clone());
+            self.clear_others_failures(device, &mut directory, sync);
+        }
+        self.older.contains(&device).then_some(directory)
     }
 
     /// It waits meanwhile, and may yet fail. It may be renaming a directory `from` that.
@@ -321,11 +367,11 @@ impl Doubt {
     }
 }
 
-/// Whether it has been made in time, whatever it found. If not, it goes on.
-fn ends_soon(sync: impl FnOnce() -> io::Result<bool> + Send + 'static) -> bool {
+/// `None` unless it has been made in time. It then goes on.
+fn answer_soon(sync: impl FnOnce() -> io::Result<bool> + Send + 'static) -> Option<bool> {
     let (to_answer, answer) = mpsc::channel();
-    thread::Builder::new().name("disk".into()).spawn(move || to_answer.send(sync())).is_ok()
-        && matches!(answer.recv_timeout(CLEARING_PATIENCE), Ok(Ok(_)))
+    thread::Builder::new().name("disk".into()).spawn(move || to_answer.send(sync())).ok()?;
+    answer.recv_timeout(CLEARING_PATIENCE).ok()?.ok()
 }
 
 fn sync_place(path: &Path) -> bool {

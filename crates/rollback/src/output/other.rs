@@ -28,7 +28,7 @@ const COARSEST_SECONDS: i64 = 2;
 
 /// How things stood before the writes that are in doubt.
 pub struct Outset {
-    at: Timespec,
+    pub at: Timespec,
     /// No write can have seemed to succeed on these.
     broken: BTreeSet<u64>,
 }
@@ -121,9 +121,7 @@ pub fn sync_all(
             continue;
         }
         if !outset.broken.contains(&device) {
-            let outset = Outset { at: outset.at, broken: BTreeSet::new() };
-            let search = move || paths.iter().any(|top| outset.finds_change(top).unwrap_or(true));
-            let may_be_written = ask_disk((device, Errand::Search), search)?;
+            let may_be_written = search(device, paths, outset.at)?;
             if has_synced.is_some() && may_be_written != Some(false) {
                 bail!(LostWrite::at(&path, &io::Error::from_raw_os_error(libc::EIO)));
             } else if may_be_written.unwrap_or(is_unseen) {
@@ -139,6 +137,19 @@ pub fn sync_all(
         ));
     }
     Ok(())
+}
+
+/// Whether anything that we may write may have changed there since then. `None` if the disk is stuck.
+fn search(device: u64, tops: Vec<PathBuf>, at: Timespec) -> io::Result<Option<bool>> {
+    let outset = Outset { at, broken: BTreeSet::new() };
+    let search = move || tops.iter().any(|top| outset.finds_change(top).unwrap_or(true));
+    ask_disk((device, Errand::Search), search)
+}
+
+/// Whether a search shows that the job has written nothing there since then.
+pub fn is_untouched(device: u64, since: Timespec) -> bool {
+    let tops = writable_disks().ok().and_then(|mut it| it.remove(&device));
+    tops.is_some_and(|tops| matches!(search(device, tops, since), Ok(Some(false))))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
