@@ -30,13 +30,20 @@ pub enum Form {
     Link,
     /// The content, and then a checksum.
     Copy,
+    /// The same, with the file's own time, and not synced. It is used only if the file has gone.
+    Moved,
 }
 
 /// The hash of each block that is not all zeroes.
 pub type Hashes = BTreeMap<u64, [u8; 32]>;
 
 pub fn path(fence: &Fence, key: Key, form: Form) -> PathBuf {
-    fence.own(format!("{PREFIX}{key}.{}", if form == Form::Link { "link" } else { "copy" }))
+    let ending = match form {
+        Form::Link => "link",
+        Form::Copy => "copy",
+        Form::Moved => "moved",
+    };
+    fence.own(format!("{PREFIX}{key}.{ending}"))
 }
 
 pub fn nodes(fence: &Fence) -> io::Result<Vec<PathBuf>> {
@@ -57,8 +64,11 @@ pub fn return_to(fence: &Fence, cut: Mark) -> io::Result<()> {
 
 /// Checks a copy, and returns it with the length and hashes of its content.
 pub fn open_copy(fence: &Fence, key: Key) -> Result<(File, u64, Hashes)> {
-    let path = path(fence, key, Form::Copy);
-    let status = fs::metadata(&path).context("looking for its copy in the undo directory")?;
+    open_checked(&path(fence, key, Form::Copy))
+}
+
+pub fn open_checked(path: &Path) -> Result<(File, u64, Hashes)> {
+    let status = fs::metadata(path).context("looking for its copy in the undo directory")?;
     let copy = File::open(path)?;
     let (mut hashes, mut sum) = (Hashes::new(), [0; 32]);
     let len = status.len().saturating_sub(sum.len() as u64);
@@ -72,6 +82,10 @@ pub fn open_copy(fence: &Fence, key: Key) -> Result<(File, u64, Hashes)> {
 }
 
 pub fn write_with_checksum(original: &File, to: &Path) -> io::Result<()> {
+    disk::sync(&write_unsynced(original, to)?)
+}
+
+pub fn write_unsynced(original: &File, to: &Path) -> io::Result<File> {
     remove_if_there(to)?;
     let copy = File::options().write(true).create_new(true).mode(0o600).open(to)?;
     let (len, mut hashes) = (original.metadata()?.len(), Hashes::new());
@@ -80,7 +94,7 @@ pub fn write_with_checksum(original: &File, to: &Path) -> io::Result<()> {
         copy.write_all_at(bytes, index * BLOCK)
     })?;
     copy.write_all_at(&checksum(len, &hashes), len)?;
-    disk::sync(&copy)
+    Ok(copy)
 }
 
 fn checksum(len: u64, hashes: &Hashes) -> [u8; 32] {

@@ -6,6 +6,7 @@
 //! damaged checkpoint destroys nothing, and a file that the job has only moved always has a name.
 
 mod adrift;
+mod collected;
 mod content;
 mod directories;
 mod foresight;
@@ -244,6 +245,7 @@ impl<'a> Plan<'a> {
         self.check_for_new_links()?;
         self.follow_rotated_files()?;
         self.survivors = self.survey(last)?;
+        self.bring_back_collected(observer)?;
         self.refuse_replaced_links()?;
         self.find_new_files()?;
         let guards = self.take_guards()?;

@@ -14,13 +14,23 @@ use tessellate_hostfs::{
 };
 
 use crate::file::Tracked;
-use crate::log::kept::{Form, NODE, PREFIX, UNTIL, nodes, path, write_with_checksum};
+use crate::log::kept::{
+    Form, NODE, PREFIX, UNTIL, nodes, path, write_unsynced, write_with_checksum,
+};
 use crate::log::{Fence, remove_if_there};
 use crate::saved::{Key, Mark};
+
+/// A rename must stay quick, so only files up to this size are copied for it.
+const LARGEST_MOVED: u64 = 1 << 20;
+/// For all such copies of one generation. Each counts as at least [`SMALLEST_CHARGE`].
+const ROOM_FOR_MOVED: u64 = 64 << 20;
+const SMALLEST_CHARGE: u64 = 16 << 10;
 
 pub struct Kept {
     fence: Arc<Fence>,
     files: BTreeMap<Key, Item>,
+    /// How much of [`ROOM_FOR_MOVED`] that generation has used.
+    moved: (Mark, u64),
     /// When each was last needed.
     nodes: BTreeMap<Inode, Mark>,
     /// The links and special files that the job has made in this epoch, and their births.
@@ -39,7 +49,13 @@ struct Item {
 
 impl Kept {
     pub fn new(fence: Arc<Fence>) -> Kept {
-        Kept { fence, files: BTreeMap::new(), nodes: BTreeMap::new(), own_nodes: BTreeMap::new() }
+        Kept {
+            fence,
+            moved: Default::default(),
+            files: BTreeMap::new(),
+            nodes: BTreeMap::new(),
+            own_nodes: BTreeMap::new(),
+        }
     }
 
     /// An earlier epoch kept it.
@@ -171,6 +187,29 @@ impl Kept {
         let item = self.files.entry(file.key).or_default();
         (item.has_copy, item.last_needed) = (true, now);
         Ok(copies)
+    }
+
+    /// The job has just moved it, and others may remove it from there. A link would show in its count
+    /// of links. Without the copy, a rollback that misses the file halts.
+    pub fn copy_moved(&mut self, file: &Tracked, open: BorrowedFd, now: Mark) {
+        let mut state = file.state.lock();
+        let before = if self.moved.0 == now { self.moved.1 } else { 0 };
+        let used = before.saturating_add(state.status.0.max(SMALLEST_CHARGE));
+        let is_only_copy = !state.is_saved() && state.links == 1 && !self.has_copy(file.key);
+        let is_cheap = state.status.0 <= LARGEST_MOVED && used <= ROOM_FOR_MOVED;
+        // It must not take room that the program needs.
+        if !is_only_copy || !is_cheap || self.free_room() < 16 * ROOM_FOR_MOVED {
+            return;
+        }
+        self.moved = (now, used);
+        self.files.entry(file.key).or_default().last_needed = now;
+        let copy = self.path(file.key, Form::Moved);
+        let write = |original: &fs::File| {
+            write_unsynced(original, &copy)?.set_modified(original.metadata()?.modified()?)
+        };
+        if state.read(open, write).is_err() {
+            let _ = fs::remove_file(copy);
+        }
     }
 
     fn write_copy(&self, file: &Tracked, open: BorrowedFd, draft: &Path) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! What must be recorded before a file loses a name, and noted afterwards.
 //!
-//! A file that only moves is not kept: a restore finds it where it went.
+//! A file that only moves gets no link: a restore finds it where it went. A small one is copied, in
+//! case others remove it from there.
 
 use std::fs;
 use std::os::fd::AsFd;
@@ -24,6 +25,8 @@ pub struct Renaming {
     gained: Vec<(Arc<Tracked>, Location)>,
     /// The old and new names of files, and whether the job has yet to write them.
     carried: Vec<(Location, Location, bool)>,
+    /// The file that it moves by its own name.
+    moved: Option<Found>,
     /// The file that it unlinks.
     loser: Option<Arc<Tracked>>,
     /// The file that it moves or alters, and where that will be.
@@ -289,7 +292,10 @@ impl Ledger {
         }
         self.note_if_stranger(to, renaming);
         self.touch(to)?;
-        let moved = self.will_lose(from, renaming)?.map(|(file, _)| file);
+        let found = self.will_lose(from, renaming)?;
+        let moved = found.as_ref().map(|(file, _)| file.clone());
+        // A directory comes after what is in it, and so leaves none.
+        renaming.moved = found;
         renaming.gained.extend(moved.clone().map(|file| (file, to.clone())));
         let is_unwritten = moved.as_ref().map(|it| !it.state.lock().is_written);
         renaming.carried.extend(is_unwritten.map(|it| (from.clone(), to.clone(), it)));
@@ -306,6 +312,9 @@ impl Ledger {
 
     pub fn has_renamed(&mut self, renaming: Renaming) -> Result<()> {
         let Renaming { gained, loser, subject, old_name, carried, cleared, .. } = renaming;
+        if let Some((file, found)) = renaming.moved {
+            self.kept.copy_moved(&file, found.as_fd(), self.log.mark);
+        }
         self.inputs.cleared.extend(cleared);
         for (from, to, is_unwritten) in carried {
             let is_anothers = is_unwritten && !self.inputs.is_childs(&from);
