@@ -13,6 +13,8 @@
 
 **Fix.** If leaders have all the cores, one that has used a slice queues behind another kind of thread. A spinner's turn is a sixteenth of the mean of those that it has waited for, and at least 50 µs. A stop counts as a wait, after which a kick proves nothing.
 
+That test had a second slow tail, of up to 18 s. Its guest took the job for gathered whenever its six live short threads were on one node, as they are when that node is slow. It now looks at the last six that were made.
+
 **Cost.** Spinners can waste a sixteenth of one core of a crowded node.
 
 **Test.** `tests/bugs/cases/gathered-spinners-stall`, and `makers_that_compute_do_not_keep_the_core_among_themselves`.

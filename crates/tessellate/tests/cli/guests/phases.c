@@ -17,7 +17,7 @@ struct word {
     _Alignas(PAGE) atomic_long value;
 };
 
-static struct word phase, node_of[THREADS], table[TABLE_PAGES], added;
+static struct word phase, node_of[THREADS], table[TABLE_PAGES], added, made;
 
 static uint64_t compute(uint64_t x, int rounds) {
     for (int i = 0; i < rounds; i++) x = (x ^ x >> 29) * 0xbf58476d1ce4e5b9 + i;
@@ -50,7 +50,8 @@ static void *work(void *argument) {
     for (long now; (now = phase.value) != DONE;) {
         if (now == SHORT_THREADS) {
             pthread_t thread;
-            if (pthread_create(&thread, NULL, brief, argument)) abort();
+            /* Those that are alive pile up on a slow node, so it is the last made that show the placement. */
+            if (pthread_create(&thread, NULL, brief, (void *)(made.value++ % THREADS))) abort();
             pthread_join(thread, NULL);
             continue;
         }
