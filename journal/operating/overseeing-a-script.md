@@ -37,4 +37,4 @@ and the launcher tells it which files the job has written and read. No step can 
 | Remove the empty files that the script has made meanwhile | Built. It took [a finished sample's marker](../bugs/guard-removes-a-finished-samples-marker.md) |
 | Let a shell write no file once `$(...)` has had the output | Built. It ended [a retry that opened its log](../bugs/retrys-own-log-kills-its-script-in-silence.md) |
 
-No watching of calls can tell `date >done` from `|| date >failed`. [A rehearsal](rehearsing-a-script.md) can, and has taken the text's place.
+No watching of calls can tell `date >done` from `|| date >failed`. [A rehearsal](rehearsing-a-script.md) often can.

@@ -6,13 +6,13 @@ Yet 0.2.0 promises that the example requeues itself, that an engine tries again,
 **Decision.** A script that would end with 0 takes no step that it would also have taken after a success. That is the promised rule, applied before the harm.
 
 To know, the guard has each of the run's ancestors fork, by `ptrace`, while the launcher waits. The copy is told that its child has ended, and its own status is told to the next one up.
-It has descriptors of its own, each command that it starts ends at once, and each change to a file is only noted. A file that it has written, or named to a command, then seems to be there. A call that is not on a list ends the rehearsal.
+It has descriptors of its own, each command that it starts ends at once, and each change to a file is only noted. A call that is not on a list ends the rehearsal.
 
 | Rehearsal | What it shows |
 |---|---|
 | With the run's status | Whether the script fails by itself, and its steps |
 | With 0 | Which of those are a success's too. If this one fails, the script needs its commands' real effects, and the rehearsal is not believed |
-| Every other command fails too | `grep -q whole log \|\| scontrol requeue`, which never looks at the status |
+| Every other command fails too | Whether its steps depend on that, as in `grep -q whole log \|\| scontrol requeue` |
 | With SIGTERM | Its traps, which a time limit would have let run |
 
 No shell is named anywhere. `set -e`, `pipefail`, functions, `source`, `timeout`, `make` and Python all just run. A script of one line takes about 0.3 s, with its refused run.
@@ -25,5 +25,14 @@ No shell is named anywhere. `set -e`, `pipefail`, functions, `source`, `timeout`
 | Run a copy in step with the real script, until they differ | `s=$?; date >>log; [ $s = 143 ] && requeue` differs only after its first change |
 | End at once whatever does the same in both | It ends `RUN; [ -e out ] \|\| sbatch $0`. So a `resume`, a requeue, the same script's submission and the very same command count as acting on the run |
 
-**What is left.** Without `ptrace`, if a second thread has started the run, or in a loop that waits for a command's effect, there is no rehearsal. To end all of those would break the example under Yama, so the text still judges them.
+## A wrong guess
+
+The rehearsal was meant to take the text's place. A tester then found eight regressions in twenty minutes, seven of them in its verdict.
+
+| It was wrong | Because | Now |
+|---|---|---|
+| To let a script go on | Two copies differ by chance, as in a time or the order of a pipeline's commands. Or both fail, since `cp` was pretended | It excuses no script that the text would end |
+| To end one | `$(cat tries)` was empty, so the copy never came to its `qsub`. Or both were inside a trap, or differed only in what they wrote | It counts only if the copy asked nothing of a command or a file, wrote the same, and traps no warning |
+
+**What is left.** Any other script that looks at some status [can still make a marker](../bugs/script-that-asks-a-question-makes-its-marker.md). So can one that cannot be traced or copied.
 A script that keeps the status, takes steps, and then fails with it goes on: `s=$?; touch done; exit $s` cannot be told from an engine's wrapper that writes its record.

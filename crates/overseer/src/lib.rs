@@ -95,8 +95,8 @@ pub fn has_finished() {
 /// overseer is ready for the script to see that, unless it must [die](die_if_due).
 pub fn is_unfinished(status: u8) {
     let notice = Notice::Unfinished(ATTEMPT.lock().clone(), status);
-    OVERSEER.get().inspect(|inbox| drop(notice.deliver(inbox)));
-    die_if_due(status, true);
+    let is_overseen = OVERSEER.get().is_some_and(|inbox| notice.deliver(inbox).is_ok());
+    die_if_due(status, !is_overseen);
 }
 
 pub fn exit_unfinished(status: u8) -> ! {

@@ -55,7 +55,9 @@ pub fn end_consumers(family: &Family, run: &mut Unfinished) {
     let mut readers = await_readers(family, run, true);
     // `SIGTERM` gives a pipeline the status of a stop, which must not hide that of a halt.
     if run.status != STOPPED {
-        end_with(&std::mem::take(&mut readers), run.status);
+        // A log's may still have the reason in their buffers.
+        end_with(if family.pipes_errors() { &[] } else { &readers }, run.status);
+        readers.clear();
     }
     // `make` deletes a half-made target only after a signal. It counts itself in its children's variable.
     let level = |pid| first_value(pid, "MAKELEVEL");

@@ -1,7 +1,6 @@
 //! Whether a script may act on a run's status, as by trying again or requeueing its job.
 //!
-//! This is for a script that cannot be rehearsed. Only a shell's text can then show that it does not: it
-//! has no word that looks at a status.
+//! A shell's text can show that it does not: it has no word that looks at a status.
 
 use std::fs::File;
 use std::io::Read;
@@ -36,6 +35,14 @@ pub fn only_passes_on(pid: i32) -> bool {
 /// Whether it is a shell that would go on after `SIGTERM` as if nothing had happened.
 pub fn shrugs_off_sigterm(pid: i32) -> bool {
     is_shell(pid) && Text::of(pid).has_idle_trap()
+}
+
+pub fn may_trap_a_warning(pid: i32) -> bool {
+    let text = Text::of(pid);
+    is_shell(pid)
+        && text.has_any(&["trap "])
+        && (text.has_any(&["usr1", "usr2", "xcpu", "kill "])
+            || text.has_any(&["term"]) && !text.has_idle_trap())
 }
 
 fn heed(pid: i32) -> Heed {

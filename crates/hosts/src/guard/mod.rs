@@ -6,10 +6,9 @@
 //!
 //! - the script is always `watch`ed, and cannot end with 0 until another attempt has finished that job;
 //! - until then none of its `steps` can use what the job has written, or remove what it has read;
-//! - a script that a `rehearsal` shows to succeed regardless is brought to an `end`, before any step
-//!   that it would have taken after a success too.
-//!
-//! Only where there can be no rehearsal does the script's text say whether it takes `heed` of a status.
+//! - a script whose text takes no `heed` of a status is brought to an `end` at once;
+//! - so is one that a `rehearsal` shows to succeed regardless, before any step that it would have taken
+//!   after a success too. A rehearsal excuses no script.
 
 mod end;
 mod family;
@@ -39,7 +38,6 @@ use tessellate_sys::{descriptor, ours, outsiders};
 
 pub(crate) use self::family::line_to_script;
 use self::family::{Family, is_tessellate};
-use self::rehearsal::Verdict;
 use self::watch::Watch;
 
 const ENDING: &str = "ending the batch job, since its script would go on past this command, which has \
@@ -111,25 +109,18 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
     if !is_hidden && (run.call.is_none() || is_standby || is_nested) {
         return Ok(());
     }
+    let is_heeded = heed::may_be_heeded(&family, is_hidden);
     for reader in family.readers(false).0.into_iter().filter(|_| !family.pipes_errors()) {
         family::files(reader, FDPermissions::WRITE)
             .iter()
             .for_each(|it| run.attempt.files.add_output(it));
     }
-    let (mut watch, verdict) =
+    let (mut watch, passes) =
         (!is_nested).then(|| Watch::begin(&family, &watcher, &run)).flatten().unzip();
     // Another session may be a notebook's, whose job must outlast one command.
     let session = |pid| family::stat(pid).map(|it| it.session);
     let is_apart = session(std::process::id() as i32) != session(family.script);
-    let would_pass = match verdict.unwrap_or(Verdict::Unknown) {
-        Verdict::Passes => true,
-        Verdict::Heeds => false,
-        Verdict::Unknown if is_apart => false,
-        Verdict::Unknown => {
-            is_hidden && watch.is_none() || !heed::may_be_heeded(&family, is_hidden)
-        }
-    };
-    if would_pass {
+    if passes == Some(true) || !is_apart && (!is_heeded || is_hidden && watch.is_none()) {
         watch.iter_mut().for_each(Watch::take_no_more);
         say(ENDING);
         end::end_script(&family, &mut run, watch.is_some());

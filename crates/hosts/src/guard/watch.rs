@@ -17,7 +17,7 @@ use tessellate_sys::child::{Sighting, kill};
 use tessellate_sys::trace::{self, Call, Stop, Tracee};
 
 use super::family::{self, Family, birth, is_tessellate};
-use super::rehearsal::{self, Forecast, Step, Verdict};
+use super::rehearsal::{self, Forecast, Step};
 use super::steps::{Misstep, Rules};
 use super::{ENDING, Unfinished, next_call, say};
 use crate::slurm;
@@ -38,8 +38,8 @@ pub enum Watch {
     Anothers,
 }
 
-/// By a call's answer. One that is not taken gets the first.
-const VERDICTS: [Verdict; 3] = [Verdict::Passes, Verdict::Heeds, Verdict::Unknown];
+/// A call's answer, and that of one which is not taken.
+const PASSES: u8 = 0;
 
 /// The name of the watcher's, if the script has one.
 pub fn inbox(script: i32) -> Option<String> {
@@ -48,20 +48,21 @@ pub fn inbox(script: i32) -> Option<String> {
 }
 
 impl Watch {
+    /// With whether the script [passes](Forecast::passes) over the run.
     /// `None` if the script cannot be traced. If the watch is our own, it stands still until [`Watch::keep`].
-    pub fn begin(family: &Family, name: &str, run: &Unfinished) -> Option<(Watch, Verdict)> {
+    pub fn begin(family: &Family, name: &str, run: &Unfinished) -> Option<(Watch, bool)> {
         let (line, script) = ([&[family.launcher], &family.ancestors[..]].concat(), family.script);
         let question = Notice::LeftBy(line.clone(), run.attempt.clone(), run.status);
         // A watcher may be just leaving.
         (0..3).find_map(|_| match Inbox::open(name) {
             Ok(inbox) => {
                 let (debts, (asker, questions)) = (Debts::default(), mpsc::channel());
-                let verdict = take_on(&line, &run.attempt, run.status, &debts)?;
+                let passes = take_on(&line, &run.attempt, run.status, &debts)?;
                 let noted = debts.clone();
                 thread::spawn(move || take_notes(&inbox, &noted, &asker, script));
-                Some((Watch::Own(debts, Some(questions)), verdict))
+                Some((Watch::Own(debts, Some(questions)), passes))
             }
-            Err(_) => Some((Watch::Anothers, VERDICTS[usize::from(question.deliver(name).ok()?)])),
+            Err(_) => Some((Watch::Anothers, question.deliver(name).ok()? == PASSES)),
         })
     }
 
@@ -150,16 +151,16 @@ impl Watch {
 }
 
 /// Leaves the ancestors traced, and standing still. `None` if the script cannot be traced.
-fn take_on(line: &[i32], attempt: &Attempt, status: u8, debts: &Debts) -> Option<Verdict> {
+fn take_on(line: &[i32], attempt: &Attempt, status: u8, debts: &Debts) -> Option<bool> {
     let forecast = rehearsal::forecast(line, status);
-    let verdict = forecast.verdict;
+    let passes = forecast.passes;
     let births = line.iter().filter_map(|&it| Some((it, family::time_of_birth(it)?))).collect();
     debts.lock().push(Debt { attempt: attempt.clone(), status, forecast, line: births });
     Tracee::seize_to_end(*line.last()?).ok()?;
     // One may have just ended, or be traced already.
     let threads = line[1..].iter().flat_map(|&it| family::threads(it));
     threads.for_each(|it| drop(Tracee::seize_to_end(it)));
-    Some(verdict)
+    Some(passes)
 }
 
 fn answer(mut question: Question, debts: &Debts) {
@@ -170,8 +171,8 @@ fn answer(mut question: Question, debts: &Debts) {
             let _ = tracee.detach(if let Stop::Signalled(signal) = stop { signal } else { 0 });
         }
     }
-    let verdict = take_on(line, attempt, *status, debts).unwrap_or(Verdict::Unknown);
-    question.answer = VERDICTS.iter().take_while(|&&it| it != verdict).count() as u8;
+    question.answer =
+        if take_on(line, attempt, *status, debts) == Some(true) { PASSES } else { !PASSES };
 }
 
 fn is_success(script: Tracee, stop: &Stop) -> bool {

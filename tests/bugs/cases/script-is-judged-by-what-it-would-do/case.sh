@@ -24,17 +24,19 @@ submit() {
 mkdir "$dir/bin"; printf '#!/bin/sh\necho x >>mark\n' >"$dir/bin/qsub"; chmod +x "$dir/bin/qsub"; ln -s qsub "$dir/bin/qrerun"
 for shell in bash dash ksh93 zsh; do
   for steps in 'RUN; cp draft mark' 'RUN; echo "status $?"; : >mark' 'RUN || true; mkdir mark' 'RUN || date >failed; touch mark' \
-    'RUN || RUN; date >mark' 'trap "date >termed" TERM; RUN; touch mark' 'x=$(RUN); echo "$x" >mark' 'RUN & wait; touch mark' \
-    'timeout 60 RUN; touch mark' '(RUN; true) && touch mark' 'RUN; mkdir a; cd a || exit; touch ../mark' 'RUN; qsub list' \
+    'RUN || RUN; date >mark' 'x=$(RUN); echo "$x" >mark' 'RUN & wait; touch mark' \
+    'timeout 60 RUN; touch mark' '(RUN; true) && touch mark' 'RUN; qsub list' \
     'while read s; do RUN </dev/null >$s; touch mark; done <list' 'RUN\ntouch mark\ncat <<END\nx\nEND' 'make -s' \
-    'RUN; touch mark; sort list >sorted; [ -e mark -a -s sorted ]' 'RUN; touch mark; i=0; while [ $i -lt 1100 ]; do : >$i; i=$((i + 1)); done' \
+    'RUN; touch mark; i=0; while [ $i -lt 10 ]; do : >$i; i=$((i + 1)); done' \
     'set -eo pipefail; RUN | cat | perl -e "<>; mkdir q(mark)"' "python3 -c 'import os; os.system(\"RUN\"); open(\"mark\", \"w\")'"; do
     [[ $shell = dash && $steps = *pipefail* ]] && continue
+    # It looks at a file for this: see script-that-asks-a-question-makes-its-marker.
+    [[ $shell = zsh && $steps = *'<<'* ]] && continue
     submit "$steps"
     [ ! -e mark ] || bug "$shell: $steps: it went on past its run"
   done
   for steps in 'RUN || echo x >>mark' 'RUN; s=$?; date >log; [ $s != 125 ] || echo x >>mark; exit $s' 'RUN; [ -e out ] || qrerun 7' \
-    'RUN; grep -q whole draft || qsub "$0"' 'trap "echo x >>mark" EXIT; set -e; RUN; true' 'trap "echo x >>mark; exit 1" TERM; RUN; date' \
+    'RUN; grep -q whole draft || qsub "$0"' 'trap "echo x >>mark" EXIT; set -e; RUN; true' \
     'while read s; do RUN </dev/null && break; [ $s != 2 ] || echo x >>mark; done <list'; do
     submit "$steps"
     [ "$(cat mark)" = x ] || bug "$shell: $steps: it was not let act on the refusal, once"

@@ -1,10 +1,9 @@
 //! Answers a copy's system calls. Only those that touch nothing outside the copies are really made.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::fs;
-use std::mem::offset_of;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::{env, fs};
 
 use tessellate_sys::child::{Sighting, Use};
 use tessellate_sys::trace::{Call, Tracee};
@@ -26,8 +25,11 @@ pub struct Stage<'a> {
     made: BTreeSet<PathBuf>,
     /// Those of them whose names are new each time, as for a here-document.
     scratch: BTreeSet<PathBuf>,
-    /// Its commands' words, any of which may be a file's that they would have made.
-    named: BTreeSet<PathBuf>,
+    /// What stands for them, as `/proc` names it.
+    opened: BTreeSet<PathBuf>,
+    /// The pipes that commands would have written to.
+    answers: BTreeSet<PathBuf>,
+    read: BTreeSet<PathBuf>,
     taken: BTreeSet<Step>,
     /// Since its last new step.
     pub stale_stops: usize,
@@ -81,8 +83,21 @@ impl<'a> Stage<'a> {
         premise: Premise,
         ended: VecDeque<(i32, u8)>,
     ) -> Self {
-        let (made, scratch, named, taken, stale_stops, course) = Default::default();
-        Stage { copy, line, premise, ended, made, scratch, named, taken, stale_stops, course }
+        let (made, scratch, opened, answers, read, taken, stale_stops, course) = Default::default();
+        Stage {
+            copy,
+            line,
+            premise,
+            ended,
+            made,
+            scratch,
+            opened,
+            answers,
+            read,
+            taken,
+            stale_stops,
+            course,
+        }
     }
 
     /// `None` if the call is not known, and must not be made.
@@ -103,13 +118,21 @@ impl<'a> Stage<'a> {
         let (path, step) = (seen.first().map(|it| Path::new(&it.path)), Step::of(call, &seen));
         let is_copy = |pid| self::stat(pid as i32).is_some_and(|it| it.pgrp == self.copy.0);
         let forks = CSIGNAL | CLONE_VM | CLONE_VFORK | CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID;
-        let is_due =
-            |it: &Path| (self.made.contains(it) || self.named.contains(it)) && !it.exists();
-        let is_imagined = self.premise.others == 0 && path.is_some_and(is_due);
+        let looks = |it: &Sighting| matches!(it.usage, Use::Seek | Use::Read) && may_be_result(it);
+        self.course.has_asked |= number != SYS_execve && seen.iter().any(looks);
+        let file = || fs::read_link(format!("/proc/{}/fd/{a}", tracee.0)).unwrap_or_default();
         Some(match number {
-            SYS_stat | SYS_lstat if is_imagined => imagine_file(tracee, b)?,
-            SYS_newfstatat if is_imagined => imagine_file(tracee, c)?,
-            SYS_access | SYS_faccessat | SYS_faccessat2 if is_imagined => Pretended(0),
+            SYS_read | SYS_readv | SYS_recvfrom => {
+                self.course.has_asked |= self.answers.contains(&file());
+                self.read.insert(file());
+                Real
+            }
+            SYS_write if self.opened.contains(&file()) => {
+                let mut bytes = vec![0; c as usize];
+                memory(tracee.0).ok()?.read_exact_at(&mut bytes, b).ok()?;
+                self.course.written.extend(bytes);
+                Real
+            }
             // It has no other thread to wait for.
             SYS_futex if b as i32 & FUTEX_CMD_MASK == FUTEX_WAKE => Pretended(0),
             SYS_execve if !path?.exists() => Pretended(-ENOENT),
@@ -117,8 +140,6 @@ impl<'a> Stage<'a> {
             SYS_open | SYS_creat => self.open(tracee, a, &seen, step)?,
             SYS_openat => self.open(tracee, b, &seen, step)?,
             SYS_wait4 => self.wait(tracee, a as i32, b)?,
-            // An earlier command may have been about to make it.
-            SYS_chdir if !path?.is_dir() => Pretended(0),
             SYS_chdir => Real,
             SYS_clone if a & !(forks as u64) == 0 => Real,
             SYS_clone3 => Pretended(-ENOSYS),
@@ -146,10 +167,12 @@ impl<'a> Stage<'a> {
         if step.comes_back(tracee.0, self.line) {
             self.course.back_at_job = self.course.steps.len() + 1;
         }
-        if let Step::Command(words) = &step
-            && let Ok(directory) = fs::read_link(format!("/proc/{}/cwd", tracee.0))
-        {
-            self.named.extend(words.iter().skip(1).map(|it| directory.join(it)));
+        let output = |number| fs::read_link(format!("/proc/{}/fd/{number}", tracee.0));
+        for pipe in [1, 2].into_iter().flat_map(output).filter(|it| it.is_relative()) {
+            // The two ends of a socket have different names.
+            self.course.has_asked |=
+                self.read.contains(&pipe) || !pipe.to_string_lossy().starts_with("pipe:");
+            self.answers.insert(pipe);
         }
         self.note(step);
         Answer::Instead(libc::SYS_exit_group, [self.premise.others.into(), 0])
@@ -173,7 +196,10 @@ impl<'a> Stage<'a> {
         self.made.insert(path.into());
         self.scratch.extend((seen[0].usage == Use::Make).then(|| path.into()));
         change.into_iter().for_each(|it| self.note(it));
-        let cut = text(&memory(tracee.0).ok()?, name)?.len().saturating_sub(LONGEST_NAME);
+        let text = text(&memory(tracee.0).ok()?, name)?;
+        let cut = text.len().saturating_sub(LONGEST_NAME);
+        self.opened
+            .insert(format!("/memfd:{} (deleted)", String::from_utf8_lossy(&text[cut..])).into());
         Some(Answer::Instead(libc::SYS_memfd_create, [name + cut as u64, 0]))
     }
 
@@ -197,11 +223,12 @@ impl<'a> Stage<'a> {
     }
 }
 
-/// It is plain, and not empty.
-fn imagine_file(tracee: Tracee, place: u64) -> Option<Answer> {
-    let mut status = [0; size_of::<libc::stat>()];
-    status[offset_of!(libc::stat, st_mode)..][..4]
-        .copy_from_slice(&(libc::S_IFREG | 0o644).to_ne_bytes());
-    status[offset_of!(libc::stat, st_size)] = 1;
-    memory(tracee.0).ok()?.write_all_at(&status, place).ok().map(|()| Answer::Pretended(0))
+/// A shell also looks for its commands and its locale.
+fn may_be_result(seen: &Sighting) -> bool {
+    let (path, list) = (Path::new(&seen.path), env::var_os("PATH").unwrap_or_default());
+    let is_searched =
+        |it: PathBuf| it.is_absolute() && path.ancestors().take(2).any(|above| above == it);
+    !["/dev", "/etc", "/usr"].iter().any(|it| path.starts_with(it))
+        && !env::split_paths(&list).any(is_searched)
+        && fs::read_link(format!("/proc/{}/cwd", seen.thread)).is_ok_and(|it| it != path)
 }

@@ -3,6 +3,8 @@
 //! `RUN; touch done` makes the same calls as `RUN || touch failed`, and a text can say either in
 //! endless ways. But only the first does the same if the run has succeeded. So one copy is told the
 //! truth, another that the run gave 0, and their steps are compared. No step is carried out.
+//!
+//! So a copy cannot know what its commands would say or make. If it asks, nothing is concluded.
 
 mod calls;
 mod stage;
@@ -15,24 +17,15 @@ use tessellate_sys::frozen::{Freezing, Frozen};
 
 use self::stage::{Course, Premise};
 pub use self::step::Step;
-use super::family::stat;
+use super::heed;
 
 /// For all the copies together. The launcher waits longer.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum Verdict {
-    /// It would succeed, and its next step is that of a success.
-    Passes,
-    /// It does something about the run first, or fails.
-    Heeds,
-    #[default]
-    Unknown,
-}
-
 #[derive(Default)]
 pub struct Forecast {
-    pub verdict: Verdict,
+    /// It would succeed, and its next step is that of a success.
+    pub passes: bool,
     /// Those by which it would go on to succeed, as if the run had.
     pub later_steps: BTreeSet<Step>,
     /// Those that it takes only because the run has failed.
@@ -41,6 +34,10 @@ pub struct Forecast {
 
 /// `line` is the launcher and its ancestors, up to the script. None of those may be traced.
 pub fn forecast(line: &[i32], status: u8) -> Forecast {
+    // Both copies could be inside the trap, and so seem alike.
+    if line[1..].iter().copied().any(heed::may_trap_a_warning) {
+        return Forecast::default();
+    }
     let freeze = |&pid: &i32| Freezing::begin(pid).and_then(Freezing::finish).ok();
     let cast = line[1..].iter().map_while(freeze).collect();
     let found = Rehearsal { line, cast, deadline: Instant::now() + PATIENCE }.compare(status);
@@ -55,30 +52,22 @@ struct Rehearsal<'a> {
 
 impl Rehearsal<'_> {
     fn compare(&mut self, status: u8) -> Option<Forecast> {
-        let heeds = Forecast { verdict: Verdict::Heeds, ..Forecast::default() };
         let truth = Premise { child: status, others: 0, is_terminated: false };
         let mut failed = self.play(truth);
-        if failed.pop_if(|it| it.status.is_none()).is_some_and(|it| it.back_at_job > 0) {
-            return Some(heeds);
-        }
-        let has_all = failed.len() == self.line.len() - 1;
+        failed.pop_if(|it| it.status.is_none());
         self.cast.truncate(failed.len());
         let succeeded = self.play(Premise { child: 0, ..truth });
-        // Otherwise the script needs what its commands would really have done.
-        let is_sound = succeeded.iter().all(|it| it.status == Some(0));
+        succeeded.iter().all(|it| it.status == Some(0)).then_some(())?;
         let (taken, usual) = (steps(&failed), steps(&succeeded));
-        let reactions = if is_sound { &set(&taken) - &set(&usual) } else { BTreeSet::new() };
-        if failed.last()?.status != Some(0) {
-            return has_all.then_some(Forecast { reactions, ..heeds });
-        }
-        is_sound.then_some(())?;
-        // Those above cannot act on a status that is lost below. But they may be a notebook's.
-        let session = |pid: Option<&i32>| Some(stat(*pid?)?.session);
-        (has_all || session(self.line.first()) == session(self.line.last())).then_some(())?;
-        // It may ask a command, such as `grep`, whether the run has finished.
-        let comes_back = |all: &[Course]| all.iter().any(|it| it.back_at_job > 0);
-        if !comes_back(&failed) && comes_back(&self.play(Premise { others: status, ..truth })) {
-            return Some(heeds);
+        let reactions = &set(&taken) - &set(&usual);
+        let is_certain = failed.len() == self.line.len() - 1
+            && failed.last()?.status == Some(0)
+            && !failed.iter().any(|it| it.has_asked)
+            // Otherwise it records the status.
+            && failed.iter().zip(&succeeded).all(|(a, b)| a.written == b.written)
+            && set(&steps(&self.play(Premise { others: status, ..truth }))) == set(&taken);
+        if !is_certain {
+            return Some(Forecast { reactions, ..Forecast::default() });
         }
 
         let shared = taken.iter().rev().zip(usual.iter().rev()).take_while(|(a, b)| a == b).count();
@@ -89,8 +78,7 @@ impl Rehearsal<'_> {
         let ended = self.play(Premise { is_terminated: true, ..truth });
         let parting = steps(ended.iter().filter(|it| it.status.is_some_and(|it| it != 0)));
         let later_steps = &(&set(later) - &set(own)) - &set(&parting);
-        let verdict = if own.is_empty() { Verdict::Passes } else { Verdict::Heeds };
-        Some(Forecast { verdict, later_steps, reactions })
+        Some(Forecast { passes: own.is_empty(), later_steps, reactions })
     }
 
     /// Each is told the status of the one below it, as far as there is one.

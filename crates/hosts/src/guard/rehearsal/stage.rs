@@ -37,6 +37,10 @@ pub struct Course {
     pub steps: Vec<Step>,
     /// How many it had taken when it last tried the job again, or had it submitted again.
     pub back_at_job: usize,
+    /// It has read a command's output, or looked at a file.
+    pub has_asked: bool,
+    /// To the files that it has opened.
+    pub written: Vec<u8>,
     /// `None` if it could not be followed to its end.
     pub status: Option<u8>,
 }
