@@ -229,6 +229,7 @@ let as_read = image.inputs.used_up_at(name);
         let given = self.launch.given.slots();
         let names = given.values().filter_map(|slot| Location::of(&slot.file));
         let names = names.chain(self.launch.settings.scheduler_logs.iter().map(Location::from));
+        tracker.note_command(&self.launch.settings.arguments);
         let inputs = &mut tracker.ledger.lock().inputs;
         names.for_each(|name| inputs.was_given(&name));
         inputs.submission = self.launch.settings.submission.clone();

@@ -54,19 +54,21 @@ pub struct FilesCut {
 }
 
 impl Tracker {
-    pub fn cut(self: &Arc<Self>, open: OpenFiles) -> Result<FilesCut> {
+    pub fn cut(self: &Arc<Self>, mut open: OpenFiles) -> Result<FilesCut> {
         self.check()?;
         let spool = self.fence.scratch_file()?;
         let cut_at = fstat(&spool).map(|it| (it.st_ctime, it.st_ctime_nsec as i64))?;
         let at_home = if self.fence.is_durable { list_home() } else { BTreeMap::new() };
         let mut ledger = self.ledger.lock();
         ensure!(!ledger.is_saving, "the last checkpoint is still being saved");
-        ledger.refresh_names(open.saved.iter().flat_map(|(_, name)| name))?;
+        let targets = ledger.losses.targets.take_deleted();
+        let deleted = ledger.deleted_outputs(&mut open, &targets);
+        ledger.refresh_names(open.saved.iter().flat_map(|(_, name)| name), &deleted)?;
         let (mut nameless, mut described) = (BTreeMap::new(), BTreeMap::new());
-        let (mut in_use, mut feeders) = (BTreeSet::new(), Feeders::default());
+        let (mut in_use, mut feeders) = (BTreeMap::new(), Feeders::default());
         for (description, name) in &open.saved {
             let file = ledger.track(description, name.as_ref())?;
-            in_use.insert(file.key);
+            in_use.insert(file.key, description);
             if !ledger.named.contains_key(&file.key) {
                 let mut state = file.state.lock();
                 let seals = state.read(description, |it| Ok(fcntl_get_seals(it).ok()))?;
@@ -76,8 +78,11 @@ impl Tracker {
                 let is_fed = fed.is_some()
                     || described.get(&file.key).is_some_and(|it: &SavedFile| it.is_fed);
                 ledger.fed.extend(fed.map(|it| (file.key, it)));
-                described
-                    .insert(file.key, SavedFile { last_name, seals, is_fed, ..state.describe() });
+                let saved = match deleted.values().any(|it| *it == file.key) {
+                    true => SavedFile { links: 1, ..state.describe() },
+                    false => SavedFile { last_name, seals, is_fed, ..state.describe() },
+                };
+                described.insert(file.key, saved);
                 let needs_link = state.is_written && state.links > 0
                     || state.can_be_linked && ledger.kept.has_link(file.key);
                 drop(state);
@@ -106,8 +111,14 @@ impl Tracker {
                 changed.extend(state.start_saving(&spool).map(|blocks| (file.clone(), blocks)));
                 if let Some(description) = description {
                     state.do_without_names(description);
-                } else if in_use.contains(&file.key) {
+                } else if let Some(description) = in_use.get(&file.key) {
                     state.note_use();
+                    // Whoever stops the job may be about to delete it.
+                    ledger.is_stopping().then(|| state.do_without_names(description));
+                } else if let Some(mark) =
+                    ledger.losses.targets.get(file.key).filter(|_| ledger.is_stopping())
+                {
+                    state.do_without_names(mark);
                 }
             }
         }
@@ -119,12 +130,13 @@ impl Tracker {
         let inodes = BTreeSet::from_iter(changed.iter().map(|(file, _)| file.inode));
         let writers = open.saved.iter().map(|(description, _)| description);
         let writers = writers.filter(|it| inodes.contains(&it.inode()) && may_be_remote(it));
+        let deleted = deleted.into_iter().map(|(name, key)| (name, Entry::File(key)));
         Ok(FilesCut {
             tracker: self.clone(),
             image: SavedFiles {
                 mark,
                 cut_at,
-                names: ledger.names.clone(),
+                names: ledger.names.clone().into_iter().chain(deleted).collect(),
                 files: described,
                 parents: BTreeMap::new(),
                 at_home,
@@ -245,7 +257,11 @@ impl Ledger {
     }
 
     /// Looks at every name, since others may have changed any, and keeps only the files that they lead to.
-    fn refresh_names<'a>(&mut self, open: impl Iterator<Item = &'a Location>) -> Result<()> {
+    fn refresh_names<'a>(
+        &mut self,
+        open: impl Iterator<Item = &'a Location>,
+        deleted: &BTreeMap<Location, Key>,
+    ) -> Result<()> {
         self.losses.begin_cut();
         let mut all = self.all_names();
         for name in self.turns.released.iter().filter(|it| !self.inputs.is_childs(it)) {
@@ -253,6 +269,13 @@ impl Ledger {
                 self.names.remove(&name);
                 all.remove(&name);
             }
+        }
+        for (name, key) in deleted {
+            self.names.remove(name);
+            self.named.remove(key);
+            all.remove(name);
+            // Should this cut fail, the next must not pass over the loss.
+            self.was_given_up(name);
         }
         all.extend(open.cloned());
         let mut to_be_replaced = BTreeSet::new();

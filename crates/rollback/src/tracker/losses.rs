@@ -3,20 +3,25 @@
 //! A checkpoint does without them, as the program would natively. But a signal that stops the job
 //! may also make an engine delete its outputs, and those must come back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
+use rustix::fs::fstat;
 use tessellate_hostfs::{Location, disk};
 
 use super::Tracker;
+use super::cut::{OpenFile, OpenFiles};
 use super::ledger::Ledger;
-use crate::file::Tracked;
-use crate::saved::Entry;
+use super::targets::Targets;
+use crate::file::{Held, Tracked};
+use crate::saved::{Entry, Key};
 
 #[derive(Default)]
 pub struct Losses {
+    pub targets: Targets,
     /// When another process may last have deleted or emptied a file that the next image lacks.
     last: Option<Instant>,
     /// From when a signal to stop may have been the reason.
@@ -57,6 +62,10 @@ impl Losses {
 }
 
 impl Tracker {
+    pub(crate) fn note_command(&self, arguments: &[std::ffi::OsString]) {
+        self.ledger.lock().losses.targets.arguments = arguments.to_vec();
+    }
+
     /// Whether another process has deleted or emptied one of the job's files since then, for all
     /// that the last cut shows, and that cut has no copy.
     pub fn has_lost_file_since(&self, moment: Instant) -> bool {
@@ -92,6 +101,38 @@ impl Ledger {
                 Entry::Absent => false,
                 Entry::Directory(_) | Entry::Symlink(..) | Entry::Special(..) => true,
             }
+    }
+
+    pub(super) fn is_stopping(&self) -> bool {
+        self.losses.suspect_since.is_some()
+    }
+
+    /// The outputs that others may have deleted for the signal to stop, and that can still be read.
+    /// The next image has them under their old names. Those among the `targets` are added to `open`.
+    pub(super) fn deleted_outputs(
+        &self,
+        open: &mut OpenFiles,
+        targets: &[(Held, Arc<dyn OpenFile>)],
+    ) -> BTreeMap<Location, Key> {
+        let Some(since) = self.losses.suspect_since.filter(|_| !self.child_ran) else {
+            return BTreeMap::new();
+        };
+        let old_name = |description: &Arc<dyn OpenFile>| {
+            let file = self.known(description.inode(), None)?;
+            let state = file.state.lock();
+            let name = state.names.last().filter(|_| self.named.contains_key(&file.key))?;
+            let is_output = (state.is_written || state.given.is_some())
+                && (self.touched.contains(name) || self.names.contains_key(name));
+            (is_output
+                && fstat(description).is_ok_and(|it| it.st_nlink == 0)
+                && name.find().is_ok_and(|it| it.is_none())
+                && name.parent().is_some_and(Path::is_dir)
+                && latest_time_of_loss(name) >= Some(since))
+            .then(|| (name.clone(), file.key))
+        };
+        let closed = targets.iter().filter(|it| old_name(&it.1).is_some());
+        open.saved.extend(closed.map(|it| (it.1.clone(), None)));
+        open.saved.iter().filter_map(|it| old_name(&it.0)).collect()
     }
 
     /// Whether the last cut had the name, and only others can have changed it since.

@@ -12,6 +12,7 @@ mod losses;
 pub mod others;
 pub mod renaming;
 mod syncing;
+mod targets;
 mod turns;
 
 use std::collections::BTreeSet;
@@ -118,7 +119,9 @@ impl Tracker {
         if name.as_ref().is_some_and(Location::is_kernels) {
             return Ok(None);
         }
-        ledger.will_write(file.as_fd(), name).map(Some)
+        let held = ledger.will_write(file.as_fd(), name.clone())?;
+        name.inspect(|name| ledger.losses.targets.note_written(&held, file.as_fd(), name));
+        Ok(Some(held))
     }
 
     /// On overlayfs, that alone may have given it another inode than it had `before`.
@@ -363,6 +366,7 @@ impl Tracker {
             let needless_links = ledger.prepare_for_child(may_run_again)?;
             let now = ledger.log.mark;
             ledger.kept.will_start_child(now);
+            ledger.losses.targets.forget_all();
             // Once more if names have changed, to show which directories a child can have met.
             let is_first = !std::mem::replace(&mut ledger.child_ran, true);
             if std::mem::take(&mut ledger.has_names_since_child) || is_first {

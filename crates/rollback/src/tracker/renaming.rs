@@ -337,6 +337,7 @@ impl Ledger {
             drop(state);
             if file.find().is_none() {
                 self.named.remove(&file.key);
+                self.losses.targets.forget(file.key);
             }
         }
         subject.map_or(Ok(()), |(file, name)| self.follow_copy_up(&file, &name))

@@ -1,0 +1,75 @@
+//! Keeps a way to the outputs that the job's command names. Whoever gave the command may delete them
+//! as it stops the job, and the stop's checkpoint must have them even if the job has closed them.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+
+use rustix::fs::{OFlags, fstat};
+use tessellate_hostfs::{Inode, Location, disk, reopen};
+
+use super::cut::OpenFile;
+use crate::file::{Held, Tracked};
+use crate::saved::Key;
+
+/// Each takes a descriptor, and keeps a deleted file's room until the next cut.
+const MOST: usize = 32;
+
+#[derive(Default)]
+pub struct Targets {
+    pub arguments: Vec<OsString>,
+    marked: BTreeMap<Key, Arc<Target>>,
+}
+
+struct Target(Arc<Tracked>, OwnedFd);
+
+impl Targets {
+    pub fn note_written(&mut self, file: &Arc<Tracked>, open: BorrowedFd, name: &Location) {
+        let last = name.file_name().unwrap_or_default().as_encoded_bytes();
+        if self.marked.len() < MOST
+            && !self.marked.contains_key(&file.key)
+            && self.arguments.iter().any(|it| it.as_encoded_bytes().ends_with(last))
+            && !disk::may_be_remote(open)
+            && let Ok(mark) = reopen(open, OFlags::PATH)
+        {
+            self.marked.insert(file.key, Arc::new(Target(file.clone(), mark)));
+        }
+    }
+
+    pub fn get(&self, key: Key) -> Option<BorrowedFd<'_>> {
+        self.marked.get(&key).map(|it| it.as_fd())
+    }
+
+    pub fn forget(&mut self, key: Key) {
+        self.marked.remove(&key);
+    }
+
+    pub fn forget_all(&mut self) {
+        self.marked.clear();
+    }
+
+    /// While one is held, the ledger knows it without a name.
+    pub fn take_deleted(&mut self) -> Vec<(Held, Arc<dyn OpenFile>)> {
+        let deleted =
+            self.marked.extract_if(.., |_, it| fstat(&it.1).is_ok_and(|it| it.st_nlink == 0));
+        deleted.map(|(_, it)| (Held::new(it.0.clone()), it as _)).collect()
+    }
+}
+
+impl AsFd for Target {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.1.as_fd()
+    }
+}
+
+impl OpenFile for Target {
+    fn inode(&self) -> Inode {
+        self.0.inode
+    }
+
+    fn shown_path(&self) -> io::Result<Vec<u8>> {
+        Ok(Location::shown(self).as_os_str().as_encoded_bytes().to_vec())
+    }
+}
