@@ -6,8 +6,8 @@
 
 **Cause.** Only `resume` refused a file whose front others had cut, and only if the job had appended since its checkpoint.
 
-**Fix.** A checkpoint notes whether others have appended to the file. If so, or if some rollback has since set lines aside beside an older file, any new launcher halts at a changed front (`refuse_reviving_lines`).
+**Fix.** A checkpoint notes whether others have appended to the file. If so, any new launcher halts at a changed front (`refuse_reviving_lines`).
 
-**Cost.** That halt. `resume --keep-new-files` goes on with the checkpoint's copy.
+**Cost.** That halt. It also meets a script that begins such a log anew, which looks the same. `resume --keep-new-files` goes on with the checkpoint's copy.
 
 **Test.** `tests/bugs/cases/two-appending-jobs-revive-each-others-lines`.

@@ -61,6 +61,8 @@ impl Inputs {
             self.names_within(location).iter().for_each(|it| self.look_again(it, doings));
             self.children.changing.insert(location.clone());
         }
+        let is_anothers = !is_new && !self.is_childs(location);
+        self.cleared.extend(is_anothers.then(|| location.clone()));
         self.children.made.extend(is_new.then(|| location.clone()));
         is_news
     }

@@ -60,8 +60,7 @@ impl Driver {
                     origin.forget_signals(&fatal);
                     origin.retire();
                     self.course.board.begin_stopping(status);
-                    self.tell_of_lost_work();
-                    return Err(self.step_down());
+                    return Err(self.stop_unfinished());
                 }
                 Ok(End::Exited(status, origin)) => {
                     if let Some(host) = &self.course.host {
@@ -94,8 +93,7 @@ impl Driver {
                     return Err(self.step_down());
                 }
                 _ if self.course.board.is_stopping() => {
-                    self.tell_of_lost_work();
-                    return Err(self.step_down());
+                    return Err(self.stop_unfinished());
                 }
                 Ok(End::Regroup(order)) => {
                     self.course.host.iter().for_each(|it| *it.has_only_paused.lock() = true);
@@ -192,6 +190,17 @@ impl Driver {
                 saved.checkpoint
             ));
         }
+    }
+
+    fn stop_unfinished(&self) -> Error {
+        self.tell_of_lost_work();
+        if let Some((host, since)) =
+            self.course.host.as_ref().zip(self.course.board.earliest_time_of_signal())
+            && let Err(error) = host.remove_remade_targets(since)
+        {
+            warn_user(&format!("an unfinished output could not be removed: {error}"));
+        }
+        self.step_down()
     }
 
     /// No thread runs and no file is being written, so a successor has nothing to wait for.

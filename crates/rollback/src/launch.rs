@@ -161,6 +161,11 @@ impl Launch {
         *self.last_tracker.lock() = Some(tracker);
     }
 
+    /// For a job that has stopped unfinished, for a signal from that time on.
+    pub fn remove_remade_targets(&self, since: std::time::Instant) -> Result<()> {
+        Ok(self.last_tracker.lock().iter().try_for_each(|it| it.remove_remade_targets(since))?)
+    }
+
     /// Only once, since a restore that fails leaves files other than as the tracker knew them.
     pub(crate) fn take_last_tracker(&self) -> Option<Arc<Tracker>> {
         self.last_tracker.lock().take()

@@ -12,9 +12,7 @@ use std::fs::{self, File};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{OFlags, Statx};
-use tessellate_hostfs::{
-    Attributes, FileIdentity, Inode, Location, Translation, examine, is_set_aside, time,
-};
+use tessellate_hostfs::{Attributes, FileIdentity, Inode, Location, Translation, examine, time};
 
 use super::sharers::has_waiter;
 use super::survey::regular;
@@ -406,24 +404,12 @@ impl Plan<'_> {
         Ok(())
     }
 
-    /// Whether others have appended while the job ran, or another job's rollback has since set aside
-    /// lines from a file that had some before the job's first.
-    fn is_shared_with_jobs(&self, Present { wanted, name, status, .. }: &Present) -> bool {
-        let Some(image) = self.image.filter(|_| wanted.is_appended && !self.is_recovery) else {
-            return false;
-        };
-        let is_recent_aside = |it: fs::DirEntry| {
-            is_set_aside(&it.file_name())
-                && regular(&it.path().into())
-                    .ok()
-                    .flatten()
-                    .is_some_and(|it| time(it.stx_mtime) > image.cut_at)
-        };
-        let beside = || name.parent().into_iter().flat_map(fs::read_dir).flatten().flatten();
-        wanted.saved.has_others_lines && status.stx_size > 0
-            || !wanted.is_own()
-                && !wanted.deeds.contains(&Deed::Restored)
-                && beside().any(is_recent_aside)
+    /// Whether others had appended to it while the job ran, for a new launcher.
+    fn is_shared_with_jobs(&self, Present { wanted, status, .. }: &Present) -> bool {
+        !self.is_recovery
+            && wanted.saved.has_others_lines
+            && status.stx_size > 0
+            && self.image.is_some()
     }
 
     pub(super) fn open_named(&self, name: &Location) -> Result<Opened> {

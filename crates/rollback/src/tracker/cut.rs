@@ -61,7 +61,7 @@ impl Tracker {
         let at_home = if self.fence.is_durable { list_home() } else { BTreeMap::new() };
         let mut ledger = self.ledger.lock();
         ensure!(!ledger.is_saving, "the last checkpoint is still being saved");
-        let targets = ledger.losses.targets.take_deleted();
+        let targets = ledger.take_deleted_targets();
         let deleted = ledger.deleted_outputs(&mut open, &targets);
         ledger.refresh_names(open.saved.iter().flat_map(|(_, name)| name), &deleted)?;
         let (mut nameless, mut described) = (BTreeMap::new(), BTreeMap::new());

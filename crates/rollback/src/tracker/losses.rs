@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::fstat;
-use tessellate_hostfs::{Location, disk};
+use tessellate_hostfs::{Inode, Location, disk};
 
 use super::Tracker;
 use super::cut::{OpenFile, OpenFiles};
@@ -26,6 +26,8 @@ pub struct Losses {
     last: Option<Instant>,
     /// From when a signal to stop may have been the reason.
     suspect_since: Option<Instant>,
+    /// The names of the targets that a stop's cut has found deleted.
+    deleted_targets: Vec<Location>,
     /// What a restore has left deleted or emptied, and no cut has seen yet.
     given_up: Vec<Location>,
     /// The directories from which files were found to have gone by the checkpoint before, and by this.
@@ -64,6 +66,19 @@ impl Losses {
 impl Tracker {
     pub(crate) fn note_command(&self, arguments: &[std::ffi::OsString]) {
         self.ledger.lock().losses.targets.arguments = arguments.to_vec();
+    }
+
+    /// For a job that has stopped. What it has made in the place of a deleted output would pass for
+    /// finished. No checkpoint has that, and any rollback would remove it.
+    pub(crate) fn remove_remade_targets(&self, since: Instant) -> std::io::Result<()> {
+        // A call that is stuck on a disk must not hold up the stop.
+        let Some(mut ledger) = self.ledger.try_lock_for(Duration::from_secs(1)) else {
+            return Ok(());
+        };
+        ledger.losses.suspect_since = Some(since);
+        ledger.take_deleted_targets();
+        let remade = ledger.remade_targets();
+        remade.iter().try_for_each(|it| crate::log::remove_if_there(&self.fence.through(it)))
     }
 
     /// Whether another process has deleted or emptied one of the job's files since then, for all
@@ -105,6 +120,30 @@ impl Ledger {
 
     pub(super) fn is_stopping(&self) -> bool {
         self.losses.suspect_since.is_some()
+    }
+
+    /// The program runs on for a moment after the signal, and may open such an output again.
+    fn remade_targets(&self) -> Vec<Location> {
+        let Some(since) = self.losses.suspect_since else { return Vec::new() };
+        let is_remade = |name: &&Location| {
+            let born = name.symlink_metadata().and_then(|it| it.created());
+            let file =
+                name.status().ok().flatten().and_then(|it| self.known(Inode::of(&it), Some(name)));
+            born.is_ok_and(|it| it >= SystemTime::now() - since.elapsed())
+                && file.is_some_and(|it| it.state.lock().is_written && !self.kept.has_copy(it.key))
+        };
+        self.losses.deleted_targets.iter().filter(is_remade).cloned().collect()
+    }
+
+    pub(super) fn take_deleted_targets(&mut self) -> Vec<(Held, Arc<dyn OpenFile>)> {
+        let (names, targets): (Vec<_>, _) = self.losses.targets.take_deleted().into_iter().unzip();
+        if self.is_stopping() {
+            self.losses.deleted_targets.extend(names);
+        }
+        if !self.remade_targets().is_empty() {
+            self.losses.last = Some(Instant::now());
+        }
+        targets
     }
 
     /// The outputs that others may have deleted for the signal to stop, and that can still be read.

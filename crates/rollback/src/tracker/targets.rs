@@ -23,7 +23,10 @@ pub struct Targets {
     marked: BTreeMap<Key, Arc<Target>>,
 }
 
-struct Target(Arc<Tracked>, OwnedFd);
+/// With the name under which the job first wrote it.
+struct Target(Arc<Tracked>, OwnedFd, Location);
+
+pub type Deleted = (Held, Arc<dyn OpenFile>);
 
 impl Targets {
     pub fn note_written(&mut self, file: &Arc<Tracked>, open: BorrowedFd, name: &Location) {
@@ -34,7 +37,7 @@ impl Targets {
             && !disk::may_be_remote(open)
             && let Ok(mark) = reopen(open, OFlags::PATH)
         {
-            self.marked.insert(file.key, Arc::new(Target(file.clone(), mark)));
+            self.marked.insert(file.key, Arc::new(Target(file.clone(), mark, name.clone())));
         }
     }
 
@@ -51,10 +54,10 @@ impl Targets {
     }
 
     /// While one is held, the ledger knows it without a name.
-    pub fn take_deleted(&mut self) -> Vec<(Held, Arc<dyn OpenFile>)> {
+    pub fn take_deleted(&mut self) -> Vec<(Location, Deleted)> {
         let deleted =
             self.marked.extract_if(.., |_, it| fstat(&it.1).is_ok_and(|it| it.st_nlink == 0));
-        deleted.map(|(_, it)| (Held::new(it.0.clone()), it as _)).collect()
+        deleted.map(|(_, it)| (it.2.clone(), (Held::new(it.0.clone()), it as _))).collect()
     }
 }
 

@@ -27,6 +27,19 @@ pub struct HeldLocks {
     pub lost: BTreeSet<Key>,
 }
 
+impl HeldLocks {
+    /// The holder, if the program can have it back. It cannot if the program has since removed the
+    /// name by which it was opened: it would never show that name again, nor follow a rename.
+    pub(super) fn serving(&self, index: Index, saved: &SavedDescription) -> Option<&Unclosed> {
+        let holder = self.holders.get(&index)?;
+        if saved.name().is_some() && Location::of(holder).is_none() {
+            release_own_locks(holder.as_fd());
+            return None;
+        }
+        Some(holder)
+    }
+}
+
 impl Files {
     /// For when an epoch is over, and the program is not.
     pub fn keep_locks(&self) {
@@ -113,7 +126,10 @@ impl SavedDescriptors {
             let mut posix = Vec::from_iter(posix.filter(|it| it.0.command == Some(libc::F_SETLK)));
             posix.sort_by_key(|it| it.0.start);
             let Some(&(_, file)) = posix.first() else { continue };
-            let is_wanted = |it: &&Unclosed| held.holders.values().any(|own| Arc::ptr_eq(own, it));
+            let is_wanted = |it: &&Unclosed| {
+                let mut holders = held.holders.iter().filter(|own| Arc::ptr_eq(own.1, it));
+                holders.any(|(&index, _)| held.serving(index, &self.descriptions[index]).is_some())
+            };
             // The kernel lists a lock under the description that first took it, and a checkpoint
             // asks only the program's.
             let strays =

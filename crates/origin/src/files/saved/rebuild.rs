@@ -86,7 +86,7 @@ impl SavedDescriptors {
             }
         }
         let all = self.descriptions.iter().enumerate();
-        let all = all.map(|(index, saved)| builder.open(saved, locks.holders.get(&index)));
+        let all = all.map(|(index, saved)| builder.open(saved, locks.serving(index, saved)));
         let all = all.collect::<Result<Vec<_>>>()?;
         for (saved, file) in self.descriptions.iter().zip(&all) {
             let name = || String::from_utf8_lossy(&file.path().unwrap_or_default()).into_owned();
