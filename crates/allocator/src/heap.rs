@@ -156,6 +156,8 @@ pub fn post(Label { owner, tier }: Label, blocks: &[usize]) -> bool {
             collect(arena);
             blocks.iter().for_each(|&block| _ = arena.free(block));
         });
+    } else if matches!(posted, Posted::Done) && owner.inbox().is_overflowing() {
+        owner.heap().with_arena(collect);
     }
     matches!(posted, Posted::NeedsHelp)
 }

@@ -26,6 +26,7 @@ const SPILLED_BLOCKS: usize = 4 << 20;
 const TOLERATED_SHARE: usize = 32;
 /// Far less than may wait in that thread's outbox.
 const FROM_EACH_THREAD: usize = 256 << 10;
+const MOST_FROM_EACH_THREAD: usize = 2 << 20;
 const DESERTED_BYTES: usize = 2 << 20;
 /// Beside a count of writers: the tray is closed, and a thread waits for them.
 const AWAITED: u32 = 1 << 31;
@@ -149,6 +150,14 @@ impl Inbox {
     /// The pages that a posting is likely to write to.
     pub fn heads(&self) -> [[usize; 2]; 2] {
         self.blocks.each_ref().map(|blocks| [blocks.as_ptr() as usize / PAGE * PAGE, 4 * PAGE])
+    }
+
+    /// Whether whoever empties it has fallen so far behind that no more should be left there.
+    pub fn is_overflowing(&self) -> bool {
+        let of_threads = usize::from(HeapId::next().0) * MOST_FROM_EACH_THREAD;
+        let most = BATCHES * (limits::MOST_WAITING_BYTES + self.tolerated_bytes.load(Relaxed))
+            + of_threads;
+        self.bytes.load(Relaxed) / self.overestimate.load(Relaxed).max(1) > most
     }
 
     pub fn end_help(&'static self) {

@@ -82,6 +82,15 @@ fn large_heaps_are_within_15_percent_of_glibcs() {
 }
 
 #[test]
+fn freed_blocks_do_not_pile_up_behind_a_thread_that_has_lost_its_core() {
+    let glibc = peak_mib("dozing_helper", false);
+    for _ in 0..3 {
+        let ours = peak_mib("dozing_helper", true);
+        assert!(ours < 1.15 * glibc, "{ours} MiB against {glibc}");
+    }
+}
+
+#[test]
 fn blocks_in_the_gaps_between_other_sizes_keep_their_content() {
     peak_mib("sifting", true);
 }

@@ -3,6 +3,7 @@
 #include <malloc.h>
 #include <pthread.h>
 #include <sched.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -149,6 +150,35 @@ static void *move_to_own_heap(void *index) {
 static void sleeping_owner(void) {
     FOR(i, 1000000) blocks[i] = touched(500);
     together(4, move_to_own_heap);
+}
+
+static atomic_long moved, is_dozing;
+
+// Only a `free` that helps the owner lasts through several signals.
+static void doze_if_helping(int signal) {
+    static long seen, times;
+    (void)signal, times = seen == moved && seen > 10000 ? times + 1 : 0, seen = moved;
+    if (times == 1 && !is_dozing) is_dozing = 1, usleep(500000);
+}
+
+static void *move_and_count(void *unused) {
+    FOR(i, 250000) free(blocks[i]), blocks[i] = touched(500), moved++;
+    return unused;
+}
+
+static void *move_later(void *index) {
+    while (!is_dozing && moved < 250000) usleep(1000);
+    return move_to_own_heap(index);
+}
+
+// The same, but the first thread loses its core while it helps.
+static void dozing_helper(void) {
+    pthread_t threads[4];
+    signal(SIGUSR1, doze_if_helping);
+    FOR(i, 1000000) blocks[i] = touched(500);
+    FOR(i, 4) CHECK(!pthread_create(&threads[i], NULL, i ? move_later : move_and_count, (void *)i));
+    while (!is_dozing && moved < 250000) usleep(20), pthread_kill(threads[0], SIGUSR1);
+    FOR(i, 4) pthread_join(threads[i], NULL);
 }
 
 static void growing_vectors(void) {
@@ -319,6 +349,7 @@ int main(int argc, char **argv) {
     PATTERN(all_to_all);
     PATTERN(large_heap);
     PATTERN(sleeping_owner);
+    PATTERN(dozing_helper);
     PATTERN(growing_vectors);
     PATTERN(sparse_heap);
     PATTERN(forking);
