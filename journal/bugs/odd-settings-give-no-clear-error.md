@@ -10,4 +10,6 @@ cannot start a thread, and opens `/dev/null` on a closed descriptor.
 installed. That panic is reported as the limit that it is. A closed standard descriptor is filled first, with one that fails with `EBADF`
 when it is used.
 
+**Later.** About 3 starts in 100 under a low `ulimit -u` still showed a panic, from a thread that a worker's heartbeat starts. The worker's hook now knows that shortage, as the launcher's does.
+
 **Test.** `tests/bugs/cases/odd-settings-give-no-clear-error`.

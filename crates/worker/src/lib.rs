@@ -143,6 +143,8 @@ fn report_panics(mesh: Mesh) {
                 false => "lower --memory-per-node",
             };
             format!("out of memory: its machine could not supply a page; {cure}")
+        } else if info.payload_as_str().is_some_and(|it| it.starts_with("failed to spawn thread")) {
+            "cannot start a thread: raise `ulimit -u`".into()
         } else {
             print(info);
             format!("internal error: {info}").replace('\n', " ")
