@@ -6,6 +6,6 @@
 
 **Tried.** no more than that. To keep it alive through a rollback is wrong if it uses a file of the job's, and gives a checkpoint that no new launcher can use.
 
-**Open.** A fix is left to try.
+**Open.** No fix is possible short of a new feature: to run a started program inside the job, with an address space of its own, so that checkpoints hold it. As it is, a failure leaves three choices. To run the command again repeats whatever it has done outside, so that takes the user's `--rerun-children`. To keep it alive leaves it ahead of the files and pipes that go back. The third is the halt.
 
 **Test.** `tests/bugs/cases/no-checkpoint-while-child-computes`.

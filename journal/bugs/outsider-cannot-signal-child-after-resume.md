@@ -6,6 +6,6 @@
 
 **Tried.** a traced command's `kill` is taken and delivered. For others no fix is possible: to choose a pid takes privilege, and on another machine it may be taken.
 
-**Open.** A fix is left to try.
+**Open.** No fix is possible. An outsider's `kill` goes to the kernel, which knows only real pids, so a real process must have the old one. To ask for a pid takes `CAP_CHECKPOINT_RESTORE` in the outsider's namespace. A namespace of our own gives pids that no outsider can use. To go round the pids until it comes up takes up to four million tasks. And on any machine a stranger may have it by then.
 
 **Test.** `tests/bugs/cases/outsider-cannot-signal-child-after-resume`.

@@ -18,6 +18,7 @@
 mod build;
 mod etcd;
 mod format;
+pub mod handover;
 mod mode;
 mod outcome;
 mod paths;

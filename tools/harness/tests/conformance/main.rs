@@ -3,14 +3,13 @@
 
 mod cluster;
 mod guest;
-mod handover;
 mod recovery;
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use libtest_mimic::{Arguments, Trial};
-use tessellate_harness::{Mode, Outcome, Status};
+use tessellate_harness::{Mode, Outcome, Status, handover};
 
 use guest::Guest;
 

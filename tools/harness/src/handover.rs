@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rustix::process::{Signal, kill_process};
 use tempfile::TempDir;
-use tessellate_harness::{Mode, Outcome, Run, Status, tessellate_binary};
 
-use crate::guest::Guest;
+use crate::{Build, Mode, Outcome, Run, Status, repository, tessellate_binary};
 
 const STOPPED: Status = Status::Exited(143);
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -22,7 +21,8 @@ struct Gate(TempDir);
 impl Gate {
     fn before(run: Run) -> Result<(Gate, Run)> {
         let gate = Gate(tempfile::tempdir()?);
-        let starter = Guest::named("gate.c")?.run()?.args([gate.at("ready"), gate.at("open")]);
+        let program = Build::new(repository().join("tests/guests/gate.c")).compile()?;
+        let starter = Run::native(&program).args([gate.at("ready"), gate.at("open")]);
         Ok((gate, run.behind(starter)))
     }
 

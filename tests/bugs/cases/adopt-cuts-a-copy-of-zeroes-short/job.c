@@ -1,0 +1,1 @@
+../adopt-cuts-a-copy-within-a-file-short/job.c
