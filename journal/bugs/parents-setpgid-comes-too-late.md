@@ -6,6 +6,10 @@
 
 **Cause.** The forking thread plays the child until its `execve`, and only then returns to the parent.
 
-**Open.** Linux lets the child run first too, and then gives the same `EACCES`. That is why POSIX has both parent and child make the call, and a program that does so is right here. Two ways to let the parent win were thought through, and not built. To keep the group only in our table hides it from the command, which would then signal the wrong one. To hold each new command until its parent's next call, and have the tracer make the call for it, delays every command whose parent computes. The second is left to try.
+**Tried.** To keep the group only in our table would hide it from the command. To interrupt the command for the call could cut a write of its own short.
+
+**Fix.** The tracer holds a forked child's new program at its first call, until the parent waits, forks, signals or uses a file, or for 20 ms. If the parent calls `setpgid` meanwhile, the tracer has the command make that call itself. A parent that takes longer gets `EACCES`, as it would on Linux. So does that of a command that is not traced, or whose own parent has tried to start a program.
+
+**Cost.** A command begins 20 ms late if its parent only computes or sleeps after `fork`. `system`, `popen` and `posix_spawn` are not held.
 
 **Test.** `tests/bugs/cases/parents-setpgid-comes-too-late`.

@@ -100,6 +100,7 @@ pub(crate) struct OriginState {
     /// The processes of children that have ended, and have yet to be waited for.
     zombies: Mutex<HashMap<Tid, Arc<Process>>>,
     remains: process::Remains,
+    newborns: process::Newborns,
     family: process::Family,
     senders: Mutex<Vec<process::Sender>>,
 }
@@ -140,6 +141,7 @@ impl Origin {
             reserved: Mutex::default(),
             zombies: Mutex::default(),
             remains: Default::default(),
+            newborns: Default::default(),
             family: process::Family::new(mark),
             senders: Mutex::default(),
         });
@@ -170,6 +172,7 @@ impl Origin {
             drop(is_retired);
             return reply(Err(Interrupted));
         }
+        job.newborns.note_call(caller, &call);
         let is_quick = match &call {
             Call::File(call) => job.files.is_quick(caller, call),
             Call::FileAgain(..) => false,
@@ -196,6 +199,7 @@ impl Origin {
         if *is_retired {
             return Err(Interrupted);
         }
+        self.0.newborns.note_call(caller, &call);
         let cancel = self.0.admit(key);
         drop(is_retired);
         self.0.serve_admitted(key, Asker::Near(key.0), caller, call, &cancel)

@@ -128,7 +128,14 @@ impl Table {
         Ok([ask(getpgid, self.group)?, ask(getsid, self.group_and_session(id)[1])?])
     }
 
-    pub fn detach(&mut self, caller: Tid, id: Tid, how: Detachment) -> Result<(), Errno> {
+    /// A command that `is_newborn` counts as not yet started.
+    pub fn detach(
+        &mut self,
+        caller: Tid,
+        id: Tid,
+        how: Detachment,
+        is_newborn: bool,
+    ) -> Result<(), Errno> {
         if [caller, id] == [self.job; 2] {
             (self.group, self.session) = match how {
                 Detachment::Session if self.group != id => (id, id),
@@ -150,7 +157,7 @@ impl Table {
             all.any(|&other| self.group_and_session(other) == [wanted, session])
         };
         let new = match how {
-            _ if real_pid.is_some() => return Err(Errno::EACCES),
+            _ if real_pid.is_some() && !is_newborn => return Err(Errno::EACCES),
             Detachment::Session if group != id => (id, id),
             Detachment::Group(wanted) if session != id && (wanted == id || exists(wanted)) => {
                 (wanted, session)

@@ -92,8 +92,9 @@ impl OriginState {
                 |pid, sent| job.upgrade().is_some_and(|it| it.signal_by_old_pid(pid, sent));
             if let Ok(observer) = &observer {
                 let has_ended = || job.upgrade().is_some_and(|job| job.has_program_gone());
+                let group = || job.upgrade()?.newborns.await_group(pid);
                 let _ = observer
-                    .watch(see, has_ended, deliver, || events.lease_left())
+                    .watch(see, has_ended, deliver, || events.lease_left(), group)
                     .inspect_err(lose_sight)
                     .inspect_err(|_| feeds_of(&command).iter().for_each(|it| it.feed.lose_sight()));
             }
@@ -117,7 +118,9 @@ impl OriginState {
             let has_ended = || job.upgrade().is_some_and(|it| it.has_program_gone());
             let deliver =
                 |pid, sent| job.upgrade().is_some_and(|it| it.signal_by_old_pid(pid, sent));
-            let _ = observer.watch(|_| true, has_ended, deliver, || std::time::Duration::MAX);
+            let group = || job.upgrade()?.newborns.await_group(pid);
+            let _ =
+                observer.watch(|_| true, has_ended, deliver, || std::time::Duration::MAX, group);
             observer.let_go();
         });
         let _ = is_attached.recv();

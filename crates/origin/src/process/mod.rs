@@ -7,6 +7,7 @@
 mod exec;
 mod family;
 mod hand_back;
+mod newborns;
 mod orphans;
 mod outside;
 mod placeholder;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use family::Family;
+pub(crate) use newborns::Newborns;
 pub(crate) use outside::Sender;
 pub(crate) use placeholder::Placeholder;
 pub(crate) use remains::Remains;
@@ -48,6 +50,7 @@ pub(crate) fn may_block(call: &ProcessCall) -> bool {
             | AwaitAffinity(_)
             | Send(Target::Process(Tid(..=0)), _)
             | BeginTurn
+            | Detach(..)
             | FindTelltales { .. }
             | Fork { .. }
             | Spawn { .. }
@@ -120,10 +123,7 @@ pub(crate) fn serve(
             job.update(|table| table.exit_process(caller, ending));
             DONE
         }
-        ProcessCall::Detach(child, how) => {
-            let detached = job.update(|table| table.detach(own, child, how));
-            reply(detached.map(|()| job.mirror_group(child)))
-        }
+        ProcessCall::Detach(child, how) => reply(job.detach(own, child, how)),
         ProcessCall::Separate(layout) => {
             // It is about to be another thread, and has had none beside it to change its descriptors.
             job.files.take_kept(caller);

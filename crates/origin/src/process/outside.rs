@@ -256,6 +256,7 @@ impl OriginState {
     }
 
     pub(super) fn note_silent(&self, pid: i32) {
+        self.newborns.forget(pid);
         let mut senders = self.senders.lock();
         senders
             .iter_mut()

@@ -40,6 +40,8 @@ enum Report {
     Sends(i32, Sent),
     /// The answer is for how many tenths of a second the children may go on.
     AsksForLease,
+    /// The first program is about to make its first call. The answer is any group that it must join.
+    Begins,
     AllEnded,
     /// With what a child does that we cannot follow.
     LostSight(String),
@@ -72,6 +74,12 @@ impl Observer {
         tracer.is_ok_and(|it| it.ppid as u32 == std::process::id())
     }
 
+    /// Whether one follows it, and not its parent.
+    pub fn began_with(child: i32) -> bool {
+        Observer::is_on(child)
+            && Stat::of(child).is_some_and(|it| !Observer::is_on(it.relatives()[0]))
+    }
+
     /// Each call waits until `see` has returned true, which is asked again and again.
     /// After an error, the children go on unseen once
     /// [`Observer::let_go`] is called. If `deliver` takes a signal for a pid, that `kill` only succeeds.
@@ -82,6 +90,7 @@ impl Observer {
         has_program_ended: impl Fn() -> bool,
         deliver: impl Fn(i32, Sent) -> bool,
         lease: impl Fn() -> Duration,
+        first_group: impl Fn() -> Option<i32>,
     ) -> Result<(), String> {
         loop {
             let answer = match receive(&self.socket) {
@@ -89,6 +98,10 @@ impl Observer {
                 Ok(Report::AsksAfterProgram) => has_program_ended().into(),
                 Ok(Report::Sends(pid, sent)) => deliver(pid, sent).into(),
                 Ok(Report::AsksForLease) => lease().div_duration_f32(TENTH) as u8,
+                Ok(Report::Begins) => {
+                    let _ = send(&self.socket, &first_group());
+                    continue;
+                }
                 Ok(Report::AllEnded) => return Ok(()),
                 Ok(Report::LostSight(why)) => return Err(why),
                 Ok(Report::Attached) | Err(_) => return Err(FORBIDDEN.into()),
@@ -159,6 +172,7 @@ fn follow(
 ) -> io::Result<bool> {
     let mut lease_end = Duration::ZERO;
     let mut postponed = Postponed::default();
+    let (mut has_program, mut has_begun) = (false, false);
     while !launcher.has_ended() {
         let (tracee, stop) = match await_stop() {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
@@ -166,6 +180,20 @@ fn follow(
             next => next?.ok_or(io::ErrorKind::NotFound)?,
         };
         postponed.wake(tracee);
+        has_program |= matches!(stop, Stop::Executed);
+        if has_program
+            && !has_begun
+            && matches!(stop, Stop::AtCall)
+            && let Some(Call::Native(..)) = tracee.call()
+        {
+            has_begun = true;
+            send(socket, &Report::Begins)?;
+            if let Some(group) = receive::<Option<i32>>(socket)? {
+                let put = postponed.put_first(tracee, libc::SYS_setpgid, [0, group as u64, 0]);
+                let _ = put.and_then(|()| tracee.resume_until_call(0));
+                continue;
+            }
+        }
         let (mut seen, mut sends) = (Ok(Vec::new()), None);
         match stop {
             Stop::AtCall => match tracee.call() {

@@ -24,14 +24,23 @@ pub struct Postponed(BTreeMap<Tracee, user_regs_struct>);
 impl Postponed {
     /// For one that is about to make a call. It fails only if that has been killed.
     pub fn add(&mut self, thread: Tracee) -> io::Result<()> {
+        self.put_first(thread, libc::SYS_poll, [0, 0, MILLISECONDS])
+    }
+
+    /// The same, with another call in place of the sleep.
+    pub fn put_first(
+        &mut self,
+        thread: Tracee,
+        number: i64,
+        [rdi, rsi, rdx]: [u64; 3],
+    ) -> io::Result<()> {
         let mut own = MaybeUninit::<user_regs_struct>::uninit();
         // SAFETY: the kernel fills in the whole structure, unless it fails.
         let own = unsafe {
             checked(libc::ptrace(libc::PTRACE_GETREGS, thread.0, 0_usize, own.as_mut_ptr()))?;
             own.assume_init()
         };
-        let orig_rax = libc::SYS_poll as u64;
-        set(thread, user_regs_struct { orig_rax, rdi: 0, rsi: 0, rdx: MILLISECONDS, ..own })?;
+        set(thread, user_regs_struct { orig_rax: number as u64, rdi, rsi, rdx, ..own })?;
         self.0.insert(thread, own);
         Ok(())
     }

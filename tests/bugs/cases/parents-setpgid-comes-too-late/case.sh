@@ -5,5 +5,5 @@
 # Control: The child makes the call too.
 build job
 said=$(timeout 60 "$ts" run -n 2 -- "$dir/job" ${CONTROL:+both}) || unsure "the job failed"
-[ "$said" != 0 ] || bug "none of 20 children got its group, and natively $("$dir/job")"
-holds "$said of 20 children got their groups"
+[ "$said" = 10 ] || bug "of 300 children, these got their groups: $said"
+holds "ten children got their groups"

@@ -5,16 +5,18 @@
 
 int main(int argc, char **argv) {
   int leaders = 0;
-  for (int i = 0; i < 20; i++) {
+  // On Linux too it is a race.
+  for (int i = 0; i < 300 && leaders < 10; i++) {
     int child = fork();
     if (child < 0) return 1;
     if (!child) {
       if (argc > 1) setpgid(0, 0);
-      _exit(execl("/bin/sleep", "sleep", "60", NULL));
+      _exit(execl("/bin/sleep", "sleep", "600", NULL));
     }
-    setpgid(child, child);
-    leaders += getpgid(child) == child;
-    kill(child, SIGKILL);
+    int has_won = !setpgid(child, child), leads = getpgid(child) == child;
+    if (has_won && !leads) return kill(child, SIGKILL), puts("it is in another group"), 0;
+    leaders += leads;
+    kill(leads ? -child : child, SIGKILL);
     waitpid(child, NULL, 0);
   }
   printf("%d\n", leaders);

@@ -71,20 +71,25 @@ impl OriginState {
         }
     }
 
-    /// Puts a child's process in the group that the child is in, so that it gets that group's signals.
-    pub(crate) fn mirror_group(&self, id: Tid) {
+    pub(crate) fn real_group_of(&self, id: Tid) -> i32 {
         let table = self.table.lock();
         let ([group, _], own) = (table.group_and_session(id), table.group);
         let started = table.children.get(&group).and_then(|leader| leader.real_pid);
         drop(table);
-        let reserved = |id| self.reserved.lock().get(&id).cloned();
-        let Some(placeholder) = reserved(id) else { return };
-        let real = match group == own {
+        match group == own {
             true => process_group().0,
-            false => started.or(reserved(group).map(|it| it.pid)).unwrap_or(group.0),
-        };
+            false => {
+                started.or(self.reserved.lock().get(&group).map(|it| it.pid)).unwrap_or(group.0)
+            }
+        }
+    }
+
+    /// Puts a child's process in the group that the child is in, so that it gets that group's signals.
+    pub(crate) fn mirror_group(&self, id: Tid) {
+        let Some(placeholder) = self.reserved.lock().get(&id).cloned() else { return };
+        let real = self.real_group_of(id);
         // A group in another session cannot be joined.
-        if placeholder.bell.join_group(real).is_err() && group != own {
+        if placeholder.bell.join_group(real).is_err() && real != process_group().0 {
             let _ = placeholder.bell.join_group(placeholder.pid);
         }
     }

@@ -10,7 +10,10 @@ use std::{io, thread};
 
 use parking_lot::Mutex;
 use tessellate_linux::calls::{Caller, ChildEvent, CpuTimes, Ending, SigSet};
-use tessellate_sys::child::{Bell, Event, Exit, Failure, News, Recipe, Reserved, Sent, Started};
+use tessellate_sys::child::{
+    Bell, Event, Exit, Failure, News, Observer, Recipe, Reserved, Sent, Started,
+};
+use tessellate_tasks::Role;
 use tessellate_types::Tid;
 
 use super::outside::Sender;
@@ -202,6 +205,12 @@ fn exec(
     handed_over.extend(job.update(|table| table.hand_signals_over(caller, blocked, pid)));
     job.note_sender(Sender { pid, id, ended: None });
     job.observe(pid);
+    // A parent that has called `vfork` waits on Linux too.
+    let is_forked =
+        matches!(job.table.lock().process(id).role, Role::Played { deadline: Some(_), .. });
+    if is_forked && Observer::began_with(pid) {
+        job.newborns.add(pid, caller);
+    }
     let started = process.exec(&recipe).inspect_err(|_| job.note_silent(pid))?;
     drop(recipe);
     job.warn_of_lost_children(id);
