@@ -55,4 +55,14 @@ Each page says whether its bug is fixed.
 | `__malloc_hook` does nothing | So it is natively from glibc 2.34 on. With an older one the program needs `--no-allocator`. Not tried |
 | A job once seemed to go on from before a confirmed checkpoint | The checker had a race that would explain it. No [check](../proof/promise-check-of-the-core.md) has shown it since |
 | `resume` once refused a checkpoint on overlayfs | The message was not kept, so it cannot be tried |
-UNTRIED
+| After `kill(getpid())`, a thread that unblocks the signal runs no handler | Real when the launcher's packets are lost. [Fixed](../bugs/unblocking-thread-misses-a-sent-signal.md) |
+| A visit tears an aligned load of 16 bytes on a split page | Not reproduced in 716,000 loads and 4,300 visits, on AMD. By reading it could, if a half arrived between two tries. Such a load now counts as a miss. No test forces that |
+| After a failed adoption, a half-done call gives an error in place of its count | Real for a reset just after `poll`. [Open](../bugs/failed-adoption-hides-a-count-at-a-late-reset.md). `EDQUOT` and `ESTALE` were not tried |
+| A copied mapping merges another's bytes just after the job's own write | An addition was lost, with status 0. [Open](../bugs/own-write-hides-anothers-store-to-a-copied-mapping.md) |
+| The vsyscall page gives the node's core where seccomp is forbidden | Real. [Open](../bugs/vsyscall-without-seccomp-gives-the-nodes-core.md) |
+| A segment whose directory could not be synced stays listed | Real in 0.2.0. [Already fixed](../bugs/unsynced-segment-stays-listed.md), and now has a case |
+| After an upgrade, a dropped page of the allocator is read from the new release's | No. A job of 0.2.0 was resumed by 0.3.0, and dropped the allocator's code and constants. They came back unchanged, though the file had changed: a mapping has its own copy, which checkpoints hold |
+| `MADV_DONTNEED` zeroes locked pages | Real. [Open](../bugs/locked-pages-can-be-discarded.md) |
+| `mremap` will not grow a `MAP_NORESERVE` mapping to 1 TiB | Real. [Open](../bugs/unreserved-mapping-cannot-grow.md) |
+| Adoption drops `no_new_privs` and niceness | The first was real. [Fixed](../bugs/adopt-drops-no-new-privs.md). Niceness was not tried: every job is documented to have zero |
+| `jobs --remove-older-than` judges all ages before it removes any | True by reading, and not reproduced. Each age is now read again just before its removal. That has no case |

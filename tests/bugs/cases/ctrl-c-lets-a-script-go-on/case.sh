@@ -8,7 +8,7 @@
 # Fix: After a stop by SIGINT, die of SIGINT: a shell still shows 130. The same for the wrapper of `--binary`, and where the program itself has died of SIGINT.
 #   make and xargs also tell a death by a signal from an exit.
 # Control: The program runs natively.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 needs python3; here=$lib/common build printed-halves
 run="$ts run --nodes 2 --job-dir $dir/job --"; [ -z "${CONTROL:-}" ] || run=

@@ -8,7 +8,7 @@
 #   That Snakemake 9 has by then dropped its "incomplete" mark is inferred. Debian's Snakemake 7 runs the rule again.
 # Fix: Never kill an engine within its clean-up. Let the removal happen, and keep a link or copy of the input in the job's directory.
 # Control: --script-checks-status, so there is no guard.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/batch.sh"; needs "${SNAKEMAKE:=snakemake}"; here=$lib/common build script
 [ "$("$SNAKEMAKE" --version | cut -d. -f1)" -ge 9 ] || unsure "needs Snakemake 9: name it in SNAKEMAKE"

@@ -6,7 +6,7 @@
 # Cause: As for guard-kills-snakemake-as-it-removes-half-an-output: crates/hosts/src/guard/steps.rs:36. The guard's message confirms it.
 # Fix: As there.
 # Control: --script-checks-status, so there is no guard.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/batch.sh"; needs snakemake; here=$lib/common build script
 export XDG_CACHE_HOME=$dir/cache

@@ -5,7 +5,7 @@
 # Cause: crates/hostfs/src/scratch.rs:75 replaces no path that follows a letter. Only read.
 # Fix: Accept a path that follows a word's leading `-X`. `without_scratch` uses the same function for the job's own command.
 # Control: One submission.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/batch.sh"; needs /usr/bin/python3; mkdir "$dir/tools"
 cat >"$dir/tools/p.py" <<END

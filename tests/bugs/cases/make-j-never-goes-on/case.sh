@@ -6,7 +6,7 @@
 # Cause: From 4.4 those hold `--jobserver-auth=fifo:/tmp/GMfifoPID`. crates/launcher/src/parameters/mod.rs, `differences`, compares them whole. The message confirms it.
 # Fix: Compare them without `--jobserver-*`, `-j` and `-l`. Their variable settings must still count.
 # Control: No -j.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 needs perl; here=$lib/common build halves
 make=${MAKE44:-make}

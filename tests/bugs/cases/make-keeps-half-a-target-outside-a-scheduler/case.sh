@@ -7,7 +7,7 @@
 #   (crates/hosts/src/guard/mod.rs:45). Read, and the control fits.
 # Fix: Die of the signal after a stop, as for ctrl-c-lets-a-script-go-on, or signal a `make` above us everywhere. Over ssh, a shutdown of most nodes and a halt end the run the same way.
 # Control: The recipe runs natively.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 needs make; here=$lib/common build printed-halves
 run="$ts run --nodes 2 --job-dir $dir/job --"; [ -z "${CONTROL:-}" ] || run=

@@ -6,7 +6,7 @@
 # Cause: crates/hosts/src/guard/end.rs:62 signals only the nearest make. Read, and the control fits.
 # Fix: Signal every make up to the script, the outermost first.
 # Control: One make.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/batch.sh"; needs make; here=$lib/common build printed-halves
 run="tessellate run -- $dir/printed-halves $dir/signs/go 30"

@@ -5,7 +5,7 @@
 # Cause: crates/launcher/src/parameters/exceptions.txt lacks them. The control confirms it.
 # Fix: Add both. PARALLEL_HOME and XDG_CONFIG_DIRS also differ after a user's very first use. PARALLEL_SEQ must count.
 # Control: The command hides the two.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 needs parallel; here=$lib/common build printed-halves
 export HOME=$dir/home; mkdir -p "$HOME/.parallel"

@@ -7,7 +7,7 @@
 #   excuses only logs that exist while their submission runs. Read, and the control fits.
 # Fix: Remember each submission's final names ($PBS_O_WORKDIR/NAME.oID and .eID), whether or not they exist yet. LSF's spooled `-o out.%J` looks the same.
 # Control: The logs are not delivered.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/batch.sh"; needs /usr/bin/python3
 cat >asm.py <<END

@@ -7,7 +7,7 @@
 #   that is absent passes (check.rs:109). The source of the `link` is never held to its bytes. Only read.
 # Fix: When a file is read, note every name by which the job has reached that inode: the sources of its links and renames too.
 # Control: The input is left alone.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/again.sh"; echo mouse >reads
 again 'os.link("reads", "staged"); answer = open("staged").read().split(); os.unlink("staged")' 'echo "another sample" >reads'

@@ -7,7 +7,7 @@
 #   Growth then passes for a shared log's (check.rs:179, 185). Only read.
 # Fix: Keep "was read" apart from "was left", and excuse growth only of a file that nobody read. Any child that reads a file and also opens it to write has this.
 # Control: The list is left alone.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/again.sh"; echo mouse >excluded
 printf 'touch excluded\nsort -u excluded\n' >helper.sh

@@ -5,7 +5,7 @@
 # Cause: crates/hosts/src/guard/heed.rs:70 looks for -c among all words, also the script's own arguments, and so takes "32" for the text. The control confirms it.
 # Fix: Read the shell's options only up to the first operand. A script's own -e is likewise taken for `errexit`.
 # Control: The option is -t.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/batch.sh"; here=$lib/common build printed-halves
 cat >assemble.sh <<END

@@ -6,7 +6,7 @@
 # Cause: Snakemake exports TMPDIR's value as TMP, TEMP and TEMPDIR. With a pipe, crates/launcher/src/parameters/mod.rs:27 counts scratch directories. The control confirms it.
 # Fix: Compare values by `without_scratch`, as arguments are. That also serves JAVA_TOOL_OPTIONS=-Djava.io.tmpdir=$TMPDIR and its like.
 # Control: The rule hides TEMPDIR.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/batch.sh"; needs snakemake gzip; here=$lib/common build printed-halves
 export XDG_CACHE_HOME=$dir/cache

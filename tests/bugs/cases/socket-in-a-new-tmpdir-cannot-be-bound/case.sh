@@ -6,7 +6,7 @@
 # Cause: Only crates/origin/src/files/resolve.rs:153 maps the old name. Nothing in crates/origin/src/files/sockets calls `scratch::to_present`. Only read.
 # Fix: Map the paths of Unix sockets in bind, connect, sendto and sendmsg, and back in getsockname and its like.
 # Control: One submission.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/batch.sh"; needs /usr/bin/python3; mkdir "$dir/tools"
 cat >"$dir/tools/p.py" <<END

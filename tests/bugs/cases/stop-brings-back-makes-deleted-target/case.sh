@@ -7,7 +7,7 @@
 #   standard output its name back. Read; with an earlier checkpoint it holds, which fits.
 # Fix: An undo to the start must not bring back a name that others have removed, least of all a file that the shell made. Look also at a stop or refusal that follows a restore.
 # Control: The recipe runs natively.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 needs make perl; here=$lib/common build printed-halves
 run="$ts run --nodes 2 --job-dir $dir/job --"; [ -z "${CONTROL:-}" ] || run=

@@ -6,7 +6,7 @@
 # Cause: crates/launcher/src/board.rs:204. Its message confirms it.
 # Fix: Keep a link or descriptor of each output, and save a file that others have deleted since the signal under its old name.
 # Control: .PRECIOUS, so make deletes nothing.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 needs make; here=$lib/common build halves
 printf 'out:\n\t%s run --nodes 2 --job-dir %s/job -- ../halves $@ ../go\n' "$ts" "$dir" >Makefile

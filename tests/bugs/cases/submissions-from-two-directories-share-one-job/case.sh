@@ -8,7 +8,7 @@
 # Fix: Count it, at least if the output is a pipe or another file, or the job has entered or read below the old value. The same for SLURM_SUBMIT_DIR, LS_SUBCWD,
 #   SGE_O_WORKDIR, and the job's name (`qsub -N SAMPLE`): PBS_JOBNAME, SLURM_JOB_NAME, LSB_JOBNAME, JOB_NAME.
 # Control: The script first enters $PBS_O_WORKDIR.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/batch.sh"; needs /usr/bin/python3
 mkdir "$dir"/{home,tools} mouse yeast; echo mouse >mouse/reads; echo yeast >yeast/reads

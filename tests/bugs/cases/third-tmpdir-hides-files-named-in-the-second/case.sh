@@ -7,7 +7,7 @@
 #   The third launcher maps only the first name (crates/launcher/src/options.rs, `move_of_scratch`). The leak was seen, and the rest read.
 # Fix: Record every name that $TMPDIR has had, and map them all. Also pass `readlink` through `to_first`.
 # Control: Two submissions.
-# Found by: t-clients, a model that wrote none of the code
+# Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/batch.sh"; needs /usr/bin/python3; mkdir "$dir/tools"
 cat >"$dir/tools/p.py" <<END
