@@ -8,5 +8,5 @@ which the test forbids. The state, the refusal of a second job, the exit status 
 **Cause.** The test was wrong. Even with `--placement spread`, a thread goes to node 0 for a contended critical section, and `status` rightly lists it there.
 With `--visits never`, 720 more runs showed no thread away from its node.
 
-**Fix.** That test and `migrate_returns_once_the_thread_has_moved` turn visits off, and demand what they did. `a_killed_worker_is_replaced_on_its_own_node` runs both ways, and compares
-the places only without visits. `nodes_can_be_drained_and_can_join` waits for the newcomer's first thread. The last two are not known to have failed.
+**Fix.** That test, `migrate_returns_once_the_thread_has_moved`, `a_killed_worker_is_replaced_on_its_own_node` and `nodes_can_be_drained_and_can_join` run both with visits and without.
+Only without do they demand that a thread be in its place at once. The last two are not known to have failed.

@@ -12,18 +12,22 @@ fn threads_by_node(job: &LiveJob) -> Vec<Vec<i32>> {
     eventually("five threads", || Some(placed()).filter(|nodes| nodes.concat().len() == 5))
 }
 
-/// A thread that visits its lock is listed on the lock's node meanwhile.
-fn job_whose_threads_stay() -> LiveJob {
-    LiveJob::start(&["--nodes", "3", "--visits", "never"])
+/// `test` is told whether threads stay. One that visits its lock is listed on the lock's node meanwhile.
+fn with_and_without_visits(test: fn(LiveJob, bool)) {
+    test(LiveJob::on_three_nodes(), false);
+    test(LiveJob::start(&["--nodes", "3", "--visits", "never"]), true);
 }
 
 #[test]
 fn status_follows_a_job_to_its_end() {
-    let mut job = job_whose_threads_stay();
+    with_and_without_visits(follow_status);
+}
+
+fn follow_status(mut job: LiveJob, threads_stay: bool) {
     let status = job.status();
     assert_eq!(status["state"], "running");
     assert!(status["epoch"] == 0 && status["checkpoints_committed"] == 0);
-    assert!(threads_by_node(&job).iter().all(|threads| !threads.is_empty()));
+    assert!(threads_by_node(&job).iter().all(|threads| !threads.is_empty()) || !threads_stay);
     let shown = tessellate(["status", &job.job_dir]).stdout;
     assert!(shown.starts_with("running, epoch 0\n"));
     let counts = shown.lines().filter_map(|line| line.split_once("B "));
@@ -40,7 +44,10 @@ fn status_follows_a_job_to_its_end() {
 
 #[test]
 fn migrate_returns_once_the_thread_has_moved() {
-    let mut job = job_whose_threads_stay();
+    with_and_without_visits(migrate_all);
+}
+
+fn migrate_all(mut job: LiveJob, threads_stay: bool) {
     let migrate = |tid: i32, node: usize| {
         tessellate(["migrate", &job.job_dir, &tid.to_string(), &node.to_string()])
     };
@@ -49,7 +56,7 @@ fn migrate_returns_once_the_thread_has_moved() {
         for &thread in &threads {
             let outcome = migrate(thread, node);
             assert!(outcome.succeeded(), "{outcome}");
-            assert!(threads_by_node(&job)[node].contains(&thread));
+            assert!(threads_by_node(&job)[node].contains(&thread) || !threads_stay);
         }
     }
     assert_refused(&migrate(threads[0], 3), 125, &["no node 3"]);

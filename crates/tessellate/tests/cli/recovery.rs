@@ -244,8 +244,13 @@ fn a_signal_is_not_lost_to_a_rollback() {
 
 #[test]
 fn nodes_can_be_drained_and_can_join() {
+    drain_and_join("auto");
+    drain_and_join("never");
+}
+
+fn drain_and_join(visits: &str) {
     let mut machines = Machines::start(4);
-    let mut bank = Bank::open(&format!("{} {BY_HAND}", machines.hosts(0..3)));
+    let mut bank = Bank::open(&format!("{} {BY_HAND} --visits {visits}", machines.hosts(0..3)));
     let audits = bank.audits();
     bank.order("drain 0");
     assert!(bank.audits() >= audits && bank.nodes().len() == 2);
@@ -256,8 +261,10 @@ fn nodes_can_be_drained_and_can_join() {
     let newcomer = &machines.daemons[1].address;
     bank.order(&format!("join {newcomer}"));
     bank.order("checkpoint");
-    // For a moment all of them may be visiting a lock.
-    eventually("a thread on the newcomer", || bank.nodes()[1]["threads"].get(0).map(drop));
+    let thread_there = || bank.nodes()[1]["threads"].get(0).map(drop);
+    // Otherwise all of them may be at a lock for a moment.
+    assert!(visits != "never" || thread_there().is_some());
+    eventually("a thread on the newcomer", thread_there);
     assert_refused(&tessellate(["join", &bank.job_dir, newcomer]), 125, &["already"]);
     assert_refused(&tessellate(["join", &bank.job_dir, "127.0.0.1:1"]), 125, &["refused"]);
     assert_refused(&tessellate(["drain", &bank.job_dir, "2"]), 125, &["no node 2"]);

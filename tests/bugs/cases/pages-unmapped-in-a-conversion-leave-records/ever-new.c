@@ -1,0 +1,1 @@
+../joined-pages-leave-records-behind/ever-new.c
