@@ -155,10 +155,16 @@ fn a_signal_to_the_process_stops_the_job_which_can_be_resumed() {
     assert_eq!(launcher.0.wait().unwrap().code(), Some(143), "{}", veteran.read("launcher"));
     assert_eq!(veteran.process.0.wait().unwrap().code(), Some(143));
     assert!(veteran.read("launcher").contains("to go on, run `tessellate resume"));
-    // It had not read its pipe to the end, so it needs one again.
-    for (input, status) in [(Stdio::null(), 125), (Stdio::piped(), 7)] {
+    // It had not read its pipe to the end, so it needs one again, and to know where that begins.
+    let word = Some("--input-since-adoption");
+    for (input, option, status) in [
+        (Stdio::null(), None, 125),
+        (Stdio::null(), word, 125),
+        (Stdio::piped(), None, 125),
+        (Stdio::piped(), word, 7),
+    ] {
         let mut resumed = Command::new(TESSELLATE);
-        resumed.args(["resume", &veteran.job_dir, "--nodes", "2"]).stdin(input);
+        resumed.args(["resume", &veteran.job_dir, "--nodes", "2"]).args(option).stdin(input);
         assert_eq!(resumed.output().unwrap().status.code(), Some(status));
     }
     veteran.check_files();
