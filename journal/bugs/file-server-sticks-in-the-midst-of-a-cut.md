@@ -8,6 +8,8 @@
 
 **Seen.** every time. Control: the program runs until the checkpoint is asked for (part of this case).
 
-**Open.** A fix is left to try.
+**Fix.** The rewrite was not needed to let threads go. What is unsafe beside a cut is a call, not a thread. So calls are held at the origin's door for as long as the cut lasts (`crates/origin/src/holding.rs`), and after 4 s the threads are let go. The cut runs to its end, is dropped as one whose save has failed, and is tried again with twice the patience. Only calls that are known to alter nothing of a cut pass, such as a write to standard error on a pipe or a terminal. A thread that makes any other still waits: `call-waits-behind-a-stuck-cut` is open.
+
+**Cost.** One more short-lived thread for each checkpoint. A cut that is merely slow, and takes over 4 s, is made again until the patience has grown to fit it.
 
 **Test.** `tests/bugs/cases/file-server-sticks-in-the-midst-of-a-cut`.

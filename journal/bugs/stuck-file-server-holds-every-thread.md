@@ -5,7 +5,7 @@
 **Cause.** The cut looks up each open file, and threads cannot be let go in the midst of it.
 
 **Fix.** `Origin::await_disks` first looks where the cut will, and changes nothing. If that takes over 4 s the threads go on, and the checkpoint is tried again
-once the server is back. A server that stops between that look and the cut's end still holds them: `file-server-sticks-in-the-midst-of-a-cut` is open.
+once the server is back. For a server that stops after that look, see `file-server-sticks-in-the-midst-of-a-cut`.
 
 **Test.** `tests/bugs/cases/stuck-file-server-holds-every-thread`.
 

@@ -11,6 +11,7 @@
 //!   [`tessellate_tasks`], and starts real children.
 //! - A checkpoint holds an [`image`] of those, and the [`host`] outlasts each [`epoch`].
 //!   That has [`tessellate_rollback`] return the files, and [`tessellate_streams`] the pipes.
+//! - By [`holding`] calls, threads can run beside a cut that is stuck.
 //! - [`exit`] makes the output count. A [`stand_in`] for a lost launcher has more to check.
 
 mod adopted;
@@ -18,6 +19,7 @@ mod cancel;
 mod epoch;
 mod exit;
 mod files;
+mod holding;
 mod host;
 mod image;
 mod pool;
@@ -92,6 +94,8 @@ pub(crate) struct OriginState {
     call_ended: Condvar,
     /// Held for reading while a call is admitted.
     is_retired: RwLock<bool>,
+    /// See [`Origin::hold_calls`].
+    held_calls: RwLock<()>,
     /// A call has halted the job. Its threads run on for a moment, and must change nothing.
     has_halted: AtomicBool,
     pool: Arc<Pool>,
@@ -136,6 +140,7 @@ impl Origin {
             in_flight: Mutex::default(),
             call_ended: Condvar::new(),
             is_retired: RwLock::default(),
+            held_calls: RwLock::default(),
             has_halted: AtomicBool::default(),
             pool: Arc::default(),
             reserved: Mutex::default(),
@@ -174,6 +179,7 @@ impl Origin {
         }
         job.newborns.note_call(caller, &call);
         let is_quick = match &call {
+            _ if job.are_calls_held() => false,
             Call::File(call) => job.files.is_quick(caller, call),
             Call::FileAgain(..) => false,
             Call::Process(call) => !process::may_block(call),
@@ -284,6 +290,7 @@ impl OriginState {
         call: Call,
         cancel: &Cancel,
     ) -> Result<Reply, Interrupted> {
+        self.await_cut(caller, &call);
         let Served::Done(result) = self.serve(asker, caller, call, Some(cancel)) else {
             unreachable!("it may wait")
         };

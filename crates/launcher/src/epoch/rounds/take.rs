@@ -67,7 +67,7 @@ impl Rounds {
         let started = Instant::now();
         let (job, board, patience) = (self.job.clone(), self.board.clone(), self.patience);
         let hold = Hold { job, board, change: change.cloned(), patience };
-        let snapshot = self.stop(operation).and_then(|()| self.cut(hold.nodes_patience()));
+        let snapshot = self.stop(operation).and_then(|it| self.cut(it, hold.nodes_patience()));
         let is_put_off = snapshot.as_ref().is_err_and(Error::is::<Delayed>);
         order.inspect(|it| it.was_put_off.store(is_put_off, Relaxed));
         let room = snapshot.is_ok().then(|| self.job.origin().borrow_room());
@@ -111,9 +111,9 @@ impl Rounds {
         }
     }
 
-    /// Brings the job to rest. Unless it is to stop for good, it does not stand still for long behind
-    /// one thread's call, or what that has yet to write, or a file's server.
-    fn stop(&mut self, operation: &Operation) -> Result<()> {
+    /// Brings the job to rest, and cuts the origin. Unless it is to stop for good, it does not stand still
+    /// for long behind one thread's call, or what that has yet to write, or a file's server.
+    fn stop(&mut self, operation: &Operation) -> Result<Cut> {
         let patience = (!matches!(operation, Operation::Stop)).then_some(self.call_patience);
         let began = Instant::now();
         self.tell_all(Step::Stop(patience));
@@ -138,8 +138,13 @@ impl Rounds {
         if has_let_go {
             return Err(self.put_off(true));
         }
+        let held = origin.hold_calls();
+        let (cut, has_let_go) = for_at_most(&self.job, patience, || self.cut_origin());
+        let cut = (!has_let_go).then_some(cut);
+        drop(held);
+        let Some(cut) = cut else { return Err(self.put_off(true)) };
         self.call_patience = DISK_PATIENCE.max(2 * began.elapsed());
-        Ok(())
+        cut
     }
 
     fn put_off(&mut self, has_waited: bool) -> Error {
@@ -148,14 +153,17 @@ impl Rounds {
         Delayed(NotNow("one of the program's calls is slow or stuck".into())).into()
     }
 
-    fn cut(&self, patience: Duration) -> Result<Snapshot> {
+    fn cut_origin(&self) -> Result<Cut> {
         if let Some(since) = self.board.earliest_time_of_signal() {
             self.job.origin().keep_files_lost_since(since);
         }
         let mut signals = self.board.signals.lock();
         let origin = self.job.origin().cut().map_err(Delayed)?;
         signals.note_cut(self.attempt);
-        drop(signals);
+        Ok(origin)
+    }
+
+    fn cut(&self, origin: Cut, patience: Duration) -> Result<Snapshot> {
         self.tell_all(Step::Cut { checkpoint: self.attempt, base: self.base });
         let cuts = self.gather(|progress| match progress {
             Progress::Cut(image, bytes, homes) => Some((image, bytes, homes)),

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Access, AtFlags, CWD, FileType, OFlags, accessat, fcntl_getfl, fstat, tell};
 use rustix::process::geteuid;
 use tessellate_hostfs::{Attributes, Inode, Location, Translation, examine, magic_link};
+use tessellate_linux::calls::{Caller, Fd};
 use tessellate_rollback::{OpenFile, OpenFiles, Role};
 
 use super::channels::{SavedPipe, SavedSocket};
@@ -62,6 +63,15 @@ impl Files {
         let written = census.files.iter().filter(|it| it.file_type.is_file());
         let written = written.filter(|it| tracker.ledger.lock().files.contains_key(&it.inode));
         tracker.await_disks(written.filter_map(Location::of));
+    }
+
+    /// Whether it is a pipe or a device of which a cut saves nothing, as standard error may be.
+    pub fn is_passed_stream(&self, caller: Caller, fd: Fd) -> bool {
+        let file = self.table(caller.process).ok().and_then(|it| it.lock().get(fd).ok());
+        file.zip(self.rollback.as_ref()).is_some_and(|(file, Rollback { host, .. })| {
+            matches!(file.file_type, FileType::Fifo | FileType::CharacterDevice)
+                && host.given.passed(file.inode).is_some()
+        })
     }
 
     pub fn capture(&self) -> Result<(SavedDescriptors, OpenFiles)> {
