@@ -20,6 +20,10 @@ pub struct Baselines {
     /// between two reads has both, since we cannot know which of them the guest kept.
     pages: BTreeMap<(FileId, u64, u32), Content>,
     copies: usize,
+    /// The pages in which the job's latest change to a file begins and ends. They are kept whole, since
+    /// a hash cannot vouch for the part that the change leaves alone.
+    #[serde(skip)]
+    edges: Vec<(FileId, u64)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,6 +54,20 @@ impl Baselines {
         self.add(file, at, &padded(ours));
     }
 
+    /// One of the job's calls is about to change these bytes. `read` gives a page of the file.
+    pub fn will_patch(&mut self, file: FileId, bytes: &Range<u64>, read: impl Fn(u64) -> Vec<u8>) {
+        let edges = [bytes.start, bytes.end].map(|at| (file, at - at % PAGE_SIZE));
+        self.edges = edges.into();
+        for (file, at) in edges {
+            if self.of(file, at).any(|it| matches!(it, Content::Hash(_)))
+                && let page = read(at)
+                && self.agree_with(file, at, &page)
+            {
+                self.note_saved(file, at, &page);
+            }
+        }
+    }
+
     /// Whether the file, which has `theirs`, is as each copy of that page was.
     pub fn agree_with(&self, file: FileId, at: u64, theirs: &[u8]) -> bool {
         self.of(file, at).all(|it| it.is(&padded(theirs)))
@@ -71,41 +89,37 @@ impl Baselines {
         theirs: &[u8],
         occasion: &Occasion,
     ) -> Result<Vec<Range<usize>>, Conflict> {
-        if *occasion == Occasion::Plain && !self.agree_with(file, at, theirs) {
+        let (is_as_left, is_patched) = match occasion.within(at..at + ours.len() as u64) {
+            Occasion::Plain => (self.agree_with(file, at, theirs), false),
+            Occasion::AfterPatch { start, bytes } => {
+                let patch = (start - at) as usize..(start - at) as usize + bytes.len();
+                let has_patch = theirs[patch.clone()] == bytes[..];
+                (has_patch && self.agree_around(file, at, theirs, patch), !bytes.is_empty())
+            }
+        };
+        if !is_as_left {
             return Err(Conflict);
         }
-        let known = Vec::from_iter(self.of(file, at));
-        let is_known = |page: &[u8]| known.iter().any(|it| it.is(&padded(page)));
-        // What another process has written over a patch is not for the program's copy to undo.
-        let (mut theirs, mut patched) = (theirs.to_vec(), 0..0);
-        if let Occasion::AfterPatch { start, bytes } = occasion.within(at..at + ours.len() as u64) {
-            patched = (start - at) as usize..(start - at) as usize + bytes.len();
-            theirs[patched.clone()].copy_from_slice(&bytes);
-        }
-        let theirs = &theirs[..];
         if ours == theirs {
             return Ok(Vec::new());
         }
-        if is_known(ours) {
-            let runs = differences(&ours[patched.clone()], &theirs[patched.clone()]).into_iter();
-            return Ok(runs.map(|it| patched.start + it.start..patched.start + it.end).collect());
-        }
-        let merge_with = |old: &[u8]| {
-            let mut old = padded(old);
-            old[patched.clone()].copy_from_slice(&theirs[patched.clone()]);
-            merge(&old, ours, theirs)
+        let runs = differences(ours, theirs);
+        Ok(if is_patched { runs } else { Vec::from_iter(hull(&runs)) })
+    }
+
+    /// As [`Self::agree_with`], for the bytes outside `patch`.
+    fn agree_around(&self, file: FileId, at: u64, theirs: &[u8], patch: Range<usize>) -> bool {
+        let agrees = |old: &[u8]| {
+            old.starts_with(&theirs[..patch.start])
+                && old[patch.end..].starts_with(&theirs[patch.end..])
         };
-        let all = || {
-            let runs = differences(ours, theirs);
-            let whole = runs.first().zip(runs.last()).map(|(first, last)| first.start..last.end);
-            if patched.is_empty() { Vec::from_iter(whole) } else { runs }
-        };
-        match known[..] {
-            _ if known.is_empty() || is_known(theirs) => Ok(all()),
-            [Content::Repeated(byte)] => merge_with(&[*byte; PAGE]),
-            [Content::Copy(old)] => merge_with(old),
-            _ => Ok(all()),
-        }
+        self.of(file, at).all(|it| match it {
+            Content::Repeated(byte) => agrees(&[*byte; PAGE]),
+            Content::Copy(old) => agrees(old),
+            // An edge is still a hash only if it had changed already. Any other page is replaced
+            // whole, unless the write is cut short in it.
+            Content::Hash(_) => patch.len() == theirs.len() || !self.edges.contains(&(file, at)),
+        })
     }
 
     /// For the pages that start among these bytes.
@@ -121,7 +135,7 @@ impl Baselines {
     fn add(&mut self, file: FileId, at: u64, page: &[u8; PAGE]) {
         let content = if *page == [page[0]; PAGE] {
             Content::Repeated(page[0])
-        } else if self.copies < MOST_COPIES {
+        } else if self.copies < MOST_COPIES || self.edges.contains(&(file, at)) {
             self.copies += 1;
             Content::Copy(page[..].into())
         } else {
@@ -153,16 +167,9 @@ fn hash(page: &[u8]) -> [u8; 16] {
     *blake3::hash(page).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
-/// A store of the old value cannot be seen. So if both sides have written to the same bytes, nobody
-/// can say whether the program also stored over those that only the other has changed.
-fn merge(old: &[u8], ours: &[u8], theirs: &[u8]) -> Result<Vec<Range<usize>>, Conflict> {
-    let mut changed_there =
-        (0..ours.len()).filter(|&at| ![old[at], ours[at]].contains(&theirs[at]));
-    let is_changed_here = |at: usize| ours[at] != old[at];
-    if changed_there.clone().any(is_changed_here) && !changed_there.all(is_changed_here) {
-        return Err(Conflict);
-    }
-    Ok(differences(ours, old))
+/// From the first of these runs to the last.
+pub fn hull(runs: &[Range<usize>]) -> Option<Range<usize>> {
+    Some(runs.first()?.start..runs.last()?.end)
 }
 
 fn differences(new: &[u8], old: &[u8]) -> Vec<Range<usize>> {
@@ -205,27 +212,36 @@ mod tests {
         }
     }
 
+    /// The page was read as `abcd`, and the job has written `PP` into it.
+    fn patched(copies: usize) -> (Baselines, Occasion) {
+        let mut baselines = Baselines { copies, ..Baselines::default() };
+        baselines.note_read(FILE, 0, b"abcd");
+        baselines.will_patch(FILE, &(1..3), |_| b"abcd".to_vec());
+        (baselines, Occasion::AfterPatch { start: 1, bytes: b"PP".to_vec().into() })
+    }
+
     #[test]
     fn a_store_over_a_patch_is_the_programs_own() {
-        let mut baselines = Baselines::default();
-        baselines.note_read(FILE, 0, b"abcd");
-        let occasion = Occasion::AfterPatch { start: 1, bytes: b"PP".to_vec().into() };
-        for (ours, expected) in [(b"abcd", b"abcX"), (b"a1cd", b"a1cX")] {
-            let mut file = *b"aPPX";
-            for run in baselines.changes((FILE, 0), ours, b"aPPX", &occasion).unwrap() {
-                file[run.clone()].copy_from_slice(&ours[run]);
+        for (baselines, occasion) in [0, MOST_COPIES].map(patched) {
+            assert_eq!(baselines.changes((FILE, 0), b"aPPd", b"aPPd", &occasion), Ok(Vec::new()));
+            for ours in [b"abcd", b"a1cd", b"1PP2"] {
+                let mut file = *b"aPPd";
+                for run in baselines.changes((FILE, 0), ours, b"aPPd", &occasion).unwrap() {
+                    file[run.clone()].copy_from_slice(&ours[run]);
+                }
+                assert_eq!(&file, ours);
             }
-            assert_eq!(&file, expected);
         }
     }
 
     #[test]
-    fn what_another_process_writes_over_a_patch_stays() {
-        for copies in [0, MOST_COPIES] {
-            let mut baselines = Baselines { copies, ..Baselines::default() };
-            baselines.note_read(FILE, 0, b"abcd");
-            let occasion = Occasion::AfterPatch { start: 1, bytes: b"PP".to_vec().into() };
-            assert_eq!(baselines.changes((FILE, 0), b"aPPd", b"aXXd", &occasion), Ok(Vec::new()));
+    fn anothers_change_over_or_beside_a_patch_is_a_conflict() {
+        for (baselines, occasion) in [0, MOST_COPIES].map(patched) {
+            for theirs in [b"aXXd", b"XPPd", b"aPPX"] {
+                for ours in [b"aPPd", b"1PP2", theirs] {
+                    assert_eq!(baselines.changes((FILE, 0), ours, theirs, &occasion), Err(Conflict));
+                }
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Mapping a file, saving its pages, sweeping, and handing back the calls that overlap a mapping.
 
+use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -10,8 +11,9 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::{Copies, Fd, FileReply, Occasion, Overlap, Position};
 use tessellate_types::{FileId, Sharing, Tid};
 
-use super::baselines::PAGE;
+use super::baselines::{PAGE, hull};
 use super::copies::{changed_under_job, is_memory_file};
+use super::exchange::view_to_save;
 use super::{Known, Mapped, WRITE_SEALS, direct};
 use crate::files::Description;
 use crate::files::read::read_once;
@@ -110,16 +112,25 @@ impl Request<'_> {
         let mut baselines = self.files.mapped.baselines.lock();
         let stored = read_once(&reader, Position::At(offset), bytes.len())?;
         let mode = Mode::from_raw_mode(fstat(&writer)?.st_mode);
+        let view = LazyCell::new(|| view_to_save(&writer, offset + stored.len() as u64));
         let pages = bytes[..stored.len()].chunks(PAGE).zip(stored.chunks(PAGE));
         for ((ours, theirs), at) in pages.zip((offset..).step_by(PAGE)) {
             let Ok(changes) = baselines.changes((id, at), ours, theirs, occasion) else {
                 return Err(self.halt(&changed_under_job(&reader, at)));
             };
-            for run in changes {
+            if let Some(changed) = hull(&changes) {
                 self.files.mapped.watch.lock().note_stored(self.caller.thread, id);
-                let (to, new) = (Position::At(at + run.start as u64), &ours[run]);
-                if self.files.write(&writer, to, new)? < new.len() as u64 {
-                    return Err(Errno(libc::ENOSPC).into());
+                if let Some(view) = view.as_ref().filter(|_| at.is_multiple_of(PAGE as u64)) {
+                    if !self.files.exchange_page((&writer, view), at, changed, (theirs, ours))? {
+                        return Err(self.halt(&changed_under_job(&reader, at)));
+                    }
+                } else {
+                    for run in changes {
+                        let (to, new) = (Position::At(at + run.start as u64), &ours[run]);
+                        if self.files.write(&writer, to, new)? < new.len() as u64 {
+                            return Err(Errno(libc::ENOSPC).into());
+                        }
+                    }
                 }
             }
             baselines.note_saved(id, at, ours);
@@ -257,10 +268,14 @@ impl Request<'_> {
             return Err(Stop::Overlaps(overlap));
         }
         if changes {
-            mapped.begin_own_change(thread, file, overlap.bytes);
+            mapped.begin_own_change(thread, file, overlap.bytes.clone());
         }
         if changes && !is_direct {
             mapped.patched.lock().insert(file);
+            if let Some(reader) = mapped.reader(file) {
+                let read = |at| read_once(&reader, Position::At(at), PAGE).unwrap_or_default();
+                mapped.baselines.lock().will_patch(file, &overlap.bytes, read);
+            }
         }
         Ok(())
     }

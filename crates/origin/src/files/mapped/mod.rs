@@ -5,6 +5,7 @@ mod baselines;
 mod calls;
 mod copies;
 mod direct;
+mod exchange;
 mod program;
 mod read_pages;
 mod served;
