@@ -4,8 +4,23 @@
 
 **Showed.** One thread adds to a counter in a mapped file of 1 MiB, while another keeps calling `pwrite` on that page. Another process adds once. The job should halt, but can give status 0, and that addition is lost.
 
-**Cause.** By reading, there are two windows. The save after the job's own write merges the two sides' bytes (`Baselines::changes`). And every save compares the page and then writes it, in two steps (`write_mapped`).
+**Cause.** There were two windows. The save after the job's own write merged the two sides' bytes (`Baselines::changes`). And every save compared the page and then wrote it, in two steps (`write_mapped`).
 
-**Open.** A halt in place of the merge would close only the first. The second needs saves that exchange each word atomically, through a real mapping.
+**Fix.** Nothing is merged. After the job's write, the page must be as it was but for those bytes, or the job halts. A hash cannot show that, so the two pages in which a change begins and ends are always kept whole.
+A save then replaces each changed word by compare-and-exchange, through a real mapping, and halts at one that is no longer as it was compared.
 
-**Test.** `tests/bugs/cases/own-write-hides-anothers-store-to-a-copied-mapping`.
+**Cost.** The new halt needs another process to change a page that the job holds. Each page that is saved costs a fault. In seconds, by turns, on two nodes of two cores of a busy host:
+
+| Program | Before | After |
+|---|---|---|
+| Fills a mapped file of 256 MiB, and does nothing else | 2.30, 2.67, 2.85 | 3.56, 4.08, 3.74 |
+| Updates a table of 64 MiB at random, with 5 writes to a log | 2.39, 2.73, 2.69 | 3.23, 3.05, 3.27 |
+
+By reading, if another process cuts the file short in the midst of a save, the node gets `SIGBUS`, as it can with a direct mapping.
+
+**What is left,** by reading.
+
+- Only ext4, XFS, Btrfs, tmpfs and overlays get the exchange. Others may have a server, to which a store sends its whole page. There a save is still a write, and the second window stays. So it does if the file cannot be mapped.
+- If the job holds over 8 MiB and its write is cut short in the middle of a page, the save that follows does not compare the rest of that page.
+
+**Test.** `tests/bugs/cases/own-write-hides-anothers-store-to-a-copied-mapping`, which lost an addition in its 12th job without the fix. Each window has a unit test, in `baselines.rs` and `exchange.rs`.

@@ -50,7 +50,7 @@ The last row is the real price, and grows with the table and with the number of 
 - **One queue** keeps the batches. It is not enough alone: each file's write recalls the other's loan before that has earned its own. So a node's recently written files are lent together.
 - **Save without dropping** would send all that was ever touched at each call: 32 GiB for the program that fills 256 MiB. Reasoned, not run.
 - **Save only when somebody opens the file.** A write lease would say so in time, but it is refused while the job itself has the file open twice. inotify says so too late.
-- **Merge the two sides' bytes**, as before. That keeps both writers' slices of one page, but cannot be right for a counter or a lock. It is left only for the instant after the job's own write.
+- **Merge the two sides' bytes**, as before. That keeps both writers' slices of one page, but cannot be right for a counter or a lock. We left it for the instant after the job's own write, and [that lost a store](../bugs/own-write-hides-anothers-store-to-a-copied-mapping.md).
 
 ## What we got wrong
 

@@ -239,7 +239,10 @@ mod tests {
         for (baselines, occasion) in [0, MOST_COPIES].map(patched) {
             for theirs in [b"aXXd", b"XPPd", b"aPPX"] {
                 for ours in [b"aPPd", b"1PP2", theirs] {
-                    assert_eq!(baselines.changes((FILE, 0), ours, theirs, &occasion), Err(Conflict));
+                    assert_eq!(
+                        baselines.changes((FILE, 0), ours, theirs, &occasion),
+                        Err(Conflict)
+                    );
                 }
             }
         }
