@@ -6,6 +6,8 @@
 
 **Cause.** origin/src/files/feeds/sigpipe.rs:34 judges by who holds the pipe when the feed begins. Only a shell is thought to start writers later. Only read.
 
-**Open.** No fix has been tried yet.
+**Fix.** The tracer reports each new process. A command that was its pipe's only writer, and then forks, has no known ending any more. If its pipe is closed unread, the job halts at the `wait`.
+
+**Cost.** That halt, also where the child writes nothing. `--rerun-children` goes on with the status of the whole run. A change of SIGPIPE's action with no fork is still not noticed, nor is the fork of a command that is not traced.
 
 **Test.** `tests/bugs/cases/wrapper-is-given-its-childs-sigpipe`.

@@ -93,8 +93,9 @@ impl OriginState {
             if let Ok(observer) = &observer {
                 let has_ended = || job.upgrade().is_some_and(|job| job.has_program_gone());
                 let group = || job.upgrade()?.newborns.await_group(pid);
+                let note_fork = || _ = job.upgrade().inspect(|it| it.command_has_forked(pid));
                 let _ = observer
-                    .watch(see, has_ended, deliver, || events.lease_left(), group)
+                    .watch(see, has_ended, deliver, || events.lease_left(), group, note_fork)
                     .inspect_err(lose_sight)
                     .inspect_err(|_| feeds_of(&command).iter().for_each(|it| it.feed.lose_sight()));
             }
@@ -119,8 +120,14 @@ impl OriginState {
             let deliver =
                 |pid, sent| job.upgrade().is_some_and(|it| it.signal_by_old_pid(pid, sent));
             let group = || job.upgrade()?.newborns.await_group(pid);
-            let _ =
-                observer.watch(|_| true, has_ended, deliver, || std::time::Duration::MAX, group);
+            let _ = observer.watch(
+                |_| true,
+                has_ended,
+                deliver,
+                || std::time::Duration::MAX,
+                group,
+                || (),
+            );
             observer.let_go();
         });
         let _ = is_attached.recv();

@@ -25,6 +25,14 @@ impl OriginState {
         self.files.let_writers_finish(self.family.mark, self.cluster.memory_bytes, &note)
     }
 
+    /// It was its pipe's only writer. Now SIGPIPE might reach its child instead.
+    pub(crate) fn command_has_forked(&self, pid: i32) {
+        let Some(child) = self.running_sender(pid) else { return };
+        for (_, it) in self.table.lock().ran_ahead.get_mut(&child).into_iter().flatten() {
+            it.if_abandoned.take_if(|it| *it == Ending::Killed(libc::SIGPIPE));
+        }
+    }
+
     /// For a cut, when no command runs.
     pub(crate) fn note_abandoned_feeds(&self, saved: &mut Table) {
         let abandoned = self.files.abandoned_feeds(true);

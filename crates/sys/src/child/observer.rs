@@ -3,6 +3,7 @@
 //! A seccomp filter would be quicker. But it stops `sudo` for good, cannot be taken off a child that
 //! outlives us, and lets a signal fail any `open`. A tracer can let go, and all is as it was.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::parent_id;
@@ -42,6 +43,8 @@ enum Report {
     AsksForLease,
     /// The first program is about to make its first call. The answer is any group that it must join.
     Begins,
+    /// The command has one more process, which has yet to run.
+    Forked,
     AllEnded,
     /// With what a child does that we cannot follow.
     LostSight(String),
@@ -91,6 +94,7 @@ impl Observer {
         deliver: impl Fn(i32, Sent) -> bool,
         lease: impl Fn() -> Duration,
         first_group: impl Fn() -> Option<i32>,
+        note_fork: impl Fn(),
     ) -> Result<(), String> {
         loop {
             let answer = match receive(&self.socket) {
@@ -101,6 +105,10 @@ impl Observer {
                 Ok(Report::Begins) => {
                     let _ = send(&self.socket, &first_group());
                     continue;
+                }
+                Ok(Report::Forked) => {
+                    note_fork();
+                    0
                 }
                 Ok(Report::AllEnded) => return Ok(()),
                 Ok(Report::LostSight(why)) => return Err(why),
@@ -173,6 +181,7 @@ fn follow(
     let mut lease_end = Duration::ZERO;
     let mut postponed = Postponed::default();
     let (mut has_program, mut has_begun) = (false, false);
+    let mut met = BTreeSet::new();
     while !launcher.has_ended() {
         let (tracee, stop) = match await_stop() {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
@@ -180,6 +189,15 @@ fn follow(
             next => next?.ok_or(io::ErrorKind::NotFound)?,
         };
         postponed.wake(tracee);
+        if let Stop::Ended(_) = stop {
+            met.remove(&tracee.0);
+        } else if met.insert(tracee.0)
+            && has_program
+            && crate::process::status(tracee.0).is_ok_and(|it| it.tgid == tracee.0)
+        {
+            send(socket, &Report::Forked)?;
+            socket.read_exact(&mut [0])?;
+        }
         has_program |= matches!(stop, Stop::Executed);
         if has_program
             && !has_begun
