@@ -6,6 +6,10 @@
 
 **Cause.** origin/src/process/ran_ahead.rs:38 changes a status only if the feed is abandoned. While it is `Lead::Of`, `wait` shows the early exit. Only read.
 
-**Open.** No fix has been tried yet.
+**Fix.** The end of a command whose feed is ahead is withheld from `wait`, with its SIGCHLD, until one pipe's worth is left or the pipe is closed. Checkpoints keep that state. A signal meanwhile gives the ending that the command's actions, as of the feed's start, would have given.
+
+A script may have left its writer in the background, so a `wait` that blocks is still told of a script's end at once: it might otherwise never return.
+
+**Cost.** The job halts at the `wait` if the signal's effect cannot be known, or if it polls a script of which it has read nothing for ten minutes. `--rerun-children` goes on. `RanAhead` has new fields.
 
 **Test.** `tests/bugs/cases/command-that-ran-ahead-is-seen-to-end-early`.

@@ -6,6 +6,6 @@
 
 **Cause.** origin/src/process/ran_ahead.rs:54 halts at the `wait` for any command whose ending sigpipe.rs cannot tell. The journal admits that cost. Only read.
 
-**Open.** No fix has been tried yet.
+**Open.** Three cures were weighed, and none built. The status of the whole run would be a wrong answer, and a `wait` does not show whether its status will be used. To give such a command no feed would leave a job that reads `zgrep` to its end with no checkpoints. More known shapes would help `cat f; true`, but no script. `--rerun-children` goes on.
 
 **Test.** `tests/bugs/cases/peek-at-zgrep-halts-the-job`.

@@ -233,6 +233,7 @@ impl Origin {
             origin.committed(image);
         }
         origin.0.table.lock().has_proxy = host.has_proxy();
+        origin.0.tell_ends_when_due();
         Ok(origin)
     }
 

@@ -11,6 +11,7 @@ use tessellate_linux::calls::{
 use tessellate_types::{JobTime, Tid};
 
 use crate::host::process_group;
+use crate::ran_ahead::News;
 use crate::signals::{Actions, Pending};
 use crate::table::{Fate, Notice, Process, Role, Table};
 
@@ -32,17 +33,8 @@ pub struct Child {
     pub group: Tid,
     pub session: Tid,
     /// What its parent has yet to wait for.
-    event: Option<ChildEvent>,
+    pub(crate) event: Option<ChildEvent>,
     cpu: CpuTimes,
-}
-
-/// Of a command whose output has been taken early.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct RanAhead {
-    /// How it would end on Linux if its pipe were closed unread, if that is known.
-    pub if_abandoned: Option<Ending>,
-    /// As of the last checkpoint.
-    pub is_abandoned: bool,
 }
 
 impl Child {
@@ -263,6 +255,9 @@ impl Table {
         let Some(child) = self.children.get_mut(&id) else { return };
         child.event = Some(event);
         let (parent, maker, has_ended) = (child.parent, child.maker, child.has_ended());
+        if parent.is_some() && self.has_news(id, News::Withheld) {
+            return;
+        }
         let action = parent.map(|parent| self.process(parent).actions.get(libc::SIGCHLD));
         let action = action.filter(|action| !action.is_sig_ign());
         if has_ended && action.is_none_or(|action| action.has_flag(libc::SA_NOCLDWAIT)) {
@@ -300,10 +295,19 @@ impl Table {
         };
         let mut meant = self.children.iter().filter(is_meant).peekable();
         meant.peek().ok_or(Errno::ECHILD)?;
-        let found = meant.find_map(|(&child, &Child { event, cpu, .. })| {
-            let event = event.filter(|event| options & event.wait_option() != 0)?;
-            Some(Reaped { child, uid: self.uid, event, cpu })
-        });
+        let is_hidden = |child| {
+            self.has_news(child, News::Withheld)
+                && (options & libc::WNOHANG != 0 || self.surely_waits_for_room(child))
+        };
+        let found =
+            meant.filter(|it| !is_hidden(*it.0)).find_map(|(&child, &Child { event, cpu, .. })| {
+                let event = event.filter(|event| options & event.wait_option() != 0)?;
+                Some(Reaped { child, uid: self.uid, event, cpu })
+            });
+        if let Some(it) = found.filter(|it| self.has_news(it.child, News::Withheld)) {
+            self.tell_end(it.child, News::Due, None);
+            return self.try_wait(caller, which, options);
+        }
         match found.filter(|_| options & libc::WNOWAIT == 0) {
             Some(Reaped { child, event: ChildEvent::Ended(_), cpu, .. }) => {
                 self.forget_child(child);

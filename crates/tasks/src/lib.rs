@@ -14,6 +14,7 @@ mod names;
 mod orphans;
 mod outside;
 mod patience;
+mod ran_ahead;
 mod segments;
 mod semaphores;
 mod send;
@@ -26,13 +27,13 @@ mod tests;
 mod timers;
 
 pub use adopted::{AdoptedProcess, NativeSet};
-pub use children::RanAhead;
 pub use host::{
     adopted_table, describe, effective_ids, first_table, ignored_signals, process_group, random,
 };
 pub use orphans::Descendants;
 pub use outside::{Repeat, Stance, Welcome, is_ending};
 pub use patience::{LOOK, Patience, Verdict, WAITING};
+pub use ran_ahead::{News, RanAhead};
 pub use send::{RealProcesses, is_known, send};
 pub use separate::longest_play;
 pub use signals::{Pending, Queue};

@@ -110,6 +110,7 @@ fn send_to_group(
     }
     let members = table.children.iter().filter(|(_, child)| child.group == group);
     let members = Vec::from_iter(members.map(|(&member, _)| member));
+    members.iter().for_each(|&it| table.signal_as_if_running(it, message.signal()));
     if is_launchers(table, group) {
         // The kernel would also reach the launcher and its nodes.
         let own = getpgid(None);
@@ -168,6 +169,7 @@ fn is_launchers(table: &Table, group: Tid) -> bool {
 
 /// The table is locked meanwhile, so a child's pid cannot be freed and reused.
 fn send_outside(table: &mut Table, id: Tid, message: Message) -> Result<(), Errno> {
+    table.signal_as_if_running(id, message.signal());
     match table.children.get(&id).map_or(Some(id.0), |child| child.real_pid) {
         Some(pid) => send_real(pid, message),
         None => Ok(()), // It has ended, and its pid may be another's.

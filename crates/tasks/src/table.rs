@@ -13,9 +13,10 @@ use tessellate_linux::calls::{
 };
 use tessellate_types::{Addr, JobTime, Tid};
 
-use crate::children::{Child, RanAhead};
+use crate::children::Child;
 use crate::orphans::GracePeriod;
 use crate::outside::Repeat;
+use crate::ran_ahead::RanAhead;
 use crate::segments::Segments;
 use crate::semaphores::Semaphores;
 use crate::signals::{Actions, Queue};

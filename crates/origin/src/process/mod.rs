@@ -156,11 +156,12 @@ pub(crate) fn serve(
         }
         ProcessCall::Wait { children, options } if options & libc::WNOHANG == 0 => {
             let attempt = |table: &mut Table| table.try_wait(caller, children, options).transpose();
-            reply(job.as_if_cut_short(job.wait_until(cancel, attempt)?.map(Some))?)
+            reply(job.as_if_cut_short(job.wait_until(cancel, attempt)?.map(Some), false)?)
         }
-        ProcessCall::Wait { children, options } => reply(
-            job.as_if_cut_short(job.update(|table| table.try_wait(caller, children, options)))?,
-        ),
+        ProcessCall::Wait { children, options } => reply(job.as_if_cut_short(
+            job.update(|table| table.try_wait(caller, children, options)),
+            true,
+        )?),
         call => job.update(|table| serve_from_table(job, table, caller, call)),
     })
 }

@@ -133,6 +133,9 @@ impl OriginState {
         if pid < 0 {
             return self.signal_group(id, sent);
         }
+        if self.table.lock().ran_ahead.contains_key(&id) {
+            self.update(|table| table.signal_as_if_running(id, sent.signal));
+        }
         if self.placeholder(id) == Some(pid) {
             let is_taken = sent.signal != 0
                 && self

@@ -23,6 +23,29 @@ native=$(/usr/bin/python3 "$dir/tools/p.py" /) || unsure "it fails natively"
 within 60 grep -q waiting "$dir/err" || unsure "it did not start"
 [ -n "${CONTROL:-}" ] || within 30 checkpoint || unsure "no checkpoint"
 touch "$dir/go"; ends 60 $job || unsure "it did not end"
-[ $status != 125 ] || holds "it halts: $(tail -n 1 "$dir/err")"
 [ "$status $(cat "$dir/out")" = "0 $native" ] || bug "status $status with $(cat "$dir/out"), and natively $native"
+[ -z "${CONTROL:-}" ] || holds "the native answer"
+
+# The loop, for a program and a script, after a resume. Each SIGCHLD must come, and not before.
+cat >"$dir/tools/loop.py" <<'END'
+import os, signal, subprocess, sys, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+both = [subprocess.Popen(it, stdout=subprocess.PIPE, bufsize=0) for it in (["gzip", "-dc", "reads.gz"], ["sh", "-c", "cat reads || exit 3"])]
+for p in both: p.stdout.read(1)
+os.write(2, b"waiting\n")
+while not os.path.exists(sys.argv[1]): time.sleep(.02)
+for p in both:
+    early = signal.sigpending()
+    while p.poll() is None: p.stdout.read(4096)
+    signal.sigwait([signal.SIGCHLD])
+    print(len(early), len(p.stdout.read()) <= 65536, p.returncode)
+END
+"$ts" run -n 2 --job-dir "$dir/loop" -- /usr/bin/python3 "$dir/tools/loop.py" "$dir/again" >"$dir/out" 2>"$dir/said" & job=$!
+within 60 grep -q waiting "$dir/said" || unsure "it did not start"
+within 30 "$ts" checkpoint "$dir/loop" || unsure "no checkpoint"
+kill $job; ends 60 $job && [ $status = 143 ] || unsure "it did not stop"
+touch "$dir/again"
+"$ts" resume "$dir/loop" >>"$dir/out" 2>>"$dir/said" & job=$!
+ends 60 $job || bug "it does not end"
+[ "$status $(xargs <"$dir/out")" = "0 0 True 0 0 True 0" ] || bug "status $status with $(xargs <"$dir/out"): $(tail -n 1 "$dir/said")"
 holds "the native answer"

@@ -28,7 +28,7 @@ use tessellate_streams::{Feed, FeedCut, Lead, LoadedFeed, SavedFeed, size_to_hol
 use tessellate_sys::child::Mark;
 
 pub use self::ahead::Command;
-pub use self::sigpipe::CUT_SHORT;
+pub use self::sigpipe::{CUT_SHORT, fatal_and_harmless};
 use super::description::Former;
 use super::{Description, Files, Rollback};
 
@@ -121,6 +121,14 @@ impl Files {
             leads.iter().filter(|it| *it.1.lock() == Lead::Abandoned).map(|it| *it.0).collect();
         leads.retain(|number, _| !is_for_cut || running.iter().any(|it| it.0 == *number));
         abandoned
+    }
+
+    /// Of those whose writers would still wait for room, or did when the epoch ended.
+    pub fn open_leads(&self) -> BTreeMap<u32, Lead> {
+        self.feeds.catch_up();
+        let leads = self.feeds.leads.lock();
+        let all = leads.iter().map(|(&number, lead)| (number, *lead.lock()));
+        all.filter(|it| matches!(it.1, Lead::Of(_) | Lead::Void)).collect()
     }
 
     /// The table may know of one that was over before the checkpoint.

@@ -255,7 +255,7 @@ fn watch(job: &Arc<OriginState>, id: Tid, pid: i32, started: Started) {
     if exit.was_killed || exit.status > 128 {
         job.files.note_break(tessellate_streams::Break::Child);
     }
-    job.update(|table| table.end_child(id, ending(&exit), cpu));
+    job.end_command(id, ending(&exit), cpu);
     if job.files.tracker().is_some() {
         job.watch_descendants();
     }
