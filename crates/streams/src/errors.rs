@@ -131,7 +131,7 @@ impl ErrorFile {
             file.iter().try_for_each(|it| it.sync_data())?;
             fs::remove_file(path)?;
         }
-        seal.filter(|_| is_lost).map_or(Ok(()), |seal| refill(launch, fence, &copy, &seal))
+        seal.filter(|_| is_lost).map_or(Ok(()), |seal| refill(launch, fence, &copy, (&seal, &last)))
     }
 
     pub fn discard_before(fence: &Fence, mark: String) -> io::Result<()> {
@@ -200,13 +200,22 @@ fn load(launch: &Launch, notes: &Path) -> io::Result<(Option<Arc<File>>, Vec<Wri
     Ok((file, written))
 }
 
-fn refill(launch: &Launch, fence: &Fence, copy: &ErrorCopy, seal: &Path) -> Result<()> {
+fn refill(
+    launch: &Launch,
+    fence: &Fence,
+    copy: &ErrorCopy,
+    (seal, last): (&Path, &[Written]),
+) -> Result<()> {
     // One that we may not read may have lost nothing. One that is standard output too has its own offsets.
     let own = find_file(launch, None).and_then(|it| open_again(launch, it, OFlags::RDWR));
     let Some(own) = own.filter(|it| inode_of(it).and_then(|it| launch.given.passed(it)).is_some())
     else {
         return Ok(());
     };
+    // A copy may have taken the file's place.
+    if !last.is_empty() && last.iter().all(|it| is_in(&own, it)) {
+        return Ok(());
+    }
     if !copy.is_whole() {
         terminal::tell(
             "warning: the program's earlier standard error is lost: use `2>>` to keep it",

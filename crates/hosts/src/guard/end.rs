@@ -56,7 +56,9 @@ pub fn end_consumers(family: &Family, run: &mut Unfinished) {
     // `SIGTERM` gives a pipeline the status of a stop, which must not hide that of a halt.
     if run.status != STOPPED {
         // A log's may still have the reason in their buffers.
-        end_with(if family.pipes_errors() { &[] } else { &readers }, run.status);
+        let of_log = family.readers_of_errors(true);
+        readers.retain(|it| !of_log.contains(it));
+        end_with(&readers, run.status);
         readers.clear();
     }
     // `make` deletes a half-made target only after a signal. It counts itself in its children's variable.

@@ -137,9 +137,9 @@ impl Family {
         !self.pipeline().is_subset(&self.ancestors.iter().flat_map(collected).collect())
     }
 
-    /// Then what its readers write is a log.
-    pub fn pipes_errors(&self) -> bool {
-        self.pipes.contains_key(&STDERR_FILENO)
+    /// What they write is a log.
+    pub fn readers_of_errors(&self, only_own: bool) -> Vec<i32> {
+        self.readers_of(self.pipes.get(&STDERR_FILENO).cloned(), only_own).0
     }
 
     /// The nearest ancestor that is not itself a part of the run's pipeline.
@@ -166,6 +166,14 @@ impl Family {
     /// All who read the run's output, at first hand or not, and the run's numbers for what they read.
     /// With `only_own`, a pipe does not count if an ancestor writes to it too, and so may need it still.
     pub fn readers(&self, only_own: bool) -> (Vec<i32>, BTreeSet<i32>) {
+        self.readers_of(self.pipes.values().cloned(), only_own)
+    }
+
+    fn readers_of(
+        &self,
+        pipes: impl IntoIterator<Item = Pipe>,
+        only_own: bool,
+    ) -> (Vec<i32>, BTreeSet<i32>) {
         let mut common = standard_outputs(self.script);
         if only_own {
             let goes_on = |&&it: &&i32| !super::heed::only_passes_on(it);
@@ -178,7 +186,7 @@ impl Family {
             false => &files(pid, FDPermissions::READ) - &files(pid, FDPermissions::WRITE),
         };
         let mut others = Vec::from_iter(self.everyone().0.into_iter().map(|it| (it, read(it))));
-        let mut pipes = &BTreeSet::from_iter(self.pipes.values().cloned()) - &common;
+        let mut pipes = &BTreeSet::from_iter(pipes) - &common;
         let (mut readers, mut numbers) = (Vec::new(), BTreeSet::new());
         while let Some(at) = others.iter().position(|(_, read)| !read.is_disjoint(&pipes)) {
             let (reader, read) = others.swap_remove(at);

@@ -110,7 +110,8 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
         return Ok(());
     }
     let is_heeded = heed::may_be_heeded(&family, is_hidden);
-    for reader in family.readers(false).0.into_iter().filter(|_| !family.pipes_errors()) {
+    let of_log = family.readers_of_errors(false);
+    for reader in family.readers(false).0.into_iter().filter(|it| !of_log.contains(it)) {
         family::files(reader, FDPermissions::WRITE)
             .iter()
             .for_each(|it| run.attempt.files.add_output(it));

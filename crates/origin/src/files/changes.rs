@@ -20,6 +20,8 @@ use super::resolve::{Name, Target};
 use super::write::appends;
 use super::{Description, Files};
 
+const MOST_COPIED_BY_HAND: usize = 64 << 20;
+
 impl Files {
     pub fn write(&self, file: &Description, at: Position, bytes: &[u8]) -> Outcome<u64> {
         let write = |at, bytes| self.with_room(file, || self.write_once(file, at, bytes));
@@ -58,6 +60,20 @@ impl Files {
         send: bool,
     ) -> Outcome<u64> {
         let offset = to_offset.filter(|_| !send);
+        let is_standard_error = to.file_type.is_file()
+            && self.rollback.as_ref().is_some_and(|it| it.host.given.passed(to.inode).is_some());
+        // We keep a copy of what goes there, so the bytes must pass through us.
+        if is_standard_error && from.file_type.is_file() && !appends(to)? {
+            let mut bytes = vec![0; len.min(MOST_COPIED_BY_HAND)];
+            let start = from_offset.map_or_else(|| fs::tell(from), Ok)?;
+            let read = io::pread(from, &mut bytes[..], start)?;
+            let count =
+                self.write(to, offset.map_or(Position::Current, Position::At), &bytes[..read])?;
+            if from_offset.is_none() {
+                fs::seek(from, fs::SeekFrom::Start(start + count))?;
+            }
+            return Ok(count);
+        }
         let mut copy = || match send {
             true => fs::sendfile(to, from, from_offset.as_mut(), len),
             false => fs::copy_file_range(from, from_offset.as_mut(), to, to_offset.as_mut(), len),
