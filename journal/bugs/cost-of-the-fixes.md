@@ -1,5 +1,23 @@
 # What the fixes cost
 
+## For 0.3.0
+
+[The changelog](../../CHANGELOG.md) has each new halt and refusal, and `crates/formats/src/steps/from_3.rs` each change of format.
+
+10ef0cda against 5679c5b5. Three runs of each in turn, on a quiet host with 32 cores, as four nodes, by `scripts/bench` with `--size quick --threads 32`. Seconds, with the range. Every answer was right, and the ranges overlap.
+
+| Job | Before | After |
+|---|--:|--:|
+| The stand-in | 4.24 (3.75–4.68) | 4.52 (3.58–4.62) |
+| SKESA | 13.35 (12.94–14.97) | 13.50 (12.76–13.76) |
+| racon | 5.56 (5.35–5.94) | 5.90 (5.38–7.26) |
+
+A [later fix](own-write-hides-anothers-store-to-a-copied-mapping.md) slows jobs that write large mapped files, which these do not.
+
+At 2c4542fe, the stand-in with 1,024 threads on 32 local nodes, and SKESA on four, gave their native outputs with default options. Each had a node killed, another paused until it was given up, and a stop and a resume.
+
+## For earlier releases
+
 13fc655 against 468fe12, which has the first 190 or so fixes. Three runs of each in turn, on a quiet host with 32 cores, as four nodes. Seconds, with the range.
 
 | Job | Before | After |

@@ -59,3 +59,24 @@ Another model that wrote none of them checked these. About 30 changed files are 
 
 Six tests that had been loosened before 0.2.0 have their limits back: `displaced-threads-starve`, `silent-head-stalls-the-start-of-workers`, `large-input-changes-while-it-is-hashed`, the wrapped scripts' minute,
 the cut-off beside a stuck disk, and a slow node's 150 s. For the last, its first rest went from 240 s to 100 s. The last two belong to campaigns, which have not been run since.
+
+## From 9886dfa4 to b3424489
+
+Another model that wrote none of these changes read them all, and ran none.
+
+| Test | Verdict | Change |
+|---|---|---|
+| `joined-pages-leave-records-behind` | Looser | It counts the directory's entries, on a new workload, since the workers' memory grew without the bug too. It allows 150 and one for every five splits, and sees no other memory. The rest of the leak is the open `pages-unmapped-in-a-conversion-leave-records` |
+| `tools/night/hour.py` | Looser in pace, otherwise stricter | Its 80% is of one whole run without faults, and not of the better of two main phases. Every answer is compared, and a run has ten times the native time |
+| `a_signal_to_the_process_stops_the_job_which_can_be_resumed` | A narrower promise | It demands that a new pipe is refused, since its start would be a guess. Its old demands need `--input-since-adoption` |
+| `status_follows_a_job_to_its_end`, `migrate_returns_once_the_thread_has_moved`, `nodes_can_be_drained_and_can_join`, `a_killed_worker_is_replaced_on_its_own_node` | As strict | Each runs with and without visits. The old demands on threads' places apply without, since a visitor is rightly listed elsewhere. The first three were looser at first |
+| `record-fills-etcd-in-the-end` | As strict | Its 100 s had become 880, and are back |
+| `cli/guests/phases.c` | As strict | It judges the last six short threads made, and not those alive. Scores, widths and limits are the same |
+| `timer-signals-restart-a-long-visit-for-ever` | As strict | A set-up run of 12 s without visits has gone. The three runs that give the verdict are the same |
+| `lower_file_size`, in conformance | As strict | It demands no warning, since the limit is now enforced. `own-limit-on-file-size-is-not-enforced` tests that |
+| `forked-child-starves-on-full-cores`, `ask.c`, `stick.c`, `etcd.sh`, `handover.rs`, `world.rs`, `tools/third-party`, `scripts/test-bugs` | As strict | Moved code, or a new field, function, option or package |
+| `tools/promises` | Stricter | A standby that has taken over dies with its node's service, except in `kill-all`. Such a kill has a takeover's 90 s, and not a node's 10. `standby-restart` is new |
+| `forked-child-addition-starves` | Stricter | It always has four threads |
+| `from-copies-needs-a-node-that-was-lost-long-ago` | Stricter | It does without `--trust-copy` |
+| `look-at-another-status-lets-a-script-use-half-an-output`, conformance | Stricter | Two more rows, and two more modes |
+| `open.txt`, `limits.txt` | Stricter | Fixed cases must now hold. No case that had to hold is now expected to fail |

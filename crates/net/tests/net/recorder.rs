@@ -19,6 +19,8 @@ pub struct Letter {
     pub body: Vec<u8>,
     /// The receiver's job clock.
     pub received: JobTime,
+    /// The host's clock, which that may lag.
+    pub arrived: JobTime,
 }
 
 /// A letter, or a loss.
@@ -28,9 +30,10 @@ struct Recorder(Mesh, Sender<News>);
 
 impl Handler for Recorder {
     fn on_message(&self, from: NodeId, bytes: &[u8]) {
-        let received = self.0.now();
+        let (received, arrived) = (self.0.now(), tessellate_net::monotonic_now());
         let (lane, number, body): (_, _, &[u8]) = decode(bytes).unwrap();
-        let _ = self.1.send(Ok(Letter { from, lane, number, body: body.into(), received }));
+        let _ =
+            self.1.send(Ok(Letter { from, lane, number, body: body.into(), received, arrived }));
     }
 
     fn on_lost(&self, peer: NodeId, why: Loss) {

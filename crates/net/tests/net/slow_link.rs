@@ -22,7 +22,7 @@ fn one_way(from: &Member, to: &Member) -> Duration {
     let trip = |_| {
         let sent = monotonic_now();
         from.post(to.mesh.id().0, Lane::Urgent, 0, &[]);
-        to.letter().received.since(sent)
+        to.letter().arrived.since(sent)
     };
     (0..10).map(trip).min().unwrap()
 }
@@ -44,7 +44,7 @@ fn the_cap_holds_for_all_that_a_node_sends_and_all_that_it_receives() {
         let members = linked(Duration::ZERO, 10_000_000);
         let began = monotonic_now();
         routes.iter().for_each(|&(from, to)| members[from].post(to, Lane::Bulk, 0, &MEGABYTE));
-        let ends = routes.map(|(_, to)| members[usize::from(to)].letter().received);
+        let ends = routes.map(|(_, to)| members[usize::from(to)].letter().arrived);
         assert!(ends[0].max(ends[1]).since(began) >= Duration::from_millis(200));
     }
 }
