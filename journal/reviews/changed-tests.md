@@ -80,3 +80,5 @@ Another model that wrote none of these changes read them all, and ran none.
 | `from-copies-needs-a-node-that-was-lost-long-ago` | Stricter | It does without `--trust-copy` |
 | `look-at-another-status-lets-a-script-use-half-an-output`, conformance | Stricter | Two more rows, and two more modes |
 | `open.txt`, `limits.txt` | Stricter | Fixed cases must now hold. No case that had to hold is now expected to fail |
+
+Another model found the two rewritten tests of `baselines.rs`, and those of the slow link, as strict as before.
