@@ -11,3 +11,5 @@
 **Cost.** A copy of the file in the undo directory.
 
 **Test.** `tests/bugs/cases/write-during-a-torn-save-halts-for-good`.
+
+Its first form watched the job's directory grow, and then paused a worker to hold up the commit. On a quiet machine the commit won that race five times running, and the case gave no verdict. It now holds the commit itself, at the record's `link`, with a preloaded library. Its demands are the same. It showed the bug in 3 of 3 runs with the fix taken out, and held in 15 of 15 with it.

@@ -5,23 +5,23 @@
 # Limit: 150
 needs perl
 . "$here/turns.sh"
-stored() { du -s --apparent-size "$dir/job" | cut -f 1; }
-# It succeeds if the job has written between the cut and the commit, which a paused worker holds up.
+build hold -shared -fPIC
+# The job writes between the save and the commit, which is held up. It fails if the other process had no turn during the save.
 set_up() {
   rm -rf ../signs/* ../began ../enough "$dir/job" "$dir/err"; seq 8000000 >db
-  begin 'open db r+' lock 'put first' close 'meet one' 'open db r+' lock 'put again' close 'meet two'
+  HOLD=$dir/hold-commit LD_PRELOAD=$dir/hold begin 'open db r+' lock 'put first' close 'meet one' 'open db r+' lock 'put again' close 'meet two'
   at one
   perl -e 'open my $db, "+<", "db"; until (-e "../enough") { sysseek $db, 1000000, 0; syswrite $db, $n++; mkdir "../began" }' & other=$!
   within 10 test -e ../began || unsure "nobody writes"
-  paused=$(worker 1) before=$(stored)
+  mkdir ../hold-commit
   checkpoint & saving=$!
-  until [ "$(stored)" -gt $((before + 6000)) ] || gone $saving; do :; done
-  kill -STOP "$paused"; touch ../enough; wait $other
+  within 40 test -e ../hold-commit/held || unsure "no commit: $(tail -n 1 "$dir/err")"
+  touch ../enough; wait $other
   { echo again; tail -c +7 db; } >../right
-  pass one; within 4 has_said two && ! gone $saving; missed=$?
-  kill -CONT "$paused"; wait $saving && [ $missed = 0 ] || { kill_launcher; return 1; }
+  pass one; at two
+  mv ../hold-commit ../let-go; rm -r ../let-go
+  wait $saving || unsure "no checkpoint: $(tail -n 1 "$dir/err")"
   kill_worker; pass two; ends 40 $job || unsure "the job did not end"
-  # Or else the other had no turn during the save.
   ! grep -q 'both the job and another' "$dir/err"
 }
 set_up || set_up || set_up || set_up || set_up || unsure "no write fell in a torn save: $(tail -n 1 "$dir/err")"
