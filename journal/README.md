@@ -189,4 +189,5 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [changed-tests](reviews/changed-tests.md): whether each test that changed for 0.3.0 is as strict
 - [suspicions](reviews/suspicions.md): what came of the doubts that reading the code had raised
 - [suspected-losses](reviews/suspected-losses.md): the same for each loss or wrong answer that was suspected at 10ef0cda
+- [weakened-promises](reviews/weakened-promises.md): which of the promises that 0.2.0 had weakened are restored
 - [cost-of-the-fixes](bugs/cost-of-the-fixes.md): their times. Each other page in `bugs/` is of one bug
