@@ -90,7 +90,10 @@ impl Outlets {
             let mut course = Course::new(pool, board.clone(), host, control.clone(), stop_rule);
             course.adoptee = site.adoptee.clone();
             let mut driver = Driver::new(course, site.max_wait);
-            driver.drive(opened).inspect_err(|error| {
+            let driven = driver.drive(opened);
+            // Threads that still wait for a call keep the host from being dropped.
+            driver.course.host.iter().for_each(|host| host.remove_temporary());
+            driven.inspect_err(|error| {
                 if let (State::Halted, Some(will)) = (State::after(Some(error)), &mut will)
                     && !error.is::<Deposed>()
                 {

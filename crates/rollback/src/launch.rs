@@ -41,7 +41,12 @@ pub struct Launch {
     /// See [`crate::SavedFiles::left_standing`].
     pub(crate) left_standing: Standing,
     last_tracker: Mutex<Option<Arc<Tracker>>>,
-    _temporary: Option<TempDir>,
+}
+
+impl Drop for Launch {
+    fn drop(&mut self) {
+        self.remove_temporary();
+    }
 }
 
 impl Launch {
@@ -82,8 +87,10 @@ impl Launch {
                 .1;
             fs::rename(std::mem::replace(&mut name, unlockable), &name)?;
         }
+        let given = Given::new(descriptors, &settings)?;
+        temporary.map(TempDir::keep);
         Ok(Launch {
-            given: Given::new(descriptors, &settings)?,
+            given,
             settings,
             pollers: Mutex::default(),
             locks: Locks::default(),
@@ -95,8 +102,15 @@ impl Launch {
             logged_signals: Mutex::default(),
             left_standing: Standing::default(),
             last_tracker: Mutex::default(),
-            _temporary: temporary,
         })
+    }
+
+    /// For the end of a job that has no directory. What a rollback has set aside there stays.
+    pub fn remove_temporary(&self) {
+        if self.settings.directory.is_none() {
+            let _ = fs::remove_dir_all(&self.directory);
+            let _ = self.directory.parent().map(fs::remove_dir);
+        }
     }
 
     /// For a launcher that will write nothing more.
