@@ -16,11 +16,6 @@ A save then replaces each changed word by compare-and-exchange, through a real m
 | Fills a mapped file of 256 MiB, and does nothing else | 2.30, 2.67, 2.85 | 3.56, 4.08, 3.74 |
 | Updates a table of 64 MiB at random, with 5 writes to a log | 2.39, 2.73, 2.69 | 3.23, 3.05, 3.27 |
 
-By reading, if another process cuts the file short in the midst of a save, the node gets `SIGBUS`, as it can with a direct mapping.
-
-**What is left,** by reading.
-
-- Only ext4, XFS, Btrfs, tmpfs and overlays get the exchange. Others may have a server, to which a store sends its whole page. There a save is still a write, and the second window stays. So it does if the file cannot be mapped.
-- If the job holds over 8 MiB and its write is cut short in the middle of a page, the save that follows does not compare the rest of that page.
+That left three bugs, which have been fixed since: [`save-undoes-anothers-store-on-other-file-systems`](save-undoes-anothers-store-on-other-file-systems.md), [`short-write-undoes-anothers-store`](short-write-undoes-anothers-store.md) and [`truncation-during-a-save-kills-the-launcher`](truncation-during-a-save-kills-the-launcher.md).
 
 **Test.** `tests/bugs/cases/own-write-hides-anothers-store-to-a-copied-mapping`, which lost an addition in its 12th job without the fix. Each window has a unit test, in `baselines.rs` and `exchange.rs`.

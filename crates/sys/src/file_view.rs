@@ -1,38 +1,109 @@
 //! A real shared mapping of a file, whose words other processes may use at the same time.
 
+use std::arch::global_asm;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use std::{io, ptr};
 
+use tessellate_types::PAGE_SIZE;
+
 use crate::{checked, read_clock};
 
-/// To use a word beyond the file's last page raises `SIGBUS`, so check its length first.
+global_asm!(
+    ".globl tessellate_view_load, tessellate_view_exchange, tessellate_view_fault",
+    "tessellate_view_load:",
+    "    mov rax, [rdi]",
+    "    xor edx, edx",
+    "    ret",
+    "tessellate_view_exchange:",
+    "    mov rax, rsi",
+    "    lock cmpxchg [rdi], rdx",
+    "    xor edx, edx",
+    "    ret",
+    "tessellate_view_fault:",
+    "    mov edx, 1",
+    "    ret",
+);
+
+#[repr(C)]
+struct Found {
+    value: u64,
+    has_faulted: u64,
+}
+
+unsafe extern "C" {
+    fn tessellate_view_load(word: *mut u8) -> Found;
+    fn tessellate_view_exchange(word: *mut u8, expected: u64, new: u64) -> Found;
+    fn tessellate_view_fault();
+}
+
+/// For a handler of `SIGBUS`. Returns whether it came from a view, whose call will now fail.
+pub(crate) fn recover(context: &mut libc::mcontext_t) -> bool {
+    let routines =
+        tessellate_view_load as *const () as i64..tessellate_view_fault as *const () as i64;
+    let rip = &mut context.gregs[libc::REG_RIP as usize];
+    routines.contains(rip).then(|| *rip = routines.end).is_some()
+}
+
+impl Found {
+    fn value(self) -> io::Result<u64> {
+        match self.has_faulted {
+            0 => Ok(self.value),
+            _ => Err(io::Error::from_raw_os_error(libc::EFAULT)),
+        }
+    }
+}
+
+/// To use a page that the file has lost, or has no room for, raises `SIGBUS`. In a process that has
+/// opened its [inbox](crate::inbox), the call gives `EFAULT` instead.
 pub struct FileView {
     start: u64,
-    len: u64,
+    bytes: Range<u64>,
 }
 
 impl FileView {
-    /// Of the first `len` bytes. The file must be open to read and to write.
-    pub fn new(file: BorrowedFd, len: u64) -> io::Result<FileView> {
+    /// The file must be open to read and to write.
+    pub fn new(file: BorrowedFd, mut bytes: Range<u64>) -> io::Result<FileView> {
+        bytes.start -= bytes.start % PAGE_SIZE;
         let (prot, fd) = (libc::PROT_READ | libc::PROT_WRITE, file.as_raw_fd());
+        let (offset, len) = (bytes.start as i64, (bytes.end - bytes.start) as usize);
         // SAFETY: without `MAP_FIXED` it replaces nothing.
-        let start = unsafe { libc::mmap(ptr::null_mut(), len as _, prot, libc::MAP_SHARED, fd, 0) };
-        let view = FileView { start: checked(start as i64)? as u64, len };
+        let start = unsafe { libc::mmap(ptr::null_mut(), len, prot, libc::MAP_SHARED, fd, offset) };
+        let view = FileView { start: checked(start as i64)? as u64, bytes };
         // SAFETY: it changes no contents, and no child of ours uses the view.
-        checked(unsafe { libc::madvise(start, len as usize, libc::MADV_DONTFORK) })?;
+        checked(unsafe { libc::madvise(start, len, libc::MADV_DONTFORK) })?;
         Ok(view)
     }
 
     pub fn covers(&self, offset: u64) -> bool {
-        offset < self.len
+        self.bytes.contains(&offset)
     }
 
     /// The aligned word that has this byte.
-    pub fn word(&self, offset: u64) -> &AtomicU64 {
-        // SAFETY: it is aligned, stays mapped while we are borrowed, and is only used atomically.
-        unsafe { AtomicU64::from_ptr(self.at(offset & !7).cast()) }
+    pub fn load(&self, offset: u64) -> io::Result<u64> {
+        // SAFETY: it is aligned, and stays mapped while we are borrowed.
+        unsafe { tessellate_view_load(self.at(offset & !7)) }.value()
+    }
+
+    /// Changes bytes of one aligned word in one step, and returns what they held.
+    pub fn update(
+        &self,
+        offset: u64,
+        len: usize,
+        change: impl Fn(u64) -> Option<u64>,
+    ) -> io::Result<u64> {
+        let (mask, shift) = (u64::MAX >> (64 - 8 * len), offset % 8 * 8);
+        let mut word = self.load(offset)?;
+        while let Some(new) = change(word >> shift & mask) {
+            let new = word & !(mask << shift) | (new & mask) << shift;
+            // SAFETY: as in `load`, and nothing of ours refers to the word.
+            let found = unsafe { tessellate_view_exchange(self.at(offset & !7), word, new) };
+            if std::mem::replace(&mut word, found.value()?) == word {
+                break;
+            }
+        }
+        Ok(word >> shift & mask)
     }
 
     /// Has the kernel add zero to this word, so that a full disk is an error and not a signal.
@@ -85,13 +156,13 @@ impl FileView {
 
     fn at(&self, offset: u64) -> *mut u8 {
         assert!(self.covers(offset), "{offset:#x} is beyond the view");
-        (self.start + offset) as *mut u8
+        (self.start + (offset - self.bytes.start)) as *mut u8
     }
 }
 
 impl Drop for FileView {
     fn drop(&mut self) {
         // SAFETY: we mapped it, and no word outlives its borrow.
-        unsafe { libc::munmap(self.start as _, self.len as usize) };
+        unsafe { libc::munmap(self.start as _, (self.bytes.end - self.bytes.start) as usize) };
     }
 }

@@ -11,7 +11,7 @@ use libc::{SIGBUS, SIGSEGV, SIGTSTP, SIGTTIN, SIGTTOU, SIGXFSZ};
 use super::{act_by_default, action_of, forward};
 use crate::child::Sent;
 use crate::signals::bit;
-use crate::{Alarm, checked};
+use crate::{Alarm, checked, file_view};
 
 const ALARM: i32 = 64;
 const SIGNALS: [i32; 7] = [SIGSEGV, SIGBUS, SIGXFSZ, SIGTSTP, SIGTTIN, SIGTTOU, ALARM];
@@ -36,7 +36,8 @@ pub fn catch() -> io::Result<u64> {
     let mut ignored = 0;
     for signal in SIGNALS {
         match action_of(signal).sa_sigaction {
-            libc::SIG_IGN => ignored |= bit(signal),
+            // A fault cannot be ignored, and one in a view must reach the handler.
+            libc::SIG_IGN if signal != SIGBUS => ignored |= bit(signal),
             _ => install(signal)?,
         }
     }
@@ -53,7 +54,7 @@ fn install(signal: i32) -> io::Result<()> {
     checked(unsafe { libc::sigaction(signal, &action, ptr::null_mut()) }).map(drop)
 }
 
-extern "C" fn on_signal(signal: i32, info: &libc::siginfo_t, _: &libc::ucontext_t) {
+extern "C" fn on_signal(signal: i32, info: &libc::siginfo_t, context: &mut libc::ucontext_t) {
     // SAFETY: each thread has an `errno`, and these fields are plain numbers whatever the code is.
     let (errno, sent) = unsafe {
         let (sender, uid, value) = (info.si_pid(), info.si_uid(), info.si_value().sival_ptr as u64);
@@ -68,6 +69,7 @@ extern "C" fn on_signal(signal: i32, info: &libc::siginfo_t, _: &libc::ucontext_
             let _ = forward(own, sent);
         }
         ALARM => {}
+        SIGBUS if file_view::recover(&mut context.uc_mcontext) => {}
         SIGSEGV | SIGBUS => {
             let former = if signal == SIGSEGV { ON_SEGV.get() } else { ON_BUS.get() };
             // SAFETY: it was the action before. The instruction will fault again, and meet it.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tessellate_linux::calls::Occasion;
+use tessellate_linux::calls::{CHUNK, Occasion};
 use tessellate_types::{FileId, PAGE_SIZE};
 
 pub const PAGE: usize = PAGE_SIZE as usize;
@@ -24,6 +24,9 @@ pub struct Baselines {
     /// a hash cannot vouch for the part that the change leaves alone.
     #[serde(skip)]
     edges: Vec<(FileId, u64)>,
+    /// What the pages between those held, if they have only hashes, since a write can be cut short in any.
+    #[serde(skip)]
+    between: BTreeMap<(FileId, u64), [u8; PAGE]>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,6 +69,11 @@ impl Baselines {
                 self.note_saved(file, at, &page);
             }
         }
+        // If a write gets further, the mapping is given all that the file then has, by whole pages.
+        let end = bytes.end.min(bytes.start.saturating_add(CHUNK));
+        let between = self.pages.range((file, bytes.start, 0)..(file, end, 0));
+        let hashed = between.filter(|(_, it)| matches!(it, Content::Hash(_)));
+        self.between = hashed.map(|(&(_, at, _), _)| ((file, at), padded(&read(at)))).collect();
     }
 
     /// Whether the file, which has `theirs`, is as each copy of that page was.
@@ -116,9 +124,12 @@ impl Baselines {
         self.of(file, at).all(|it| match it {
             Content::Repeated(byte) => agrees(&[*byte; PAGE]),
             Content::Copy(old) => agrees(old),
-            // An edge is still a hash only if it had changed already. Any other page is replaced
-            // whole, unless the write is cut short in it.
-            Content::Hash(_) => patch.len() == theirs.len() || !self.edges.contains(&(file, at)),
+            Content::Hash(_) => {
+                let before = self.between.get(&(file, at)).filter(|page| it.is(page));
+                patch.len() == theirs.len()
+                    || it.is(&padded(theirs))
+                    || before.is_some_and(|page| agrees(page))
+            }
         })
     }
 
@@ -218,6 +229,17 @@ mod tests {
         baselines.note_read(FILE, 0, b"abcd");
         baselines.will_patch(FILE, &(1..3), |_| b"abcd".to_vec());
         (baselines, Occasion::AfterPatch { start: 1, bytes: b"PP".to_vec().into() })
+    }
+
+    #[test]
+    fn the_page_in_which_a_write_is_cut_short_is_compared() {
+        let mut baselines = Baselines { copies: MOST_COPIES, ..Baselines::default() };
+        baselines.note_read(FILE, PAGE_SIZE, b"abcd");
+        baselines.will_patch(FILE, &(0..3 * PAGE_SIZE), |_| b"abcd".to_vec());
+        let occasion = Occasion::AfterPatch { start: PAGE_SIZE, bytes: b"PP".to_vec().into() };
+        let changes = |theirs| baselines.changes((FILE, PAGE_SIZE), b"PPcd", theirs, &occasion);
+        assert_eq!(changes(b"PPcd"), Ok(Vec::new()));
+        assert_eq!(changes(b"PPcX"), Err(Conflict));
     }
 
     #[test]

@@ -3,17 +3,19 @@
 use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{Mode, SealFlags, fchmod, fcntl_get_seals, fstat};
 use tessellate_hostfs::{Inode, Kind, is_settled_at};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Copies, Fd, FileReply, Occasion, Overlap, Position};
+use tessellate_sys::FileView;
 use tessellate_types::{FileId, Sharing, Tid};
 
 use super::baselines::{PAGE, hull};
 use super::copies::{changed_under_job, is_memory_file};
-use super::exchange::view_to_save;
+use super::exchange::exchange;
 use super::{Known, Mapped, WRITE_SEALS, direct};
 use crate::files::Description;
 use crate::files::read::read_once;
@@ -112,7 +114,8 @@ impl Request<'_> {
         let mut baselines = self.files.mapped.baselines.lock();
         let stored = read_once(&reader, Position::At(offset), bytes.len())?;
         let mode = Mode::from_raw_mode(fstat(&writer)?.st_mode);
-        let view = LazyCell::new(|| view_to_save(&writer, offset + stored.len() as u64));
+        let end = offset + stored.len() as u64;
+        let view = LazyCell::new(|| FileView::new(writer.as_fd(), offset..end));
         let pages = bytes[..stored.len()].chunks(PAGE).zip(stored.chunks(PAGE));
         for ((ours, theirs), at) in pages.zip((offset..).step_by(PAGE)) {
             let Ok(changes) = baselines.changes((id, at), ours, theirs, occasion) else {
@@ -120,17 +123,28 @@ impl Request<'_> {
             };
             if let Some(changed) = hull(&changes) {
                 self.files.mapped.watch.lock().note_stored(self.caller.thread, id);
-                if let Some(view) = view.as_ref().filter(|_| at.is_multiple_of(PAGE as u64)) {
-                    if !self.files.exchange_page((&writer, view), at, changed, (theirs, ours))? {
-                        return Err(self.halt(&changed_under_job(&reader, at)));
-                    }
-                } else {
-                    for run in changes {
-                        let (to, new) = (Position::At(at + run.start as u64), &ours[run]);
-                        if self.files.write(&writer, to, new)? < new.len() as u64 {
-                            return Err(Errno(libc::ENOSPC).into());
+                match view.as_ref().map_err(|it| Errno(it.raw_os_error().unwrap_or(libc::EIO))) {
+                    Ok(view) => {
+                        let bytes = at + changed.start as u64..at + changed.end as u64;
+                        let mut done = 0;
+                        let save = || exchange(view, at, (theirs, ours), &mut done);
+                        match self.files.store_through((&writer, view), bytes, save)? {
+                            Some(true) => {}
+                            Some(false) => return Err(self.halt(&changed_under_job(&reader, at))),
+                            // Its stores have gone with it, as they do on Linux.
+                            None => break,
                         }
                     }
+                    // Then no other process can have it mapped either.
+                    Err(Errno::ENODEV) => {
+                        for run in changes {
+                            let (to, new) = (Position::At(at + run.start as u64), &ours[run]);
+                            if self.files.write(&writer, to, new)? < new.len() as u64 {
+                                return Err(Errno(libc::ENOSPC).into());
+                            }
+                        }
+                    }
+                    Err(errno) => return Err(errno.into()),
                 }
             }
             baselines.note_saved(id, at, ours);

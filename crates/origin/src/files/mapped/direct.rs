@@ -8,8 +8,8 @@
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use parking_lot::Mutex;
 use tessellate_linux::Errno;
@@ -18,9 +18,9 @@ use tessellate_protocol::loan::Scope;
 use tessellate_sys::FileView;
 use tessellate_types::{FileId, PAGE_SIZE};
 
+use super::exchange::words;
 use super::{Mapped, MappedFiles};
 use crate::files::Description;
-use crate::files::guard::Extent;
 use crate::files::request::{Outcome, Request, Stop};
 
 pub const LARGEST: u64 = 256 << 10;
@@ -59,7 +59,7 @@ impl Direct {
         if let Some(view) = self.view.as_ref().filter(|view| view.covers(offset)) {
             return Ok(view.clone());
         }
-        let view = FileView::new(writer.as_fd(), LARGEST.max((offset + 1).next_power_of_two()))?;
+        let view = FileView::new(writer.as_fd(), 0..LARGEST.max((offset + 1).next_power_of_two()))?;
         Ok(self.view.insert(Arc::new(view)).clone())
     }
 
@@ -143,34 +143,26 @@ impl Request<'_> {
         }
 
         let number = |number: u64| number.to_le_bytes().to_vec();
-        let mut found = 0;
+        let update = |len: u8, change: &dyn Fn(u64) -> Option<u64>| {
+            let change = || view.update(offset, len.into(), change);
+            self.store(id, &writer, &view, offset, len.into(), change).map(number)
+        };
         let bytes = match *access {
             Load(len) => {
-                let found = load(&view, offset, len.into());
+                let found = load(&view, offset, len.into())?;
                 mapped.note_found(id, &found);
                 found
             }
             Store(ref bytes) => {
-                self.store(id, &writer, &view, offset, bytes.len(), || {
-                    store(&view, offset, bytes)
-                })?;
+                let store = |(at, len, value)| view.update(at, len, |_| Some(value)).map(drop);
+                let change = || words(offset, bytes).try_for_each(store);
+                self.store(id, &writer, &view, offset, bytes.len(), change)?;
                 Vec::new()
             }
             Exchange { len, expected, new } => {
-                let change = |old| (old == expected).then_some(new);
-                let len = len.into();
-                self.store(id, &writer, &view, offset, len, || {
-                    found = update(&view, offset, len, change)
-                })?;
-                number(found)
+                update(len, &|old| (old == expected).then_some(new))?
             }
-            Add { len, amount } => {
-                let (len, change) = (len.into(), |old: u64| Some(old.wrapping_add(amount)));
-                self.store(id, &writer, &view, offset, len, || {
-                    found = update(&view, offset, len, change)
-                })?;
-                number(found)
-            }
+            Add { len, amount } => update(len, &|old| Some(old.wrapping_add(amount)))?,
             Wake { count, bitset } => number(view.wake(offset, count, bitset)?.into()),
             Wait { expected, bitset, timeout } => {
                 waiters.lock().push(offset);
@@ -185,23 +177,16 @@ impl Request<'_> {
         Ok(FileReply::Accessed { bytes: bytes.into(), is_due })
     }
 
-    fn store(
+    fn store<T>(
         &self,
         id: FileId,
         writer: &Description,
         view: &FileView,
         offset: u64,
         len: usize,
-        mut change: impl FnMut(),
-    ) -> Outcome<()> {
-        let extent = || Ok(Extent::Bytes(offset..offset + len as u64));
-        let mut attempt = || {
-            view.prepare_store(offset).or(Err(rustix::io::Errno::NOSPC))?;
-            change();
-            Ok(0)
-        };
-        let stored =
-            self.files.with_room(writer, || self.files.on_content(writer, extent, &mut attempt));
+        change: impl FnMut() -> io::Result<T>,
+    ) -> Outcome<T> {
+        let stored = self.files.store_through((writer, view), offset..offset + len as u64, change);
         if let Err(Stop::Failed(Errno(code))) = stored {
             let error = std::io::Error::from_raw_os_error(code);
             self.job.events.halt(&format!("cannot save a shared mapping to its file: {error}"));
@@ -209,7 +194,7 @@ impl Request<'_> {
         }
         self.files.mapped.note_own_change(id);
         self.files.mapped.watch.lock().note_stored(self.caller.thread, id);
-        stored.map(drop)
+        stored?.ok_or(Errno::EFAULT.into())
     }
 
     /// The caller has its turn, so no other call on the file is half done.
@@ -266,25 +251,8 @@ impl Request<'_> {
     }
 }
 
-fn load(view: &FileView, offset: u64, len: u64) -> Vec<u8> {
-    let words = (offset & !7..offset + len).step_by(8).map(|at| view.word(at).load(SeqCst));
-    words.flat_map(u64::to_le_bytes).skip(offset as usize % 8).take(len as usize).collect()
-}
-
-fn store(view: &FileView, mut offset: u64, mut bytes: &[u8]) {
-    while !bytes.is_empty() {
-        let (piece, rest) = bytes.split_at(bytes.len().min(8 - offset as usize % 8));
-        let value = piece.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte));
-        update(view, offset, piece.len(), |_| Some(value));
-        (offset, bytes) = (offset + piece.len() as u64, rest);
-    }
-}
-
-/// Changes bytes of one word in one step, and returns what they held.
-fn update(view: &FileView, offset: u64, len: usize, change: impl Fn(u64) -> Option<u64>) -> u64 {
-    let (mask, shift) = (u64::MAX >> (64 - 8 * len), offset % 8 * 8);
-    let old = view.word(offset).fetch_update(SeqCst, SeqCst, |word| {
-        Some(word & !(mask << shift) | (change(word >> shift & mask)? & mask) << shift)
-    });
-    old.unwrap_or_else(|unchanged| unchanged) >> shift & mask
+fn load(view: &FileView, offset: u64, len: u64) -> io::Result<Vec<u8>> {
+    let words = (offset & !7..offset + len).step_by(8).map(|at| view.load(at));
+    let bytes = words.collect::<io::Result<Vec<_>>>()?.into_iter().flat_map(u64::to_le_bytes);
+    Ok(bytes.skip(offset as usize % 8).take(len as usize).collect())
 }

@@ -1,56 +1,88 @@
-//! Saves a page through a real mapping, so that each word is compared and replaced in one step.
-//! A write would undo whatever another process had stored since the page was compared.
+//! Stores through a real mapping. A page is saved so that each word is compared and replaced in one
+//! step: a write would undo whatever another process had stored since the page was compared.
 
+use std::io;
 use std::ops::Range;
-use std::os::fd::AsFd;
-use std::sync::atomic::Ordering::SeqCst;
 
-use tessellate_hostfs::disk::may_be_remote;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 use tessellate_sys::FileView;
+use tessellate_types::PAGE_SIZE;
 
-use super::baselines::padded;
 use crate::files::guard::Extent;
 use crate::files::request::Outcome;
 use crate::files::{Description, Files};
 
-/// Of its first `len` bytes. A server gets whole pages, so there a write undoes less than a store.
-pub fn view_to_save(writer: &Description, len: u64) -> Option<FileView> {
-    (!may_be_remote(writer)).then(|| FileView::new(writer.as_fd(), len).ok())?
-}
+/// A file that was cut short at a fault may have grown again by the time that we look.
+const ATTEMPTS: usize = 64;
 
 impl Files {
-    /// Turns the page at `at` from `old` into `new`, which differ only within `changed`. Returns false
-    /// if it has stopped at a word that another process has changed.
-    pub(super) fn exchange_page(
+    /// Makes a change to these bytes, which lie in one page. `None` if the file has lost that page.
+    pub(super) fn store_through<T>(
         &self,
         (writer, view): (&Description, &FileView),
-        at: u64,
-        changed: Range<usize>,
-        (old, new): (&[u8], &[u8]),
-    ) -> Outcome<bool> {
-        let extent = || Ok(Extent::Bytes(at + changed.start as u64..at + changed.end as u64));
-        let mut is_saved = false;
+        bytes: Range<u64>,
+        mut change: impl FnMut() -> io::Result<T>,
+    ) -> Outcome<Option<T>> {
+        let page = bytes.start - bytes.start % PAGE_SIZE;
+        let mut outcome = None;
         let mut attempt = || {
-            view.prepare_store(at + changed.start as u64).or(Err(rustix::io::Errno::NOSPC))?;
-            is_saved = exchange(view, at, old, new);
-            Ok(changed.len() as u64)
+            for _ in 0..ATTEMPTS {
+                outcome = view.prepare_store(bytes.start).and_then(|()| change()).ok();
+                if outcome.is_some() {
+                    return Ok(bytes.end - bytes.start);
+                }
+                if rustix::fs::fstat(writer)?.st_size as u64 <= page {
+                    return Ok(0);
+                }
+            }
+            Err(cause_of_fault(writer, page))
         };
+        let extent = || Ok(Extent::Bytes(bytes.clone()));
         self.with_room(writer, || self.on_content(writer, extent, &mut attempt))?;
-        Ok(is_saved)
+        Ok(outcome)
     }
 }
 
-fn exchange(view: &FileView, at: u64, old: &[u8], new: &[u8]) -> bool {
-    let (old, new) = (padded(old), padded(new));
-    let words = old.as_chunks().0.iter().zip(new.as_chunks().0);
-    words.zip((at..).step_by(8)).all(|((&old, &new), at)| {
-        let [old, new] = [old, new].map(u64::from_ne_bytes);
-        old == new || view.word(at).compare_exchange(old, new, SeqCst, SeqCst).is_ok()
+/// A fault does not say why. If this call does not either, what is left is a lack of room for a copy.
+fn cause_of_fault(writer: &Description, page: u64) -> Errno {
+    match fallocate(writer, FallocateFlags::KEEP_SIZE, page, PAGE_SIZE) {
+        Ok(()) | Err(Errno::OPNOTSUPP) => Errno::NOSPC,
+        Err(errno) => errno,
+    }
+}
+
+/// The parts of `bytes`, which are at `at`, that lie in one word each: their offsets, lengths and values.
+pub fn words(at: u64, bytes: &[u8]) -> impl Iterator<Item = (u64, usize, u64)> {
+    let (first, rest) = bytes.split_at(bytes.len().min(at.wrapping_neg() as usize % 8));
+    let pieces = first.chunks(8).chain(rest.chunks(8));
+    pieces.scan(at, |next, piece| {
+        let value = piece.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte));
+        Some((std::mem::replace(next, *next + piece.len() as u64), piece.len(), value))
     })
+}
+
+/// Turns the bytes at `at` from `old` into `new`. Returns false if it has stopped at a word that
+/// another process has changed. After a fault it goes on from `done`, which counts words.
+pub fn exchange(
+    view: &FileView,
+    at: u64,
+    (old, new): (&[u8], &[u8]),
+    done: &mut usize,
+) -> io::Result<bool> {
+    for ((at, len, old), (.., new)) in words(at, old).zip(words(at, new)).skip(*done) {
+        if old != new && view.update(at, len, |found| (found == old).then_some(new))? != old {
+            return Ok(false);
+        }
+        *done += 1;
+    }
+    Ok(true)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsFd;
+
     use rustix::fs::{MemfdFlags, memfd_create};
     use rustix::io::{pread, pwrite};
 
@@ -66,8 +98,9 @@ mod tests {
             (b"abcdefghi1", false, b"abcdefghi1"),
         ] {
             pwrite(&file, theirs, 0).unwrap();
-            let view = FileView::new(file.as_fd(), 10).unwrap();
-            assert_eq!(exchange(&view, 0, b"abcdefghij", b"abcdefghi1"), is_saved);
+            let view = FileView::new(file.as_fd(), 0..10).unwrap();
+            let outcome = exchange(&view, 0, (b"abcdefghij", b"abcdefghi1"), &mut 0);
+            assert_eq!(outcome.unwrap(), is_saved);
             let mut found = [0; 16];
             let len = pread(&file, &mut found, 0).unwrap();
             assert_eq!(&found[..len], left);

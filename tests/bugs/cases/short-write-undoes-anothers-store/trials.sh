@@ -1,0 +1,1 @@
+../save-undoes-anothers-store-on-other-file-systems/trials.sh
