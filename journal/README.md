@@ -28,6 +28,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [sockets](linux/sockets.md): licence servers, and what a rollback can do about what was already sent
 - [fork-without-forking](linux/fork-without-forking.md): `popen` and `system` in a process that cannot be copied
 - [a-child-beside-its-parent](linux/a-child-beside-its-parent.md): a forked child that stays, and goes back to a checkpoint with its parent
+- [commands-that-run-ahead](linux/commands-that-run-ahead.md): when and how a command ends that a checkpoint has let finish early
 - [unlike-linux-in-silence](linux/unlike-linux-in-silence.md): children's ids and time-outs, late timers, wrappers, and the host's own limits
 - [old-c-libraries](linux/old-c-libraries.md): calls whose refusal a C library hides
 - [refusals](linux/refusals.md): which refused calls may return, and why the rest halt

@@ -8,7 +8,7 @@
 
 **Fix.** The end of a command whose feed is ahead is withheld from `wait`, with its SIGCHLD, until one pipe's worth is left or the pipe is closed. Checkpoints keep that state. A signal meanwhile gives the ending that the command's actions, as of the feed's start, would have given.
 
-A script may have left its writer in the background, so a `wait` that blocks is still told of a script's end at once: it might otherwise never return.
+A script may have left its writer in the background, so a `wait` that blocks was told of a script's end at once, until [a later fix](blocking-wait-sees-a-script-end-early.md).
 
 **Cost.** The job halts at the `wait` if the signal's effect cannot be known, or if it polls a script of which it has read nothing for ten minutes. `--rerun-children` goes on. `RanAhead` has new fields.
 

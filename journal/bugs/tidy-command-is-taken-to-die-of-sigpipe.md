@@ -6,6 +6,8 @@
 
 **Cause.** crates/origin/src/files/feeds/sigpipe.rs, dies_of_it, takes such a handler to raise its signal again.
 
-**Open.** The command has ended before the close, so its handler can never run. To try that in a copy would remove the real one's scratch files. A halt would be right, but [a case](command-that-ran-ahead-halts-the-job.md) requires that a job goes on after it has closed `sort`'s pipe, and nothing tells the two apart.
+**Fix.** The tracer [tries the handler on a copy](../linux/commands-that-run-ahead.md) of the writer, whose calls change nothing. It does so after 32 KiB, each time the output has grown 16-fold, and after any change of a signal's action. If the copies differ, or one makes a call that is not known to be harmless, the job halts at the `wait`.
+
+**Cost.** Four `fork`s of such a writer at each trial. A handler that acts otherwise only between two trials is still misjudged.
 
 **Test.** `tests/bugs/cases/tidy-command-is-taken-to-die-of-sigpipe`.

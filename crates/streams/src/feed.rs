@@ -7,8 +7,8 @@
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, ioctl_fionread, read, write};
-use rustix::pipe::fcntl_getpipe_size;
+use rustix::pipe::{PipeFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_hostfs::{Inode, start_thread};
@@ -24,6 +24,7 @@ use tessellate_rollback::{Fence, Sink, Source, Tracker};
 use tessellate_types::{Block, PAGE_SIZE};
 
 use crate::Spool;
+use crate::history::History;
 
 const BLOCK: u64 = 1 << 20;
 const LEN_BYTES: u64 = size_of::<u32>() as u64;
@@ -47,6 +48,13 @@ pub enum Lead {
     Void,
 }
 
+/// As of a feed's last pumping. This can outlast the feed and its spool.
+pub struct Gauge {
+    pub lead: Mutex<Lead>,
+    /// How many bytes a writer could have written on Linux: those that were read, and a pipe's worth.
+    pub reach: AtomicU64,
+}
+
 /// Positions are the spool's.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SavedFeed {
@@ -55,6 +63,9 @@ pub struct SavedFeed {
     piece: ByteBuf,
     taken: u64,
     is_unseen: bool,
+    given: u64,
+    /// Zero if it was saved without.
+    capacity: u64,
     /// Where the blocks begin. They go on to the end.
     start: u64,
     pub blocks: Vec<Block>,
@@ -66,7 +77,8 @@ pub struct Feed {
     /// `None` once it is over, which closes both pipes.
     state: Mutex<Option<State>>,
     is_over: AtomicBool,
-    lead: Arc<Mutex<Lead>>,
+    gauge: Arc<Gauge>,
+    pub history: Mutex<History>,
     /// Its writer may have done anything while it was ahead.
     is_unseen: AtomicBool,
     /// A save may outlast the state.
@@ -79,6 +91,11 @@ struct State {
     writer: OwnedFd,
     /// Taken from the spool, but not yet in the guest's pipe.
     piece: Vec<u8>,
+    /// How many bytes have gone into that pipe.
+    given: u64,
+    /// What the pipe would hold on Linux. Either end may change that.
+    capacity: u64,
+    source_size: usize,
     most_bytes: u64,
 }
 
@@ -139,9 +156,20 @@ impl LoadedFeed {
 
     pub fn start(self, pipe: Inode, writer: OwnedFd, tracker: &Arc<Tracker>) -> Arc<Feed> {
         let LoadedFeed { source, most_bytes, spool, saved } = self;
-        let SavedFeed { piece, taken, is_unseen, .. } = saved;
-        let state =
-            State { source: source.map(Arc::new), writer, piece: piece.into_vec(), most_bytes };
+        let SavedFeed { piece, taken, is_unseen, given, capacity, .. } = saved;
+        // The guest's pipe has four times the size of the first: Linux rounds `size_to_hold` up.
+        let first_size = fcntl_getpipe_size(&writer).unwrap_or(0) / 4;
+        let (capacity, source_size) =
+            (if capacity == 0 { first_size as u64 } else { capacity }, first_size);
+        let state = State {
+            source: source.map(Arc::new),
+            writer,
+            piece: piece.into_vec(),
+            given,
+            capacity,
+            source_size,
+            most_bytes,
+        };
         let stock = Stock { spool, taken, new_pieces: 0, is_being_saved: false, base: None };
         let (tracker, is_over) = (tracker.clone(), false.into());
         let feed = Arc::new(Feed {
@@ -149,7 +177,8 @@ impl LoadedFeed {
             tracker,
             state: Some(state).into(),
             is_over,
-            lead: Arc::new(Lead::None.into()),
+            gauge: Arc::new(Gauge { lead: Lead::None.into(), reach: 0.into() }),
+            history: Mutex::default(),
             is_unseen: is_unseen.into(),
             stock: stock.into(),
         });
@@ -167,22 +196,41 @@ impl Feed {
     pub fn close(&self) {
         self.is_over.store(true, Relaxed);
         *self.state.lock() = None;
-        if let lead @ Lead::Of(_) = &mut *self.lead.lock() {
+        if let lead @ Lead::Of(_) = &mut *self.gauge.lead.lock() {
             *lead = Lead::Void;
         }
     }
 
     pub fn lead(&self) -> Lead {
         self.pump();
-        match *self.lead.lock() {
+        match *self.gauge.lead.lock() {
             Lead::Of(_) if self.is_unseen.load(Relaxed) => Lead::None,
             lead => lead,
         }
     }
 
-    /// As of its last pumping. This can outlast the feed and its spool.
-    pub fn shared_lead(&self) -> Arc<Mutex<Lead>> {
-        self.lead.clone()
+    pub fn gauge(&self) -> Arc<Gauge> {
+        self.gauge.clone()
+    }
+
+    /// As `F_GETPIPE_SZ`, or with a size `F_SETPIPE_SZ`. `None` if it is over.
+    pub fn capacity(&self, wanted: Option<usize>) -> Result<Option<u64>, Errno> {
+        let mut guard = self.state.lock();
+        let Some(state) = guard.as_mut() else { return Ok(None) };
+        if let Some(wanted) = wanted {
+            // Linux rounds it, and may refuse it.
+            let size = fcntl_setpipe_size(pipe_with(PipeFlags::CLOEXEC)?.0, wanted)?;
+            let held = state.bytes_held(&self.stock.lock(), ioctl_fionread(&state.writer)?);
+            if held.min(state.capacity) > size as u64 {
+                return Err(Errno::BUSY);
+            }
+            if size_to_hold(size) > fcntl_getpipe_size(&state.writer)? {
+                // If it stays smaller, the guest only needs more reads.
+                let _ = fcntl_setpipe_size(&state.writer, size_to_hold(size));
+            }
+            state.capacity = size as u64;
+        }
+        Ok(Some(state.capacity))
     }
 
     /// From now on the job halts if the guest abandons it.
@@ -192,7 +240,7 @@ impl Feed {
     }
 
     fn check(&self) {
-        if *self.lead.lock() == Lead::Abandoned && self.is_unseen.load(Relaxed) {
+        if *self.gauge.lead.lock() == Lead::Abandoned && self.is_unseen.load(Relaxed) {
             self.tracker.halt(RAN_AHEAD.into());
         }
     }
@@ -224,12 +272,19 @@ impl Feed {
             false
         });
         let is_done = state.source.is_none() && state.piece.is_empty() && stock.left() == 0;
-        let (ahead, has_no_reader) = (state.bytes_ahead(stock), state.has_no_reader());
-        *self.lead.lock() = match ahead {
+        let (has_no_reader, unread) =
+            (state.has_no_reader(), ioctl_fionread(&state.writer).unwrap_or(0));
+        let (held, read) = (state.bytes_held(stock, unread), state.given.saturating_sub(unread));
+        let ahead = held.saturating_sub(state.capacity);
+        self.history.lock().note(read + held);
+        let mut lead = self.gauge.lead.lock();
+        *lead = match ahead {
             0 => Lead::None,
             _ if has_no_reader => Lead::Abandoned,
             _ => Lead::Of(ahead),
         };
+        self.gauge.reach.store(read + state.capacity, Relaxed);
+        drop(lead);
         self.check();
         if is_done && ahead == 0 || has_no_reader {
             self.is_over.store(true, Relaxed);
@@ -246,7 +301,9 @@ impl Feed {
             ensure!(state.source.is_none(), "another process is writing to one of the job's pipes");
         }
         self.pump();
-        let Some(piece) = self.state.lock().as_ref().map(|it| it.piece.clone()) else {
+        let Some((piece, given, capacity)) =
+            self.state.lock().as_ref().map(|it| (it.piece.clone(), it.given, it.capacity))
+        else {
             return Ok(None);
         };
         let mut stock = self.stock.lock();
@@ -261,6 +318,8 @@ impl Feed {
             piece: piece.into(),
             taken: stock.taken,
             is_unseen: self.is_unseen.load(Relaxed),
+            given,
+            capacity,
             start,
             blocks,
         };
@@ -276,7 +335,11 @@ impl Feed {
 impl State {
     fn draw(&mut self, stock: &mut Stock) -> Result<()> {
         let Some(source) = &self.source else { return Ok(()) };
-        let mut piece = Vec::with_capacity(fcntl_getpipe_size(source)?);
+        let size = fcntl_getpipe_size(source)?;
+        if std::mem::replace(&mut self.source_size, size) != size {
+            self.capacity = size as u64;
+        }
+        let mut piece = Vec::with_capacity(size);
         match read(source, spare_capacity(&mut piece)) {
             Err(Errno::AGAIN | Errno::INTR) => {}
             Ok(0) => self.source = None,
@@ -304,18 +367,17 @@ impl State {
             }
             match write(&self.writer, &self.piece) {
                 Err(Errno::AGAIN | Errno::PIPE) => return Ok(has_written),
-                count => drop(self.piece.drain(..count?)),
+                count => self.given += self.piece.drain(..count?).len() as u64,
             }
             has_written = true;
         }
     }
 
-    fn bytes_ahead(&self, stock: &Stock) -> u64 {
-        // The guest's pipe has four times the size of the first: Linux rounds `size_to_hold` up.
-        let capacity = fcntl_getpipe_size(&self.writer).unwrap_or(0) as u64 / 4;
-        let pipes = self.source.as_deref().into_iter().chain([&self.writer]);
+    /// With those that are `unread` in the guest's pipe.
+    fn bytes_held(&self, stock: &Stock, unread: u64) -> u64 {
+        let pipes = self.source.as_deref().into_iter();
         let spooled = stock.left() - stock.new_pieces * LEN_BYTES + self.piece.len() as u64;
-        (spooled + pipes.flat_map(ioctl_fionread).sum::<u64>()).saturating_sub(capacity)
+        spooled + unread + pipes.flat_map(ioctl_fionread).sum::<u64>()
     }
 
     fn has_no_reader(&self) -> bool {

@@ -178,13 +178,7 @@ impl Tracee {
     /// For kernels before 5.3, such as RHEL 8's. A call that fails with `ENOSYS` is seen twice.
     fn call_from_registers(self) -> Option<Call> {
         const LONG_MODE: u64 = 0x33;
-        let mut registers = std::mem::MaybeUninit::<libc::user_regs_struct>::uninit();
-        // SAFETY: the kernel fills in the whole structure, unless it fails.
-        let it = unsafe {
-            checked(libc::ptrace(libc::PTRACE_GETREGS, self.0, 0_usize, registers.as_mut_ptr()))
-                .ok()?;
-            registers.assume_init()
-        };
+        let it = self.registers().ok()?;
         // Only `syscall` leaves its return address in `rcx`.
         let is_native = it.cs == LONG_MODE && it.rcx == it.rip;
         let call = Call::Native(it.orig_rax as i64, [it.rdi, it.rsi, it.rdx, it.r10, it.r8, it.r9]);
@@ -246,12 +240,7 @@ impl Tracee {
     pub fn divert(self, program: &[u8], prefix: &[&[u8]]) -> io::Result<()> {
         let memory =
             File::options().read(true).write(true).open(format!("/proc/{}/mem", self.0))?;
-        let mut registers = MaybeUninit::<user_regs_struct>::zeroed();
-        // SAFETY: the kernel fills the structure, for which zeroes are valid too.
-        let mut registers = unsafe {
-            checked(libc::ptrace(libc::PTRACE_GETREGS, self.0, 0_usize, registers.as_mut_ptr()))?;
-            registers.assume_init()
-        };
+        let mut registers = self.registers()?;
         // The stack holds the count, the arguments, a null, and the environment. The new arguments
         // go just below the old, and their text below that.
         let mut count = [0; 8];
@@ -268,8 +257,7 @@ impl Tracee {
         }
         (registers.rdi, registers.rsi) = (push(program)?, arguments);
         registers.rdx = old_arguments + 8 * (u64::from_ne_bytes(count) + 1);
-        // SAFETY: the pointer is to a live structure.
-        checked(unsafe { libc::ptrace(libc::PTRACE_SETREGS, self.0, 0_usize, &registers) })?;
+        self.set_registers(registers)?;
         let (entry, code) = (registers.rip as usize, u64::from_ne_bytes(EXECVE));
         // SAFETY: the address is the tracee's, and the word is passed by value.
         checked(unsafe { libc::ptrace(libc::PTRACE_POKETEXT, self.0, entry, code) })?;
@@ -285,12 +273,31 @@ impl Tracee {
     }
 
     fn status_to_come(self) -> io::Result<ExitStatus> {
+        self.event_message().map(|it| ExitStatus::from_raw(it as i32))
+    }
+
+    pub(crate) fn event_message(self) -> io::Result<u64> {
         let mut status = 0_u64;
         // SAFETY: the pointer is to a live word.
         checked(unsafe {
             libc::ptrace(libc::PTRACE_GETEVENTMSG, self.0, 0_usize, &raw mut status)
         })?;
-        Ok(ExitStatus::from_raw(status as i32))
+        Ok(status)
+    }
+
+    pub(crate) fn registers(self) -> io::Result<user_regs_struct> {
+        let mut registers = MaybeUninit::<user_regs_struct>::uninit();
+        // SAFETY: the kernel fills in the whole structure, unless it fails.
+        unsafe {
+            checked(libc::ptrace(libc::PTRACE_GETREGS, self.0, 0_usize, registers.as_mut_ptr()))?;
+            Ok(registers.assume_init())
+        }
+    }
+
+    pub(crate) fn set_registers(self, registers: user_regs_struct) -> io::Result<()> {
+        // SAFETY: the pointer is to a live structure.
+        checked(unsafe { libc::ptrace(libc::PTRACE_SETREGS, self.0, 0_usize, &registers) })
+            .map(drop)
     }
 
     pub(crate) fn request(self, request: Request, number: c_int) -> io::Result<()> {

@@ -254,10 +254,14 @@ impl Table {
     pub fn report(&mut self, id: Tid, event: ChildEvent) {
         let Some(child) = self.children.get_mut(&id) else { return };
         child.event = Some(event);
-        let (parent, maker, has_ended) = (child.parent, child.maker, child.has_ended());
-        if parent.is_some() && self.has_news(id, News::Withheld) {
-            return;
+        if child.parent.is_none() || !self.has_news(id, News::Withheld) {
+            self.tell_parent(id, event);
         }
+    }
+
+    pub(crate) fn tell_parent(&mut self, id: Tid, event: ChildEvent) {
+        let Some(&Child { parent, maker, .. }) = self.children.get(&id) else { return };
+        let has_ended = matches!(event, ChildEvent::Ended(_));
         let action = parent.map(|parent| self.process(parent).actions.get(libc::SIGCHLD));
         let action = action.filter(|action| !action.is_sig_ign());
         if has_ended && action.is_none_or(|action| action.has_flag(libc::SA_NOCLDWAIT)) {
@@ -287,7 +291,12 @@ impl Table {
         let [own_group, _] = self.group_and_session(caller.process);
         let is_meant = |&(&id, child): &(&Tid, &Child)| match which {
             _ if child.parent != Some(caller.process) => false,
-            _ if child.has_ended() && options & libc::WEXITED == 0 => false,
+            _ if child.has_ended()
+                && options & libc::WEXITED == 0
+                && !self.has_news(id, News::Withheld) =>
+            {
+                false
+            }
             Children::Any => true,
             Children::One(wanted) => id == wanted,
             Children::Group(Tid(0)) => child.group == own_group,
@@ -295,16 +304,21 @@ impl Table {
         };
         let mut meant = self.children.iter().filter(is_meant).peekable();
         meant.peek().ok_or(Errno::ECHILD)?;
+        let is_wanted = |event: ChildEvent| options & event.wait_option() != 0;
         let is_hidden = |child| {
             self.has_news(child, News::Withheld)
-                && (options & libc::WNOHANG != 0 || self.surely_waits_for_room(child))
+                && (self.pause_of(child).is_some_and(is_wanted)
+                    || options & libc::WNOHANG != 0
+                    || self.surely_waits_for_room(child)
+                    || !self.is_lone_thread())
         };
-        let found =
-            meant.filter(|it| !is_hidden(*it.0)).find_map(|(&child, &Child { event, cpu, .. })| {
-                let event = event.filter(|event| options & event.wait_option() != 0)?;
-                Some(Reaped { child, uid: self.uid, event, cpu })
-            });
-        if let Some(it) = found.filter(|it| self.has_news(it.child, News::Withheld)) {
+        let found = meant.find_map(|(&child, &Child { event, cpu, .. })| {
+            let event = if is_hidden(child) { self.pause_of(child) } else { event };
+            Some(Reaped { child, uid: self.uid, event: event.filter(|it| is_wanted(*it))?, cpu })
+        });
+        if let Some(it) =
+            found.filter(|it| self.has_news(it.child, News::Withheld) && !is_hidden(it.child))
+        {
             self.tell_end(it.child, News::Due, None);
             return self.try_wait(caller, which, options);
         }
@@ -314,6 +328,13 @@ impl Table {
                 let total = &mut self.process(caller.process).children_cpu;
                 total.user += cpu.user;
                 total.system += cpu.system;
+            }
+            Some(Reaped { child, .. }) if self.has_news(child, News::Withheld) => {
+                self.ran_ahead
+                    .get_mut(&child)
+                    .into_iter()
+                    .flatten()
+                    .for_each(|it| it.1.pause = None);
             }
             Some(Reaped { child, .. }) => {
                 self.children.get_mut(&child).expect("it was found").event = None;

@@ -33,7 +33,7 @@ pub use host::{
 pub use orphans::Descendants;
 pub use outside::{Repeat, Stance, Welcome, is_ending};
 pub use patience::{LOOK, Patience, Verdict, WAITING};
-pub use ran_ahead::{News, RanAhead};
+pub use ran_ahead::{Due, News, RanAhead};
 pub use send::{RealProcesses, is_known, send};
 pub use separate::longest_play;
 pub use signals::{Pending, Queue};

@@ -35,7 +35,7 @@ pub const STEPS: &[Step] = &[
     Zeroes("Schedule", &["is_span", "head_start"]),
     // Held output.
     Zeroes("SavedOutput", &["archived"]),
-    Zeroes("SavedFeed", &["is_unseen"]),
+    Zeroes("SavedFeed", &["is_unseen", "given", "capacity"]),
     Step::Add("Note", "may_end_reader", || Bool(false)),
     Step::In("transcript", &Zeroes("Mark", &["name", "kept"])),
     // Signals.

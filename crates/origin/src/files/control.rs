@@ -9,7 +9,6 @@ use libc::{
     F_ADD_SEALS, F_GET_SEALS, F_GETFD, F_GETFL, F_GETPIPE_SZ, F_SETFD, F_SETFL, F_SETPIPE_SZ,
 };
 use rustix::fs::{self, Advice, FlockOperation, OFlags, SealFlags, SeekFrom};
-use rustix::pipe;
 use tessellate_hostfs::Kind;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, RangeLock};
@@ -36,9 +35,9 @@ impl Request<'_> {
                 }
                 return done(fs::fcntl_setfl(file, flags));
             }
-            F_GETPIPE_SZ => pipe::fcntl_getpipe_size(file)? as u64,
+            F_GETPIPE_SZ => self.files.feeds.pipe_size(&file, None)?,
             F_SETPIPE_SZ if argument > i32::MAX as u32 => return Err(Errno::EINVAL.into()),
-            F_SETPIPE_SZ => pipe::fcntl_setpipe_size(file, argument as usize)? as u64,
+            F_SETPIPE_SZ => self.files.feeds.pipe_size(&file, Some(argument as usize))?,
             F_GET_SEALS => fs::fcntl_get_seals(file)?.bits().into(),
             F_ADD_SEALS => {
                 let seals = SealFlags::from_bits_retain(argument);

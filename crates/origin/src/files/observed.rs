@@ -11,11 +11,11 @@ use tessellate_hostfs::{Inode, Location, start_thread, world};
 use tessellate_identity::{ANY_CHILD, Finding, Look, Usage, links_along};
 use tessellate_linux::Errno;
 use tessellate_rollback::Disks;
-use tessellate_sys::child::{Observer, Sighting, Use};
+use tessellate_sys::child::{Observer, Sighting, Turnover, Use};
 
 use super::Rollback;
 use super::abroad::{GO_HOME, child_may};
-use super::feeds::Command;
+use super::feeds::{Command, Exits};
 use super::inputs::{mark, named_places, note_input};
 use crate::OriginState;
 
@@ -82,6 +82,7 @@ impl OriginState {
                     rollback.child_will(sighting);
                 }
             };
+            let same_command = Command::new(pid);
             let see = |call: Vec<Sighting>| {
                 let feeds = feeds_of(&command);
                 let is_due = command.may_make(&call, &feeds, &tracker);
@@ -93,11 +94,29 @@ impl OriginState {
             if let Ok(observer) = &observer {
                 let has_ended = || job.upgrade().is_some_and(|job| job.has_program_gone());
                 let group = || job.upgrade()?.newborns.await_group(pid);
-                let note_fork = || _ = job.upgrade().inspect(|it| it.command_has_forked(pid));
+                let mut exits = Exits::default();
+                let note_turnover = |turnover| match (job.upgrade(), turnover) {
+                    (None, _) => true,
+                    (Some(job), Turnover::Forked) => {
+                        job.command_has_forked(pid);
+                        true
+                    }
+                    (Some(job), Turnover::Leaves(leaver)) => {
+                        let outlets = feeds_of(&same_command);
+                        let all = exits.judge(&leaver, &outlets, |it| job.is_started_program(it));
+                        all.map(|all| all.into_iter().for_each(|it| job.note_early(it))).is_some()
+                    }
+                };
+                let lose_feeds = |_: &String| {
+                    for outlet in feeds_of(&same_command) {
+                        outlet.lose_sight();
+                        job.upgrade().inspect(|it| it.lose_sight_of(pid, outlet.number));
+                    }
+                };
                 let _ = observer
-                    .watch(see, has_ended, deliver, || events.lease_left(), group, note_fork)
+                    .watch(see, has_ended, deliver, || events.lease_left(), group, note_turnover)
                     .inspect_err(lose_sight)
-                    .inspect_err(|_| feeds_of(&command).iter().for_each(|it| it.feed.lose_sight()));
+                    .inspect_err(lose_feeds);
             }
             job.upgrade().inspect(|it| it.files.feeds.forget(&command));
             tracker.with_inputs(|inputs, doings| inputs.child_ends(doings));
@@ -126,7 +145,7 @@ impl OriginState {
                 deliver,
                 || std::time::Duration::MAX,
                 group,
-                || (),
+                |_| true,
             );
             observer.let_go();
         });

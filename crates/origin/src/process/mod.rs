@@ -156,12 +156,11 @@ pub(crate) fn serve(
         }
         ProcessCall::Wait { children, options } if options & libc::WNOHANG == 0 => {
             let attempt = |table: &mut Table| table.try_wait(caller, children, options).transpose();
-            reply(job.as_if_cut_short(job.wait_until(cancel, attempt)?.map(Some), false)?)
+            reply(job.as_if_cut_short(job.wait_until(cancel, attempt)?.map(Some))?)
         }
-        ProcessCall::Wait { children, options } => reply(job.as_if_cut_short(
-            job.update(|table| table.try_wait(caller, children, options)),
-            true,
-        )?),
+        ProcessCall::Wait { children, options } => reply(
+            job.as_if_cut_short(job.update(|table| table.try_wait(caller, children, options)))?,
+        ),
         call => job.update(|table| serve_from_table(job, table, caller, call)),
     })
 }

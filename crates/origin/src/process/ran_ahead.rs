@@ -1,43 +1,66 @@
 //! When and how the guest sees the end of a command that was let finish for a checkpoint.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tessellate_hostfs::start_thread;
-use tessellate_linux::calls::{ChildEvent, CpuTimes, Ending, Reaped};
+use tessellate_linux::calls::{ChildEvent, CpuTimes, Ending, Reaped, SigSet};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_streams::{Lead, RAN_AHEAD};
-use tessellate_tasks::{News, RanAhead, Table};
+use tessellate_sys::child::{Fate, Observer};
+use tessellate_tasks::{Due, News, RanAhead, Table};
 use tessellate_types::Tid;
 
 use crate::OriginState;
-use crate::files::{CUT_SHORT, fatal_and_harmless};
+use crate::files::{CUT_SHORT, Early, Writer, fatal_and_harmless};
 
 const LOOK: Duration = Duration::from_millis(10);
 /// A guest that reads nothing for so long may be waiting for the command's end.
 const PATIENCE: Duration = Duration::from_secs(600);
 
-const MAY_STILL_RUN: &str = "the program asks whether a command has ended, whose output was taken early \
+const MAY_STILL_RUN: &str = "the program asks after the end of a command, whose output was taken early \
     for a checkpoint and is still unread: if it does no harm to say that it has, go on with --rerun-children";
 
 type Waited = Result<Option<Reaped>, Errno>;
+
+/// Of a command that is not traced, only its shape tells anything.
+fn due_unseen(it: &RanAhead) -> Option<Due> {
+    Some(Due { reach: u64::MAX, is_sure: it.if_abandoned.is_some() && it.stage == 0 })
+}
+
+/// Of that feed, if the guest has yet to read as far as the command's end needs.
+fn lead_before_due(
+    feed: u32,
+    it: &RanAhead,
+    progress: &BTreeMap<u32, (Lead, u64)>,
+) -> Option<Lead> {
+    let &(lead, reach) = progress.get(&feed)?;
+    (reach < it.due?.reach && lead != Lead::None).then_some(lead)
+}
 
 impl OriginState {
     /// The guest must be stopped.
     pub(crate) fn let_writers_finish(&self) -> Result<()> {
         let known = self.table.lock().ran_ahead.values().flatten().map(|it| *it.0).max();
         known.inspect(|&it| self.files.never_reuse_feed(it));
-        let note = |feed, pid, if_abandoned| {
+        let note = |Writer { feed, pid, if_abandoned, stage, shared_pipe }| {
             if let Some(child) = self.running_sender(pid) {
                 let [dies_of, outlives] = fatal_and_harmless(pid);
-                let new = RanAhead {
+                let mut new = RanAhead {
                     if_abandoned,
                     is_abandoned: false,
                     dies_of,
                     outlives,
                     news: News::NotYet,
+                    due: None,
+                    is_stopped: false,
+                    pause: None,
+                    stage,
+                    shared_pipe,
                 };
+                new.due = due_unseen(&new).filter(|_| !Observer::is_on(pid));
                 self.table.lock().ran_ahead.entry(child).or_default().insert(feed, new);
             }
         };
@@ -52,22 +75,72 @@ impl OriginState {
         }
     }
 
+    pub(crate) fn is_started_program(&self, pid: i32) -> bool {
+        self.running_sender(pid).is_some()
+    }
+
+    fn change_writer(&self, pid: i32, feed: u32, change: impl FnOnce(&mut RanAhead)) {
+        let Some(child) = self.running_sender(pid) else { return };
+        let mut table = self.table.lock();
+        table.ran_ahead.get_mut(&child).and_then(|all| all.get_mut(&feed)).map(change);
+    }
+
+    pub(crate) fn lose_sight_of(&self, pid: i32, feed: u32) {
+        self.change_writer(pid, feed, |it| it.due = due_unseen(it));
+    }
+
+    pub(crate) fn note_early(&self, Early { feed, programs, due, written }: Early) {
+        let fate = |signal| written.fates.get(&signal).copied().flatten();
+        let by_pipe = fate(libc::SIGPIPE).map(|it| match it {
+            Fate::Exited(status) => Ending::Exited(status),
+            Fate::Killed(signal) => Ending::Killed(signal),
+        });
+        let (&writer, forebears) = programs.split_last().expect("it is one of them");
+        for &pid in forebears {
+            self.change_writer(pid, feed, |it| {
+                it.due = Some(due);
+                // It is known only of a shell that passes its child's status on.
+                it.if_abandoned = match by_pipe.filter(|_| it.if_abandoned.is_some()) {
+                    Some(Ending::Killed(_)) => it.if_abandoned,
+                    other => other,
+                };
+            });
+        }
+        self.change_writer(writer, feed, |it| {
+            (it.due, it.if_abandoned) = (Some(due), it.if_abandoned.and(by_pipe));
+            for &signal in written.fates.keys() {
+                let (bit, dies) = (1 << (signal - 1), fate(signal) == Some(Fate::Killed(signal)));
+                it.dies_of = SigSet(it.dies_of.0 & !bit | if dies { bit } else { 0 });
+            }
+        });
+    }
+
     /// For a cut, when no command runs.
     pub(crate) fn note_abandoned_feeds(&self, saved: &mut Table) {
-        let abandoned = self.files.abandoned_feeds(true);
+        let progress = self.files.feeds_progress(true);
         saved.ran_ahead.retain(|child, _| saved.children.contains_key(child));
         for (feed, it) in saved.ran_ahead.values_mut().flatten() {
-            it.is_abandoned |= abandoned.contains(feed);
+            it.is_abandoned |= lead_before_due(*feed, it, &progress) == Some(Lead::Abandoned);
         }
         self.table.lock().ran_ahead.clone_from(&saved.ran_ahead);
     }
 
+    /// Those by which it would still wait for room, or did when the epoch ended.
     fn leads_of(&self, child: Tid) -> Vec<Lead> {
         let Some(feeds) = self.table.lock().ran_ahead.get(&child).cloned() else {
             return Vec::new();
         };
-        let leads = self.files.open_leads();
-        feeds.keys().filter_map(|it| leads.get(it).copied()).collect()
+        let progress = self.files.feeds_progress(false);
+        let lead = |(&feed, it): (&u32, &RanAhead)| {
+            let lead = lead_before_due(feed, it, &progress);
+            if !it.is_abandoned && lead != Some(Lead::Abandoned) {
+                return lead;
+            }
+            // It gets no SIGPIPE while the guest could read its pipe.
+            let pipe = it.shared_pipe?;
+            self.files.open_pipes().values().any(|it| *it == pipe).then_some(Lead::Abandoned)
+        };
+        feeds.iter().filter_map(lead).collect()
     }
 
     pub(super) fn end_command(self: &Arc<Self>, child: Tid, ending: Ending, cpu: CpuTimes) {
@@ -76,6 +149,9 @@ impl OriginState {
         self.update(|table| {
             if is_early && table.has_news(child, News::NotYet) {
                 table.set_news(child, News::Withheld);
+            }
+            if matches!(ending, Ending::Killed(_)) && !CUT_SHORT.contains(&ending) {
+                table.abandon_earlier_stages(child);
             }
             table.end_child(child, ending, cpu);
         });
@@ -114,11 +190,7 @@ impl OriginState {
         });
     }
 
-    pub(super) fn as_if_cut_short(
-        &self,
-        mut waited: Waited,
-        only_asks: bool,
-    ) -> Result<Waited, Interrupted> {
+    pub(super) fn as_if_cut_short(&self, mut waited: Waited) -> Result<Waited, Interrupted> {
         let Ok(Some(Reaped { child, event: ChildEvent::Ended(ending), .. })) = &mut waited else {
             return Ok(waited);
         };
@@ -126,7 +198,7 @@ impl OriginState {
         let Some((feeds, rollback)) = feeds.zip(self.files.rollback.as_ref()) else {
             return Ok(waited);
         };
-        let is_doubtful = only_asks && self.table.lock().has_news(*child, News::Doubtful);
+        let is_doubtful = self.table.lock().has_news(*child, News::Doubtful);
         if is_doubtful
             && !rollback.host.settings.rerun_children
             && !self.leads_of(*child).is_empty()
@@ -134,9 +206,11 @@ impl OriginState {
             rollback.tracker.halt(MAY_STILL_RUN.into());
             return Err(Interrupted);
         }
-        let abandoned = self.files.abandoned_feeds(false);
-        for (_, it) in feeds.iter().filter(|(feed, it)| it.is_abandoned || abandoned.contains(feed))
-        {
+        let progress = self.files.feeds_progress(false);
+        let is_abandoned = |&(&feed, it): &(&u32, &RanAhead)| {
+            it.is_abandoned || lead_before_due(feed, it, &progress) == Some(Lead::Abandoned)
+        };
+        for (_, it) in feeds.iter().filter(is_abandoned) {
             match it.if_abandoned {
                 _ if CUT_SHORT.contains(ending) || matches!(ending, Ending::Killed(_)) => {}
                 Some(known) => *ending = known,

@@ -10,11 +10,13 @@ mod lost_pids;
 mod observer;
 mod own_place;
 mod path_calls;
+mod pipework;
 mod placeholder;
 mod postponed;
 mod reserved;
 mod shield;
 mod sweeper;
+mod twin;
 
 use std::time::Duration;
 use std::{io, mem, ptr};
@@ -24,11 +26,13 @@ pub use helper::ask_at_a_distance;
 pub(crate) use helper::await_input;
 use helper::{close_all_but, fork_helper};
 pub use line::{Bell, Process};
-pub use observer::Observer;
+pub use observer::{Observer, Turnover};
 pub use path_calls::{Sighting, Use};
+pub use pipework::{ANY_PIPE, Leaver, Written, only_tidies_up};
 pub use reserved::{Failure, News, Recipe, Reserved, Settings, Started};
 use serde::{Deserialize, Serialize};
 pub use sweeper::Sweeper;
+pub use twin::{Fate, is_twin};
 
 use crate::checked;
 

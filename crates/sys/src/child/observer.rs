@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::ExitStatusExt;
 use std::os::unix::process::parent_id;
 use std::path::Path;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::path_calls::{DEBUGGER, Sighting, program_of, sightings};
+use super::pipework::{Leaver, Pipework};
 use super::placeholder::set_death_signal;
 use super::postponed::Postponed;
 use super::reserved::{receive, send};
@@ -43,11 +45,18 @@ enum Report {
     AsksForLease,
     /// The first program is about to make its first call. The answer is any group that it must join.
     Begins,
-    /// The command has one more process, which has yet to run.
-    Forked,
+    /// The answer is 1 if it must wait.
+    Turnover(Turnover),
     AllEnded,
     /// With what a child does that we cannot follow.
     LostSight(String),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Turnover {
+    /// The command has one more process, which has yet to run.
+    Forked,
+    Leaves(Leaver),
 }
 
 const TENTH: Duration = Duration::from_millis(100);
@@ -83,7 +92,8 @@ impl Observer {
             && Stat::of(child).is_some_and(|it| !Observer::is_on(it.relatives()[0]))
     }
 
-    /// Each call waits until `see` has returned true, which is asked again and again.
+    /// Each call waits until `see` has returned true, which is asked again and again. So does an
+    /// exit, for `note`.
     /// After an error, the children go on unseen once
     /// [`Observer::let_go`] is called. If `deliver` takes a signal for a pid, that `kill` only succeeds.
     /// No call at all begins once the time has passed that `lease` last gave.
@@ -94,7 +104,7 @@ impl Observer {
         deliver: impl Fn(i32, Sent) -> bool,
         lease: impl Fn() -> Duration,
         first_group: impl Fn() -> Option<i32>,
-        note_fork: impl Fn(),
+        mut note: impl FnMut(Turnover) -> bool,
     ) -> Result<(), String> {
         loop {
             let answer = match receive(&self.socket) {
@@ -106,10 +116,7 @@ impl Observer {
                     let _ = send(&self.socket, &first_group());
                     continue;
                 }
-                Ok(Report::Forked) => {
-                    note_fork();
-                    0
-                }
+                Ok(Report::Turnover(it)) => (!note(it)).into(),
                 Ok(Report::AllEnded) => return Ok(()),
                 Ok(Report::LostSight(why)) => return Err(why),
                 Ok(Report::Attached) | Err(_) => return Err(FORBIDDEN.into()),
@@ -181,7 +188,7 @@ fn follow(
     let mut lease_end = Duration::ZERO;
     let mut postponed = Postponed::default();
     let (mut has_program, mut has_begun) = (false, false);
-    let mut met = BTreeSet::new();
+    let (mut met, mut pipework) = (BTreeSet::new(), Pipework::default());
     while !launcher.has_ended() {
         let (tracee, stop) = match await_stop() {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
@@ -189,14 +196,18 @@ fn follow(
             next => next?.ok_or(io::ErrorKind::NotFound)?,
         };
         postponed.wake(tracee);
-        if let Stop::Ended(_) = stop {
+        if let Stop::Ended(status) = stop {
             met.remove(&tracee.0);
+            if let Some(leaver) = pipework.end_thread(tracee, status.signal()) {
+                must_wait(socket, &Report::Turnover(Turnover::Leaves(leaver)))?;
+            }
         } else if met.insert(tracee.0)
-            && has_program
-            && crate::process::status(tracee.0).is_ok_and(|it| it.tgid == tracee.0)
+            && let Ok(status) = crate::process::status(tracee.0)
         {
-            send(socket, &Report::Forked)?;
-            socket.read_exact(&mut [0])?;
+            pipework.meet(tracee, status.tgid, status.ppid);
+            if has_program && status.tgid == tracee.0 {
+                must_wait(socket, &Report::Turnover(Turnover::Forked))?;
+            }
         }
         has_program |= matches!(stop, Stop::Executed);
         if has_program
@@ -215,6 +226,18 @@ fn follow(
         let (mut seen, mut sends) = (Ok(Vec::new()), None);
         match stop {
             Stop::AtCall => match tracee.call() {
+                Some(call) if pipework.begin_call(tracee, call) => {
+                    let _ = tracee.resume_until_call(0);
+                    continue;
+                }
+                Some(Call::Native(libc::SYS_exit_group, _)) => {
+                    if let Some(leaver) = pipework.leaver(tracee, |it| postponed.has(it))
+                        && must_wait(socket, &Report::Turnover(Turnover::Leaves(leaver)))?
+                    {
+                        let _ = postponed.add(tracee).and_then(|()| tracee.resume_until_call(0));
+                        continue;
+                    }
+                }
                 Some(call) => {
                     shields.raise(tracee, &call);
                     lost_pids::pass_before(&call, lost);
@@ -227,10 +250,14 @@ fn follow(
                         seen = Ok(Vec::new());
                     }
                 }
-                None => shields.lower(tracee),
+                None => {
+                    shields.lower(tracee);
+                    pipework.end_call(tracee);
+                }
             },
             Stop::Executed => {
                 shields.forget(tracee);
+                pipework.note_program(tracee);
                 seen = Ok(Vec::from_iter(program_of(tracee.0)));
             }
             Stop::Ended(_) => shields.forget(tracee),
@@ -238,14 +265,9 @@ fn follow(
         }
         let seen = seen.map(|all| all.into_iter().filter(matters).collect());
         let report = seen.map_or_else(|why| Report::LostSight(why.into()), Report::Seen);
-        if !matches!(&report, Report::Seen(all) if all.is_empty()) {
-            let mut must_wait = [0];
-            send(socket, &report)?;
-            socket.read_exact(&mut must_wait)?;
-            if must_wait == [1] {
-                let _ = postponed.add(tracee).and_then(|()| tracee.resume_until_call(0));
-                continue;
-            }
+        if !matches!(&report, Report::Seen(all) if all.is_empty()) && must_wait(socket, &report)? {
+            let _ = postponed.add(tracee).and_then(|()| tracee.resume_until_call(0));
+            continue;
         }
         match report {
             // It may want any of the others at once, and would cut their calls short itself.
@@ -274,6 +296,12 @@ fn follow(
         };
     }
     Ok(true)
+}
+
+fn must_wait(mut socket: &UnixStream, report: &Report) -> io::Result<bool> {
+    let mut answer = [0];
+    send(socket, report)?;
+    socket.read_exact(&mut answer).map(|()| answer == [1])
 }
 
 /// Returns when it ends, by [`uptime`].

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::mem::MaybeUninit;
 
 use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, user_regs_struct};
 
@@ -12,7 +11,7 @@ use crate::signals::bit;
 use crate::trace::Tracee;
 
 const MILLISECONDS: u64 = 50;
-const SYSCALL_LEN: u64 = 2;
+pub const SYSCALL_LEN: u64 = 2;
 /// A handler for one of these may be meant to end the process, so the call fails with `EINTR`.
 const INTERRUPTING: u64 =
     bit(SIGHUP) | bit(SIGINT) | bit(SIGQUIT) | bit(SIGTERM) | bit(SIGUSR1) | bit(SIGUSR2);
@@ -34,15 +33,14 @@ impl Postponed {
         number: i64,
         [rdi, rsi, rdx]: [u64; 3],
     ) -> io::Result<()> {
-        let mut own = MaybeUninit::<user_regs_struct>::uninit();
-        // SAFETY: the kernel fills in the whole structure, unless it fails.
-        let own = unsafe {
-            checked(libc::ptrace(libc::PTRACE_GETREGS, thread.0, 0_usize, own.as_mut_ptr()))?;
-            own.assume_init()
-        };
-        set(thread, user_regs_struct { orig_rax: number as u64, rdi, rsi, rdx, ..own })?;
+        let own = thread.registers()?;
+        thread.set_registers(user_regs_struct { orig_rax: number as u64, rdi, rsi, rdx, ..own })?;
         self.0.insert(thread, own);
         Ok(())
+    }
+
+    pub fn has(&self, thread: Tracee) -> bool {
+        self.0.contains_key(&thread)
     }
 
     /// For each stop of any thread. A sleeper's next is at the end of its sleep, or its own.
@@ -50,11 +48,11 @@ impl Postponed {
         let Some(own) = self.0.remove(&thread) else { return };
         let is_interrupted = crate::process::status(thread.0)
             .is_ok_and(|it| (it.sigpnd | it.shdpnd) & it.sigcgt & !it.sigblk & INTERRUPTING != 0);
-        let (rax, rip) = match is_interrupted {
+        let (rax, rip) = match is_interrupted && own.orig_rax != libc::SYS_exit_group as u64 {
             true => (-i64::from(libc::EINTR) as u64, own.rip),
             false => (own.orig_rax, own.rip - SYSCALL_LEN),
         };
-        let _ = set(thread, user_regs_struct { orig_rax: u64::MAX, rax, rip, ..own });
+        let _ = thread.set_registers(user_regs_struct { orig_rax: u64::MAX, rax, rip, ..own });
     }
 }
 
@@ -70,9 +68,4 @@ impl Drop for Postponed {
             let _ = thread.resume_until_call(0);
         }
     }
-}
-
-fn set(thread: Tracee, registers: user_regs_struct) -> io::Result<()> {
-    // SAFETY: the pointer is to a live structure.
-    checked(unsafe { libc::ptrace(libc::PTRACE_SETREGS, thread.0, 0_usize, &registers) }).map(drop)
 }

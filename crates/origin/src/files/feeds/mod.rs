@@ -6,11 +6,12 @@
 //! the pipe were very large, but that a command does nothing for good while it is `ahead`.
 
 mod ahead;
+mod exits;
 mod holders;
 mod named;
 mod sigpipe;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -24,10 +25,12 @@ use rustix::pipe::{PipeFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with}
 use tessellate_hostfs::{Attributes, Inode, Location, examine, reopen};
 use tessellate_linux::calls::Ending;
 use tessellate_rollback::OpenFile;
-use tessellate_streams::{Feed, FeedCut, Lead, LoadedFeed, SavedFeed, size_to_hold};
+use tessellate_streams::{Feed, FeedCut, Gauge, Lead, LoadedFeed, SavedFeed, size_to_hold};
 use tessellate_sys::child::Mark;
 
 pub use self::ahead::Command;
+use self::ahead::Outlet;
+pub use self::exits::{Early, Exits};
 pub use self::sigpipe::{CUT_SHORT, fatal_and_harmless};
 use super::description::Former;
 use super::{Description, Files, Rollback};
@@ -35,15 +38,23 @@ use super::{Description, Files, Rollback};
 /// A spool may take this part of its disk's free space. The stores may need two copies of it.
 const DISK_SHARE: u64 = 8;
 
-/// Takes a feed's number, a process that may get ahead by it, and how that would end if its pipe were closed.
-type NoteWriter<'a> = &'a dyn Fn(u32, i32, Option<Ending>);
+/// A process that may get ahead by a feed. The other fields are as in `RanAhead`.
+pub struct Writer {
+    pub feed: u32,
+    pub pid: i32,
+    pub if_abandoned: Option<Ending>,
+    pub stage: u32,
+    pub shared_pipe: Option<u64>,
+}
+
+type NoteWriter<'a> = &'a dyn Fn(Writer);
 
 #[derive(Default)]
 pub struct Feeds {
     /// By a number that lasts through a restore.
     all: Mutex<BTreeMap<u32, Arc<Feed>>>,
     /// These stay until the first cut after their feeds.
-    leads: Mutex<BTreeMap<u32, Arc<Mutex<Lead>>>>,
+    gauges: Mutex<BTreeMap<u32, Arc<Gauge>>>,
     next: AtomicU32,
     by_tracer: Mutex<ahead::ByTracer>,
 }
@@ -56,7 +67,7 @@ impl Feeds {
     }
 
     fn add(&self, number: u32, feed: Arc<Feed>) {
-        self.leads.lock().insert(number, feed.shared_lead());
+        self.gauges.lock().insert(number, feed.gauge());
         self.all.lock().insert(number, feed);
     }
 
@@ -68,6 +79,16 @@ impl Feeds {
     pub fn top_up(&self, file: &Description) {
         if let Some(feed) = file.file_type.is_fifo().then(|| self.find(file.inode)).flatten() {
             feed.pump();
+        }
+    }
+
+    /// Sets a pipe's size, or only asks for it. A fed one is larger than it seems.
+    pub fn pipe_size(&self, file: &Description, wanted: Option<usize>) -> rustix::io::Result<u64> {
+        let fed = self.find(file.inode).map_or(Ok(None), |feed| feed.capacity(wanted))?;
+        match (fed, wanted) {
+            (Some(size), _) => Ok(size),
+            (None, Some(wanted)) => Ok(fcntl_setpipe_size(file, wanted)? as u64),
+            (None, None) => Ok(fcntl_getpipe_size(file)? as u64),
         }
     }
 
@@ -113,22 +134,26 @@ impl Feeds {
 }
 
 impl Files {
-    /// Those whose pipes the guest has closed while their writers were ahead.
-    pub fn abandoned_feeds(&self, is_for_cut: bool) -> BTreeSet<u32> {
+    /// Of each feed: its lead, and its reach.
+    pub fn feeds_progress(&self, is_for_cut: bool) -> BTreeMap<u32, (Lead, u64)> {
         self.feeds.catch_up();
-        let (running, mut leads) = (self.feeds.running(), self.feeds.leads.lock());
-        let abandoned =
-            leads.iter().filter(|it| *it.1.lock() == Lead::Abandoned).map(|it| *it.0).collect();
-        leads.retain(|number, _| !is_for_cut || running.iter().any(|it| it.0 == *number));
-        abandoned
+        let (running, mut gauges) = (self.feeds.running(), self.feeds.gauges.lock());
+        let look = |it: &Gauge| (*it.lead.lock(), it.reach.load(Relaxed));
+        let progress = gauges.iter().map(|(&number, it)| (number, look(it))).collect();
+        gauges.retain(|number, _| !is_for_cut || running.iter().any(|it| it.0 == *number));
+        progress
     }
 
-    /// Of those whose writers would still wait for room, or did when the epoch ended.
-    pub fn open_leads(&self) -> BTreeMap<u32, Lead> {
-        self.feeds.catch_up();
-        let leads = self.feeds.leads.lock();
-        let all = leads.iter().map(|(&number, lead)| (number, *lead.lock()));
-        all.filter(|it| matches!(it.1, Lead::Of(_) | Lead::Void)).collect()
+    /// The pipes that the guest can read: for the number of each inode, the one that it knows.
+    pub fn open_pipes(&self) -> BTreeMap<u64, u64> {
+        let is_read = |it: &Description| {
+            it.file_type.is_fifo() && fcntl_getfl(it).is_ok_and(|it| !it.contains(OFlags::WRONLY))
+        };
+        let known = |it: &Description| {
+            Some(Attributes::of(&examine(it).ok()?, &self.translation()).identity.inode.number)
+        };
+        let pipes = self.all_open().into_iter().filter(|it| is_read(it));
+        pipes.filter_map(|it| Some((it.inode.number, known(&it)?))).collect()
     }
 
     /// The table may know of one that was over before the checkpoint.
@@ -195,10 +220,17 @@ impl Files {
         let most_bytes = most_bytes.min(disk.f_bavail * disk.f_frsize / DISK_SHARE);
         let source = reopen(old, OFlags::RDONLY | OFlags::NONBLOCK)?;
 
-        let (writers, bystanders) = holders::of(old, mark)?;
+        let (stages, bystanders) = holders::of(old, mark)?;
         let number = self.feeds.next.fetch_add(1, Relaxed);
-        let certain = Vec::from_iter(writers.iter().copied().filter(|&it| holders::has(it, old)));
-        sigpipe::endings(&certain).into_iter().for_each(|(pid, ending)| note(number, pid, ending));
+        let open = self.open_pipes();
+        // A command that is of several stages counts as of its last.
+        for stage in stages.iter().rev() {
+            let shared_pipe =
+                stage.number().filter(|_| stage.depth > 0).and_then(|it| open.get(&it).copied());
+            for (pid, if_abandoned) in sigpipe::endings(&stage.certain_writers()) {
+                note(Writer { feed: number, pid, if_abandoned, stage: stage.depth, shared_pipe });
+            }
+        }
 
         let copy = |old: &Arc<Description>| {
             let end = reopen(&reader, OFlags::RDONLY | OFlags::NONBLOCK)?;
@@ -223,8 +255,19 @@ impl Files {
         let mut by_tracer = self.feeds.by_tracer.lock();
         let feed =
             LoadedFeed::fresh(spool, source, most_bytes).start(news[0].inode, writer, tracker);
-        if !host.settings.rerun_children {
-            ahead::note_writers(&mut by_tracer, &feed, &writers, bystanders);
+        let bystanders = Arc::new(bystanders);
+        for stage in &stages {
+            let outlet = Outlet {
+                feed: feed.clone(),
+                number,
+                pipe: stage.number().unwrap_or(old.inode.number),
+                is_earlier_stage: stage.depth > 0,
+                has_one_command: false,
+                due: Arc::default(),
+                holds_acts: !host.settings.rerun_children,
+                bystanders: bystanders.clone(),
+            };
+            ahead::note_writers(&mut by_tracer, outlet, &stage.writers);
         }
         self.feeds.add(number, feed);
         Ok(())

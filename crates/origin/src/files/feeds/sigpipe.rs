@@ -6,6 +6,7 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 
 use tessellate_linux::calls::{Ending, SigSet};
+use tessellate_sys::child::{Observer, only_tidies_up};
 use tessellate_sys::process::{is_shell, status};
 
 /// By SIGPIPE, and as a shell reports that.
@@ -53,32 +54,21 @@ pub fn is_spared(first: i32, process: i32) -> bool {
         && only_joins_programs(first, ';')
 }
 
-/// As `sort` and `xz` do, which then die of the signal. A language's runtime catches faults too.
-fn only_tidies_up(caught: u64, ignored: u64) -> bool {
-    !SigSet(caught).contains(libc::SIGSEGV)
-        && [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGXCPU]
-            .iter()
-            .all(|&it| SigSet(caught | ignored).contains(it))
-}
-
-/// The signals that it would die of with no core, and those that it would outlive.
+/// The signals that it would die of with no core or stop at, and those that it would outlive.
 pub fn fatal_and_harmless(pid: i32) -> [SigSet; 2] {
     use libc::*;
     let bits = |all: &[i32]| all.iter().fold(0u64, |bits, it| bits | 1 << (it - 1));
     let (caught, ignored) = status(pid).map_or((!0, 0), |it| (it.sigcgt, it.sigign));
-    let unknown = if only_tidies_up(caught, ignored) {
-        caught & bits(&[SIGALRM, SIGUSR1, SIGUSR2])
-    } else {
-        caught
-    };
-    let fatal = bits(&[SIGHUP, SIGINT, SIGTERM, SIGPIPE, SIGALRM, SIGUSR1, SIGUSR2]);
-    let harmless = bits(&[SIGCHLD, SIGCONT, SIGURG, SIGWINCH, SIGSTOP, SIGTSTP]);
-    [fatal & !unknown & !ignored | bits(&[SIGKILL]), harmless | ignored].map(SigSet)
+    let fatal = bits(&[SIGHUP, SIGINT, SIGTERM, SIGPIPE, SIGALRM, SIGUSR1, SIGUSR2, SIGTSTP]);
+    let harmless = bits(&[SIGCHLD, SIGCONT, SIGURG, SIGWINCH]);
+    [fatal & !caught & !ignored | bits(&[SIGKILL, SIGSTOP]), harmless | ignored].map(SigSet)
 }
 
+/// For one that only seems to tidy up, its tracer has the last word.
 fn dies_of_it(pid: i32) -> bool {
     let Ok(status) = status(pid) else { return false };
-    (!SigSet(status.sigcgt | status.sigblk).contains(libc::SIGPIPE) || only_tidies_up(status.sigcgt, status.sigign))
+    (!SigSet(status.sigcgt | status.sigblk).contains(libc::SIGPIPE)
+        || only_tidies_up(status.sigcgt, status.sigign) && Observer::is_on(pid))
         && !SigSet(status.sigign).contains(libc::SIGPIPE)
         // A shell may have others write for it later.
         && fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| !is_shell(&it))
