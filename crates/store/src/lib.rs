@@ -29,6 +29,7 @@ mod trial;
 
 pub use buffer::Buffer;
 pub use client::{Catalog, Client, Home, Lag, Reader, Routine, Stripe, Writer, at_each};
+pub use disk::Note;
 pub use error::{Cause, Error};
 pub use request::Inventory;
 pub use server::{Machine, Store, is_in_memory};

@@ -1,6 +1,7 @@
 //! The daemon's side: one thread for each client.
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use tessellate_types::{Epoch, JobId, Segment};
 
 use crate::client::{Relay, Routine, Successes};
 use crate::copying::{self, Stop};
-use crate::disk::{Directory, Fetched, Spool};
+use crate::disk::{Directory, Fetched, Note, Spool};
 use crate::request::{Answer, MOST_READ_BYTES, Progress, Request, TRANSFER_PATIENCE};
 use crate::scrub::Scrubber;
 use crate::trial::{spoiling, write_sample};
@@ -116,6 +117,11 @@ impl Store {
 
     pub fn path(&self) -> &Path {
         &self.directory.0
+    }
+
+    /// That of the daemon which listens at this address.
+    pub fn note(&self, address: SocketAddr) -> Note {
+        Note::new(self.directory.clone(), address)
     }
 
     /// Whether a newer epoch of the job has begun here. It waits for no lock.

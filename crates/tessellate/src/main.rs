@@ -169,6 +169,9 @@ fn serve(
         format!("cannot listen on {address} (give --listen a free port here, like 0.0.0.0:7740)")
     })?;
     lifeline::use_key(key).and_then(|()| lifeline::end_when_released())?;
+    if let Some(store) = &store {
+        lifeline::take_up_charges(store.note(listener.local_addr()?), &credentials)?;
+    }
     tell_user(format_args!("listening on {}", listener.local_addr()?));
     match tessellate_node::serve(listener, credentials, store)? {}
 }

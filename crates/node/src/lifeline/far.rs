@@ -12,8 +12,10 @@ use rustix::io::ioctl_fionbio;
 use rustix::net::{RecvFlags, recv};
 use signal_hook::iterator::Signals;
 use tessellate_net::{Credentials, Error, Purpose, Session};
+use tessellate_store::Note;
 use tessellate_types::OWN_FAILURE;
 
+use super::charges::{self, Charge};
 use super::{Bell, Opening, Terms, WARNING, Word};
 use crate::child;
 use crate::tenancy::SILENCE_LIMIT;
@@ -109,6 +111,24 @@ pub fn call_deputy() -> bool {
     terms.is_some_and(|terms| run_deputy(&terms).unwrap_or(false))
 }
 
+/// For a standing daemon: starts a deputy for each job that the last one here answered for.
+pub fn take_up_charges(note: Note, credentials: &Credentials) -> io::Result<()> {
+    CREDENTIALS.get_or_init(|| credentials.clone());
+    for (charge, terms) in charges::inherit(note, credentials.version.clone())? {
+        thread::Builder::new().spawn(move || stand_by(&charge, &terms).map(drop))?;
+    }
+    Ok(())
+}
+
+/// For a launcher that is not heard. It may be about to call.
+fn stand_by(charge: &Charge, terms: &Terms) -> io::Result<bool> {
+    if is_back_within(REDIAL_TIME, terms) {
+        return Ok(false);
+    }
+    charge.set(Some(terms));
+    run_deputy(terms)
+}
+
 pub(crate) fn serve(mut session: Session, credentials: &Credentials) -> Result<(), Error> {
     CREDENTIALS.get_or_init(|| credentials.clone());
     session.keep_alive(SILENCE_LIMIT)?;
@@ -131,7 +151,8 @@ pub(crate) fn serve(mut session: Session, credentials: &Credentials) -> Result<(
         state.lines.insert(id, line);
         state.terms = Some(terms.clone());
     });
-    let outcome = attend(session, &bell, id, told, &mut terms);
+    let charge = Charge::none();
+    let outcome = attend(session, &bell, id, told, (&mut terms, &charge));
     let has_vanished = outcome.is_ok() && terms.owes_farewell;
     change(|state| {
         state.lines.remove(&id);
@@ -146,8 +167,8 @@ pub(crate) fn serve(mut session: Session, credentials: &Credentials) -> Result<(
         let ran = run_deputy(&terms);
         change(|state| state.deputies -= 1);
         ran?;
-    } else if outcome.is_err() && !is_back_within(REDIAL_TIME, &terms) {
-        run_deputy(&terms)?;
+    } else if outcome.is_err() {
+        stand_by(&charge, &terms)?;
     }
     Ok(())
 }
@@ -158,9 +179,10 @@ fn attend(
     bell: &Bell,
     id: u64,
     mut told: usize,
-    terms: &mut Terms,
+    (terms, charge): (&mut Terms, &Charge),
 ) -> Result<(), Error> {
     loop {
+        charge.set(terms.owes_farewell.then_some(terms));
         let untold = Vec::from_iter(STATE.lock().signals.iter().skip(told).copied());
         untold.iter().try_for_each(|signal| session.send(signal))?;
         told += untold.len();

@@ -12,15 +12,16 @@
 //! Meanwhile it asks other daemons, on such connections, whether theirs are whole.
 //!
 //! A launcher that is itself a deputy may be killed along with its daemon, and then by no wish of the
-//! job's user. So it must also say farewell.
+//! job's user. So it must also say farewell, and the daemons keep such [`charges`] on disk.
 
+mod charges;
 mod far;
 
 use std::io;
 use std::os::fd::OwnedFd;
 
 pub(crate) use far::serve;
-pub use far::{Attendance, attendance, call_deputy, end_when_released, report_signals, use_key};
+pub use far::{Attendance, attendance, call_deputy, end_when_released, report_signals, take_up_charges, use_key};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use rustix::io::retry_on_intr;
 use serde::{Deserialize, Serialize};

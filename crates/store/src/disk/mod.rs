@@ -3,6 +3,7 @@
 //! ```text
 //! identity                      tells this store from all others
 //! drafts/XXXXXX                 a segment or ledger being written, locked by its maker
+//! note-ADDRESS                  from the standing daemon there to the next, if it has anything to say
 //! JOB/identity                  the one that this job knows it by, whatever becomes of the other
 //! JOB/lock                      held for each step of the ledger, and what follows from it
 //! JOB/ledger                    the fence and the commit mark
@@ -18,6 +19,7 @@
 pub mod format;
 mod job;
 mod names;
+mod note;
 mod spool;
 mod uncached;
 
@@ -33,6 +35,7 @@ use tessellate_types::{JobId, Segment};
 use crate::request::Backlog;
 
 pub use job::JobShelf;
+pub use note::Note;
 pub use spool::{Spool, margin_bytes};
 pub use uncached::{Fetched, Uncached};
 

@@ -12,8 +12,22 @@ within 60 grep -q tick "$dir/err" && checkpoint || unsure "no checkpoint: $(cat 
 power_off 9
 has() { [ -n "$(pids "$@")" ]; }
 family() { echo "$1"; for it in $(ps -o pid= --ppid "$1"); do family "$it"; done; }
+# kill_services I...: as a service manager does.
+kill_services() {
+  victims=$(for i; do for it in $(pids $i "$ts node") $(pids $i --deputy-of); do family "$it"; done; done)
+  xargs kill -STOP <<<"$victims"; xargs kill -9 <<<"$victims"
+  for it in $victims; do within 30 gone $it || unsure "$it outlives SIGKILL"; done
+}
+restart() {
+  for i; do within 10 compgen -G "$dir/var-$i/store/note-*" || echo "node $i has left no note"; done
+  kill_services "$@"
+  for i; do serve $i; done
+}
 if [ "${HOW:-}" = early ]; then
   for i in 0 1 2; do within 60 has $i "tessellate deputy" || unsure "no deputy on $i"; pids $i "tessellate deputy" | xargs kill -9; done
+elif [ "${HOW:-}" = watching ]; then
+  for i in 0 1 2; do within 60 has $i "tessellate deputy" || unsure "no deputy on $i"; pids $i "tessellate deputy" | xargs kill -STOP; done
+  restart 0 1 2
 else
   within 120 grep -q "going on from" "$job_dir/standby.log" || unsure "no node took over"
   find_it() { for i in 0 1 2; do has $i --deputy-of && on $i "$ts" checkpoint "$job_dir" && return; done; }
@@ -25,11 +39,11 @@ else
     within 60 is_quiet && [ "$(xargs <list)" = a ] || bug "a node went on with a job that its user had killed"
     holds "the job stayed killed"
   fi
-  victims=$(for i in ${RESTARTED:-$i}; do for it in $(pids $i "$ts node") $(pids $i --deputy-of); do family "$it"; done; done)
-  [ -n "${CONTROL:-}" ] || { xargs kill -STOP <<<"$victims"; xargs kill -9 <<<"$victims"; }
-  for i in ${RESTARTED:-}; do sleep 1; serve $i; done
+  if [ -n "${RESTARTED:-}" ]; then restart $RESTARTED; elif [ -z "${CONTROL:-}" ]; then kill_services $i; fi
 fi
 touch go
-within "${WAIT:-120}" is_in_state finished || bug "no node finished the job: $(tail -n 1 "$job_dir/standby.log")"
+within 120 is_in_state finished || bug "no node finished the job: $(tail -n 1 "$job_dir/standby.log")"
 [ "$(note "s['exit_status']") $(xargs <list)" = "0 a b" ] || bug "the list is '$(xargs <list)'"
+has_no_notes() { ! compgen -G "$dir/var-*/store/note-*"; }
+[ -z "${RESTARTED:-}" ] || within 60 has_no_notes || bug "a note outlasts its job"
 holds "a node finished the job"
