@@ -6,6 +6,6 @@
 
 **Cause.** The thread that writes a stripe is left behind in the worker (crates/store/src/disk/spool.rs:44). Its direct write cannot be interrupted, so it outlives SIGKILL, and keeps the address space. Confirmed: that one thread is in state D, with all of the memory.
 
-**Fix.** The daemon calls `process_mrelease` on each worker that it kills. Linux before 5.15 lacks that call, and there the memory still stays until the drive answers.
+**Fix.** The daemon calls `process_mrelease` on each worker that it kills. Linux before 5.15 lacks that call: see [`hung-drive-pins-a-heap-on-an-old-kernel`](hung-drive-pins-a-heap-on-an-old-kernel.md).
 
 **Test.** `tests/bugs/cases/hung-drive-pins-a-dead-workers-heap`.

@@ -7,8 +7,8 @@ use std::process::{self, Child};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use tessellate_net::{Credentials, Gate, Hatch, Purpose, Seat, Session};
 use tessellate_store::Store;
-use tessellate_sys::process::{Handle, pid_space};
+use tessellate_sys::process::{Handle, can_free_the_killed, is_stuck, pid_space};
 
 use crate::tenancy::{Claim, Ending, GRACE, Processes, SILENCE_LIMIT, Started};
 use crate::wards::Wards;
@@ -27,7 +27,10 @@ const SECOND: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 const BETWEEN_SIGNS: Duration = Duration::from_secs(1);
 const REMEMBERED_ENDINGS: usize = 16;
 /// Less than a launcher waits for a new worker.
-const EXIT_PATIENCE: Timespec = Timespec { tv_sec: 8, tv_nsec: 0 };
+const EXIT_PATIENCE: Duration = Duration::from_secs(8);
+const LOOK: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+/// A killed worker that waits for a disk in so many looks in a row is left behind.
+const LOOKS_AT_THE_STUCK: u32 = 5;
 
 struct Daemon {
     credentials: Credentials,
@@ -145,10 +148,7 @@ impl Daemon {
         let is_outdated =
             |old: &&Arc<Tenant>| old.seat.job == seat.job && old.seat.epoch < seat.epoch;
         let outdated: Vec<_> = self.workers.lock().values().filter(is_outdated).cloned().collect();
-        for tenant in outdated {
-            let _ = tenant.pidfd.kill_and_free();
-            let _ = poll(&mut [PollFd::new(&tenant.pidfd, PollFlags::IN)], Some(&EXIT_PATIENCE));
-        }
+        outdated.iter().for_each(|tenant| _ = tenant.put_down(EXIT_PATIENCE));
     }
 
     /// Also says whether it is new.
@@ -171,7 +171,9 @@ impl Daemon {
         let mut command = child::command("worker");
         tessellate_sys::pass_on_inherited(&mut command, &assignment.inherited);
         tessellate_sys::leave_room_for_window(&mut command);
-        let store = self.store.as_ref().map(|store| store.path().as_os_str());
+        // Otherwise it uses the disk through us, since one thread that stuck there would keep its heap.
+        let store = self.store.as_ref().filter(|_| can_free_the_killed());
+        let store = store.map(|store| store.path().as_os_str());
         let (mut worker, hatch) =
             child::spawn(command, &(assignment, &self.credentials, store), None)?;
         let pidfd = Handle::open(Pid::from_child(&worker))
@@ -213,14 +215,16 @@ impl Daemon {
         Ok(())
     }
 
-    /// Says how the worker ended. Callers are told that it is gone only once it is.
+    /// Says how the worker ended. Callers are told that it is gone only once it can run no more.
     fn evict(&self, tenant: &Arc<Tenant>) -> Ending {
         let mut process = tenant.process.lock();
         if process.try_wait().is_ok_and(|status| status.is_some()) {
             tenant.wards.release();
         }
-        let _ = tenant.pidfd.kill_and_free();
-        let how = child::end(&mut process);
+        let how = match tenant.put_down(Duration::MAX) && tenant.clone().reap_later().is_ok() {
+            true => "killed while it was stuck on a disk".into(),
+            false => child::end(&mut process),
+        };
         drop(process);
         let mut endings = self.endings.lock();
         endings.push_front((tenant.seat, how.clone()));
@@ -246,6 +250,28 @@ fn giving_signs<T>(session: &mut Session, work: impl FnOnce() -> T) -> T {
 }
 
 impl Tenant {
+    /// Kills the worker, and waits for its end. Says whether it is stuck instead: then it will never
+    /// run again, and has no memory to give back.
+    fn put_down(&self, patience: Duration) -> bool {
+        let _ = self.pidfd.kill_and_free();
+        let (began, mut looks) = (Instant::now(), 0);
+        while looks < LOOKS_AT_THE_STUCK && began.elapsed() < patience {
+            if poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&LOOK)) == Ok(1) {
+                return false;
+            }
+            looks = if is_stuck(self.pid) { looks + 1 } else { 0 };
+        }
+        looks == LOOKS_AT_THE_STUCK
+    }
+
+    fn reap_later(self: Arc<Self>) -> io::Result<()> {
+        let reap = move || {
+            let _ = retry_on_intr(|| poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], None));
+            child::end(&mut self.process.lock())
+        };
+        thread::Builder::new().name("reaper".into()).spawn(reap).map(drop)
+    }
+
     /// Returns when the worker has ended or is to be. Fails if the connection does.
     fn attend(&self, session: &mut Session, started: &Started) -> Result<()> {
         session.send(&Some(started))?;

@@ -21,7 +21,7 @@ pub struct Home {
     pub node: NodeId,
     /// The stores of this epoch's nodes, this one among them.
     pub stores: Vec<String>,
-    /// `None` if the node has no store.
+    /// `None` if the node has no store, or that is to be used like any other, through its daemon.
     pub directory: Option<PathBuf>,
 }
 
@@ -34,7 +34,7 @@ impl Home {
         stores: impl IntoIterator<Item = &'a str>,
     ) -> Result<Writer, Error> {
         let segment = self.client.segment(checkpoint, Author::of_stripe(self.node, stripe));
-        Writer::begin(&self.client, segment, stores, Some(self.store()))
+        Writer::begin(&self.client, segment, stores, self.directory.as_ref().map(|_| self.store()))
     }
 
     pub fn reader(&self, catalog: Catalog) -> Reader {

@@ -61,6 +61,13 @@ impl Handle {
     }
 }
 
+/// Whether [`Handle::kill_and_free`] frees anything here.
+pub fn can_free_the_killed() -> bool {
+    // SAFETY: it takes only numbers, and this one is no process's.
+    let outcome = crate::checked(unsafe { libc::syscall(libc::SYS_process_mrelease, -1, 0) });
+    outcome.is_err_and(|it| it.raw_os_error() == Some(libc::EBADF))
+}
+
 impl AsFd for Handle {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.end.as_fd()

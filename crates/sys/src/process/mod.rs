@@ -15,7 +15,7 @@ use std::time::Duration;
 use std::{fs, io, process};
 
 pub use descriptors::FdInfo;
-pub use handle::Handle;
+pub use handle::{Handle, can_free_the_killed};
 use procfs::process::Status;
 use rustix::process::getuid;
 
@@ -101,6 +101,16 @@ pub fn pid_space() -> Option<u64> {
 /// False if that cannot be told from here.
 pub fn is_known_dead(pid: u32, space: Option<u64>) -> bool {
     is_gone(pid) && space.is_some() && space == pid_space()
+}
+
+/// Whether each thread that it has left is in a wait that no signal ends, as for a disk.
+pub fn is_stuck(pid: u32) -> bool {
+    let state = |thread: io::Result<fs::DirEntry>| {
+        Some(Stat::parse(&fs::read(thread.ok()?.path().join("stat")).ok()?)?.0.state)
+    };
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten();
+    let states = Vec::from_iter(threads.map(state).filter(|&it| it != Some('Z')));
+    !states.is_empty() && states.iter().all(|&it| it == Some('D')) && pid_space().is_some()
 }
 
 /// Whether our `/proc` lacks it, or has it as a zombie.
