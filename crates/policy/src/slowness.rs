@@ -28,7 +28,7 @@ const LATE: Duration = Duration::from_millis(3);
 const TIMES_THE_OTHERS: u32 = 4;
 /// A node that uses more of its cores than this is getting them.
 const BUSY: f64 = 0.5;
-/// If the others use more of theirs than this, nothing is holding them back.
+/// If the others get more work than this out of theirs, nothing is holding them back. Spinning is none.
 const UNHINDERED: f64 = 0.8;
 /// So many pages a second may fill a link, if that is twice as many as the others move.
 const HEAVY_TRAFFIC: f64 = 1000.0;
@@ -60,7 +60,9 @@ pub struct Reading {
 /// What one node did in a window.
 struct Showing {
     lateness: Duration,
+    /// These two are shares of its cores.
     busy: f64,
+    useful: f64,
     traffic: f64,
     useful_cores: f64,
 }
@@ -141,7 +143,7 @@ impl Gauge {
                 && takes_part
                 && !is_loaded
                 && others().next().is_some()
-                && median(others().map(|it| it.busy)) < UNHINDERED;
+                && median(others().map(|it| it.useful)) < UNHINDERED;
             if self.cases[index].add(is_late, pace) {
                 slow.push((NodeId(index as u16), own.lateness, usual));
             }
@@ -162,6 +164,7 @@ impl Showing {
                 .checked_div(now.echoes.count - before.echoes.count)
                 .unwrap_or_default(),
             busy: rate(|it| it.useful_micros + it.wasted_micros) / 1e6 / f64::from(now.cores),
+            useful: rate(|it| it.useful_micros) / 1e6 / f64::from(now.cores),
             traffic: rate(|it| it.pages_sent + it.remote_faults),
             useful_cores: rate(|it| it.useful_micros) / 1e6,
         }
@@ -187,6 +190,11 @@ mod tests {
 
     /// In which window node 2 of four is found slow. Each says how that is, and how the others are.
     fn found(windows: &[(Node, Node)]) -> Option<usize> {
+        found_beside(windows, false)
+    }
+
+    /// If the others `spin`, they do so for all the time that they do not work.
+    fn found_beside(windows: &[(Node, Node)], spin: bool) -> Option<usize> {
         let mut gauge = Gauge::new(4);
         let mut readings = vec![Reading { cores: 1, has_threads: true, ..Reading::default() }; 4];
         windows.iter().position(|&(odd, others)| {
@@ -197,6 +205,9 @@ mod tests {
                 reading.echoes.time += Duration::from_millis(100 * late);
                 reading.totals.useful_micros += busy * 100_000;
                 reading.totals.pages_sent += pages * 10;
+            }
+            for other in [0, 1, 3].into_iter().filter(|_| spin) {
+                readings[other].totals.wasted_micros += (100 - others.1) * 100_000;
             }
             let slow = gauge.judge(readings.clone(), WINDOW).slow;
             slow.iter().inspect(|it| assert_eq!(it.0, NodeId(2))).count() > 0
@@ -210,6 +221,12 @@ mod tests {
         assert_eq!(after((LAGGING, WAITING)), Some(11));
         assert_eq!(after((WAITING, WAITING)), Some(60));
         assert_eq!(found(&[(WORKING, WORKING), (LAGGING, WAITING)].repeat(50)), None);
+    }
+
+    #[test]
+    fn nodes_that_spin_are_held_back_too() {
+        let windows = [&[(WORKING, WORKING)][..], &[(LAGGING, WAITING); 70]].concat();
+        assert_eq!(found_beside(&windows, true), Some(6));
     }
 
     #[test]
