@@ -4,6 +4,7 @@
 //! server, or if they are one kernel. Numbers of inodes prove nothing, since disks are cloned. Of the
 //! rest, only the operating system's own files may be used, and only to read them.
 
+mod sighting;
 mod token;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,8 @@ use std::{fs, io};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+use sighting::Sign;
+pub use sighting::Sighting;
 pub use token::Tokens;
 
 use crate::disk::{self, Mount};
@@ -39,6 +42,9 @@ pub struct World {
     proven: OsString,
     /// On other file systems.
     pub tokens: Tokens,
+    /// On those that take none.
+    signs: Vec<Sign>,
+    sightings: Vec<Sighting>,
     volumes: Vec<Volume>,
     /// What some names lead to. Any other in a directory that is `listed` leads nowhere.
     names: BTreeMap<OsString, Entry>,
@@ -118,24 +124,50 @@ impl World {
         if let Some(visit) = VISITED.get() {
             return visit.there.tokens.places().for_each(|it| self.tokens.leave_in(it));
         }
-        for path in paths.iter().filter(|it| it.is_absolute()) {
+        let directory_of = |path: &PathBuf| {
             let end = way_to(path).1;
-            let Some(place) = end.ancestors().find(|it| it.is_dir() && it.parent().is_some())
-            else {
-                continue;
-            };
-            let volume = volume_of(&self.volumes, place);
-            let is_needless = [OF_THE_KERNEL, OF_THE_SYSTEM].iter().any(|it| is_among(it, place))
-                || volume.is_none_or(|it| it.is_served)
-                || self.proofs().any(|it| volume_of(&self.volumes, it) == volume);
-            if !is_needless {
+            end.ancestors().find(|it| it.is_dir() && it.parent().is_some()).map(PathBuf::from)
+        };
+        let places =
+            Vec::from_iter(paths.iter().filter(|it| it.is_absolute()).filter_map(directory_of));
+        for place in &places {
+            if self.needs_proof(place) {
                 self.tokens.leave_in(place);
+            }
+        }
+        for place in &places {
+            if self.needs_proof(place) {
+                self.signs.extend(Sign::leave_in(place));
             }
         }
     }
 
+    fn needs_proof(&self, place: &Path) -> bool {
+        let volume = volume_of(&self.volumes, place);
+        let signed = self.signs.iter().map(|it| Path::new(&it.place));
+        ![OF_THE_KERNEL, OF_THE_SYSTEM].iter().any(|it| is_among(it, place))
+            && volume.is_some_and(|it| !it.is_served)
+            && self.proofs().chain(signed).all(|it| volume_of(&self.volumes, it) != volume)
+    }
+
+    /// Whether the nodes must be asked for their [`sightings`](Self::sightings), before the job starts.
+    pub fn has_signs(&self) -> bool {
+        !self.signs.is_empty()
+    }
+
+    /// This machine's.
+    pub fn sightings(&self) -> io::Result<Vec<Sighting>> {
+        let here = volumes()?;
+        Ok(self.signs.iter().filter_map(|it| it.sight(&here)).collect())
+    }
+
+    pub fn replace_signs(&mut self, sightings: Vec<Sighting>) {
+        (self.signs, self.sightings) = (Vec::new(), sightings);
+    }
+
     fn proofs(&self) -> impl Iterator<Item = &Path> {
-        self.tokens.places().chain([Path::new(&self.proven)])
+        let sighted = self.sightings.iter().map(|it| Path::new(&it.sign.place));
+        self.tokens.places().chain(sighted).chain([Path::new(&self.proven)])
     }
 
     /// From now on this process stands in for that machine. It has found the token in `proven`.
@@ -143,10 +175,11 @@ impl World {
         if proven.canonicalize()? != self.proven {
             return Err(io::Error::other(doubt(proven)));
         }
-        let here = volumes()?.into();
+        let here = volumes()?;
         let mut there = self.clone();
         there.tokens = self.tokens.found();
-        VISITED.get_or_init(|| Visit { there, here });
+        there.sightings.retain(|it| it.holds(&here));
+        VISITED.get_or_init(|| Visit { there, here: here.into() });
         self.wanted.iter().try_for_each(|(path, need)| check(path.as_ref(), *need))
     }
 
@@ -309,12 +342,11 @@ mod tests {
         };
         let there = World {
             proven: "/jobs/1".into(),
-            tokens: Tokens::default(),
-            wanted: Vec::new(),
             volumes: volumes("one", "s:/b"),
             names: [("/usr/bin/tool".into(), Entry::Other), ("/opt/bin/tool".into(), Entry::Other)]
                 .into(),
             listed: ["/usr/bin".into(), "/opt/bin".into()].into(),
+            ..World::default()
         };
         let visit = Visit { there, here: volumes("other", "s:/c").into() };
         visit.shares(&[(name.into(), entry)], name.as_ref(), need)

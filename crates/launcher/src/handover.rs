@@ -20,6 +20,8 @@ use crate::{Site, host_name, tell_user, warn_user};
 const STOP_PATIENCE: Duration = Duration::from_secs(30);
 /// After this the job starts, and the answer may come later.
 const TRIAL_PATIENCE: Duration = Duration::from_secs(1);
+/// The job cannot start before these answers, since it could change what the nodes look at.
+const SIGHTING_PATIENCE: Duration = Duration::from_secs(10);
 const NO_DEPUTY: &str = "no node will be able to take the job over";
 
 /// Keep what it returns for as long as the job runs.
@@ -33,8 +35,10 @@ pub fn arrange(site: &Site, pool: &Pool, board: &Arc<Board>) -> Result<Option<Wi
     } else if let Err(error) = deputy::catch_up_on_log(job_dir) {
         warn_user(&format!("cannot pass on what a standby may have printed: {error}"));
     }
-    let will =
-        pool.succession.as_ref().map(|it| it.leave_brief(site, &board.keeper.record().recipe));
+    let will = pool.trial().map(|trial| {
+        let mut will = trial.succession.leave_brief(site, &board.keeper.record().recipe)?;
+        will.note_sightings(|| trial.sightings(SIGHTING_PATIENCE)).map(|()| will)
+    });
     let warn = |error| warn_user(&format!("{NO_DEPUTY}: {error:#}"));
     let will = will.and_then(|it| it.map_err(warn).ok());
     let has_checkpoints = board.keeper.record().recipe.checkpoint_every.is_some();

@@ -38,9 +38,6 @@ impl Tokens {
 
     /// Does nothing unless the directory is the user's alone, and can have one.
     pub(super) fn leave_in(&mut self, place: &Path) {
-        let is_own = |it: &Statx| {
-            it.stx_uid == geteuid().as_raw() && u32::from(it.stx_mode) & libc::S_ISVTX == 0
-        };
         let Some(status) = status_of(place).filter(is_own) else { return };
         let free = (0..NAMES).map(|it| (it, XattrFlags::CREATE));
         let name =
@@ -77,17 +74,20 @@ impl Token {
         let mut found = [0; 8];
         getxattr(&self.place, &self.name, &mut found).is_ok()
             && found == self.value.to_le_bytes()
-            && self.is_in_original()
+            && status_of(self.place.as_ref())
+                .is_some_and(|it| is_same_directory(self.directory, FileIdentity::of(&it)))
     }
+}
 
-    /// A file server may show its clients no times of birth.
-    fn is_in_original(&self) -> bool {
-        let Some(status) = status_of(self.place.as_ref()) else { return false };
-        let (then, now) = (self.directory, FileIdentity::of(&status));
-        match [then.born, now.born].contains(&(0, 0)) {
-            true => then.inode.number == now.inode.number,
-            false => then.born == now.born,
-        }
+pub(super) fn is_own(status: &Statx) -> bool {
+    status.stx_uid == geteuid().as_raw() && u32::from(status.stx_mode) & libc::S_ISVTX == 0
+}
+
+/// As opposed to a copy. A file server may show its clients no times of birth.
+pub(super) fn is_same_directory(then: FileIdentity, now: FileIdentity) -> bool {
+    match [then.born, now.born].contains(&(0, 0)) {
+        true => then.inode.number == now.inode.number,
+        false => then.born == now.born,
     }
 }
 

@@ -19,7 +19,7 @@ use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::process::{Resource, Rlimit, getegid, getgroups, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::Location;
-use tessellate_hostfs::world::{self, Need, World};
+use tessellate_hostfs::world::{self, Need, Sighting, World};
 use tessellate_sys::child::Sweeper;
 use tessellate_sys::descriptor::duplicate_inherited;
 use tessellate_sys::{ours, revalidate_paths};
@@ -36,7 +36,7 @@ const VARIABLES: [&str; 4] = ["XDG_STATE_HOME", "ETCDCTL_CACERT", "ETCDCTL_CERT"
 /// It is read only by the same build.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Brief {
-    world: World,
+    pub world: World,
     group: u32,
     groups: BTreeSet<u32>,
     largest_file: Option<u64>,
@@ -62,6 +62,15 @@ impl Will {
     /// Holds the deputies to the path that this one has lacked. Says whether there is one.
     pub fn insist_on_doubted(&mut self) -> bool {
         self.brief.world.insist_on_doubted() && self.write().is_ok()
+    }
+
+    /// `ask` gives the nodes' sightings. It is called only if a file system has taken no token.
+    pub fn note_sightings(&mut self, ask: impl FnOnce() -> Vec<Sighting>) -> Result<()> {
+        if !self.brief.world.has_signs() {
+            return Ok(());
+        }
+        self.brief.world.replace_signs(ask());
+        self.write()
     }
 
     /// The brief then outlasts this process, as if its machine were lost.

@@ -31,6 +31,7 @@ pub use self::office::{
     Commission, ask_for_status, await_standby, await_vacancy, catch_up_on_log, commission,
     has_ended, holds, sources,
 };
+use self::trial::Question;
 pub use self::trial::Trial;
 use self::watch::{Sight, TURN, Verdict, Watch};
 use crate::client::last_status;
@@ -49,8 +50,8 @@ pub struct Succession {
     /// How many deputies there are.
     ranks: u32,
     has_left: bool,
-    /// The launcher's boot id, if the deputy is only to print why it could not take over.
-    trial_for: Option<String>,
+    /// Set if the deputy is only to print an answer.
+    question: Option<Question>,
     user: u32,
     job_dir: OsString,
 }
@@ -73,7 +74,7 @@ impl Succession {
             rank: 0,
             ranks: ranks as u32,
             has_left: false,
-            trial_for: None,
+            question: None,
             user,
             job_dir,
         })
@@ -183,8 +184,8 @@ pub fn serve_deputy(succession: &str, own_key: Option<&Path>) -> Result<()> {
     {
         return Err(brief.command().args(std::env::args_os().skip(1)).exec().into());
     }
-    if succession.trial_for.is_some() {
-        return Ok(succession.rehearse().or_else(|why| write!(io::stdout(), "{why:#}"))?);
+    if let Some(question) = &succession.question {
+        return Ok(write!(io::stdout(), "{}", succession.answer(question)?)?);
     }
     let steps = slurm::steps();
     match succession.judge() {
