@@ -1,5 +1,6 @@
 """Machines for one trial: processes, network namespaces and disks. It runs inside namespaces of its own (see check)."""
 import fcntl, os, shutil, signal, struct, subprocess as sp, time, uuid
+from pathlib import Path
 
 ROUTER = '10.94.255.1'
 
@@ -128,6 +129,36 @@ class Disk:
             pass
 
 
+class Drive(Disk):
+    """A disk on a block device that can also hang, or spoil what it is given. `server` is built from drive.c."""
+
+    def __init__(self, path: Path, image: Path, server: str) -> None:
+        self.door, self.fault, self.server = image.with_suffix('.door'), image.with_suffix('.fault'), None
+        self.command = [server, image, self.door, self.fault]
+        super().__init__(path, image)
+
+    def mount(self) -> None:
+        if not self.server:
+            self.door.touch()
+            self.server = sp.Popen(self.command)
+            while not self.door.stat().st_size:
+                assert self.server.poll() is None, 'cannot mount with FUSE'
+                time.sleep(.02)
+        sh('mount', '-o', 'loop,noinit_itable', self.door, self.path)
+
+    def hang(self) -> None:
+        self.stuck = True
+        send([self.server.pid], signal.SIGSTOP)
+
+    def spoil(self) -> None:
+        self.fault.write_text('garbling')
+
+    def mend(self) -> None:
+        send([self.server.pid], signal.SIGCONT)
+        self.fault.unlink(missing_ok=True)
+        super().mend()
+
+
 def mount_remote(netfs, server, path):
     """Shows the server's disk as an NFS client would, which hears of a lack of room only at close or fsync."""
     (server.path / 'export').mkdir()
@@ -144,7 +175,7 @@ class Machine:
 
     def __init__(self, number, folder):
         self.link = f'v{number}'
-        self.kill, self.spared = lambda pids: send(pids, signal.SIGKILL), 0
+        self.kill = lambda pids: send(pids, signal.SIGKILL)
         self.ip, self.boot_id = f'10.94.{number}.2', folder / f'boot{number}'
         self.reboot()
         self.holder = sp.Popen(['unshare', '-n', '-m', '--propagation', 'slave', 'sh', '-c',
@@ -161,6 +192,11 @@ class Machine:
     def reboot(self):
         self.boot_id.write_text(f'{uuid.uuid4()}\n')
 
+    def hide(self, pids: list[int]) -> None:
+        """All machines share the trial's pids. So another's processes, while they last, are covered up in this one's /proc."""
+        script = 'for pid; do mount -t tmpfs -o ro,mode=555 elsewhere /proc/$pid || [ ! -e /proc/$pid ] || exit; done'
+        sh('nsenter', '-t', self.holder.pid, '-m', 'sh', '-c', script, 'sh', *pids)
+
     user = []  # A command that drops root, if the trial is an ordinary user's.
 
     def enter(self, cwd='/'):
@@ -171,11 +207,12 @@ class Machine:
 class Node(Machine):
     """A machine with a disk and, unless ssh starts it, a standing daemon."""
 
-    def __init__(self, number, folder, cpus):
+    def __init__(self, number, folder, cpus, drive=None):
         super().__init__(number + 1, folder)
         self.number, self.cpus, self.daemon = number, ','.join(map(str, cpus)), None
         self.address = f'{self.ip}:7740'
-        self.disk = Disk(folder / f'disk{number}', folder / f'disk{number}.img')
+        places = folder / f'disk{number}', folder / f'disk{number}.img'
+        self.disk = Drive(*places, drive) if drive else Disk(*places)
         self.clock = folder / f'clock{number}'
         self.clock.write_bytes(bytes(8))
         self.store, self.backup = self.disk.path / 'store', folder / f'backup{number}'
@@ -205,8 +242,7 @@ class Node(Machine):
         return family(self.daemon.pid) if self.is_up() else []
 
     def down(self):
-        spared = family(self.spared) if self.spared else []
-        self.kill([pid for pid in self.pids() if pid not in spared])
+        self.kill(self.pids())
         if self.daemon:
             self.daemon.wait()
 

@@ -1,5 +1,6 @@
 """Faults of power and of disks. They are methods of trial.py's Trial."""
 import os, shutil, subprocess as sp, time
+from collections.abc import Callable
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from cluster import ROUTER, both, cut, family, send
 from recorder import background
@@ -134,9 +135,9 @@ class DiskFaults:
     def stuck_store_and_kill(self):
         self.node.disk.stick(); asker = self.checkpoint_under_way(); self.nap(0, 5); send(self.other_pids()[-1:], SIGKILL); self.hold(); self.mend(); asker.join(); self.again()
 
-    def outlive_store(self) -> None:
+    def outlive_store(self, is_silent: bool = False) -> None:
         """One disk has failed, and stays so. After a checkpoint, or time to make its copies again, another machine is destroyed."""
-        self.confirm() if self.random.random() < .5 else time.sleep(35)
+        self.confirm() if self.random.random() < .5 and not is_silent else time.sleep(35)
         self.before = self.ensure()
         other = self.random.choice(self.others); other.down(); other.wipe(); self.again()
         self.start_nodes(); self.rejoin(); self.confirm()
@@ -147,6 +148,23 @@ class DiskFaults:
 
     def frozen_store_then_loss(self) -> None:
         self.node.disk.stick(); self.outlive_store()
+
+    def fail_at_any_moment(self, fail: Callable[[], None]) -> None:
+        """Before a checkpoint, or anywhere in it."""
+        if self.random.random() < .3:
+            fail(); self.command('checkpoint')
+        else:
+            asker = self.checkpoint_under_way(); fail(); asker.join()
+
+    def hung_drive_then_loss(self) -> None:
+        self.fail_at_any_moment(self.node.disk.hang); self.outlive_store()
+
+    def spoiling_drive_then_loss(self) -> None:
+        """Only reading back shows it, so it has the time that is promised for that."""
+        self.fail_at_any_moment(self.node.disk.spoil); self.confirm(); self.outlive_store(is_silent=True)
+
+    def full_drive_then_loss(self) -> None:
+        self.fail_at_any_moment(self.node.disk.fill); self.outlive_store()
 
     def stuck_directory(self):
         self.dismiss_standby(); self.job_disk.stick(); self.nap(2, 16); self.mend(); time.sleep(1)

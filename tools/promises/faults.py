@@ -102,6 +102,9 @@ stuck-store              h       -               stalled-disk
 stuck-store+kill         h       -               stalled-disk
 dead-store-then-loss     h3      kill            two-machines
 frozen-store-then-loss   h3      kill            two-machines
+hung-drive-then-loss     h3      kill            two-machines
+spoiling-drive-then-loss h3      kill            two-machines
+full-drive-then-loss     h3      kill            two-machines
 stuck-directory          hsl     -               stalled-disk
 old-directory            hslwL   -
 from-copies              hfwL3   -               from-copies

@@ -1,7 +1,7 @@
 """Faults that kill, replace or stop the launcher. They are methods of trial.py's Trial."""
 import os, time
 from signal import SIGCONT, SIGHUP, SIGINT, SIGKILL, SIGSTOP, SIGTERM
-from cluster import ROUTER, both, cut, send
+from cluster import ROUTER, both, cut, family, send
 
 
 class LauncherFaults:
@@ -63,6 +63,7 @@ class LauncherFaults:
         """The launcher lives on, and can still write to the job's files, but reaches neither the record nor other machines."""
         old = self.launcher
         self.dismiss_standby(); self.post_standby(next(m for m in self.fronts if m is not self.front))
+        self.standby.machine.hide(family(old.pid))
         cut(both([self.front.ip], self.addresses + [ROUTER])); self.log('killed', who=old.who); self.promote(self.standby); self.standby = None
         self.again(); self.nap(0, 3); cut([]); old.waiter.join(90)
         self.log('woken', who=old.who, status=old.poll(), said=old.said)
@@ -77,6 +78,8 @@ class LauncherFaults:
         send([old.pid], SIGSTOP); time.sleep(.2)
         if not self.alive():
             return
+        if standby and self.standby.machine is not old.machine:
+            self.standby.machine.hide(family(old.pid))
         self.log('superseded', who=old.who)
         self.promote(self.standby) if standby else self.resume()
         self.standby = None

@@ -1,6 +1,6 @@
 """The operator of one trial. It runs the job, mends and resumes it when it halts, and writes what it sees to the history. It judges nothing."""
 import array, json, os, random, re, shutil, signal, socket, subprocess as sp, threading, time
-from cluster import ROUTER, Disk, Machine, Node, command_line, cut, family, make_router, mount_remote, processes, send, sh
+from cluster import ROUTER, Disk, Drive, Machine, Node, command_line, cut, family, make_router, mount_remote, processes, send, sh
 
 NOBODY = 65534
 HANG_S = 100  # This long without a step or a new epoch, while nothing is broken, ends the trial.
@@ -30,7 +30,7 @@ class Recorder:
         self.neighbour, self.before_adoption = None, None
         make_router()
         shutil.copy(f'{guests}/false_clock.so', folder)
-        netfs = f'{guests}/netfs'
+        netfs, drive = f'{guests}/netfs', {'hung-drive-then-loss', 'spoiling-drive-then-loss'} & set(plan['faults']) and f'{guests}/drive'
         if plan.get('user'):
             Machine.user = ['setpriv', f'--reuid={NOBODY}', f'--regid={NOBODY}', '--clear-groups']
         if plan.get('user') or plan.get('unattended') or self.mode == 'batch':  # These may not see where they are now.
@@ -38,7 +38,7 @@ class Recorder:
             binary = self.binary = shutil.copy(binary, folder / 'bin')
             guests = os.path.dirname(shutil.copy(f'{guests}/{plan["guest"]}', folder / 'bin'))
         count = 0 if self.mode == 'local' else self.size + plan['spares']
-        self.nodes = [Node(i, folder, [cpus[(i * per + j) % len(cpus)] for j in range(per)]) for i in range(count)]
+        self.nodes = [Node(i, folder, [cpus[(i * per + j) % len(cpus)] for j in range(per)], drive) for i in range(count)]
         for node in self.nodes * bool(plan.get('link')):
             node.limit(plan['link'])
         self.front = self.nodes[0] if plan['near'] and self.nodes else Machine(100, folder)
@@ -384,7 +384,7 @@ class Recorder:
                 process.waiter.join(1 if self.launcher.returncode == 125 else 40)
         if not self.alive():
             self.launcher.waiter.join()
-            mine = {1, os.getpid(), *(p.pid for p in self.services + self.launchers + [m.holder for m in self.nodes + self.fronts] + [n.daemon for n in self.nodes if n.daemon])}
+            mine = {1, os.getpid(), *(p.pid for p in self.services + self.launchers + [d.server for d in Disk.all if isinstance(d, Drive)] + [m.holder for m in self.nodes + self.fronts] + [n.daemon for n in self.nodes if n.daemon])}
             for _ in range(175):
                 strays = [p for p in processes() if p not in mine]
                 time.sleep(.2)

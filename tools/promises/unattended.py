@@ -171,12 +171,6 @@ class Unattended:
         self.log("standby-killed")
         self.lose_launcher(lambda: signal_each(pids, SIGSTOP, SIGKILL))
 
-    def kill_all(self: Any) -> None:
-        """As before any takeover, the launcher lives. For the other case, see the bug `standby-dies-with-every-daemon`."""
-        self.front.spared = self.launcher.pid
-        super().kill_all()  # type: ignore[misc]
-        self.front.spared = 0
-
     def launcher_lost(self: Any) -> None:
         if not self.before["checkpoints_committed"]:
             self.confirm()
