@@ -68,7 +68,8 @@ class Recorder:
             self.out.with_name('other').touch()
         sh(binary, 'keygen', self.key, capture_output=True)
         if Machine.user:
-            sh('chown', '-R', f'{NOBODY}:{NOBODY}', folder)
+            sh('chown', f'{NOBODY}:{NOBODY}', folder)
+            sh('chown', '-R', f'{NOBODY}:{NOBODY}', *(it for it in folder.iterdir() if it.suffix != '.door'))
         for disk in Disk.all:
             sh('sync', '-f', disk.path)
         self.guest = [f'{guests}/{plan["guest"]}', str(self.stop), str(plan['threads']), str(self.input), *plan['args']]

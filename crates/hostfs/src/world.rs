@@ -15,8 +15,8 @@ use std::{fs, io};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use sighting::Sign;
 pub use sighting::Sighting;
+use sighting::Sign;
 pub use token::Tokens;
 
 use crate::disk::{self, Mount};

@@ -32,8 +32,10 @@ const BUSY: f64 = 0.5;
 const UNHINDERED: f64 = 0.8;
 /// So many pages a second may fill a link, if that is twice as many as the others move.
 const HEAVY_TRAFFIC: f64 = 1000.0;
-/// A node that moves fewer pages a second than this is in nobody's way.
+/// A node that moves fewer pages a second than this is in nobody's way, unless it has work of its own
+/// for more than this share of the time.
 const LEAST_TRAFFIC: f64 = 2.0;
+const OCCUPIED: f64 = 0.5;
 
 /// One node's, since its epoch began.
 #[derive(Clone, Copy, Default)]
@@ -63,6 +65,8 @@ struct Showing {
     /// These two are shares of its cores.
     busy: f64,
     useful: f64,
+    /// The share of the time in which a thread was at work, or would have been if it had a CPU.
+    occupied: f64,
     traffic: f64,
     useful_cores: f64,
 }
@@ -138,7 +142,8 @@ impl Gauge {
             let is_loaded = own.busy > BUSY
                 || own.traffic > HEAVY_TRAFFIC.max(2.0 * median(others().map(|it| it.traffic)));
             // An idle virtual machine is often slow to wake, and nobody is waiting for it.
-            let takes_part = now[index].has_threads && own.traffic > LEAST_TRAFFIC;
+            let takes_part =
+                now[index].has_threads && (own.traffic > LEAST_TRAFFIC || own.occupied > OCCUPIED);
             let is_late = own.lateness > LATE.max(usual * TIMES_THE_OTHERS)
                 && takes_part
                 && !is_loaded
@@ -165,6 +170,7 @@ impl Showing {
                 .unwrap_or_default(),
             busy: rate(|it| it.useful_micros + it.wasted_micros) / 1e6 / f64::from(now.cores),
             useful: rate(|it| it.useful_micros) / 1e6 / f64::from(now.cores),
+            occupied: rate(|it| it.occupied_micros) / rate(|it| it.watched_micros).max(1.0),
             traffic: rate(|it| it.pages_sent + it.remote_faults),
             useful_cores: rate(|it| it.useful_micros) / 1e6,
         }

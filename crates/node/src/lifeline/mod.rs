@@ -21,7 +21,10 @@ use std::io;
 use std::os::fd::OwnedFd;
 
 pub(crate) use far::serve;
-pub use far::{Attendance, attendance, call_deputy, end_when_released, report_signals, take_up_charges, use_key};
+pub use far::{
+    Attendance, attendance, call_deputy, end_when_released, report_signals, take_up_charges,
+    use_key,
+};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use rustix::io::retry_on_intr;
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 # Happens: the worker of node 2 runs for a tenth of the time, and the other nodes' threads spin while they wait for it. It is never named.
 # Cause: their spinning counts as work, so nothing seems to hold them back.
 # Limit: 500
-needs python3; build spinners
+needs python3; here=$here/../spinners-hide-a-starved-node build spinners -DWORK="${WORK:-3000000}"
 "$ts" run --nodes 4 --cores-per-node 1 --job-dir "$dir/job" --placement spread -- "$dir/spinners" "$dir/gate" >"$dir/out" 2> >(cat >"$dir/err") & job=$!
 within 60 grep -q '^step 3$' "$dir/err" || unsure "the program did not start"
 # Its pace is judged by two whole windows of 10 s.

@@ -1,4 +1,4 @@
-// spinners GATE: four threads compute for some milliseconds, and then spin until all have done so.
+// spinners GATE: four threads compute for WORK rounds, and then spin until all have done so.
 // It prints each step on standard error, and "right" on standard output once GATE exists.
 #include <pthread.h>
 #include <stdatomic.h>
@@ -13,7 +13,7 @@ static char *gate;
 static void *work(void *is_first) {
     unsigned long x = 1;
     for (long step = 1; !shared.last_step || step <= shared.last_step; step++) {
-        for (int i = 0; i < 10000000; i++) x = (x ^ x >> 31) * 0x9e3779b97f4a7c15 + 1;
+        for (int i = 0; i < WORK; i++) x = (x ^ x >> 31) * 0x9e3779b97f4a7c15 + 1;
         if (is_first) fprintf(stderr, "step %ld\n", step);
         if (is_first && !access(gate, F_OK)) shared.last_step = step;
         shared.arrivals++;
