@@ -84,7 +84,7 @@ impl Succession {
     }
 
     fn rehearse(&self, asker: &str) -> Result<()> {
-        ensure!(asker != boot_id().to_string(), IS_BESIDE);
+        ensure!(asker != boot_id(), IS_BESIDE);
         ensure!(geteuid().as_raw() == self.user, "the daemon runs as another user");
         let job_dir = self.job_dir();
         let brief = Brief::read(job_dir, self.launcher)?;
