@@ -12,7 +12,7 @@ old=$(worker 1)
 # The drive crawls, so that the worker is still writing when it hangs.
 echo 0.5 >"$dir/speed1"
 checkpoint & order=$!
-is_writing() { ls -l /proc/$old/fd /proc/$old/task/*/fd | grep -q "$dir/s1/drafts"; }
+is_writing() { readlink /proc/$old/task/*/fd/* | grep -q "^$dir/s1/drafts"; }
 within 60 is_writing || unsure "the worker does not write to its drive"
 kill -STOP ${drives[1]}; rm "$dir/speed1"
 ends 100 $order && [ $status = 0 ] || unsure "no checkpoint"
