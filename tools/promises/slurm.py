@@ -32,6 +32,8 @@ PartitionName=urgent Nodes=ALL PriorityTier=2 PreemptMode=OFF
 SCRIPT = '''#!/bin/bash
 #SBATCH --nodes={nodes} --ntasks-per-node=1 --cpus-per-task={cores} --no-kill --requeue --open-mode=append --output={log}
 trap 'was_terminated=yes' TERM
+# A task is submitted again by itself. The case array-task-submitted-alone-is-refused shows what its bounds would do.
+unset SLURM_ARRAY_TASK_COUNT SLURM_ARRAY_TASK_MIN SLURM_ARRAY_TASK_MAX
 sh -c 'printf "\\nBEGAN $$ $PPID $SLURMD_NODENAME $SLURM_JOB_ID\\n" >&2; exec "$@"' sh {command} >{out}$SLURM_ARRAY_TASK_ID
 status=$?
 printf "\\nENDED $status\\n" >&2
