@@ -6,6 +6,8 @@
 
 **Cause.** crates/hosts/src/guard/heed.rs, `may_trap_a_warning`, finds "term" anywhere. rehearsal/mod.rs, `is_certain`, also counts questions that come after the marker. Read, and the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A question no longer voids a rehearsal: see [script-that-asks-a-question-makes-its-marker](script-that-asks-a-question-makes-its-marker.md). A trap is known by its own signals, and frees only its own steps.
+
+**Cost.** As there.
 
 **Test.** `tests/bugs/cases/harmless-words-free-the-marker`.

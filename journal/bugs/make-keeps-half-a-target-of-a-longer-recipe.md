@@ -6,6 +6,8 @@
 
 **Cause.** crates/overseer/src/parent.rs, `is_plain_recipe`, wants the parent to be a shell with a lone `-c`, and no `;` or `(` anywhere. Read, and the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** The run looks past wrappers and shells for `make`, and judges each shell by the guard's own reading of a text. If none may act on the status, `make`'s child gets a signal. That takes in `RUN | gzip >$@` too.
+
+**Cost.** A recipe such as `RUN; date` no longer takes its next step. One that may act on the status is left alone, and if it then fails, `make` keeps its target, as after any command that fails.
 
 **Test.** `tests/bugs/cases/make-keeps-half-a-target-of-a-longer-recipe`.

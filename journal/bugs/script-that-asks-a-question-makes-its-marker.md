@@ -6,6 +6,8 @@
 
 **Cause.** The guard concludes nothing from a rehearsal that needs a guess.
 
-**Open.** Believing every rehearsal was built, and [undone](../operating/rehearsing-a-script.md#a-wrong-guess): it ended scripts before they submitted themselves or saved their jobs. Letting a copy's commands really run, on a private view of the files, has not been tried.
+**Fix.** [The burden is turned round](../operating/rehearsing-a-script.md#what-is-not-shown-is-held). A script takes only the steps that some rehearsal shows it to take for the run's sake. Other commands run until they would change a file or call a server.
+
+**Cost.** A script that acts on a result, and not on the status, is ended if it first changes a file and no copy reaches its requeue: `RUN; date >>log; [ -e result ] || my-helper`. The message names `--script-checks-status`.
 
 **Test.** `tests/bugs/cases/script-that-asks-a-question-makes-its-marker`.

@@ -32,7 +32,23 @@ The rehearsal was meant to take the text's place. A tester then found eight regr
 | It was wrong | Because | Now |
 |---|---|---|
 | To let a script go on | Two copies differ by chance, as in a time or the order of a pipeline's commands. Or both fail, since `cp` was pretended | It excuses no script that the text would end |
-| To end one | `$(cat tries)` was empty, so the copy never came to its `qsub`. Or both were inside a trap, or differed only in what they wrote | It counts only if the copy asked nothing of a command or a file, wrote the same, and traps no warning |
+| To end one | `$(cat tries)` was empty, so the copy never came to its `qsub`. Or both were inside a trap, or differed only in what they wrote | It ends one at once only if the copy asked nothing of a command or a file, wrote the same, and traps no warning |
 
-**What is left.** Any other script that looks at some status [can still make a marker](../bugs/script-that-asks-a-question-makes-its-marker.md). So can one that cannot be traced or copied.
-A script that keeps the status, takes steps, and then fails with it goes on: `s=$?; touch done; exit $s` cannot be told from an engine's wrapper that writes its record.
+## What is not shown is held
+
+That cure took each doubt for safe, so `echo $(date)` anywhere [freed a marker](../bugs/harmless-words-free-the-marker.md). Now a guess can only give leave. Each of the run's ancestors is judged apart.
+
+| Problem | Answer |
+|---|---|
+| `$(cat tries)` is empty, so no copy reaches its `qsub` | One more pair of copies hears "1" from each command |
+| `grep` and `touch` are both commands that a success leads to | A command without leave really runs, and is ended at its first change to a file or call to a server |
+| No copy sees inside a helper | A real `qsub` of the same script, or a requeue, always has leave |
+| Copies differ by chance | A difference must come twice, once on each side of the other copy |
+| A real step has an answer in its words, so no copy took it | It needs two of three signs: the script heeds the run, a like step has leave, and no like step is a success's |
+| Both copies are inside a trap | A third gets the signal. If the trap's text exits, all of its steps have leave, and otherwise those that the text names |
+| `echo $? >>log` freed all that follows | It frees what comes before it, and before a later command that names that file |
+
+Letting a copy's commands really run on a private view of the files was not built: `cp` of an assembly would copy it into memory, and a command with threads cannot be followed.
+
+**What is left.** A script that cannot be traced, and an engine with threads, are believed.
+A step before a reaction has leave: `s=$?; touch done; exit $s` cannot be told from an engine's wrapper that writes its record.

@@ -19,7 +19,7 @@ use std::{fs, io, process};
 pub use attempt::Attempt;
 pub use footprint::Footprint;
 pub use notice::{Call, Inbox, Notice};
-pub use parent::{die_if_due, has_heard};
+pub use parent::{die_if_due, has_heard, if_abandoned};
 use parking_lot::Mutex;
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
 use tessellate_sys::descriptor::duplicate_inherited;

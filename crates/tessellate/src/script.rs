@@ -12,6 +12,8 @@ pub const NO_READER: u8 = 128 + libc::SIGPIPE as u8;
 
 /// Call it before a container is entered, where the scheduler cannot be asked.
 pub fn guard(stopping: &Stopping, launching: &mut Launching, is_standby: bool) -> Result<()> {
+    let spares_script = stopping.script_checks_status;
+    tessellate_overseer::if_abandoned(move || guard::end_recipe(spares_script));
     if launching.agent.is_none() && !stopping.script_checks_status {
         launching.guard = guard::start_guard(is_standby)?;
     }

@@ -9,7 +9,7 @@ use tessellate_sys::child::kill;
 use tessellate_sys::frozen::Freezing;
 use tessellate_sys::process::status;
 
-use super::family::{Family, first_value, stat, words};
+use super::family::{Family, is_launcher, is_make, stat};
 use super::{STOPPED, Unfinished, heed};
 use crate::slurm;
 
@@ -26,7 +26,7 @@ pub fn end_script(family: &Family, run: &mut Unfinished, is_watched: bool) {
     send(family.ancestors.iter().rev(), SIGSTOP);
     run.call = None;
     let mut runs = family.everyone().1;
-    runs.retain(|&it| words(it).get(1).is_some_and(|it| ["run", "resume"].contains(&&**it)));
+    runs.retain(|&it| is_launcher(it));
     // One that we are holding has not begun.
     runs.retain(|&it| status(it).is_ok_and(|it| it.tracerpid as u32 != std::process::id()));
     send(&runs, SIGTERM);
@@ -61,12 +61,9 @@ pub fn end_consumers(family: &Family, run: &mut Unfinished) {
         end_with(&readers, run.status);
         readers.clear();
     }
-    // `make` deletes a half-made target only after a signal. It counts itself in its children's variable.
-    let level = |pid| first_value(pid, "MAKELEVEL");
+    // `make` deletes a half-made target only after a signal.
     let children = [family.launcher].into_iter().chain(family.ancestors.iter().copied());
-    let is_make =
-        |&(child, pid): &(i32, &i32)| level(child).is_some_and(|it| Some(it) != level(*pid));
-    let makes = children.zip(&family.ancestors).filter(is_make).map(|it| it.1);
+    let makes = children.zip(&family.ancestors).filter(|it| is_make(*it.1, it.0)).map(|it| it.1);
     let all = Vec::from_iter(makes.chain(&readers).copied());
     for signal in [SIGSTOP, SIGTERM, SIGCONT] {
         send(&all, signal);

@@ -43,6 +43,12 @@ pub fn first_value(pid: i32, variable: &str) -> Option<OsString> {
     Process::new(pid).ok()?.environ().ok()?.remove(OsStr::new(variable))
 }
 
+/// It counts itself in its children's variable.
+pub fn is_make(pid: i32, child: i32) -> bool {
+    let level = |pid| first_value(pid, "MAKELEVEL");
+    level(child).is_some_and(|it| Some(it) != level(pid))
+}
+
 pub fn stat(pid: i32) -> Option<Stat> {
     Process::new(pid).ok()?.stat().ok().filter(|it| it.state != 'Z')
 }
@@ -90,6 +96,11 @@ pub fn executable(pid: i32) -> Option<PathBuf> {
 
 pub fn is_tessellate(pid: i32) -> bool {
     executable(pid).is_some_and(|it| Some(it) == env::current_exe().ok())
+}
+
+/// For a process of Tessellate's.
+pub fn is_launcher(pid: i32) -> bool {
+    words(pid).get(1).is_some_and(|it| ["run", "resume"].contains(&&**it))
 }
 
 pub fn is_pipe(file: impl AsFd) -> bool {

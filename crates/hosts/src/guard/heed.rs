@@ -9,6 +9,7 @@ use std::path::Path;
 use procfs::process::FDPermissions;
 
 use super::family::{Family, executable, files, words};
+use super::trap::Trap;
 
 const MOST_SCRIPT_BYTES: u64 = 1 << 20;
 
@@ -32,17 +33,18 @@ pub fn only_passes_on(pid: i32) -> bool {
     heed(pid) == Heed::PassesOn
 }
 
+/// Whether it is a shell that does nothing about a failed run, beyond leaving out what follows `&&`.
+pub fn gives_up(pid: i32) -> bool {
+    is_shell(pid) && Text::of(pid).gives_up()
+}
+
 /// Whether it is a shell that would go on after `SIGTERM` as if nothing had happened.
 pub fn shrugs_off_sigterm(pid: i32) -> bool {
     is_shell(pid) && Text::of(pid).has_idle_trap()
 }
 
-pub fn may_trap_a_warning(pid: i32) -> bool {
-    let text = Text::of(pid);
-    is_shell(pid)
-        && text.has_any(&["trap "])
-        && (text.has_any(&["usr1", "usr2", "xcpu", "kill "])
-            || text.has_any(&["term"]) && !text.has_idle_trap())
+pub fn traps_for_warnings(pid: i32) -> Vec<Trap> {
+    Text::of(pid).script.filter(|_| is_shell(pid)).map_or(Vec::new(), |it| Trap::all_in(&it))
 }
 
 fn heed(pid: i32) -> Heed {
@@ -55,7 +57,7 @@ fn heed(pid: i32) -> Heed {
     }
 }
 
-fn is_shell(pid: i32) -> bool {
+pub fn is_shell(pid: i32) -> bool {
     executable(pid).is_some_and(|it| tessellate_sys::process::is_shell(&it))
 }
 
@@ -136,6 +138,16 @@ impl Text {
         } else {
             Heed::None
         }
+    }
+
+    fn gives_up(&self) -> bool {
+        let last = self.commands().last().and_then(|it| it.rsplit("||").next());
+        let ends_with_run = last.is_some_and(is_run)
+            && self.commands().collect::<String>().matches("tessellate r").count() == 1;
+        let script =
+            self.script.as_ref().map(|it| it.replace("&& exit", "|| exit").replace("&&", ";"));
+        ends_with_run && self.traps().all(|it| ["exit", "0"].contains(&it.1))
+            || Text { options: self.options.clone(), script }.heed() != Heed::MayAct
     }
 
     fn has_idle_trap(&self) -> bool {
@@ -222,4 +234,18 @@ fn a_script_is_heedless_only_if_it_cannot_act_on_a_status() {
         assert_eq!(heed(script), Heed::MayAct, "{script}");
     }
     assert_eq!(Text::new("sh", None).heed(), Heed::MayAct);
+}
+
+#[test]
+fn a_recipe_gives_up_unless_it_may_try_again() {
+    let gives_up =
+        |line: &str| Text::new("sh", Some(&line.replace("RUN", "tessellate run -- a"))).gives_up();
+    for line in ["cd x && RUN >a && mv a b", "cd x || exit; RUN", "RUN | gzip >a", "RUN; date"] {
+        assert!(gives_up(line), "{line}");
+    }
+    for line in
+        ["RUN || RUN", "RUN && exit; RUN", "until RUN; do :; done", "RUN || true", "RUN; echo $?"]
+    {
+        assert!(!gives_up(line), "{line}");
+    }
 }

@@ -7,15 +7,18 @@
 //! - the script is always `watch`ed, and cannot end with 0 until another attempt has finished that job;
 //! - until then none of its `steps` can use what the job has written, or remove what it has read;
 //! - a script whose text takes no `heed` of a status is brought to an `end` at once;
-//! - so is one that a `rehearsal` shows to succeed regardless, before any step that it would have taken
-//!   after a success too. A rehearsal excuses no script.
+//! - so is any other, before it changes anything, unless a `rehearsal` shows that it does so for the
+//!   run's sake, or fails by itself. A rehearsal excuses no script from the rules above.
 
 mod end;
 mod family;
 mod heed;
+mod hold;
+mod recipe;
 mod rehearsal;
 mod sockets;
 mod steps;
+mod trap;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -38,6 +41,7 @@ use tessellate_sys::{descriptor, ours, outsiders};
 
 pub(crate) use self::family::line_to_script;
 use self::family::{Family, is_tessellate};
+pub use self::recipe::end_recipe;
 use self::watch::Watch;
 
 const ENDING: &str = "ending the batch job, since its script would go on past this command, which has \

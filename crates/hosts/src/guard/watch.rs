@@ -3,7 +3,6 @@
 //!
 //! A process has one tracer, so the first guard watches for all the later ones too.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
@@ -17,7 +16,8 @@ use tessellate_sys::child::{Sighting, kill};
 use tessellate_sys::trace::{self, Call, Stop, Tracee};
 
 use super::family::{self, Family, birth, is_tessellate};
-use super::rehearsal::{self, Forecast, Step};
+use super::hold::{Hold, calls_a_server};
+use super::rehearsal::{self, Step};
 use super::steps::{Misstep, Rules};
 use super::{ENDING, Unfinished, next_call, say};
 use crate::slurm;
@@ -26,7 +26,7 @@ pub struct Debt {
     attempt: Attempt,
     /// Its run's.
     status: u8,
-    forecast: Forecast,
+    hold: Hold,
     line: Vec<(i32, SystemTime)>,
 }
 
@@ -48,7 +48,7 @@ pub fn inbox(script: i32) -> Option<String> {
 }
 
 impl Watch {
-    /// With whether the script [passes](Forecast::passes) over the run.
+    /// With whether the script [passes](rehearsal::Forecast::passes) over the run.
     /// `None` if the script cannot be traced. If the watch is our own, it stands still until [`Watch::keep`].
     pub fn begin(family: &Family, name: &str, run: &Unfinished) -> Option<(Watch, bool)> {
         let (line, script) = ([&[family.launcher], &family.ancestors[..]].concat(), family.script);
@@ -80,7 +80,7 @@ impl Watch {
         loop {
             questions.iter().flat_map(Receiver::try_iter).for_each(|it| answer(it, &debts));
             let Some((tracee, stop)) = trace::next_stop()? else { break };
-            let debts = debts.lock();
+            let mut debts = debts.lock();
             let signal = if let Stop::Signalled(signal) = stop { signal } else { 0 };
             let Some(&Debt { status, .. }) = debts.first() else {
                 // No later guard may be told that we are watching. Our end lets the other tracees go.
@@ -103,11 +103,24 @@ impl Watch {
                 if is_run { rules.judge_run(tracee.0) } else { rules.judge_call(seen.as_ref()?) }
             });
             let step = call.zip(seen.as_ref()).and_then(|(call, seen)| Step::of(call, seen));
-            let is_among = |steps: &BTreeSet<_>| step.as_ref().is_some_and(|it| steps.contains(it));
-            let is_past = debts.iter().any(|it| is_among(&it.forecast.later_steps));
+            let is_in = |debt: &Debt| {
+                step.as_ref().is_some_and(|it| debt.hold.forecast.reactions.contains(it))
+            };
             // Such a command may save the run's files, or show its log.
-            let is_reaction = matches!(step, Some(Step::Command(_)))
-                && debts.iter().all(|it| is_among(&it.forecast.reactions));
+            let is_reaction = matches!(step, Some(Step::Command(_))) && debts.iter().all(is_in);
+            let is_anys_reaction = debts.iter().any(is_in);
+            let is_unseen = seen.as_ref().is_none_or(|it| it.iter().any(calls_a_server))
+                || is_run && family::is_launcher(tracee.0);
+            let mut is_past = false;
+            for hold in debts.iter_mut().map(|it| &mut it.hold) {
+                is_past |= is_unseen && hold.forbids_the_unseen(tracee.0);
+                if let Some((step, call)) = step.as_ref().zip(call) {
+                    is_past |= hold.forbids(tracee.0, step, call, is_anys_reaction);
+                }
+                if let Stop::Ended(_) = stop {
+                    hold.forget(tracee.0);
+                }
+            }
             drop(debts);
             if let Some(misstep) = misstep {
                 let (what, name) = match misstep {
@@ -128,7 +141,12 @@ impl Watch {
             }
             if is_past && questions.take().is_some() {
                 say(ENDING);
-                let _ = tracee.skip_call(-libc::EINTR);
+                // A run that has only been loaded would take SIGTERM for a stop.
+                let _ = if is_run {
+                    kill(tracee.0, libc::SIGKILL)
+                } else {
+                    tracee.skip_call(-libc::EINTR)
+                };
                 end_script();
             } else if is_past {
                 // It has outlived its `SIGTERM`.
@@ -152,10 +170,16 @@ impl Watch {
 
 /// Leaves the ancestors traced, and standing still. `None` if the script cannot be traced.
 fn take_on(line: &[i32], attempt: &Attempt, status: u8, debts: &Debts) -> Option<bool> {
-    let forecast = rehearsal::forecast(line, status);
+    let has_debts = !debts.lock().is_empty();
+    let forecast = rehearsal::forecast(line, status, has_debts);
     let passes = forecast.passes;
     let births = line.iter().filter_map(|&it| Some((it, family::time_of_birth(it)?))).collect();
-    debts.lock().push(Debt { attempt: attempt.clone(), status, forecast, line: births });
+    debts.lock().push(Debt {
+        attempt: attempt.clone(),
+        status,
+        hold: Hold::new(forecast),
+        line: births,
+    });
     Tracee::seize_to_end(*line.last()?).ok()?;
     // One may have just ended, or be traced already.
     let threads = line[1..].iter().flat_map(|&it| family::threads(it));
@@ -194,7 +218,7 @@ fn take_notes(inbox: &Inbox, debts: &Debts, asker: &Sender<Question>, script: i3
                 &Notice::Unfinished(ref attempt, status) => debts.lock().push(Debt {
                     attempt: attempt.clone(),
                     status,
-                    forecast: Forecast::default(),
+                    hold: Hold::default(),
                     line: Vec::new(),
                 }),
                 Notice::LeftBy(..) => {

@@ -1,14 +1,17 @@
 //! Answers a copy's system calls. Only those that touch nothing outside the copies are really made.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::os::unix::fs::FileExt;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use tessellate_sys::child::{Sighting, Use};
 use tessellate_sys::trace::{Call, Tracee};
 
-use super::stage::{Course, Premise};
+use super::origin::Origin;
+use super::stage::{Course, Premise, World};
 use super::step::{Step, memory, text};
 use crate::guard::family::stat;
 
@@ -17,7 +20,7 @@ pub const LONGEST_NAME: usize = 249;
 
 pub struct Stage<'a> {
     pub copy: Tracee,
-    pub line: &'a [i32],
+    origin: &'a Origin,
     pub premise: Premise,
     /// The original's children, each with the status that the copy will be told.
     ended: VecDeque<(i32, u8)>,
@@ -25,8 +28,8 @@ pub struct Stage<'a> {
     made: BTreeSet<PathBuf>,
     /// Those of them whose names are new each time, as for a here-document.
     scratch: BTreeSet<PathBuf>,
-    /// What stands for them, as `/proc` names it.
-    opened: BTreeSet<PathBuf>,
+    /// Each of those, by what stands for it in `/proc`.
+    opened: BTreeMap<PathBuf, PathBuf>,
     /// The pipes that commands would have written to.
     answers: BTreeSet<PathBuf>,
     read: BTreeSet<PathBuf>,
@@ -79,14 +82,14 @@ const LEFT_OUT: &[i64] = {
 impl<'a> Stage<'a> {
     pub fn new(
         copy: Tracee,
-        line: &'a [i32],
+        origin: &'a Origin,
         premise: Premise,
         ended: VecDeque<(i32, u8)>,
     ) -> Self {
         let (made, scratch, opened, answers, read, taken, stale_stops, course) = Default::default();
         Stage {
             copy,
-            line,
+            origin,
             premise,
             ended,
             made,
@@ -116,27 +119,33 @@ impl<'a> Stage<'a> {
         let Call::Native(number, [a, b, c, ..]) = call else { return None };
         let seen = Sighting::of_call(tracee.0, call)?;
         let (path, step) = (seen.first().map(|it| Path::new(&it.path)), Step::of(call, &seen));
-        let is_copy = |pid| self::stat(pid as i32).is_some_and(|it| it.pgrp == self.copy.0);
+        let group = self.copy.0;
+        let is_copy = |pid| self::stat(pid as i32).is_some_and(|it| it.pgrp == group);
         let forks = CSIGNAL | CLONE_VM | CLONE_VFORK | CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID;
         let looks = |it: &Sighting| matches!(it.usage, Use::Seek | Use::Read) && may_be_result(it);
-        self.course.has_asked |= number != SYS_execve && seen.iter().any(looks);
+        if seen.iter().any(looks) && (number != SYS_execve || !path?.exists()) {
+            self.ask();
+        }
         let file = || fs::read_link(format!("/proc/{}/fd/{a}", tracee.0)).unwrap_or_default();
         Some(match number {
             SYS_read | SYS_readv | SYS_recvfrom => {
-                self.course.has_asked |= self.answers.contains(&file());
+                if self.answers.contains(&file()) {
+                    self.listen();
+                }
                 self.read.insert(file());
                 Real
             }
-            SYS_write if self.opened.contains(&file()) => {
+            SYS_write if self.opened.contains_key(&file()) => {
                 let mut bytes = vec![0; c as usize];
                 memory(tracee.0).ok()?.read_exact_at(&mut bytes, b).ok()?;
-                self.course.written.extend(bytes);
+                let name = self.opened.get(&file()).filter(|it| !self.scratch.contains(*it));
+                self.course.steps.push(Step::Write(name.cloned().unwrap_or_default(), bytes));
                 Real
             }
             // It has no other thread to wait for.
             SYS_futex if b as i32 & FUTEX_CMD_MASK == FUTEX_WAKE => Pretended(0),
             SYS_execve if !path?.exists() => Pretended(-ENOENT),
-            SYS_execve => self.command(tracee, step?),
+            SYS_execve => self.command(tracee, step?, call),
             SYS_open | SYS_creat => self.open(tracee, a, &seen, step)?,
             SYS_openat => self.open(tracee, b, &seen, step)?,
             SYS_wait4 => self.wait(tracee, a as i32, b)?,
@@ -157,25 +166,48 @@ impl<'a> Stage<'a> {
             _ if HARMLESS.contains(&number) => Real,
             _ if LEFT_OUT.contains(&number) => Pretended(0),
             _ => {
-                self.note(step?);
+                let changes =
+                    |it: &Sighting| matches!(it.usage, Use::Write | Use::Make | Use::Replace);
+                seen.iter().any(changes).then_some(())?;
+                step.into_iter().for_each(|it| self.note(it));
                 Pretended(0)
             }
         })
     }
 
-    fn command(&mut self, tracee: Tracee, step: Step) -> Answer {
-        if step.comes_back(tracee.0, self.line) {
+    fn ask(&mut self) {
+        self.course.has_asked = true;
+        self.course.has_guessed |= !self.course.steps.is_empty();
+    }
+
+    fn listen(&mut self) {
+        self.ask();
+        self.course.has_listened = true;
+    }
+
+    fn command(&mut self, tracee: Tracee, step: Step, call: Call) -> Answer {
+        if self.origin.is_come_back_to(tracee.0, &step, call) {
             self.course.back_at_job = self.course.steps.len() + 1;
         }
-        let output = |number| fs::read_link(format!("/proc/{}/fd/{number}", tracee.0));
-        for pipe in [1, 2].into_iter().flat_map(output).filter(|it| it.is_relative()) {
-            // The two ends of a socket have different names.
-            self.course.has_asked |=
-                self.read.contains(&pipe) || !pipe.to_string_lossy().starts_with("pipe:");
-            self.answers.insert(pipe);
-        }
         self.note(step);
-        Answer::Instead(libc::SYS_exit_group, [self.premise.others.into(), 0])
+        for number in [libc::STDOUT_FILENO, libc::STDERR_FILENO] {
+            let link = format!("/proc/{}/fd/{number}", tracee.0);
+            let is_own = |it: &PathBuf| {
+                it.is_relative() || self.opened.get(it).is_some_and(|it| self.scratch.contains(it))
+            };
+            let Some(output) = fs::read_link(&link).ok().filter(is_own) else { continue };
+            // The two ends of a socket have different names.
+            if self.read.contains(&output) || output.to_string_lossy().starts_with("socket:") {
+                self.listen();
+            }
+            if self.premise.world == World::Counting && number == libc::STDOUT_FILENO {
+                let mut how = File::options();
+                let file = how.append(true).custom_flags(libc::O_NONBLOCK).open(link);
+                let _ = file.and_then(|mut it| it.write_all(b"1\n"));
+            }
+            self.answers.insert(output);
+        }
+        Answer::Instead(libc::SYS_exit_group, [self.premise.world.status().into(), 0])
     }
 
     /// Only a plain file or a directory is really opened, and only to be read.
@@ -198,8 +230,8 @@ impl<'a> Stage<'a> {
         change.into_iter().for_each(|it| self.note(it));
         let text = text(&memory(tracee.0).ok()?, name)?;
         let cut = text.len().saturating_sub(LONGEST_NAME);
-        self.opened
-            .insert(format!("/memfd:{} (deleted)", String::from_utf8_lossy(&text[cut..])).into());
+        let stand_in = format!("/memfd:{} (deleted)", String::from_utf8_lossy(&text[cut..]));
+        self.opened.insert(stand_in.into(), path.into());
         Some(Answer::Instead(libc::SYS_memfd_create, [name + cut as u64, 0]))
     }
 

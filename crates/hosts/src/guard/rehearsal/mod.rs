@@ -4,101 +4,141 @@
 //! endless ways. But only the first does the same if the run has succeeded. So one copy is told the
 //! truth, another that the run gave 0, and their steps are compared. No step is carried out.
 //!
-//! So a copy cannot know what its commands would say or make. If it asks, nothing is concluded.
+//! So a copy cannot know what its commands would say or make, and each [`World`] is a guess. The
+//! guesses can only show that a script heeds its run. One for which none does may look, but not touch.
 
 mod calls;
+mod leave;
+mod origin;
 mod stage;
 mod step;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use libc::SIGTERM;
 use tessellate_sys::frozen::{Freezing, Frozen};
 
-use self::stage::{Course, Premise};
+pub use self::leave::Leave;
+use self::leave::{Contrast, set};
+pub use self::origin::Origin;
+use self::stage::{Course, Premise, World};
 pub use self::step::Step;
 use super::heed;
+use super::trap::Trap;
 
 /// For all the copies together. The launcher waits longer.
 const PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Forecast {
-    /// It would succeed, and its next step is that of a success.
+    /// It is sure to succeed, and its next step is that of a success.
     pub passes: bool,
-    /// Those by which it would go on to succeed, as if the run had.
-    pub later_steps: BTreeSet<Step>,
-    /// Those that it takes only because the run has failed.
+    /// For each of the run's ancestors, and the commands that it starts. `None` if it may do as it likes.
+    pub leaves: BTreeMap<i32, Option<Leave>>,
+    /// The steps that it takes only because the run has failed.
     pub reactions: BTreeSet<Step>,
+    pub origin: Origin,
 }
 
 /// `line` is the launcher and its ancestors, up to the script. None of those may be traced.
-pub fn forecast(line: &[i32], status: u8) -> Forecast {
-    // Both copies could be inside the trap, and so seem alike.
-    if line[1..].iter().copied().any(heed::may_trap_a_warning) {
-        return Forecast::default();
-    }
+/// `has_debts` says that another run has not finished either.
+pub fn forecast(line: &[i32], status: u8, has_debts: bool) -> Forecast {
     let freeze = |&pid: &i32| Freezing::begin(pid).and_then(Freezing::finish).ok();
-    let cast = line[1..].iter().map_while(freeze).collect();
-    let found = Rehearsal { line, cast, deadline: Instant::now() + PATIENCE }.compare(status);
-    found.unwrap_or_default()
+    let mut cast = Vec::from_iter(line[1..].iter().map_while(freeze));
+    let origin = Origin::of(line);
+    let mut rehearsal = Rehearsal {
+        origin: &origin,
+        deadline: Instant::now() + PATIENCE,
+        status,
+        has_debts,
+        told: [status; 3],
+        records: BTreeSet::new(),
+        reactions: BTreeSet::new(),
+        is_plain: !has_debts && cast.len() == line.len() - 1,
+    };
+    let each = cast.iter_mut().zip(line);
+    let leaves = each.map(|(it, &child)| (it.id, rehearsal.judge(it, child))).collect();
+    let passes = rehearsal.is_plain && rehearsal.told[0] == 0;
+    Forecast { passes, leaves, reactions: rehearsal.reactions, origin }
 }
 
+/// Goes up from the run's parent to the script.
 struct Rehearsal<'a> {
-    line: &'a [i32],
-    cast: Vec<Frozen>,
+    origin: &'a Origin,
     deadline: Instant,
+    status: u8,
+    has_debts: bool,
+    /// How the process below has ended, in each [`World`].
+    told: [u8; 3],
+    /// The files in which a status has been put.
+    records: BTreeSet<PathBuf>,
+    reactions: BTreeSet<Step>,
+    /// So far nothing depends on a guess, and all steps are a success's.
+    is_plain: bool,
 }
 
 impl Rehearsal<'_> {
-    fn compare(&mut self, status: u8) -> Option<Forecast> {
-        let truth = Premise { child: status, others: 0, is_terminated: false };
-        let mut failed = self.play(truth);
-        failed.pop_if(|it| it.status.is_none());
-        self.cast.truncate(failed.len());
-        let succeeded = self.play(Premise { child: 0, ..truth });
-        succeeded.iter().all(|it| it.status == Some(0)).then_some(())?;
-        let (taken, usual) = (steps(&failed), steps(&succeeded));
-        let reactions = &set(&taken) - &set(&usual);
-        let is_certain = failed.len() == self.line.len() - 1
-            && failed.last()?.status == Some(0)
-            && !failed.iter().any(|it| it.has_asked)
-            // Otherwise it records the status.
-            && failed.iter().zip(&succeeded).all(|(a, b)| a.written == b.written)
-            && set(&steps(&self.play(Premise { others: status, ..truth }))) == set(&taken);
-        if !is_certain {
-            return Some(Forecast { reactions, ..Forecast::default() });
+    fn judge(&mut self, original: &mut Frozen, child: i32) -> Option<Leave> {
+        let (pid, status, told) = (original.id, self.status, self.told);
+        let (origin, deadline) = (self.origin, self.deadline);
+        let mut play = |world: World, status, signal| {
+            // One that never ends must leave time for the rest.
+            let deadline = deadline - deadline.saturating_duration_since(Instant::now()) / 2;
+            stage::play(original, child, origin, Premise { status, world, signal }, deadline)
+        };
+        let mut contrast = |world, told| Contrast::of(told, |status| play(world, status, None));
+
+        let quiet = contrast(World::Quiet, told[0]);
+        let first = &quiet.failed;
+        self.reactions.extend(quiet.reactions.iter().cloned());
+        self.told = [first.status.unwrap_or(status); 3];
+        self.is_plain &= first.status.is_some() && !first.has_asked;
+        // An engine that cannot be followed is promised its retry.
+        let is_engine = first.status.is_none()
+            && !heed::is_shell(pid)
+            && (first.steps.is_empty() || quiet.differs());
+        if is_engine || quiet.fails(self.has_debts) {
+            self.is_plain &= first.steps.is_empty();
+            return None;
         }
 
-        let shared = taken.iter().rev().zip(usual.iter().rev()).take_while(|(a, b)| a == b).count();
-        let back = failed.iter().rposition(|it| it.back_at_job > 0);
-        let back = back.map_or(0, |at| steps(&failed[..at]).len() + failed[at].back_at_job);
-        let (own, later) = taken.split_at(back.max(taken.len() - shared));
-        // What it does when a time limit ends it, such as a trap for its exit, it may still do.
-        let ended = self.play(Premise { is_terminated: true, ..truth });
-        let parting = steps(ended.iter().filter(|it| it.status.is_some_and(|it| it != 0)));
-        let later_steps = &(&set(later) - &set(own)) - &set(&parting);
-        Some(Forecast { passes: own.is_empty(), later_steps, reactions })
-    }
+        let counting = first.has_listened.then(|| contrast(World::Counting, told[1]));
+        let failing = contrast(World::Failing(status), told[2]);
+        self.told[1] = counting.as_ref().and_then(|it| it.failed.status).unwrap_or(self.told[0]);
+        self.told[2] = failing.failed.status.unwrap_or(status);
+        let mut leave = Leave::default();
+        leave.add(&quiet, &mut self.records);
+        counting.inspect(|it| leave.add(it, &mut self.records));
+        leave.add_own(&failing, &mut self.records);
+        let traps = heed::traps_for_warnings(pid);
+        self.is_plain &= traps.is_empty()
+            && leave.grants_nothing()
+            && set(&failing.failed.steps) == set(&first.steps);
 
-    /// Each is told the status of the one below it, as far as there is one.
-    fn play(&mut self, mut premise: Premise) -> Vec<Course> {
-        let mut courses = Vec::new();
-        for (original, &child) in self.cast.iter_mut().zip(self.line) {
-            let course = stage::play(original, child, self.line, premise, self.deadline);
-            let status = course.status;
-            courses.push(course);
-            let Some(status) = status else { break };
-            premise.child = status;
+        // What it does when a time limit ends it, it may still do. It may be doing so already.
+        let mut signals = BTreeSet::from_iter(traps.iter().map(|it| it.signal));
+        signals.insert(SIGTERM);
+        for signal in signals {
+            let course = play(World::Counting, told[0], Some(signal));
+            let trap = traps.iter().rfind(|it| it.signal == signal);
+            leave.grant(parting(&course, first, trap));
         }
-        courses
+        Some(leave)
     }
 }
 
-fn set(steps: &[Step]) -> BTreeSet<Step> {
-    steps.iter().cloned().collect()
-}
-
-fn steps<'a>(courses: impl IntoIterator<Item = &'a Course>) -> Vec<Step> {
-    courses.into_iter().flat_map(|it| it.steps.clone()).collect()
+/// The steps that a signal has led to, in a course that began with it.
+fn parting<'a>(course: &'a Course, usual: &Course, trap: Option<&Trap>) -> &'a [Step] {
+    let has_ended = course.status.is_some_and(|it| it > 128 || it != 0 && Some(it) != usual.status);
+    if has_ended && trap.is_none() || trap.is_some_and(Trap::may_exit) {
+        return &course.steps;
+    }
+    let is_named = |step: &&Step| match step {
+        Step::Command(_) => trap.is_some_and(|it| it.has_word(step.program())),
+        Step::Change(name) | Step::Move(name) => trap.is_some_and(|it| it.may_write(name)),
+        Step::Write(..) => true,
+    };
+    &course.steps[..course.steps.iter().take_while(is_named).count()]
 }

@@ -9,13 +9,14 @@ use std::time::Instant;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use libc::{O_ACCMODE, O_CLOEXEC, O_WRONLY, SIGCHLD, SIGKILL, SIGTERM};
+use libc::{O_ACCMODE, O_CLOEXEC, O_WRONLY, SIGCHLD, SIGKILL};
 use procfs::process::{MMPermissions, Process, all_processes};
 use tessellate_sys::child::kill;
 use tessellate_sys::frozen::Frozen;
 use tessellate_sys::trace::{self, Stop};
 
 use super::calls::{LONGEST_NAME, Stage};
+use super::origin::Origin;
 use super::step::{Step, memory};
 
 /// Past the red zone, with room for a name.
@@ -25,43 +26,63 @@ const MOST_STOPS: usize = 100_000;
 
 #[derive(Clone, Copy)]
 pub struct Premise {
-    /// The status of the child that leads to the run.
-    pub child: u8,
-    /// That of every other command, which ends at once and says nothing.
-    pub others: u8,
-    pub is_terminated: bool,
+    /// That of the child that leads to the run.
+    pub status: u8,
+    pub world: World,
+    /// The copy gets it first.
+    pub signal: Option<i32>,
 }
 
-#[derive(Default)]
+/// What every other command does. It ends at once.
+#[derive(Clone, Copy, PartialEq)]
+pub enum World {
+    Quiet,
+    /// It says "1", which will do for a count of tries.
+    Counting,
+    /// With that status.
+    Failing(u8),
+}
+
+impl World {
+    pub fn status(self) -> u8 {
+        if let World::Failing(status) = self { status } else { 0 }
+    }
+}
+
+#[derive(Clone, Default)]
 pub struct Course {
     pub steps: Vec<Step>,
     /// How many it had taken when it last tried the job again, or had it submitted again.
     pub back_at_job: usize,
     /// It has read a command's output, or looked at a file.
     pub has_asked: bool,
-    /// To the files that it has opened.
-    pub written: Vec<u8>,
+    /// It has done the first.
+    pub has_listened: bool,
+    /// It has asked after a step, which would have changed the answer.
+    pub has_guessed: bool,
     /// `None` if it could not be followed to its end.
     pub status: Option<u8>,
+    /// That was for lack of time.
+    pub is_late: bool,
 }
 
 pub fn play(
     original: &mut Frozen,
     child: i32,
-    line: &[i32],
+    origin: &Origin,
     premise: Premise,
     deadline: Instant,
 ) -> Course {
     let all = all_processes().into_iter().flatten().flatten().flat_map(|it| it.stat());
     let others = all.filter(|it| it.ppid == original.id && it.pid != child);
-    let mut ended = VecDeque::from_iter(others.map(|it| (it.pid, premise.others)));
-    ended.push_front((child, premise.child));
+    let mut ended = VecDeque::from_iter(others.map(|it| (it.pid, premise.world.status())));
+    ended.push_front((child, premise.status));
     let Ok(mut copy) = check(original, child).and_then(|()| Ok(original.copy()?)) else {
         return Course::default();
     };
     let is_apart = set_apart(&mut copy).is_ok();
     let copy = copy.into_tracee();
-    let mut stage = Stage::new(copy, line, premise, ended);
+    let mut stage = Stage::new(copy, origin, premise, ended);
     if is_apart {
         let (alive, end) = mpsc::channel::<()>();
         thread::scope(|scope| {
@@ -69,7 +90,9 @@ pub fn play(
                 let _ = end.recv_timeout(deadline.saturating_duration_since(Instant::now()));
                 let _ = kill(-copy.0, SIGKILL);
             });
-            stage.course.status = follow(&mut stage).filter(|_| Instant::now() < deadline);
+            let status = follow(&mut stage);
+            stage.course.is_late = Instant::now() >= deadline;
+            stage.course.status = status.filter(|_| !stage.course.is_late);
             drop(alive);
         });
     } else {
@@ -125,8 +148,8 @@ fn set_apart(copy: &mut Frozen) -> Result<()> {
 fn follow(stage: &mut Stage) -> Option<u8> {
     let copy = stage.copy;
     kill(copy.0, SIGCHLD).ok()?;
-    if stage.premise.is_terminated {
-        kill(copy.0, SIGTERM).ok()?;
+    if let Some(signal) = stage.premise.signal {
+        kill(copy.0, signal).ok()?;
     }
     let _ = copy.resume_until_call(0);
     while stage.stale_stops < MOST_STOPS {

@@ -1,0 +1,65 @@
+//! Holds a real script to what its rehearsal has shown.
+//!
+//! A command that it has no [leave](super::rehearsal::Leave) for may be a question, as `grep` is, or
+//! a helper that submits the job again. So it runs, until it would change a file or call a server.
+
+use std::collections::BTreeMap;
+use std::iter;
+
+use tessellate_sys::child::{Sighting, Use};
+use tessellate_sys::process::status;
+use tessellate_sys::trace::Call;
+
+use super::rehearsal::{Forecast, Step};
+
+#[derive(Default)]
+pub struct Hold {
+    pub forecast: Forecast,
+    /// The commands that are running, each with whether it may touch anything.
+    commands: BTreeMap<i32, bool>,
+}
+
+impl Hold {
+    pub fn new(forecast: Forecast) -> Hold {
+        Hold { forecast, commands: BTreeMap::new() }
+    }
+
+    /// `is_reaction` says that some run's failure has led to `step`.
+    pub fn forbids(&mut self, thread: i32, step: &Step, call: Call, is_reaction: bool) -> bool {
+        let is_allowed = is_reaction
+            || self.allows(thread, Some(step))
+            || self.forecast.origin.is_come_back_to(thread, step, call);
+        if let Step::Command(_) = step {
+            self.commands.insert(status(thread).map_or(thread, |it| it.tgid), is_allowed);
+            return false;
+        }
+        !is_allowed
+    }
+
+    /// For one that is about to do what no [`Step`] shows.
+    pub fn forbids_the_unseen(&self, thread: i32) -> bool {
+        !self.allows(thread, None)
+    }
+
+    pub fn forget(&mut self, pid: i32) {
+        self.commands.remove(&pid);
+    }
+
+    fn allows(&self, thread: i32, step: Option<&Step>) -> bool {
+        let line = iter::successors(status(thread).ok(), |it| status(it.ppid).ok());
+        let verdict = |pid| {
+            let of_script = || {
+                let leave = self.forecast.leaves.get(&pid)?.as_ref();
+                Some(leave.is_none_or(|leave| step.map_or(leave.heeds, |it| leave.allows(it))))
+            };
+            self.commands.get(&pid).copied().or_else(of_script)
+        };
+        line.map(|it| it.tgid).find_map(verdict).unwrap_or(true)
+    }
+}
+
+/// The C library asks local ones for the names of users.
+pub fn calls_a_server(seen: &Sighting) -> bool {
+    let family = seen.path.as_encoded_bytes().first().map(|&it| i32::from(it));
+    seen.usage == Use::Reach && matches!(family, Some(libc::AF_INET | libc::AF_INET6))
+}
