@@ -21,7 +21,7 @@ use crate::copying::{self, Stop};
 use crate::disk::{Directory, Fetched, Note, Spool};
 use crate::request::{Answer, MOST_READ_BYTES, Progress, Request, TRANSFER_PATIENCE};
 use crate::scrub::Scrubber;
-use crate::trial::{spoiling, write_sample};
+use crate::trial::{read_back, spoiling, write_sample};
 use crate::{Cause, Client, Inventory};
 
 /// A checkpoint may be long in the writing, but a client that is paused for good must not keep its
@@ -242,6 +242,7 @@ impl Store {
         let draft = self.directory.draft()?;
         session.send(&Answer::Ok(draft.path().as_os_str()))?;
         session.receive::<()>()?;
+        read_back(&draft.reopen()?)?;
         shelf.publish(draft, segment, segment.epoch, false)?;
         self.scrubber.note_new(segment);
         Ok(())
@@ -269,6 +270,7 @@ impl Store {
             |(spool, _), piece| spool.append(piece).map(|()| spool.is_behind()),
             |(spool, draft)| {
                 spool.finish()?;
+                read_back(&draft.reopen()?)?;
                 shelf.publish(draft, segment, by, is_copy)?;
                 self.scrubber.note_new(segment);
                 Ok(())

@@ -3,6 +3,7 @@
 //! In a *trial* a store says how much it has yet to write, and then writes a sample and reads it back. Only a
 //! comparison condemns a slow one, since all of a job's disks may be slow.
 
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -10,11 +11,13 @@ use std::{iter, thread};
 
 use rustix::fs::fstatvfs;
 
-use crate::disk::{Directory, Uncached};
+use crate::disk::{Directory, Uncached, format};
 use crate::request::Backlog;
 use crate::{Cause, Client, Error};
 
 const SAMPLE_BYTES: u64 = 8 << 20;
+/// Enough for the first block of a part.
+const READ_BACK_BYTES: usize = 4 << 20;
 /// A disk with less room gets a sample of one block, so that a trial never fills it.
 const ROOMY_BYTES: u64 = 16 * SAMPLE_BYTES;
 /// A disk that writes this many bytes a second is never too slow, whatever the others do.
@@ -50,6 +53,21 @@ pub fn write_sample(directory: &Directory) -> io::Result<Duration> {
     let (mut found, began) = (Vec::new(), Instant::now());
     Uncached::new(&sample).read_to_end(&mut found)?;
     if found == bytes { Ok(began.elapsed()) } else { Err(spoiling()) }
+}
+
+/// For a segment that has just been synced: reads its first blocks back, past the cache. Scrubbing may not
+/// come to it for hours, and a disk that spoils what it is given must not count as a copy meanwhile.
+pub fn read_back(segment: &File) -> Result<(), Cause> {
+    let mut left = READ_BACK_BYTES;
+    let checked = format::check_while_copying(Uncached::new(segment), |bytes| {
+        left = left.checked_sub(bytes.len()).ok_or(None)?;
+        Ok::<(), Option<Cause>>(())
+    });
+    match checked {
+        Ok(()) | Err(None) => Ok(()),
+        Err(Some(Cause::Damaged)) => Err(spoiling().into()),
+        Err(Some(cause)) => Err(cause),
+    }
 }
 
 pub fn spoiling() -> io::Error {
