@@ -1,14 +1,20 @@
-//! Lets a job that is down to one machine take the checkpoint at which another joins.
+//! Lets a job that is down to one machine, or one disk with room, take the checkpoint at which another joins.
 //!
 //! The newcomer's store is taken into use before its node is, just as a mended one would be.
 
 use anyhow::Result;
 
 use super::Coordinator;
+use super::striping::Berth;
 use crate::commit::roll_call::mend_ledger;
 use crate::pool::{Joiner, Member, mirror_of};
 
 impl Coordinator {
+    /// Whether checkpoints are failing for lack of room, and a newcomer's store might have it.
+    pub fn wants_more_room(&self) -> bool {
+        self.has_met_full_disk && self.mirrors.is_none()
+    }
+
     /// Says whether there are now two machines. That lasts until the stores are next checked.
     pub fn borrow_store_of(&mut self, Joiner { name, label, daemon }: &Joiner) -> Result<bool> {
         let address = daemon.address.clone();
@@ -19,6 +25,7 @@ impl Coordinator {
             .filter(|_| self.mirrors.is_some() && self.lacks_mirrors() && !daemon.has_job_dir);
         self.keeper.update(|it| it.stores.extend(mirror.into_iter().chain([name.clone()])))?;
         self.client.fence(&address)?;
+        self.berths.insert(inventory.identity.clone(), Berth::of(&inventory));
         let store = Member { name: name.clone(), address, store: inventory.identity };
         let needs_its_disk = self.mirrors.is_none() || self.lacks_mirrors();
         // A dismissal may arrive late, and one store must not count twice under two names.

@@ -141,6 +141,7 @@ impl Coordinator {
             return true;
         }
         let Some(error @ store::Error::At { store, cause }) = of_store(error) else { return false };
+        self.has_met_full_disk |= *cause == Cause::Full;
         // A mirror may show room and yet take nothing, and no node needs its own.
         let is_mirrors = self.store_at(store).is_some_and(|it| is_mirror(&it.name));
         match is_mirrors && !error.is_fenced() || error.is_of_disk() {

@@ -39,8 +39,10 @@ pub struct Coordinator {
     pub members: Vec<Member>,
     /// Set if the members' stores are all in the job's directory, which may be lost.
     mirrors: Option<Mirrors>,
-    /// That of a node which is about to join a job on one machine. It counts as a member's.
+    /// That of a node which is about to join a job that lacks a second disk. It counts as a member's.
     borrowed: Option<Member>,
+    /// A disk has been too full for a task since the last commit.
+    has_met_full_disk: bool,
     /// Some former member has been told in this epoch to delete all that it has.
     has_dismissed: bool,
     /// Other stores that can be reached, and may hold something.
@@ -98,6 +100,7 @@ impl Coordinator {
             members,
             mirrors: None,
             borrowed: None,
+            has_met_full_disk: false,
             has_dismissed: false,
             formers,
             left_behind: Vec::new(),

@@ -72,6 +72,7 @@ impl Coordinator {
         let block = self.write(checkpoint, Author::Manifest, &record::encode(stage))?;
         let step = self.leader.commit(Saved { checkpoint, manifest: block }, stage.needs(&block));
         self.follow(step, matches!(stage, Stage::Running(_)).into())?;
+        self.has_met_full_disk = false;
         if self.in_use().eq(&self.members) && self.keeper.record().may_lack_store {
             // If this fails, a successor only waits longer.
             let _ = self.keeper.update(|record| record.may_lack_store = false);

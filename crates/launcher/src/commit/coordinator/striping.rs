@@ -108,16 +108,17 @@ impl Coordinator {
         move |index| {
             let first = places.binary_search(&self.first_for(index)).expect("it is in use");
             let others = (0..places.len()).filter(|&it| machines[it] != machines[first]);
-            let other = match ring.partner(first, others) {
+            let is_elsewhere = |it: &&Member| self.machines.get(&it.store) != machines[first];
+            let borrowed = self.borrowed.as_ref().filter(is_elsewhere);
+            let partner = ring
+                .partner(first, others)
+                .filter(|_| borrowed.is_none() || !self.wants_more_room());
+            let other = match partner {
                 Some(other) => (places[other], &self.members[places[other]]),
                 None if self.mirrors.is_some() && self.has_one_host() => {
                     (index, &self.members[index])
                 }
-                None => {
-                    let is_elsewhere =
-                        |it: &&Member| self.machines.get(&it.store) != machines[first];
-                    (index, self.borrowed.as_ref().filter(is_elsewhere)?)
-                }
+                None => (index, borrowed?),
             };
             match &self.mirrors {
                 None => Some(other),

@@ -185,7 +185,12 @@ impl Rounds {
                 outcome = self.take(order.as_ref());
             }
             for _ in 0..RETRIES {
-                let may_pass = |error| is_dropped_connection(error) || self.coordinator.has_changed;
+                let may_pass = |error| {
+                    is_dropped_connection(error)
+                        || self.coordinator.has_changed
+                        || matches!(operation, Operation::Join(_))
+                            && self.coordinator.wants_more_room()
+                };
                 if !outcome.as_ref().is_err_and(may_pass) || self.is_answered(order.as_ref()) {
                     break;
                 }

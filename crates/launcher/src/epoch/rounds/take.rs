@@ -41,8 +41,12 @@ impl Rounds {
         if let (Operation::Checkpoint, Some(order)) = (operation, order) {
             self.coordinator.leaving.extend(order.exchange.leaving.iter().cloned());
         }
-        let has_two_machines = self.coordinator.check_machines()?
-            || matches!(operation, Operation::Join(joiner) if self.coordinator.borrow_store_of(joiner)?);
+        let mut has_two_machines = self.coordinator.check_machines()?;
+        if let Operation::Join(joiner) = operation
+            && (!has_two_machines || self.coordinator.wants_more_room())
+        {
+            has_two_machines |= self.coordinator.borrow_store_of(joiner)?;
+        }
         if self.follow_stores() && self.coordinator.committed() > Checkpoint(0) {
             // Saving may take long. If this fails, the commit makes the copies or says why it cannot.
             let _ = self.coordinator.mend();
