@@ -78,6 +78,7 @@ def natively(repeats: int) -> Native:
 
 def hour() -> None:
     """It gives the native answer, ends on all of its nodes, and keeps 80% of the pace that it has without faults.
+    That pace is the better of two runs' main phases, while all of the run with faults counts.
     The reads are repeated to last `minutes`, as judged by a first run of about `calm` minutes. Every run's answer is compared."""
     job, chance, period = Job(32), random.Random(seed := setting("seed", random.randrange(10**6))), setting("period", 120)
 
@@ -100,10 +101,12 @@ def hour() -> None:
     make_reads(sample := 8000 + 2000 * len(os.sched_getaffinity(0)))
     make_reads(setting("bases", 0) or int(sample * setting("calm", 3) * 60 / natively(1).correcting))
     spread(1, 0, natively(1))
-    repeats = min(max(1, round(setting("minutes", 60) * 60 / correcting_time(job.said))), MOST_COUNT // MIN_COUNT)
+    once = correcting_time(job.said)
+    repeats = min(max(1, round(setting("minutes", 60) * 60 / once)), MOST_COUNT // MIN_COUNT)
     native = natively(repeats)
     say(f"seed {seed}; {repeats} repeats, which natively take {native.seconds:.0f} s")
-    calm = spread(repeats, 0, native)
+    spread(repeats, 0, native)
+    calm = min(repeats * once, correcting_time(job.said))
     stormy, count = spread(repeats, faults := max(1, int(calm / period)), native), len(job.members())
     text = f"the native answer after {faults} faults, in {stormy:.0f} s against {calm:.0f}: {calm / stormy:.0%} of its pace, ending on {count} nodes"
     leave(int(calm / stormy < 0.8 or count < len(job.nodes)), text)
