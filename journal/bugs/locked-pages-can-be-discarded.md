@@ -6,6 +6,8 @@
 
 **Cause.** Nothing remembers which pages are locked.
 
-**Open.** No fix has been tried. It needs a flag in each mapping, and so in checkpoints.
+**Fix.** A lock is [a mark of the mapping](lock-on-future-mappings-copies-nothing.md), and the advice that Linux refuses for locked pages is refused.
+
+**Cost.** `mlock` asks the mapping's authority once more.
 
 **Test.** `tests/bugs/cases/locked-pages-can-be-discarded`.

@@ -6,6 +6,8 @@
 
 **Cause.** A mapping does not remember that flag, so all growth is held to the cluster's memory.
 
-**Open.** No fix has been tried. It needs a flag in each mapping, and so in checkpoints. Without the check, a `realloc` that Linux refuses would succeed.
+**Fix.** The flag is [a mark of the mapping](lock-on-future-mappings-copies-nothing.md), and spares its growth the check.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/unreserved-mapping-cannot-grow`.

@@ -58,6 +58,7 @@ static void harmless_mappings(void) {
 
 static void lower(int resource, rlim_t to) { OK(setrlimit(resource, &(struct rlimit){to, to})); }
 static void lower_memory(void) { lower(RLIMIT_AS, 1024 * MIB); }
+static void lower_processes(void) { lower(RLIMIT_NPROC, 1); }
 static void lower_file_size(void) { lower(RLIMIT_FSIZE, MIB); }
 
 static void harmless_limits(void) {
@@ -76,7 +77,7 @@ static void harmless_limits(void) {
 
 static void lower_in_child(void) {
     pid_t child = MUST(fork());
-    if (child == 0) lower_memory(), sched_yield(), _exit(0);
+    if (child == 0) lower_processes(), sched_yield(), _exit(0);
     OK(status_of(child));
 }
 
@@ -102,6 +103,7 @@ int main(int argc, char **argv) {
     CASE(lower_memory);
     CASE(lower_file_size);
     CASE(harmless_limits);
+    CASE(lower_processes);
     CASE(lower_in_child);
     CASE(leave_child);
     CASE(kill_group);

@@ -116,7 +116,8 @@ impl Layout {
         let backing =
             file.map_or(Backing::Zeroes, |file| Backing::File { file, offset: map.offset });
         let prot = Prot(map.perms.bits() & 0b111);
-        let region = Region { span, mapping: Mapping { prot, backing, sharing } };
+        let region =
+            Region { span, mapping: Mapping { prot, backing, sharing, marks: Default::default() } };
         let is_stack = map.pathname == MMapPath::Stack;
         let has_lost_file = path.is_some() && file.is_none() && !prot.covers(Prot::EXEC);
         self.areas.push(Area { region, changed, is_stack, has_lost_file });

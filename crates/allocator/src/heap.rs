@@ -49,7 +49,7 @@ pub struct Heap {
     outbox: Outbox,
 }
 
-const _: () = assert!(size_of::<Heap>() <= layout::HEAP_ROOM);
+const _: () = assert!(layout::HEAP_AT + size_of::<Heap>() <= crate::report::REPORT_AT);
 const _: () = assert!(size_of::<Inbox>() <= layout::INBOX_ROOM);
 
 impl HeapId {

@@ -26,13 +26,19 @@ const EXTENT: usize = 256 << 10;
 const SEGMENT: usize = 64 << 20;
 pub const SEGMENT_PAGES: usize = SEGMENT / PAGE;
 pub const TIERS: usize = 4;
-const HEAP_SPAN: usize = TIERS * SEGMENT;
+pub const HEAP_SPAN: usize = TIERS * SEGMENT;
 const HALF: usize = crate::HEAPS_BYTES as usize / 2;
 const HEAPS: usize = HALF / HEAP_SPAN;
+const MAPPING: usize = 2 * HALF + HEAP_SPAN;
 /// Between the program and its first stack, where the runtime puts no mapping unasked.
 const HINT: usize = 6 << 40;
 /// Where the mapping begins, unless the program was there first.
 pub const HEAPS_START: u64 = (HINT + HEAP_SPAN) as u64;
+
+/// Whether a request for a mapping is the one for the heaps.
+pub fn is_for_heaps(hint: u64, len: u64) -> bool {
+    (hint, len) == (HINT as u64, MAPPING as u64)
+}
 
 pub const INBOX_AT: usize = PAGE;
 pub const INBOX_ROOM: usize = EXTENT - INBOX_AT;
@@ -150,7 +156,7 @@ pub fn is_forked_child() -> bool {
 /// Makes the mapping, if that has not been done.
 pub fn base() -> Option<usize> {
     if BASE.0.load(Acquire) == 0 {
-        let len = 2 * HALF + HEAP_SPAN;
+        let len = MAPPING;
         let start = system::map(HINT, len, Commit::Unchecked)?;
         let base = (start + 1).next_multiple_of(HEAP_SPAN);
         // A gap is left below. Without it, a stack there would seem to reach to the end of the heaps.

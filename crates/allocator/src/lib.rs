@@ -32,6 +32,7 @@ mod lock;
 mod mixed;
 mod pool;
 mod remote;
+mod report;
 mod runs;
 mod series;
 mod sites;
@@ -53,6 +54,9 @@ pub const PR_WATCH_THREAD: i32 = 0x5445_5353;
 /// Another. Its arguments are an [`Advice`], an array of starts and lengths in the heaps, and their number.
 pub const PR_ADVISE_SPANS: i32 = 0x5445_5354;
 pub const MOST_SPANS: usize = 64;
+
+/// Another. A heap's [`report`] has grown by so many bytes. It returns whether the process has a limit.
+pub const PR_NOTE_GROWTH: i32 = 0x5445_5355;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Advice {
@@ -80,6 +84,9 @@ pub const FEW_THREADS: usize = 4;
 
 /// The size of the mapping that holds the heaps.
 pub const HEAPS_BYTES: u64 = 8 << 40;
-pub use layout::{HEAPS_START, RunInUse, for_runs_in_use, small_block_len, small_block_limit};
+pub use layout::{
+    HEAPS_START, RunInUse, for_runs_in_use, is_for_heaps, small_block_len, small_block_limit,
+};
+pub use report::{REPORTING_HEAPS, report_addresses};
 
 const PAGE: usize = 4096;

@@ -11,7 +11,7 @@ use crate::classes::Class;
 use crate::layout::{
     FIRST_PAGE, HeapId, Label, Link, Run, SEGMENT_PAGES, Segment, TIERS, Tier, Use,
 };
-use crate::{PAGE, system};
+use crate::{PAGE, report, system};
 
 const LEAST_KEPT_PAGES: usize = (1 << 20) / PAGE;
 /// A shorter run is not worth a call.
@@ -66,6 +66,7 @@ struct TierRuns {
 pub struct Runs {
     tiers: [TierRuns; TIERS],
     pub used_pages: Cell<usize>,
+    reported_pages: Cell<usize>,
     peak_pages: Cell<usize>,
     pub dirty_pages: Cell<usize>,
     /// Those that were to go, but were in short runs. They must not have each new run discarded by itself.
@@ -143,7 +144,7 @@ impl Runs {
             }
             run.is_altered.store(false, Relaxed);
         }
-        self.used_pages.update(|pages| pages - run.pages());
+        self.set_used(self.used_pages.get() - run.pages());
         self.insert(run.segment().label().tier, run, usage);
     }
 
@@ -220,6 +221,11 @@ impl Runs {
         })
     }
 
+    fn set_used(&'static self, pages: usize) {
+        self.used_pages.set(pages);
+        report::note_use(&raw const *self as usize, &self.reported_pages, pages);
+    }
+
     /// Puts the start of a free run to use.
     fn seize(&'static self, tier: Tier, run: &'static Run, pages: usize) {
         self.remove(tier, run);
@@ -227,7 +233,7 @@ impl Runs {
         if pages < run.pages() {
             self.insert(tier, split(run, pages), usage);
         }
-        self.used_pages.update(|used| used + pages);
+        self.set_used(self.used_pages.get() + pages);
         self.stranded_pages.update(|stranded| stranded.min(self.dirty_pages.get()));
         self.peak_pages.update(|peak| peak.max(self.used_pages.get()));
         if usage == Use::Clean {

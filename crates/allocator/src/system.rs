@@ -5,7 +5,7 @@ use core::arch::asm;
 use core::arch::x86_64::{__m128i, _mm_setzero_si128};
 use core::sync::atomic::AtomicU32;
 
-use crate::{Advice, ONE_OF_FEW, PR_ADVISE_SPANS, PR_WATCH_THREAD};
+use crate::{Advice, ONE_OF_FEW, PR_ADVISE_SPANS, PR_NOTE_GROWTH, PR_WATCH_THREAD};
 
 mod number {
     pub const WRITE: usize = 1;
@@ -110,6 +110,12 @@ unsafe fn advise(advice: Advice, spans: &[[usize; 2]]) -> bool {
         [PR_ADVISE_SPANS as usize, advice as usize, spans.as_ptr() as usize, spans.len()];
     // SAFETY: the caller's promise.
     spans.is_empty() || unsafe { call(number::PRCTL, arguments).is_some() }
+}
+
+/// See [`PR_NOTE_GROWTH`]. Linux itself refuses it.
+pub fn note_growth(bytes: usize) -> bool {
+    // SAFETY: it changes no memory.
+    unsafe { call(number::PRCTL, [PR_NOTE_GROWTH as usize, bytes, 0, 0]) == Some(1) }
 }
 
 pub fn wait(word: &AtomicU32, expected: u32) {

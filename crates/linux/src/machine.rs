@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessellate_allocator::Advice;
 use tessellate_types::{
-    Addr, Extent, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState, WINDOW,
+    Addr, Extent, JobTime, Mapping, Marks, NodeId, Prot, Region, Span, Usage, VectorState, WINDOW,
 };
 
 use crate::calls::{Call, Caller, Layout, Located, Reply};
@@ -44,6 +44,11 @@ pub trait Machine {
 
     /// A number below `cluster().cpus`, for `getcpu`.
     fn current_cpu(&self) -> u32;
+
+    /// Whether a real core of this node has a number that no core of the job has.
+    fn has_unknown_core(&self) -> bool {
+        false
+    }
 
     /// Where the thread is for now. Only a hint for our allocator: the guest sees one machine.
     fn current_node(&self) -> NodeId {
@@ -87,6 +92,14 @@ pub trait Machine {
     fn unmap(&mut self, span: Span);
     /// `ENOMEM` if part of the span is not mapped.
     fn protect(&mut self, span: Span, prot: Prot) -> Result<(), Errno>;
+    /// What is mapped there loses some marks, and then gains others.
+    fn mark(&mut self, span: Span, lost: Marks, gained: Marks);
+    /// False if no process has set any [`MemoryTerms`](crate::calls::MemoryTerms). It asks nobody.
+    fn may_have_terms(&mut self) -> bool {
+        true
+    }
+    /// The caller has just set some, by which all nodes must go from now on.
+    fn announce_terms(&mut self) {}
     /// Returns the pages to their backing's content, as `MADV_DONTNEED` does.
     fn discard(&mut self, span: Span);
     /// What our allocator says of whole pages of its heaps.

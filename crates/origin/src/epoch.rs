@@ -154,6 +154,7 @@ impl Origin {
         let mut plan = Plan::read(host, &fence, image.map(|image| &image.files))?;
         plan.check_traffic(descriptors.is_some_and(|it| it.has_used_network))?;
         let resets = host.sockets.check(sockets, host.settings.reset_connections)?;
+        crate::process::left_segments::take_back(&fence)?;
         image.map_or(&Default::default(), |it| &it.process.table.semaphores).reserve_keys()?;
         image.map_or(&Default::default(), |it| &it.process.table.segments).reserve_keys(None)?;
         // A checkpoint that cannot be gone back to is refused before any file changes.

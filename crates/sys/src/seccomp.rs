@@ -1,7 +1,8 @@
 //! Filters that trap the calls which syscall user dispatch cannot.
 
-use std::io;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{fs, io};
 
 use libc::{BPF_ABS, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_LD, BPF_RET, sock_filter, sock_fprog};
 
@@ -16,10 +17,12 @@ const X86_64: u32 = 0xc000_003e;
 const TRAP: sock_filter = step(BPF_RET, libc::SECCOMP_RET_TRAP, 0, 0);
 const ALLOW: sock_filter = step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0);
 
+static LETS_VSYSCALLS_THROUGH: AtomicBool = AtomicBool::new(false);
+
 /// The kernel answers calls of the vsyscall page itself, and only a filter can stop that.
-pub fn trap_vsyscalls() -> io::Result<()> {
+pub fn trap_vsyscalls() {
     // The number comes first, so that the kernel need not run the filter for any other call.
-    install(&mut [
+    let installed = install(&mut [
         load(NUMBER),
         skip_if(BPF_JEQ, libc::SYS_gettimeofday as u32, 2, 0),
         skip_if(BPF_JEQ, libc::SYS_time as u32, 1, 0),
@@ -28,7 +31,15 @@ pub fn trap_vsyscalls() -> io::Result<()> {
         skip_if(BPF_JEQ, u32::MAX, 0, 1),
         TRAP,
         ALLOW,
-    ])
+    ]);
+    let has_page =
+        || fs::read_to_string("/proc/self/maps").map_or(true, |it| it.contains("[vsyscall]"));
+    LETS_VSYSCALLS_THROUGH.store(installed.is_err() && has_page(), Relaxed);
+}
+
+/// As where filters are forbidden.
+pub fn lets_vsyscalls_through() -> bool {
+    LETS_VSYSCALLS_THROUGH.load(Relaxed)
 }
 
 /// For a `SIGSYS`.

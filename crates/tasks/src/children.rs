@@ -61,7 +61,7 @@ impl Table {
         }
         let [group, session] = self.group_and_session(parent.process);
         let name = self.process(parent.process).swap_name(parent.thread, None);
-        let Process { actions, limits, is_dumpable, .. } = self.process(parent.process);
+        let Process { actions, limits, terms, is_dumpable, .. } = self.process(parent.process);
         let actions =
             if clear_handlers { Actions::ignoring(actions.ignored()) } else { actions.clone() };
         let mut process = Process::new(
@@ -70,7 +70,7 @@ impl Table {
             limits.clone(),
             Role::Played { deadline, swept: SWEEP_START, parent_blocks: blocked },
         );
-        process.is_dumpable = *is_dumpable;
+        (process.terms, process.is_dumpable) = (terms.for_child(), *is_dumpable);
         process.names.insert(parent.thread, name);
         let mask = self.process(parent.process).affinities.get(&parent.thread);
         process.affinities.extend(mask.map(|mask| (parent.thread, mask.clone())));

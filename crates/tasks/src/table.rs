@@ -8,8 +8,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
-    Caller, CpuTimes, Ending, Errand, Layout, Limit, NewThread, RobustLocks, Setting, SigSet,
-    TimerId,
+    Caller, CpuTimes, Ending, Errand, Layout, Limit, MemoryTerms, NewThread, RobustLocks, Setting,
+    SigSet, TimerId,
 };
 use tessellate_types::{Addr, JobTime, Tid};
 
@@ -109,6 +109,7 @@ pub struct Process {
     #[serde(skip)]
     pub last_call: JobTime,
     pub limits: Vec<Limit>,
+    pub terms: MemoryTerms,
     pub role: Role,
     /// Of the children that it has waited for.
     pub children_cpu: CpuTimes,
@@ -176,6 +177,7 @@ impl Process {
             is_in_call: false,
             last_call: JobTime::default(),
             limits,
+            terms: MemoryTerms::default(),
             role,
             children_cpu: CpuTimes::default(),
             is_dumpable: true,
@@ -458,6 +460,7 @@ impl Table {
             Some([_, hard]) if hard > limit[1] => Err(Errno::EPERM),
             Some(new) => {
                 let old = std::mem::replace(limit, new);
+                process.terms.note_limit(resource, old, new);
                 if resource == libc::RLIMIT_CPU && matches!(process.role, Role::Job) {
                     process.limit_cpu(old, new);
                 }

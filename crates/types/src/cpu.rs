@@ -33,6 +33,10 @@ impl Telltales {
     pub const RDTSC: Telltales = Telltales(1);
     pub const RDTSCP: Telltales = Telltales(2);
     pub const RDPID: Telltales = Telltales(4);
+    /// An address in the vsyscall page.
+    pub const VSYSCALL: Telltales = Telltales(8);
+    /// Not in the code, but as much for every node to know: some process has set terms for new mappings.
+    pub const MEMORY_TERMS: Telltales = Telltales(16);
 
     pub fn has(self, other: Telltales) -> bool {
         self.0 & other.0 != 0

@@ -23,7 +23,7 @@ pub use cpu::{
 pub use fan_out::FanOut;
 pub use file_version::{FileVersion, Volume};
 pub use ids::{Checkpoint, Epoch, FileId, JobId, NodeId, Tid};
-pub use mapping::{Backing, Mapping, Prot, Region, Sharing, USER_SPACE, WINDOW};
+pub use mapping::{Backing, Mapping, Marks, Prot, Region, Sharing, USER_SPACE, WINDOW};
 pub use pages::{Access, EXTENT_PAGES, Extent, Page, PageSet};
 pub use parts::{PART_EXTENTS, PART_SIZE};
 pub use segment::{Author, Block, Segment};

@@ -63,11 +63,38 @@ impl Sharing {
     }
 }
 
+/// What later calls must know of a mapping. No access depends on them, so a cached one may be old.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Marks(pub u8);
+
+impl Marks {
+    pub const NONE: Marks = Marks(0);
+    pub const LOCKED: Marks = Marks(1);
+    /// Locked pages that are not faulted in beforehand.
+    pub const LOCKED_ON_FAULT: Marks = Marks(2);
+    pub const ANY_LOCK: Marks = Marks(3);
+    /// `MAP_NORESERVE`.
+    pub const UNRESERVED: Marks = Marks(4);
+    /// A stack, or a segment of the program's own. It is there for data, even if it may run.
+    pub const DATA: Marks = Marks(8);
+    /// A child that is being played has unmapped it, and its parent will have it back.
+    pub const HIDDEN: Marks = Marks(16);
+
+    pub fn has_any(self, other: Marks) -> bool {
+        self.0 & other.0 != 0
+    }
+
+    pub fn changed(self, lost: Marks, gained: Marks) -> Marks {
+        Marks(self.0 & !lost.0 | gained.0)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mapping {
     pub prot: Prot,
     pub backing: Backing,
     pub sharing: Sharing,
+    pub marks: Marks,
 }
 
 impl Mapping {
@@ -91,7 +118,16 @@ impl Mapping {
     }
 
     pub fn anonymous(prot: Prot) -> Mapping {
-        Mapping { prot, backing: Backing::Zeroes, sharing: Sharing::Private }
+        Mapping { prot, backing: Backing::Zeroes, sharing: Sharing::Private, marks: Marks::NONE }
+    }
+
+    /// Whether it is private, writable and has no file, as a heap is.
+    pub fn is_plain(self) -> bool {
+        self == Mapping { marks: self.marks, ..Mapping::anonymous(Prot::READ_WRITE) }
+    }
+
+    pub fn without(self, lost: Marks) -> Mapping {
+        Mapping { marks: self.marks.changed(lost, Marks::NONE), ..self }
     }
 
     pub fn file(self) -> Option<FileId> {

@@ -56,8 +56,7 @@ use crate::node::{Surroundings, forever};
 /// Takes part in a job until the launcher hangs up. This must be the process's only thread.
 pub fn run(mesh: Mesh, store: Home) -> ! {
     sys::interrupt::accept(false);
-    // Where filters are forbidden, programs that need none still run.
-    let _ = sys::seccomp::trap_vsyscalls();
+    sys::seccomp::trap_vsyscalls();
     report_panics(mesh.clone());
     let inbox = start(&mesh, store).unwrap_or_else(|reason| {
         // The way to the launcher may have to be opened first.

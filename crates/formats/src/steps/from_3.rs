@@ -38,6 +38,9 @@ pub const STEPS: &[Step] = &[
     Zeroes("SavedFeed", &["is_unseen", "given", "capacity"]),
     Step::Add("Note", "may_end_reader", || Bool(false)),
     Step::In("transcript", &Zeroes("Mark", &["name", "kept"])),
+    // Memory.
+    Zeroes("Mapping", &["marks"]),
+    Zeroes("Process", &["terms"]),
     // Signals.
     Zeroes("Pending", &["aim", "shown_to", "was_ignored"]),
     Zeroes("ThreadSignals", &["awaited"]),

@@ -10,6 +10,7 @@ mod semaphore;
 mod signal;
 mod socket;
 mod survey;
+mod terms;
 
 pub use file::*;
 pub use layout::*;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use signal::*;
 pub use socket::*;
 pub use survey::*;
+pub use terms::*;
 use tessellate_types::Tid;
 
 /// Who asks. `process` differs from the job's only in a child that has not yet called `execve`.

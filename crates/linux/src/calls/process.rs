@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, JobTime, Span, Telltales, Tid};
 
 use super::{
-    ChildEvent, Ending, Layout, SegmentCall, SemaphoreCall, SemaphoreSet, SharedSegment, SigAction,
-    SigInfo, SigSet,
+    ChildEvent, Ending, Layout, MemoryTerms, SegmentCall, SemaphoreCall, SemaphoreSet,
+    SharedSegment, SigAction, SigInfo, SigSet, TermsCall,
 };
 use crate::{Cluster, Errno};
 
@@ -49,6 +49,7 @@ pub enum ProcessCall {
     FindTelltales {
         generates_code: bool,
     },
+    Terms(TermsCall),
     /// Answers the old value.
     SwapSetting(Setting, Option<i32>),
     /// Answers this many bytes.
@@ -198,6 +199,7 @@ replies! {
     NewThread(NewThread),
     Description(Box<Description>),
     Limit(Limit),
+    Terms(MemoryTerms),
     Bytes(Vec<u8>),
     Action(SigAction),
     Taken(Taken),

@@ -1,6 +1,6 @@
 //! Putting a call to the origin, and answering what it asks in return.
 
-use tessellate_types::USER_SPACE;
+use tessellate_types::{Marks, USER_SPACE};
 
 use super::mapped;
 use crate::calls::{Call, Caller, Fd, FileCall, FileReply, Prerequisite, Reply, Survey};
@@ -52,10 +52,12 @@ pub fn conclude(
             mapped::settle(machine, caller, overlap, call, sequel)
         }
         FileReply::NeedsSurvey(call) => {
+            let mut regions = own_regions(machine, USER_SPACE);
+            regions.retain(|it| !it.mapping.marks.has_any(Marks::HIDDEN));
             let survey = Survey {
                 usage: machine.usage(),
                 thread_cpu: machine.thread_cpu_time(),
-                regions: own_regions(machine, USER_SPACE),
+                regions,
                 heap: machine.heap(),
             };
             let reply = machine.call(caller, Call::FileAgain(Prerequisite::Surveyed(survey), call));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tessellate_types::{Addr, Backing, FileId, Mapping, Prot, Sharing, Span};
+use tessellate_types::{Addr, Backing, FileId, Mapping, Marks, Prot, Span};
 
 use super::HEAD_LEN;
 use super::elf::{Elf, Header, Segment};
@@ -95,12 +95,18 @@ impl Image {
         let memory = Span::at(memory.start + bias, memory.len());
         let content = Span::at(memory.start, file.end - file.start);
         let mut zeroes = memory.page_aligned();
+        let marks = if prot.covers(Prot::WRITE) && prot.covers(Prot::EXEC) {
+            Marks::DATA
+        } else {
+            Marks::NONE
+        };
+        let plain = Mapping { marks, ..Mapping::anonymous(*prot) };
 
         if !content.is_empty() {
             let pages = content.page_aligned();
             let offset = file.start - content.start.offset_in_page();
             let backing = Backing::File { file: self.file, offset };
-            let mapping = Mapping { prot: *prot, backing, sharing: Sharing::Private };
+            let mapping = Mapping { backing, ..plain };
             machine.map(Place::Over(pages.start), pages.len(), mapping)?;
             if content.end < memory.end {
                 clear_rest_of_page(machine, content.end, *prot)?;
@@ -108,7 +114,7 @@ impl Image {
             zeroes.start = pages.end;
         }
         if !zeroes.is_empty() {
-            machine.map(Place::Over(zeroes.start), zeroes.len(), Mapping::anonymous(*prot))?;
+            machine.map(Place::Over(zeroes.start), zeroes.len(), plain)?;
         }
         Ok(())
     }

@@ -1,8 +1,8 @@
 //! Calls that ask or tell something about pages, and change no mapping.
 
-use tessellate_types::{Addr, Backing, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE};
+use tessellate_types::{Addr, Backing, Marks, PAGE_SIZE, Prot, Region, Sharing};
 
-use super::populate::{copy_private_pages, populate};
+use super::populate::populate;
 use super::{Contents, pages, shared_files};
 use crate::context::{Context, SysResult};
 use crate::{Errno, files};
@@ -17,6 +17,10 @@ const HINTS: [i32; 15] = [
     libc::MADV_UNMERGEABLE, libc::MADV_HUGEPAGE, libc::MADV_NOHUGEPAGE, MADV_COLLAPSE,
     libc::MADV_DONTDUMP, libc::MADV_DODUMP, libc::MADV_COLD, libc::MADV_PAGEOUT,
 ];
+
+/// Advice that fails for locked pages.
+const SPARE_LOCKED: [i32; 5] =
+    [libc::MADV_DONTNEED, libc::MADV_FREE, libc::MADV_REMOVE, libc::MADV_COLD, libc::MADV_PAGEOUT];
 
 pub fn madvise(cx: &mut Context, start: Addr, len: u64, advice: i32) -> SysResult {
     let discards: fn(&mut Context, Region) -> SysResult<bool> = match advice {
@@ -35,7 +39,14 @@ pub fn madvise(cx: &mut Context, start: Addr, len: u64, advice: i32) -> SysResul
         _ => return Err(Errno::EINVAL.into()),
     };
     start.0.checked_add(len).ok_or(Errno::EINVAL)?;
-    let contents = Contents::of(cx.machine, pages(start, len, Errno::ENOMEM)?);
+    let mut contents = Contents::of(cx.machine, pages(start, len, Errno::ENOMEM)?);
+    // As on Linux, what lies before a locked part is advised although the call fails.
+    let locked =
+        contents.regions.iter().position(|&it| SPARE_LOCKED.contains(&advice) && is_locked(it));
+    if let Some(at) = locked {
+        contents.span.end = contents.regions[at].span.start;
+        contents.regions.truncate(at);
+    }
     if matches!(advice, libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED) {
         shared_files::drop_pages(cx, &contents)?;
     }
@@ -47,7 +58,11 @@ pub fn madvise(cx: &mut Context, start: Addr, len: u64, advice: i32) -> SysResul
             cx.machine.want_huge_pages(region.span, advice == libc::MADV_HUGEPAGE);
         }
     }
-    contents.verdict()
+    locked.map_or(contents.verdict(), |_| Err(Errno::EINVAL.into()))
+}
+
+fn is_locked(region: Region) -> bool {
+    region.mapping.marks.has_any(Marks::ANY_LOCK)
 }
 
 fn is_private(region: Region) -> bool {
@@ -76,7 +91,13 @@ pub fn msync(cx: &mut Context, start: Addr, len: u64, flags: i32) -> SysResult {
     };
     let contents = Contents::of(cx.machine, pages(start, len, Errno::ENOMEM)?);
     let caller = cx.caller();
-    for &region in contents.regions.iter().filter(|&&region| !is_private(region)) {
+    for &region in &contents.regions {
+        if flags & libc::MS_INVALIDATE != 0 && is_locked(region) {
+            return Err(Errno(libc::EBUSY).into());
+        }
+        if is_private(region) {
+            continue;
+        }
         files::write_back(cx.machine, caller, region.span)?;
         if waits {
             files::sync_mapped(cx.machine, caller, region.span)?;
@@ -93,48 +114,6 @@ pub fn mincore(cx: &mut Context, start: Addr, len: u64, report: Addr) -> SysResu
     for done in (0..count).step_by(RESIDENT.len()) {
         cx.machine.write(report + done as u64, &RESIDENT[..RESIDENT.len().min(count - done)])?;
     }
-    Ok(0)
-}
-
-pub fn mlock(cx: &mut Context, start: Addr, len: u64) -> SysResult {
-    mlock2(cx, start, len, 0)
-}
-
-pub fn munlock(cx: &mut Context, start: Addr, len: u64) -> SysResult {
-    around(cx, start, len)?.verdict()
-}
-
-fn around(cx: &mut Context, start: Addr, len: u64) -> Result<Contents, Errno> {
-    let Span { start, end } = Span::at(start, len).page_aligned();
-    Ok(Contents::of(cx.machine, pages(start, end - start, Errno::ENOMEM)?))
-}
-
-pub fn mlock2(cx: &mut Context, start: Addr, len: u64, flags: u32) -> SysResult {
-    if flags & !libc::MLOCK_ONFAULT != 0 {
-        return Err(Errno::EINVAL.into());
-    }
-    let contents = around(cx, start, len)?;
-    contents.verdict()?;
-    if flags != libc::MLOCK_ONFAULT {
-        contents.regions.iter().for_each(|&it| copy_private_pages(cx.machine, it));
-    }
-    Ok(0)
-}
-
-pub fn mlockall(cx: &mut Context, flags: i32) -> SysResult {
-    let which = flags & !libc::MCL_ONFAULT;
-    let is_valid = which != 0 && which & !(libc::MCL_CURRENT | libc::MCL_FUTURE) == 0;
-    if !is_valid {
-        return Err(Errno::EINVAL.into());
-    }
-    if flags & !libc::MCL_FUTURE == libc::MCL_CURRENT {
-        let all = Contents::of(cx.machine, USER_SPACE).regions;
-        all.into_iter().for_each(|it| copy_private_pages(cx.machine, it));
-    }
-    Ok(0)
-}
-
-pub fn munlockall(_: &mut Context) -> SysResult {
     Ok(0)
 }
 

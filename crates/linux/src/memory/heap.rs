@@ -3,7 +3,7 @@
 use tessellate_types::{Addr, Mapping, Prot, Span, USER_SPACE};
 
 use super::layout::STACK_AREA;
-use super::{Contents, commit, map};
+use super::{Contents, commit, limits, map};
 use crate::context::{Context, SysResult};
 use crate::{Errno, Place};
 
@@ -24,7 +24,10 @@ fn resize(cx: &mut Context, old_end: Addr, new_end: Addr) -> Result<(), Errno> {
     if new_end > old_end {
         let len = new_end - old_end;
         commit(cx, len)?;
-        cx.machine.map(Place::Vacant(old_end), len, Mapping::anonymous(Prot::READ_WRITE))?;
+        let marks = limits::current_terms(cx).future_lock;
+        let mapping = Mapping { marks, ..Mapping::anonymous(Prot::READ_WRITE) };
+        limits::admit(cx, limits::sizes(mapping, len), &[])?;
+        cx.machine.map(Place::Vacant(old_end), len, mapping)?;
     } else {
         let freed = Contents::of(cx.machine, Span { start: new_end, end: old_end });
         map::unmap(cx, &freed);

@@ -1,9 +1,10 @@
 //! Our allocator has reserved addresses that natively are free, and a program may insist on those.
 
 use tessellate_allocator::{
-    Advice, HEAPS_BYTES, HEAPS_START, MOST_SPANS, RunInUse, for_runs_in_use,
+    Advice, HEAPS_BYTES, HEAPS_START, MOST_SPANS, REPORTING_HEAPS, RunInUse, for_runs_in_use,
+    report_addresses,
 };
-use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Span};
+use tessellate_types::{Addr, PAGE_SIZE, Region, Span};
 
 use crate::{Errno, Machine};
 
@@ -69,11 +70,40 @@ pub fn advise_heaps(
     Ok(())
 }
 
+/// A little less than what they hold. `None` if the program has none.
+pub fn used_bytes(machine: &mut dyn Machine) -> Option<u64> {
+    are_mapped(machine).then(|| {
+        let pages = reports(machine).map(|[used, _]| machine.read_value::<u32>(Addr(used)));
+        pages.map(|it| u64::from(it.unwrap_or(0)) * PAGE_SIZE).sum()
+    })
+}
+
+/// Has each heap tell of its next growth, even if it has been larger before.
+pub fn ask_for_reports(machine: &mut dyn Machine) {
+    if are_mapped(machine) {
+        reports(machine).for_each(|[_, quiet]| _ = machine.write_value(Addr(quiet), &0_u32));
+    }
+}
+
+fn reports(machine: &mut dyn Machine) -> impl Iterator<Item = [u64; 2]> + use<> {
+    let count: u16 = machine.read_value(Addr(REPORTING_HEAPS)).unwrap_or(0);
+    (1..=count).map(report_addresses)
+}
+
+/// The parts of the region that are not among the heaps, if the program has those.
+pub fn outside(region: Region, has_heaps: bool) -> impl Iterator<Item = Region> {
+    let heaps = Span::at(Addr(HEAPS_START), if has_heaps { HEAPS_BYTES } else { 0 });
+    let Span { start, end } = region.span;
+    let sides = [Span { start, end: heaps.start }, Span { start: heaps.end, end }];
+    let sides = sides.into_iter().filter(move |it| it.start < it.end && it.overlaps(region.span));
+    sides.map(move |it| region.clip(it))
+}
+
 /// A program without the allocator may have mapped these addresses, but hardly from or to just here.
-fn are_mapped(machine: &mut dyn Machine) -> bool {
+pub fn are_mapped(machine: &mut dyn Machine) -> bool {
     let mut is_like_them = |addr| {
         let regions = machine.regions(Span::at(Addr(addr), PAGE_SIZE));
-        regions.iter().any(|it| it.mapping == Mapping::anonymous(Prot::READ_WRITE))
+        regions.iter().any(|it| it.mapping.is_plain())
     };
     let end = HEAPS_START + HEAPS_BYTES;
     is_like_them(HEAPS_START)

@@ -2,11 +2,14 @@
 
 use libc::{MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_PRIVATE, MAP_SHARED, MAP_SHARED_VALIDATE};
 use tessellate_types::{
-    Addr, Backing, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE, WINDOW,
+    Addr, Backing, Mapping, Marks, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE, WINDOW,
 };
 
 use super::layout::{LOW_AREA, STACK_AREA};
-use super::{Contents, alone_if, children, commit, heaps, note_unmapped, pages, shared_files};
+use super::{
+    Contents, alone_if, children, commit, generated, heaps, limits, note_unmapped, pages,
+    shared_files,
+};
 use crate::calls::Fd;
 use crate::context::{Context, SysResult};
 use crate::{Errno, Machine, Place, files, loader};
@@ -19,7 +22,7 @@ pub fn mmap(
     flags: i32,
     fd: i32,
     offset: u64,
-) -> SysResult {
+) -> SysResult<Region> {
     if len == 0 || !offset.is_multiple_of(PAGE_SIZE) {
         return Err(Errno::EINVAL.into());
     }
@@ -34,7 +37,7 @@ pub fn mmap(
         Backing::File { .. } => files::remapped(cx.machine, cx.thread.caller(), &replaced),
         Backing::Zeroes => note_unmapped(cx, &replaced),
     }
-    start
+    Ok(Region { span: Span::at(Addr(start?), len), mapping })
 }
 
 fn make(
@@ -62,6 +65,7 @@ fn make(
     let start = if has(MAP_FIXED) && !has(MAP_FIXED_NOREPLACE) {
         let span = fixed_span(cx, addr, len)?;
         let old = Contents::of(cx.machine, span);
+        limits::admit(cx, limits::sizes(mapping, len), &old.regions)?;
         alone_if(cx, old.mappings().any(Mapping::stores_to_file), |cx| {
             shared_files::in_turn(cx, [mapping], |cx| {
                 shared_files::refuse_alias(cx, mapping, len, Some(span))?;
@@ -71,6 +75,9 @@ fn make(
         *replaced = old.regions;
         addr.0
     } else {
+        if !tessellate_allocator::is_for_heaps(addr.0, len) {
+            limits::admit(cx, limits::sizes(mapping, len), &[])?;
+        }
         shared_files::in_turn(cx, [mapping], |cx| place(cx, addr, len, flags, mapping))?
     };
     // The kernel ignores this flag, and only the dynamic linker still gives it.
@@ -135,7 +142,15 @@ fn describe(
         (true, true) => Sharing::Shared,
         (true, false) => Sharing::SharedReadOnly,
     };
-    Ok(Mapping { prot, backing, sharing })
+    let mut marks = limits::current_terms(cx).future_lock;
+    let has = |flag: i32| flags & flag != 0;
+    if has(libc::MAP_LOCKED) && marks == Marks::NONE {
+        marks = Marks::LOCKED;
+    }
+    for (flag, mark) in [(libc::MAP_NORESERVE, Marks::UNRESERVED), (libc::MAP_STACK, Marks::DATA)] {
+        marks = marks.changed(Marks::NONE, if has(flag) { mark } else { Marks::NONE });
+    }
+    Ok(Mapping { prot, backing, sharing, marks })
 }
 
 /// Checks an address that the guest insists on.
@@ -157,6 +172,7 @@ pub fn map_over(cx: &mut Context, old: &Contents, mapping: Mapping) -> SysResult
     }
     heaps::guard(cx.machine, span);
     children::refuse_if_shared(cx, &old.regions)?;
+    generated::check_code(cx, &old.regions);
     shared_files::in_turn(cx, old.mappings(), |cx| {
         shared_files::release(cx, &old.regions);
         Ok(cx.machine.map(Place::Over(span.start), span.len(), mapping)?)
@@ -208,6 +224,7 @@ pub fn munmap(cx: &mut Context, start: Addr, len: u64) -> SysResult {
 }
 
 pub fn unmap(cx: &mut Context, contents: &Contents) {
+    generated::check_code(cx, &contents.regions);
     shared_files::in_turn(cx, contents.mappings(), |cx| {
         let going = contents.regions.iter().filter(|&&region| !children::must_stay(cx, region));
         let going: Vec<_> = going.copied().collect();

@@ -5,9 +5,12 @@
 
 mod advice;
 mod children;
+mod generated;
 mod heap;
 mod heaps;
 pub mod layout;
+mod limits;
+mod locks;
 mod map;
 mod numa;
 mod populate;
@@ -17,7 +20,10 @@ pub(crate) mod segments;
 mod shared_files;
 
 pub use children::{own_regions, unmap_abandoned, unmap_program};
+pub use generated::check_all_code;
 pub use heaps::advise_heaps;
+pub use limits::{note_heap_growth, note_limit};
+pub use locks::lock_future;
 pub use shared_files::{
     around_lock, insist, is_seen_privately, read_changed_files, read_files_afresh,
     save_shared_files, share_small_files,
@@ -45,11 +51,11 @@ crate::table::syscall_table! {
     partial madvise => advice::madvise, "`MADV_FREE` discards at once, and hints other than `MADV_HUGEPAGE` are ignored. `MADV_WIPEONFORK` and guard advice fail as on an older kernel. `MADV_DONTFORK` is refused, and so is `MADV_REMOVE` for files.";
     full msync => advice::msync;
     partial mincore => advice::mincore, "Every mapped page counts as resident.";
-    partial mlock => advice::mlock, "Locked pages still move between nodes. A lock is not remembered, so it affects no later call.";
-    partial mlock2 => advice::mlock2, "As `mlock`.";
-    full munlock => advice::munlock;
-    partial mlockall => advice::mlockall, "As `mlock`.";
-    full munlockall => advice::munlockall;
+    partial mlock => locks::mlock, "Locked pages still move between nodes. A child's lock is not remembered until it [has its own copy](children.md#what-a-forked-child-costs), nor is one that was taken before an adoption.";
+    partial mlock2 => locks::mlock2, "As `mlock`.";
+    full munlock => locks::munlock;
+    partial mlockall => locks::mlockall, "As `mlock`. The blocks of our allocator are locked only by both flags together.";
+    full munlockall => locks::munlockall;
     partial membarrier => advice::membarrier, "It reports that no command is supported, and refuses them all.";
     partial get_mempolicy => numa::get_mempolicy, "The cluster is one NUMA node, with the default policy.";
     partial set_mempolicy => numa::set_mempolicy, "Accepted and ignored.";

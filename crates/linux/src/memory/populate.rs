@@ -1,9 +1,9 @@
 //! Calls that fault pages in. That shows in a private, writable mapping of a file: Linux copies its
 //! pages, which then no longer follow the file.
 
-use tessellate_types::{Addr, PAGE_SIZE, Prot, Region, Span};
+use tessellate_types::{Addr, Marks, PAGE_SIZE, Prot, Region};
 
-use super::{map, own_regions};
+use super::map;
 use crate::context::{Context, SysResult};
 use crate::{Errno, Machine};
 
@@ -16,13 +16,22 @@ pub fn mmap(
     fd: i32,
     offset: u64,
 ) -> SysResult {
-    let start = map::mmap(cx, addr, len, prot, flags, fd, offset)?;
+    let made = map::mmap(cx, addr, len, prot, flags, fd, offset)?;
     let has = |flag: i32| flags & flag != 0;
-    if has(libc::MAP_LOCKED) || has(libc::MAP_POPULATE) && !has(libc::MAP_NONBLOCK) {
-        let made = own_regions(cx.machine, Span::at(Addr(start), len).page_aligned());
-        made.into_iter().for_each(|it| copy_private_pages(cx.machine, it));
+    match has(libc::MAP_POPULATE) && !has(libc::MAP_NONBLOCK) {
+        true if !made.mapping.marks.has_any(Marks::ANY_LOCK) => {
+            copy_private_pages(cx.machine, made)
+        }
+        _ => copy_if_locked(cx.machine, made),
     }
-    Ok(start)
+    Ok(made.span.start.0)
+}
+
+/// For pages that have just been mapped, or made writable.
+pub fn copy_if_locked(machine: &mut dyn Machine, region: Region) {
+    if region.mapping.marks.has_any(Marks::LOCKED) {
+        copy_private_pages(machine, region);
+    }
 }
 
 /// It stops at the end of the file.

@@ -3,7 +3,8 @@
 use tessellate_types::{Addr, Mapping, Prot, Region, Sharing, Span};
 
 use super::layout::STACK_AREA;
-use super::{Contents, children, heaps, pages, shared_files};
+use super::populate::copy_if_locked;
+use super::{Contents, children, generated, heaps, limits, pages, shared_files};
 use crate::context::{Context, SysResult};
 use crate::{Errno, Place, files};
 
@@ -48,6 +49,11 @@ fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
     if changing.iter().any(|region| !prot.covers(region.mapping.prot)) {
         children::refuse_if_shared(cx, changing)?;
     }
+    if !prot.covers(Prot::EXEC) {
+        generated::check_code(cx, changing);
+    }
+    let changed = |it: &Region| Region { mapping: Mapping { prot, ..it.mapping }, ..*it };
+    limits::admit(cx, limits::total(changing.iter().map(changed)), changing)?;
     if prot.covers(Prot::WRITE) {
         changing.iter().try_for_each(|&region| check_writable(cx, region))?;
         for &region in changing.iter().filter(|region| gains_writes(region.mapping, prot)) {
@@ -65,6 +71,9 @@ fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
         && changing.iter().any(|region| region.mapping.prot != prot)
     {
         cx.machine.protect(Span { end: last.span.end, ..contents.span }, prot)?;
+    }
+    for region in changing.iter().filter(|region| gains_writes(region.mapping, prot)) {
+        copy_if_locked(cx.machine, changed(region));
     }
     forbidden.map_or(contents.verdict(), |_| Err(Errno::EACCES.into()))
 }

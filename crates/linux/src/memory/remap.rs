@@ -2,10 +2,13 @@
 
 use libc::{MREMAP_DONTUNMAP, MREMAP_FIXED, MREMAP_MAYMOVE};
 use tessellate_types::{
-    Addr, Backing, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE,
+    Addr, Backing, Mapping, Marks, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE,
 };
 
-use super::{Contents, alone_if, children, commit, heaps, map, note_unmapped, pages, shared_files};
+use super::populate::copy_if_locked;
+use super::{
+    Contents, alone_if, children, commit, heaps, limits, map, note_unmapped, pages, shared_files,
+};
 use crate::context::{Context, SysResult};
 use crate::{Errno, Place};
 
@@ -54,6 +57,8 @@ pub fn mremap(
         // Only then may other threads be using the addresses on either side.
         alone_if(cx, must_move, |cx| shared_files::in_turn_if(cx, has_file, change))?
     };
+    let grown = Span { start: moved + kept.len(), end: moved + new_len };
+    copy_if_locked(cx.machine, Region { span: grown, ..source });
     let tail = Contents::of(cx.machine, Span { start: kept.end, end: old.end });
     map::unmap(cx, &tail);
     note_unmapped(cx, &tail.regions);
@@ -65,10 +70,13 @@ fn one_mapping(cx: &mut Context, span: Span) -> SysResult<Region> {
     let contents = Contents::of(cx.machine, Span::at(span.start, span.len().max(PAGE_SIZE)));
     contents.verdict().or(Err(Errno::EFAULT))?;
     let whole = Region { span, mapping: contents.regions[0].mapping };
+    // Whether the other marks keep mappings apart depends on the kernel and its settings.
+    let plain = |it: Region| it.mapping.without(Marks(!Marks::ANY_LOCK.0));
+    let continues = |&part: &Region| plain(part) == plain(whole.clip(part.span));
     match whole.mapping.sharing {
         Sharing::Private if span.is_empty() => Err(Errno::EINVAL.into()),
         _ if span.is_empty() => cx.refuse("a second view of a shared mapping", Errno::EINVAL),
-        _ if contents.regions.iter().all(|part| *part == whole.clip(part.span)) => Ok(whole),
+        _ if contents.regions.iter().all(continues) => Ok(whole),
         _ => Err(Errno::EFAULT.into()),
     }
 }
@@ -86,9 +94,12 @@ fn check_growth(
     if source.mapping.backing == Backing::Zeroes && source.mapping.sharing.is_shared() {
         return cx.refuse("growing a shared mapping that has no file", Errno::ENOMEM);
     }
-    if source.mapping.backing == Backing::Zeroes && source.mapping.prot.covers(Prot::WRITE) {
+    let Mapping { backing, prot, marks, .. } = source.mapping;
+    if backing == Backing::Zeroes && prot.covers(Prot::WRITE) && !marks.has_any(Marks::UNRESERVED) {
         commit(cx, more)?;
     }
+    let replaced = target.map(|span| Contents::of(cx.machine, span).regions).unwrap_or_default();
+    limits::admit(cx, limits::sizes(source.mapping, more), &replaced)?;
     shared_files::refuse_alias(cx, source.mapping.advanced(source.span.len()), more, target)
 }
 
@@ -137,7 +148,7 @@ fn relocate(
         cx.machine.protect(Span::at(start, new_len), mapping.prot)?;
     }
     if keep_old_mapped {
-        cx.machine.map(Place::Over(old.start), old.len(), mapping)?;
+        cx.machine.map(Place::Over(old.start), old.len(), mapping.without(Marks::ANY_LOCK))?;
     } else {
         map::unmap(cx, &Contents { span: old, regions: vec![source], holds_child: false });
     }

@@ -56,8 +56,9 @@ pub fn shmget(cx: &mut Context, key: i32, len: u64, flags: i32) -> SysResult {
     let mut how = libc::MAP_SHARED | libc::MAP_ANONYMOUS;
     how |= if flags & libc::SHM_NORESERVE != 0 { libc::MAP_NORESERVE } else { 0 };
     how |= if flags & libc::SHM_HUGETLB != 0 { libc::MAP_HUGETLB } else { 0 };
-    let start =
-        Addr(mmap(cx, Addr::NULL, len, (libc::PROT_READ | libc::PROT_WRITE) as u32, how, -1, 0)?);
+    let start = mmap(cx, Addr::NULL, len, (libc::PROT_READ | libc::PROT_WRITE) as u32, how, -1, 0)?
+        .span
+        .start;
     match ask(cx, SegmentCall::Add { key, bytes: Span::at(start, len), mode: flags as u32 & 0o777 })
     {
         Ok(made) => Ok(made.id as u64),

@@ -81,6 +81,7 @@ fn replace_program(cx: &mut Context, Command { path, args, env }: Command) -> Sy
     exit::release_left_locks(cx);
     memory::save_shared_files(cx);
     let old = memory::unmap_program(cx);
+    memory::lock_future(cx, tessellate_types::Marks::NONE);
     let registers = executable.load(cx.machine, caller).unwrap_or_else(|errno| {
         cx.machine.halt(&format!("execve cannot load {}: {errno:?}", path.escape_ascii()))
     });

@@ -29,6 +29,8 @@ pub(crate) fn end_process<T>(cx: &mut Context, ending: Ending) -> SysResult<T> {
         // Its parent may be waiting for one, in memory that they share.
         release_locks(cx);
         memory::save_shared_files(cx);
+    } else {
+        memory::check_all_code(cx);
     }
     cx.query::<()>(ProcessCall::ExitProcess(ending))?;
     Err(Stop::Exit)

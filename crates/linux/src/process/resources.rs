@@ -7,7 +7,7 @@ use zerocopy::{Immutable, IntoBytes};
 
 use super::identity::{check_is_own_process, describe};
 use crate::Errno;
-use crate::calls::{CpuTimes, Limit, ProcessCall};
+use crate::calls::{CpuTimes, Limit, MEMORY_LIMITS, ProcessCall};
 use crate::context::{Context, SysResult};
 use crate::time::{Clock, TimeFormat};
 
@@ -73,6 +73,9 @@ pub fn prlimit(
         let limit = crate::memory::layout::stack_allowance(cx.machine, caller, limit)?;
         crate::memory::layout::extend_stack(cx.machine, limit);
     }
+    if new.is_some_and(|it| it != previous) && MEMORY_LIMITS.contains(&resource) {
+        crate::memory::note_limit(cx);
+    }
     if new.is_some_and(|[limit, _]| limit < previous[0])
         && (resource != libc::RLIMIT_CPU || cx.thread.is_in_child())
         && let Some(name) = unenforced(resource)
@@ -91,9 +94,7 @@ pub fn prlimit(
 /// The limits that Linux would hold the program to, and we do not.
 fn unenforced(resource: u32) -> Option<&'static str> {
     match resource {
-        libc::RLIMIT_AS => Some("RLIMIT_AS"),
         libc::RLIMIT_CPU => Some("RLIMIT_CPU"),
-        libc::RLIMIT_DATA => Some("RLIMIT_DATA"),
         libc::RLIMIT_MEMLOCK => Some("RLIMIT_MEMLOCK"),
         libc::RLIMIT_NPROC => Some("RLIMIT_NPROC"),
         _ => None,

@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessellate_allocator::{Advice, PR_ADVISE_SPANS};
-use tessellate_types::{Addr, Prot, Region, Sharing, Span, Tid, VectorState};
+use tessellate_types::{Addr, Marks, Prot, Region, Sharing, Span, Tid, VectorState};
 
 use super::clone::Request;
 use super::separate;
@@ -108,6 +108,7 @@ impl StandIn {
             for &span in &self.own_mappings {
                 own_regions(cx.machine, span).iter().for_each(|it| cx.machine.unmap(it.span));
             }
+            self.unmapped.iter().for_each(|&it| cx.machine.mark(it, Marks::HIDDEN, Marks::NONE));
             self.parent_heap.into_iter().for_each(|heap| cx.machine.set_heap(heap));
             cx.machine.end_fork(&self.reprotected);
         }
@@ -193,7 +194,10 @@ fn change_inherited(cx: &mut Context, span: Span, unmaps: bool) -> SysResult {
     let is_valid = span.start.0 == cx.arguments()[0] && !span.is_empty();
     let regions = if is_valid { cx.machine.regions(span) } else { Vec::new() };
     let regions: Vec<Region> = regions.into_iter().map(|region| region.clip(span)).collect();
-    let private = regions.iter().filter(|region| region.mapping.sharing == Sharing::Private);
+    // What a played parent has unmapped is not the child's either.
+    let private = regions.iter().filter(|Region { mapping, .. }| {
+        mapping.sharing == Sharing::Private && !mapping.marks.has_any(Marks::HIDDEN)
+    });
     let is_plain = is_valid && private.map(|region| region.span.len()).sum::<u64>() == span.len();
     let child = played(cx);
     let is_mixed = child.unmapped.iter().chain(&child.own_mappings).any(|it| it.overlaps(span));
@@ -206,5 +210,6 @@ fn change_inherited(cx: &mut Context, span: Span, unmaps: bool) -> SysResult {
     }
     child.unmapped.push(span);
     cx.machine.protect(span, Prot::NONE).or(Err(Errno::EINVAL))?;
+    cx.machine.mark(span, Marks::NONE, Marks::HIDDEN);
     Ok(0)
 }

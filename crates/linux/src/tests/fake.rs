@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tessellate_types::{
-    Addr, CpuModel, JobTime, Mapping, Prot, Region, Span, Tid, Usage, VectorState,
+    Addr, CpuModel, JobTime, Mapping, Marks, Prot, Region, Span, Tid, Usage, VectorState,
 };
 
 use crate::calls::{Call, Caller, Layout, ProcessCall, Reply, SigAction, SigInfo, Taken};
@@ -158,6 +158,7 @@ impl Machine for Fake {
                 ().into()
             }
             Call::Process(ProcessCall::LeaveLocks(_)) => ().into(),
+            Call::Process(ProcessCall::Terms(_)) => crate::calls::MemoryTerms::default().into(),
             Call::Process(ProcessCall::ThreadGone) => false.into(),
             call => panic!("no test expects {call:?}"),
         })
@@ -177,6 +178,7 @@ impl Machine for Fake {
         map(Place, u64, Mapping) -> Result<Addr, Errno>;
         unmap(Span) -> ();
         protect(Span, Prot) -> Result<(), Errno>;
+        mark(Span, Marks, Marks) -> ();
         discard(Span) -> ();
         move_touched(Span, Addr) -> Result<(), Errno>;
         heap() -> Span;

@@ -152,6 +152,10 @@ impl Machine for Strict<'_> {
         self.regions.remove(whole_pages(span));
     }
 
+    fn mark(&mut self, _: Span, _: tessellate_types::Marks, _: tessellate_types::Marks) {
+        unreachable!("the loader marks nothing")
+    }
+
     fn protect(&mut self, span: Span, prot: Prot) -> Result<(), Errno> {
         for region in Vec::from_iter(self.regions.within(whole_pages(span))) {
             self.regions.insert(Region { mapping: Mapping { prot, ..region.mapping }, ..region });

@@ -7,6 +7,7 @@
 mod exec;
 mod family;
 mod hand_back;
+pub(crate) mod left_segments;
 mod newborns;
 mod orphans;
 mod outside;
@@ -28,7 +29,6 @@ use tessellate_linux::calls::{
 };
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
-use tessellate_sys::process::keys;
 use tessellate_tasks::{Fate, Notice, Table, describe, effective_ids, random};
 use tessellate_types::{Telltales, Tid};
 
@@ -85,8 +85,13 @@ pub(crate) fn serve(
             // That cannot be searched, so all that can be answered is.
             let unseen =
                 job.table.lock().generates_code.then_some([Telltales::RDTSC, Telltales::RDTSCP]);
-            Telltales::from_iter(unseen.into_iter().flatten().chain([job.files.telltales()])).into()
+            let has_terms =
+                job.table.lock().processes.values().any(|it| it.terms.affect_mappings());
+            let terms = has_terms.then_some(Telltales::MEMORY_TERMS);
+            let all = unseen.into_iter().flatten().chain(terms).chain([job.files.telltales()]);
+            Telltales::from_iter(all).into()
         }
+        ProcessCall::Terms(call) => job.table.lock().process(own).terms.serve(call),
         ProcessCall::BeginTurn => {
             job.wait_until(cancel, |table| table.begin_turn(caller.thread))?.into()
         }
@@ -137,11 +142,7 @@ pub(crate) fn serve(
             reply(served.inspect_err(|why| job.events.halt(&why.to_string())).or(Err(Interrupted))?)
         }
         ProcessCall::LeaveSegment { segment, offset, bytes } => {
-            let (len, mode) = (segment.bytes.len() as usize, segment.permissions.mode);
-            reply(
-                keys::fill_segment(segment.key, (len, mode), offset as usize, &bytes)
-                    .map_err(Errno::from),
-            )
+            reply(left_segments::fill(job, &segment, offset, &bytes).map_err(Errno::from))
         }
         ProcessCall::Semaphores(call) => serve_semaphores(job, caller, call, cancel)?,
         ProcessCall::ProcessGone(_) if own == job.pid => {

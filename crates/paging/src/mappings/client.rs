@@ -7,7 +7,7 @@ use std::rc::Rc;
 use tessellate_linux::{Errno, Place};
 use tessellate_protocol::mapping::{Area, COMMONS, Reply, Request, ZONED_SPAN, authorities};
 use tessellate_sys::guest_span_at;
-use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span, USER_SPACE};
+use tessellate_types::{Addr, Mapping, Marks, NodeId, Prot, Region, Span, USER_SPACE};
 
 use super::Mappings;
 use super::sweeper::Sweep;
@@ -139,6 +139,10 @@ impl MappingClient {
     pub fn protect_regions(&self, span: Span, prot: Prot) -> Result<(), Errno> {
         let refused = self.ask_all(span, Request::Protect(span, prot)).contains(&Reply::Refused);
         if refused || !USER_SPACE.covers(span) { Err(Errno::ENOMEM) } else { Ok(()) }
+    }
+
+    pub fn mark_regions(&self, span: Span, lost: Marks, gained: Marks) {
+        self.ask_all(span, Request::Mark(span, lost, gained));
     }
 
     pub fn list_regions(&self, span: Span) -> Vec<Region> {

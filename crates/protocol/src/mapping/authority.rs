@@ -123,6 +123,13 @@ impl Authority {
             Request::MapVacant(region) => self.map_vacant(region),
             Request::Replace(span, mapping) => self.replace(asker, span, mapping, effects),
             Request::Protect(span, prot) => self.protect(asker, span, prot, effects),
+            Request::Mark(span, lost, gained) => {
+                for mut region in Vec::from_iter(self.regions.within(span)) {
+                    region.mapping.marks = region.mapping.marks.changed(lost, gained);
+                    self.regions.insert(region);
+                }
+                Reply::Done
+            }
             Request::Exposed(span) => Reply::Spans(parts(&self.exposed, span)),
             Request::Heap => Reply::Spans(vec![self.heap]),
             Request::SetHeap(heap) => {
@@ -286,6 +293,7 @@ fn subject(request: Request) -> Span {
         | Request::Regions(span)
         | Request::Replace(span, _)
         | Request::Protect(span, _)
+        | Request::Mark(span, ..)
         | Request::Exposed(span) => span,
         Request::MapAnywhere { .. } | Request::Heap | Request::SetHeap(_) => {
             Span::at(Addr::NULL, 0)

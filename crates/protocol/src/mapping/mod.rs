@@ -23,7 +23,7 @@ mod zones;
 pub use authority::{Authority, Effect};
 pub use regions::Regions;
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span};
+use tessellate_types::{Addr, Mapping, Marks, NodeId, Prot, Region, Span};
 pub use zones::{COMMONS, ZONED_SPAN, authorities};
 
 use crate::Ticket;
@@ -60,6 +60,8 @@ pub enum Request {
     /// Unmaps the span, and puts this mapping there if there is one.
     Replace(Span, Option<Mapping>),
     Protect(Span, Prot),
+    /// What is mapped there loses the first marks, and gains the second.
+    Mark(Span, Marks, Marks),
     /// Which parts of the span can have content.
     Exposed(Span),
     Heap,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Mutex, Once, PoisonError};
 
-pub use super::segment_keys::{SEGMENTS, fill_segment};
+pub use super::segment_keys::{SEGMENTS, fill_segment, take_segment_back};
 pub use super::semaphore_keys::SEMAPHORES;
 
 /// Gives a key up.

@@ -35,6 +35,17 @@ pub fn fill_segment(
     }
 }
 
+/// Removes the segment with this key, if that process made it and no other has used it.
+pub fn take_segment_back(key: i32, maker: i32) {
+    let is_unused = |it: libc::shmid_ds| {
+        it.shm_cpid == maker && [0, maker].contains(&it.shm_lpid) && it.shm_nattch == 0
+    };
+    if let Some(id) = find(key).ok().filter(|&id| describe(id).is_some_and(is_unused)) {
+        // SAFETY: this command takes no pointer.
+        unsafe { libc::shmctl(id, libc::IPC_RMID, ptr::null_mut()) };
+    }
+}
+
 fn is_taken(key: i32) -> bool {
     find(key).is_ok_and(|id| holders(id) != Some(0))
 }

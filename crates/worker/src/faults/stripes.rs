@@ -5,9 +5,7 @@ use tessellate_policy::splitting::LOCK_APPROACH;
 use tessellate_policy::visits::approaches_lock;
 use tessellate_protocol::coherence::{Goal, Need, PinSet};
 use tessellate_sys::{Cause, PageFault};
-use tessellate_types::{
-    Access, Addr, Mapping, PAGE_SIZE, Page, PageSet, Prot, Region, Registers, Span,
-};
+use tessellate_types::{Access, Addr, PAGE_SIZE, Page, PageSet, Region, Registers, Span};
 
 use super::{Faults, Miss, Parts};
 use crate::mailbox::Patience::UntilWanted;
@@ -51,7 +49,7 @@ pub fn take_stripe(faults: &mut Faults, registers: &Registers, fault: PageFault)
         it.covers(missed) && it.start.0.wrapping_sub(faults.last_lock.0) < LONGEST_STEP
     });
     // The record is a guess, and a file's page that is pinned for writing no longer follows its file.
-    let suits = |it: Region| it.mapping == Mapping::anonymous(Prot::READ_WRITE);
+    let suits = |it: Region| it.mapping.is_plain();
     let region = || memory.cached_mappings.region(fault.addr);
     let record =
         record.filter(|&record| region().is_some_and(|it| suits(it) && it.span.covers(record)));

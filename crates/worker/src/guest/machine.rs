@@ -12,7 +12,8 @@ use tessellate_linux::{
 use tessellate_protocol::coherence::Goal;
 use tessellate_protocol::futex::Requeue;
 use tessellate_types::{
-    Addr, Extent, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState,
+    Addr, Extent, JobTime, Mapping, Marks, NodeId, Prot, Region, Span, Telltales, Usage,
+    VectorState,
 };
 use tessellate_wire::{Consistency, ThreadImage};
 
@@ -34,6 +35,10 @@ impl Machine for Guest {
             Consistency::Sequential => 0,
         };
         (self.link.plan.first_cpu + core).min(self.cluster().cpus - 1)
+    }
+
+    fn has_unknown_core(&self) -> bool {
+        self.link.cores.allowed().iter().any(|&it| it >= self.cluster().cpus as usize)
     }
 
     fn current_node(&self) -> NodeId {
@@ -94,6 +99,18 @@ impl Machine for Guest {
         self.mappings.protect_regions(span, prot)?;
         self.faults.on_protect(span, prot);
         Ok(())
+    }
+
+    fn mark(&mut self, span: Span, lost: Marks, gained: Marks) {
+        self.mappings.mark_regions(span, lost, gained);
+    }
+
+    fn may_have_terms(&mut self) -> bool {
+        super::telltales::known(self).has(Telltales::MEMORY_TERMS)
+    }
+
+    fn announce_terms(&mut self) {
+        super::telltales::on_new_code(self, false);
     }
 
     fn discard(&mut self, span: Span) {

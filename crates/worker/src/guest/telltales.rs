@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8};
 
 use tessellate_linux::calls::ProcessCall;
 use tessellate_linux::{Machine, Thread};
-use tessellate_sys::CounterAnswers;
+use tessellate_sys::{CounterAnswers, seccomp};
 use tessellate_types::Telltales;
 
 use super::{Guest, child};
@@ -52,13 +52,23 @@ fn find_telltales(guest: &mut Guest, generates_code: bool) -> Telltales {
     child::ask_origin(guest, guest.tid, ProcessCall::FindTelltales { generates_code })
 }
 
-/// Comes before each run of the thread's code.
-pub(super) fn prepare(guest: &mut Guest, thread: &Thread) {
+pub(super) fn known(guest: &mut Guest) -> Telltales {
     let known = &guest.services.telltales;
     if !known.has_asked.load(SeqCst) {
         known.add(find_telltales(guest, false));
     }
-    let found = known.get();
+    known.get()
+}
+
+/// Comes before each run of the thread's code.
+pub(super) fn prepare(guest: &mut Guest, thread: &Thread) {
+    let found = known(guest);
+    if found.has(Telltales::VSYSCALL) && seccomp::lets_vsyscalls_through() {
+        guest.halt(
+            "the program's code uses the vsyscall page, which would give it one node's own time and \
+                 core: allow seccomp filters on the nodes, or use a newer build of the program",
+        );
+    }
     let names_core = found.has(Telltales::RDTSCP) || found.has(Telltales::RDPID);
     let confined = names_core.then(|| thread.confined_cpu(guest)).flatten();
     if confined.is_some() && found.has(Telltales::RDPID) {
@@ -67,9 +77,16 @@ pub(super) fn prepare(guest: &mut Guest, thread: &Thread) {
                  would name another core: turn its pinning off, or use a build without rdpid",
         );
     }
+    let is_on_unknown_core = names_core && guest.has_unknown_core();
+    if is_on_unknown_core && found.has(Telltales::RDPID) {
+        guest.halt(
+            "the program's code has the instruction rdpid, which would name a core that the job \
+                 lacks: give the job whole machines, or use a build without rdpid",
+        );
+    }
     let is_read = found.has(Telltales::RDTSC) || found.has(Telltales::RDTSCP);
     let counter = Some(guest.cluster().counter).filter(|it| is_read && it.only_boot.is_none());
-    let answers = (counter.is_some() || confined.is_some())
+    let answers = (counter.is_some() || confined.is_some() || is_on_unknown_core)
         .then(|| CounterAnswers { counter, core: confined.unwrap_or_else(|| guest.current_cpu()) });
     guest.host.vcpu.set_counter_answers(answers);
 }

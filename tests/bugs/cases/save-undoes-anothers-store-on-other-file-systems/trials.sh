@@ -8,7 +8,7 @@ trial() {
     prlimit --pid $job --fsize=$(((12 << 20) - 16384 + 100))
     within 60 test -e cut || unsure "no write was cut short"
   fi
-  "$dir/beside" once files/table; touch go
+  "$dir/beside" once files/table $way; touch go
   ends 60 $job || unsure "it did not end"
   [ $status = 125 ] && return
   [ $status = 0 ] || unsure "status $status"

@@ -48,13 +48,14 @@ const RACES: [(&str, &str, &str); 3] = [
 ];
 
 /// The cases of `warned.c`, and what each must be told, if anything.
-const WARNINGS: [(&str, Option<&str>); 12] = [
+const WARNINGS: [(&str, Option<&str>); 13] = [
     ("map_then_child", None),
     ("child_then_map", None),
     ("harmless_mappings", None),
-    ("lower_memory", Some("RLIMIT_AS is not enforced")),
+    ("lower_memory", None),
     ("lower_file_size", None),
-    ("lower_in_child", Some("RLIMIT_AS is not enforced")),
+    ("lower_processes", Some("RLIMIT_NPROC is not enforced")),
+    ("lower_in_child", Some("RLIMIT_NPROC is not enforced")),
     ("harmless_limits", None),
     ("leave_child", Some("children that outlive the program")),
     ("kill_group", Some("kill")),

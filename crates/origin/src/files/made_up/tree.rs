@@ -45,7 +45,7 @@ impl Request<'_> {
         let names: Vec<&str> = path.split('/').skip(1).collect();
         let (process, thread) = (self.caller.process.0, self.caller.thread.0);
         Ok(Some(match names[..] {
-            _ if path == allocator::PATH => Node::text(|_| Ok(allocator::LIBRARY)),
+            _ if path == allocator::PATH => Node::text(|request| request.files.mapped.allocator()),
             ["proc", "cpuinfo"] => Node::text(|request| Ok(cpu::cpuinfo(&request.job.cluster))),
             ["proc", "meminfo"] => Node::text(|request| Ok(machine::meminfo(request.job))),
             ["proc", "stat"] => Node::text(|request| Ok(machine::stat(request.job))),

@@ -27,7 +27,7 @@ use tessellate_hostfs::disk::may_be_remote;
 use tessellate_hostfs::{Inode, Kind, Location, reopen, reopen_as_owner};
 use tessellate_identity::is_library;
 use tessellate_linux::Errno;
-use tessellate_linux::calls::FileReply;
+use tessellate_linux::calls::{FileReply, Position};
 use tessellate_rollback::Library;
 use tessellate_types::{FileId, Telltales, Tid};
 
@@ -37,6 +37,7 @@ use self::program::Program;
 use self::read_pages::ReadPages;
 pub use self::served::Served;
 use self::watch::Watch;
+use super::read::read_once;
 use super::request::Outcome;
 use super::{Description, Files};
 
@@ -264,6 +265,15 @@ impl MappedFiles {
         self.known.read().files.get(&id).map(|mapped| mapped.reader.clone())
     }
 
+    /// The one that the job has loaded, which may be an earlier release's.
+    pub fn allocator(&self) -> Outcome<Vec<u8>> {
+        let mut readers = self.all().0.into_values().map(|it| it.reader);
+        match readers.find(|it| is_our_copy(it) && is_code(it)) {
+            Some(copy) => Ok(read_once(&copy, Position::At(0), copy.len()? as usize)?),
+            None => Ok(tessellate_allocator::LIBRARY.into()),
+        }
+    }
+
     pub fn len(&self, id: FileId) -> io::Result<u64> {
         self.reader(id).map_or(Ok(0), |reader| reader.len())
     }
@@ -317,6 +327,10 @@ fn is_code(file: &Description) -> bool {
 
 fn is_allocator(file: &Description) -> bool {
     file.made_up.as_ref().is_some_and(|it| it.path == tessellate_allocator::PATH.as_bytes())
+}
+
+fn is_our_copy(file: &Description) -> bool {
+    file.path().is_ok_and(|it| it == b"/memfd:tessellate" || it == b"/memfd:tessellate (deleted)")
 }
 
 /// It has no name, so a checkpoint holds its content.

@@ -7,17 +7,22 @@ use elf::abi;
 use elf::endian::LittleEndian;
 use elf::file::{Class, FileHeader, parse_ident};
 use elf::section::{SectionHeader, SectionHeaderTable};
-use iced_x86::{Decoder, DecoderOptions, Mnemonic};
+use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic};
 use memchr::memmem;
 use tessellate_types::{LONGEST_INSTRUCTION, Telltales};
 
 use crate::files::{Description, Files};
 
+type Test = fn(&Instruction) -> bool;
+
 /// Each with bytes that it contains.
-const WANTED: [(Mnemonic, &[u8], Telltales); 3] = [
-    (Mnemonic::Rdtsc, b"\x0f\x31", Telltales::RDTSC),
-    (Mnemonic::Rdtscp, b"\x0f\x01\xf9", Telltales::RDTSCP),
-    (Mnemonic::Rdpid, b"\x0f\xc7", Telltales::RDPID),
+const WANTED: [(Test, &[u8], Telltales); 6] = [
+    (|it| it.mnemonic() == Mnemonic::Rdtsc, b"\x0f\x31", Telltales::RDTSC),
+    (|it| it.mnemonic() == Mnemonic::Rdtscp, b"\x0f\x01\xf9", Telltales::RDTSCP),
+    (|it| it.mnemonic() == Mnemonic::Rdpid, b"\x0f\xc7", Telltales::RDPID),
+    (names_vsyscall, b"\x00\x00\x60\xff", Telltales::VSYSCALL),
+    (names_vsyscall, b"\x00\x04\x60\xff", Telltales::VSYSCALL),
+    (names_vsyscall, b"\x00\x08\x60\xff", Telltales::VSYSCALL),
 ];
 /// Decoding that begins in the midst of an instruction is back in step well within so many bytes.
 const RUN_UP: usize = 128;
@@ -65,19 +70,25 @@ fn of_section(file: &Description, Range { start, end }: Range<u64>) -> Telltales
 
 /// What lies before `from` is only a run-up.
 fn of_code(code: &[u8], from: usize) -> Telltales {
-    let is_at = |at: usize, mnemonic| {
+    let is_at = |at: usize, test: Test| {
         // One of these is where an instruction begins.
         let starts = at.checked_sub(RUN_UP).map_or(0..1, |it| it..it + LONGEST_INSTRUCTION);
         starts.into_iter().any(|start| {
             let decoder = Decoder::with_ip(64, &code[start..], start as u64, DecoderOptions::NONE);
             let found = decoder.into_iter().find(|it| it.next_ip() > at as u64);
-            found.is_some_and(|it| it.mnemonic() == mnemonic)
+            found.is_some_and(|it| test(&it))
         })
     };
-    let found = WANTED.into_iter().filter(|&(mnemonic, bytes, _)| {
-        memmem::find_iter(code, bytes).any(|at| at >= from && is_at(at, mnemonic))
+    let found = WANTED.into_iter().filter(|&(test, bytes, _)| {
+        memmem::find_iter(code, bytes).any(|at| at >= from && is_at(at, test))
     });
     found.map(|it| it.2).collect()
+}
+
+fn names_vsyscall(instruction: &Instruction) -> bool {
+    const PAGE: u64 = 0xffff_ffff_ff60_0000;
+    let mut operands = (0..instruction.op_count()).map(|it| instruction.try_immediate(it));
+    operands.any(|it| it.is_ok_and(|value| value & !0xc00 == PAGE))
 }
 
 /// A piece at most. It is short if the file is, or cannot be read, and then that code cannot run either.
@@ -98,6 +109,9 @@ mod tests {
         assert_eq!(after_nops(b"\x0f\x31"), Telltales::RDTSC);
         assert_eq!(after_nops(b"\x0f\x01\xf9"), Telltales::RDTSCP);
         assert_eq!(after_nops(b"\xf3\x0f\xc7\xf8"), Telltales::RDPID);
+        assert_eq!(after_nops(b"\x48\xc7\xc0\x00\x08\x60\xff"), Telltales::VSYSCALL);
+        // A colour, in 32 bits.
+        assert_eq!(after_nops(b"\xb8\x00\x08\x60\xff"), Telltales::default());
         // An operand of `mov`, and `rdseed`.
         assert_eq!(after_nops(b"\xb8\x0f\x31\x00\x00\x0f\xc7\xf8"), Telltales::default());
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessellate_linux::calls::{Call, Caller, Layout, Located, Reply};
 use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
 use tessellate_types::{
-    Access, Addr, JobTime, Mapping, Prot, Region, Span, USER_SPACE, Usage, VectorState,
+    Access, Addr, JobTime, Mapping, Marks, Prot, Region, Span, USER_SPACE, Usage, VectorState,
 };
 
 use super::space::Space;
@@ -42,7 +42,10 @@ impl Machine for InChild<'_> {
     as_in_job! {
         fn cluster(;) -> &Cluster;
         fn current_cpu(;) -> u32;
+        fn has_unknown_core(;) -> bool;
         fn can_map(; span: Span) -> bool;
+        fn may_have_terms(mut;) -> bool;
+        fn announce_terms(mut;) -> ();
         fn warn(mut; text: &str) -> ();
         fn halt(mut; reason: &str) -> !;
         fn read_located(mut; located: &Located, range: Range<u64>) -> Option<Vec<u8>>;
@@ -84,6 +87,15 @@ impl Machine for InChild<'_> {
 
     fn protect(&mut self, span: Span, prot: Prot) -> Result<(), Errno> {
         self.with_space(|space, guest| space.protect(guest, span, prot))
+    }
+
+    fn mark(&mut self, span: Span, lost: Marks, gained: Marks) {
+        self.with_space(|space, _| {
+            for mut area in space.areas.within(span) {
+                area.region.mapping.marks = area.region.mapping.marks.changed(lost, gained);
+                space.areas.insert(area);
+            }
+        });
     }
 
     fn discard(&mut self, span: Span) {

@@ -30,7 +30,7 @@ use space::Space;
 use tessellate_linux::calls::{Area, Call, Caller, Layout, ProcessCall, ProcessReply, Reply};
 use tessellate_linux::{Errno, Flow, Machine, Thread};
 use tessellate_sys::Trap;
-use tessellate_types::{Addr, NodeId, Sharing, Span, Tid, USER_SPACE};
+use tessellate_types::{Addr, Mapping, Marks, NodeId, Sharing, Span, Tid, USER_SPACE};
 
 use crate::faults::Originals;
 use crate::guest::Guest;
@@ -139,9 +139,8 @@ pub(super) fn snapshot_of_job(guest: &mut Guest, left_out: &[Span]) -> Layout {
         );
     }
     let mut areas = Areas::default();
-    for region in
-        guest.regions(USER_SPACE).into_iter().filter(|it| it.mapping.sharing != Sharing::Forked)
-    {
+    let is_childs = |it: Mapping| it.sharing != Sharing::Forked && !it.marks.has_any(Marks::HIDDEN);
+    for region in guest.regions(USER_SPACE).into_iter().filter(|it| is_childs(it.mapping)) {
         areas.insert(Area { region, kept_at: region.span.start });
     }
     left_out.iter().for_each(|&span| areas.remove(span));
@@ -150,8 +149,10 @@ pub(super) fn snapshot_of_job(guest: &mut Guest, left_out: &[Span]) -> Layout {
 }
 
 fn snapshot(guest: &mut Guest, areas: &Areas, heap: Span) -> Layout {
-    let (shared, private): (Vec<Area>, _) =
-        areas.within(USER_SPACE).into_iter().partition(|area| area.is_shared());
+    let mut all = areas.within(USER_SPACE);
+    // A child inherits no lock.
+    all.iter_mut().for_each(|it| it.region.mapping = it.region.mapping.without(Marks::ANY_LOCK));
+    let (shared, private): (Vec<Area>, _) = all.into_iter().partition(|area| area.is_shared());
     let mut copy = Areas::default();
     shared.into_iter().for_each(|area| copy.insert(area));
     for area in &private {

@@ -1,0 +1,80 @@
+//! What a process has asked of its own later mappings.
+
+use serde::{Deserialize, Serialize};
+use tessellate_types::Marks;
+
+/// The limits on addresses and on data, in that order.
+pub const MEMORY_LIMITS: [u32; 2] = [libc::RLIMIT_AS, libc::RLIMIT_DATA];
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct MemoryTerms {
+    /// By `mlockall`.
+    pub future_lock: Marks,
+    /// Those that it has lowered. The launcher's were meant for one machine, and do not count.
+    pub limits: [Option<OwnLimit>; 2],
+    /// It has confined a thread to some of the cores.
+    pub has_pinned: bool,
+    /// How much more it can surely have. Nobody tells of what is freed, so at the end of this all is counted.
+    #[serde(skip)]
+    headroom: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OwnLimit {
+    pub bytes: u64,
+    inherited: u64,
+}
+
+/// Each answers the [`MemoryTerms`], except `Spend`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum TermsCall {
+    Look,
+    LockFuture(Marks),
+    NotePinned,
+    /// Answers whether there was headroom for so many bytes.
+    Spend(u64),
+    SetHeadroom(u64),
+}
+
+impl MemoryTerms {
+    pub fn affect_mappings(&self) -> bool {
+        self.future_lock != Marks::NONE || self.has_limit()
+    }
+
+    pub fn has_limit(&self) -> bool {
+        self.limits.iter().any(Option::is_some)
+    }
+
+    pub fn for_child(self) -> MemoryTerms {
+        MemoryTerms { future_lock: Marks::NONE, headroom: 0, ..self }
+    }
+
+    pub fn note_limit(
+        &mut self,
+        resource: u32,
+        [old, _]: super::Limit,
+        [soft, hard]: super::Limit,
+    ) {
+        let Some(index) = MEMORY_LIMITS.iter().position(|&it| it == resource) else { return };
+        // Linux has that exception for Valgrind.
+        let bytes = if resource == libc::RLIMIT_DATA && soft == 0 { hard } else { soft };
+        let inherited = self.limits[index].map_or(old, |it| it.inherited);
+        self.limits[index] = (bytes < inherited).then_some(OwnLimit { bytes, inherited });
+        self.headroom = 0;
+    }
+
+    pub fn serve(&mut self, call: TermsCall) -> super::ProcessReply {
+        match call {
+            TermsCall::Look => {}
+            TermsCall::LockFuture(lock) => self.future_lock = lock,
+            TermsCall::NotePinned => self.has_pinned = true,
+            TermsCall::Spend(bytes) => {
+                let left = self.headroom.checked_sub(bytes);
+                self.headroom = left.unwrap_or(0);
+                return (left.is_some() || !self.has_limit()).into();
+            }
+            TermsCall::SetHeadroom(bytes) => self.headroom = bytes,
+        }
+        (*self).into()
+    }
+}

@@ -1,0 +1,97 @@
+//! Holds a program to the limits on memory that it has set itself.
+//!
+//! Mappings are counted as Linux counts them. Our allocator's heaps are not glibc's, so if those are
+//! what takes the program past its limit, nobody knows whether Linux would have refused, and the job halts.
+
+use tessellate_types::{Mapping, Marks, Prot, Region, Sharing, USER_SPACE};
+
+use super::layout::STACK_AREA;
+use super::{heaps, own_regions};
+use crate::Errno;
+use crate::calls::{MemoryTerms, ProcessCall, TermsCall};
+use crate::context::Context;
+
+/// For the allocator's own code and data.
+const ALLOCATOR_BYTES: u64 = 1 << 20;
+
+/// Bytes of addresses, and of data.
+pub type Sizes = [u64; 2];
+
+pub fn terms(cx: &mut Context, call: TermsCall) -> MemoryTerms {
+    cx.query(ProcessCall::Terms(call)).expect("it cannot fail")
+}
+
+/// None, with no round trip, unless some process has set any.
+pub fn current_terms(cx: &mut Context) -> MemoryTerms {
+    if cx.machine.may_have_terms() { terms(cx, TermsCall::Look) } else { MemoryTerms::default() }
+}
+
+pub fn sizes(mapping: Mapping, len: u64) -> Sizes {
+    let is_data = mapping.sharing == Sharing::Private && mapping.prot.covers(Prot::WRITE);
+    [len, if is_data { len } else { 0 }]
+}
+
+pub fn total(regions: impl IntoIterator<Item = Region>) -> Sizes {
+    let all = regions.into_iter().map(|it| sizes(it.mapping, it.span.len()));
+    all.fold([0; 2], |sum, it| [sum[0] + it[0], sum[1] + it[1]])
+}
+
+/// Fails if the program may not have mappings of these sizes, in place of these regions.
+pub fn admit(cx: &mut Context, new: Sizes, replaced: &[Region]) -> Result<(), Errno> {
+    let gone = total(replaced.iter().copied());
+    check(cx, [0, 1].map(|it| new[it].saturating_sub(gone[it])), 0)
+}
+
+/// See [`tessellate_allocator::PR_NOTE_GROWTH`].
+pub fn note_heap_growth(cx: &mut Context, bytes: u64) -> bool {
+    check(cx, [0; 2], bytes).expect("no mapping is asked for");
+    current_terms(cx).has_limit()
+}
+
+/// The program has changed one of its limits.
+pub fn note_limit(cx: &mut Context) {
+    cx.machine.announce_terms();
+    if current_terms(cx).has_limit() {
+        heaps::ask_for_reports(cx.machine);
+    }
+}
+
+fn check(cx: &mut Context, more: Sizes, more_in_heaps: u64) -> Result<(), Errno> {
+    let most = more[0].max(more[1]).max(more_in_heaps);
+    // A child that is being played has set its limit for the program that it will start.
+    if most == 0 || cx.thread.child.is_some() || !cx.machine.may_have_terms() {
+        return Ok(());
+    }
+    if cx.query(ProcessCall::Terms(TermsCall::Spend(most))) == Ok(true) {
+        return Ok(());
+    }
+    let limits = terms(cx, TermsCall::Look).limits;
+    let in_heaps = heaps::used_bytes(cx.machine);
+    let mut regions = own_regions(cx.machine, USER_SPACE);
+    // Linux counts only what the first thread has used of its stack.
+    regions.retain(|it| !STACK_AREA.covers(it.span) && !it.mapping.marks.has_any(Marks::HIDDEN));
+    // The heaps are elsewhere if the program had their place first.
+    regions.retain(|it| in_heaps.is_some() || it.span.len() < tessellate_allocator::HEAPS_BYTES);
+    let mapped = total(regions.into_iter().flat_map(|it| heaps::outside(it, in_heaps.is_some())));
+    let mut headroom = u64::MAX;
+    let mut is_in_doubt = false;
+    for (index, limit) in limits.iter().enumerate() {
+        let Some(limit) = limit else { continue };
+        let limit = limit.bytes.saturating_add(in_heaps.map_or(0, |_| ALLOCATOR_BYTES));
+        let wanted = mapped[index].saturating_add(more[index]);
+        if more[index] > 0 && wanted > limit {
+            return Err(Errno::ENOMEM);
+        }
+        let left = limit.checked_sub(wanted.saturating_add(in_heaps.unwrap_or(0)));
+        is_in_doubt |= left.is_none() && more[index].max(more_in_heaps) > 0;
+        headroom = headroom.min(left.unwrap_or(0));
+    }
+    if is_in_doubt {
+        cx.machine.halt(
+            "the program has passed the limit that it set on its own memory, as our allocator counts \
+             it: raise that limit, or run it with --no-allocator to have it refused as on Linux",
+        );
+    }
+    terms(cx, TermsCall::SetHeadroom(headroom));
+    Ok(())
+}
