@@ -226,6 +226,10 @@ pub trait Machine {
     fn snapshot(&mut self, left_out: &[Span]) -> Layout;
     /// Frees a separate child's memory, once its threads have ended.
     fn end_child(&mut self) {}
+    /// Where the job's own memory has this byte of a shared mapping.
+    fn address_in_job(&mut self, addr: Addr) -> Addr {
+        addr
+    }
     /// The same machine, but with the job's own memory, in which that of all children is kept.
     fn job(&mut self) -> &mut dyn Machine;
 

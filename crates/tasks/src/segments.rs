@@ -2,13 +2,14 @@
 //! No other program can share one, so its key is reserved on the launching machine.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Permissions, SegmentCall, SharedSegment};
 use tessellate_sys::process::keys::{SEGMENTS, SEMAPHORES};
-use tessellate_types::{JobTime, Tid};
+use tessellate_types::{Addr, JobTime, Span, Tid};
 
 /// `SHMMNI`.
 const MOST: usize = 4096;
@@ -79,12 +80,13 @@ impl Segments {
                 return Err(Errno::EEXIST);
             }
             SegmentCall::Add { .. } if self.all.len() == MOST => return Err(Errno(libc::ENOSPC)),
-            SegmentCall::Add { key, bytes, mode } => {
+            SegmentCall::Add { key, bytes, kept_at, mode } => {
                 let id = self.new_id();
                 self.all.entry(id).or_insert(SharedSegment {
                     id,
                     key,
                     bytes,
+                    kept_at,
                     permissions: Permissions { uid, gid, mode },
                     processes: [process, Tid(0)],
                     times: [None, None, Some(now)],
@@ -125,6 +127,13 @@ impl Segments {
         let answer = segment.clone();
         self.all.retain(|_, it| !it.is_gone());
         Ok(answer)
+    }
+
+    /// The addresses in the job's own process of those that a later program could find.
+    pub fn kept(&self) -> impl Iterator<Item = Range<Addr>> {
+        let keyed = self.all.values().filter(|it| it.key != libc::IPC_PRIVATE);
+        let spans = keyed.map(|it| Span::at(it.kept_at, it.bytes.len()).page_aligned());
+        spans.filter(|it| it.start != Addr::NULL).map(|it| it.start..it.end)
     }
 
     pub fn inherit(&mut self, parent: Tid, child: Tid) {

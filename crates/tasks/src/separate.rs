@@ -133,6 +133,11 @@ impl Table {
     }
 
     /// The job's memory that separate children use as it is.
+    /// By a child, or by a segment.
+    fn needed(&self) -> RangeSet<Addr> {
+        self.shared().into_iter().chain(self.segments.kept()).collect()
+    }
+
     fn shared(&self) -> RangeSet<Addr> {
         let areas = self.processes.values().flat_map(|process| match &process.role {
             Role::Separate(layout) => &layout.areas[..],
@@ -150,18 +155,18 @@ impl Table {
 
     /// Returns whether the span must stay mapped. If not, the caller unmaps it.
     pub fn abandon(&mut self, span: Span) -> bool {
-        let is_shared = self.is_shared(span);
+        let is_needed = self.needed().overlaps(&(span.start..span.end));
         let mut abandoned = RangeSet::from_iter(self.abandoned.drain(..));
-        match is_shared {
+        match is_needed {
             true => abandoned.insert(span.start..span.end),
             false => abandoned.remove(span.start..span.end),
         }
         self.abandoned.extend(abandoned);
-        is_shared
+        is_needed
     }
 
     pub fn take_abandoned(&mut self) -> Vec<Span> {
-        let (shared, abandoned) = (self.shared(), RangeSet::from_iter(self.abandoned.drain(..)));
+        let (shared, abandoned) = (self.needed(), RangeSet::from_iter(self.abandoned.drain(..)));
         self.abandoned.extend(abandoned.intersection(&shared));
         let unused = abandoned.iter().flat_map(|range| shared.gaps(range));
         unused.map(|range| Span { start: range.start, end: range.end }).collect()

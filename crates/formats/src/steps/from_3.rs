@@ -41,6 +41,7 @@ pub const STEPS: &[Step] = &[
     // Memory.
     Zeroes("Mapping", &["marks"]),
     Zeroes("Process", &["terms"]),
+    Zeroes("SharedSegment", &["kept_at"]),
     // Signals.
     Zeroes("Pending", &["aim", "shown_to", "was_ignored"]),
     Zeroes("ThreadSignals", &["awaited"]),

@@ -1,7 +1,7 @@
 //! System V shared memory.
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{JobTime, Span, Tid};
+use tessellate_types::{Addr, JobTime, Span, Tid};
 
 use super::Permissions;
 
@@ -15,6 +15,7 @@ pub enum SegmentCall {
     Add {
         key: i32,
         bytes: Span,
+        kept_at: Addr,
         mode: u32,
     },
     /// For the program's end. Any that still has a key.
@@ -34,6 +35,8 @@ pub struct SharedSegment {
     pub id: i32,
     pub key: i32,
     pub bytes: Span,
+    /// Where the job's own process has those bytes, which it keeps while there is a key. Null if unknown.
+    pub kept_at: Addr,
     pub permissions: Permissions,
     /// Its maker, and the last to attach or detach it.
     pub processes: [Tid; 2],

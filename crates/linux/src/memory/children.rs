@@ -30,13 +30,16 @@ pub fn refuse_if_shared(cx: &mut Context, regions: &[Region]) -> SysResult<()> {
     Ok(())
 }
 
-/// Whether a region that the program is unmapping must stay, until no child shares it.
+/// Whether a region that the program is unmapping must stay, until no child shares it and no key leads to it.
 pub fn must_stay(cx: &mut Context, region: Region) -> bool {
     let stays = region.mapping.sharing.is_shared()
         && cx.thread.separate_child.is_none()
         && cx.query(ProcessCall::Abandon(region.span)) == Ok(true);
     // Not for files that are only read, since the C library maps its caches so.
-    if stays && region.mapping.sharing == Sharing::Shared {
+    if stays
+        && region.mapping.sharing == Sharing::Shared
+        && cx.query(ProcessCall::IsShared(region.span)) == Ok(true)
+    {
         cx.machine.warn("munmap: memory that a child shares stays mapped until the child lets go");
     }
     stays

@@ -4,10 +4,11 @@
 //! one address, however often it is attached.
 
 use libc::{IPC_CREAT, IPC_EXCL, IPC_PRIVATE};
-use tessellate_types::{Addr, JobTime, Span};
+use tessellate_types::{Addr, JobTime, Prot, Sharing, Span};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::map::{mmap, munmap};
+use super::own_regions;
 use crate::Errno;
 use crate::calls::{CHUNK, Description, Permissions, ProcessCall, SegmentCall, SharedSegment};
 use crate::context::{Context, SysResult};
@@ -59,8 +60,8 @@ pub fn shmget(cx: &mut Context, key: i32, len: u64, flags: i32) -> SysResult {
     let start = mmap(cx, Addr::NULL, len, (libc::PROT_READ | libc::PROT_WRITE) as u32, how, -1, 0)?
         .span
         .start;
-    match ask(cx, SegmentCall::Add { key, bytes: Span::at(start, len), mode: flags as u32 & 0o777 })
-    {
+    let (bytes, kept_at) = (Span::at(start, len), cx.machine.address_in_job(start));
+    match ask(cx, SegmentCall::Add { key, bytes, kept_at, mode: flags as u32 & 0o777 }) {
         Ok(made) => Ok(made.id as u64),
         Err(Errno::EEXIST) => munmap(cx, start, len).and_then(|_| shmget(cx, key, len, flags)),
         Err(errno) => munmap(cx, start, len).and(Err(errno.into())),
@@ -125,12 +126,24 @@ pub fn leave_keyed_segments(cx: &mut Context) {
 }
 
 fn leave(cx: &mut Context, segment: &SharedSegment) -> Result<(), Errno> {
-    segment.holders.get(&cx.caller().process).ok_or(Errno::EACCES)?;
+    let is_holder = segment.holders.contains_key(&cx.caller().process);
+    let start = match segment.kept_at {
+        Addr::NULL => is_holder.then_some(segment.bytes.start).ok_or(Errno::EACCES)?,
+        kept_at => kept_at,
+    };
     let len = segment.bytes.len();
+    let pages = Span::at(start, len).page_aligned();
+    let regions = own_regions(cx.machine, pages);
+    // The program may have mapped something else there.
+    if regions.iter().any(|it| it.mapping.sharing != Sharing::Shared || it.mapping.file().is_some())
+    {
+        return Err(Errno::EFAULT);
+    }
+    for region in regions.iter().filter(|it| it.mapping.prot == Prot::NONE) {
+        cx.machine.protect(region.span, Prot::READ)?;
+    }
     for offset in (0..len).step_by(CHUNK as usize) {
-        let bytes = cx
-            .machine
-            .read_bytes(segment.bytes.start + offset, CHUNK.min(len - offset) as usize)?;
+        let bytes = cx.machine.read_bytes(start + offset, CHUNK.min(len - offset) as usize)?;
         if offset == 0 || bytes.iter().any(|&it| it != 0) {
             cx.query::<()>(ProcessCall::LeaveSegment {
                 segment: segment.clone(),

@@ -98,6 +98,12 @@ impl Machine for InChild<'_> {
         });
     }
 
+    fn address_in_job(&mut self, addr: Addr) -> Addr {
+        self.with_space(|space, _| {
+            space.areas.at(addr).map_or(Addr::NULL, |it| it.kept_address(addr))
+        })
+    }
+
     fn discard(&mut self, span: Span) {
         self.with_space(|space, guest| space.discard(guest, span));
     }
