@@ -97,7 +97,7 @@ fn heed_requests(commission: &Commission, board: &Board) {
         match board.job() {
             // Its end is being recorded.
             Some(job) if job.exit_status.get().is_some() => continue,
-            Some(job) if !job.origin().can_go_back() => {}
+            Some(job) if !job.origin().can_go_back() => job.origin().doubt_outputs(),
             _ => break,
         }
         let _ = board.order(Operation::Checkpoint).recv();

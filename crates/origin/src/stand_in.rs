@@ -66,7 +66,12 @@ impl Origin {
 
     /// Halts the job, and fails, if others have emptied one of those.
     pub fn check_outputs(&self) -> Result<()> {
-        self.0.files.heads.check()
+        self.0.files.heads.check(|| self.0.has_descendant())
+    }
+
+    /// For when the user has given the job's command again, whose shell may have emptied them.
+    pub fn doubt_outputs(&self) {
+        self.0.files.heads.doubt();
     }
 
     /// Whether another launcher, with the same options, could go on from the last checkpoint.

@@ -9,6 +9,8 @@ use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
 
 use anyhow::Result;
@@ -68,7 +70,7 @@ impl Request<'_> {
 
 /// Otherwise the job is halted, and the child killed before it makes the call.
 pub fn child_may(
-    Sighting { thread, usage, path, .. }: &Sighting,
+    Sighting { thread, usage, path, overwrites }: &Sighting,
     tracker: &Tracker,
     job: &Weak<OriginState>,
 ) -> bool {
@@ -81,7 +83,10 @@ pub fn child_may(
         // Nothing comes of what a child hears once its epoch has gone.
         Use::Reach => job.upgrade().map_or(Ok(()), |it| it.check_peer(path.as_bytes())),
     };
-    let Err(doubt) = checked else { return true };
+    let Err(doubt) = checked else {
+        job.upgrade().filter(|_| *overwrites).inspect(|it| it.files.heads.lend(path.as_ref()));
+        return true;
+    };
     tracker.halt(format!("{doubt}: {GO_HOME}"));
     let _ = kill(*thread, libc::SIGKILL);
     false
@@ -90,12 +95,18 @@ pub fn child_may(
 /// The first bytes of each file that the job was given to write, as the job left them. Its length
 /// would not show that it has been emptied, since the next write makes it long again.
 #[derive(Default)]
-pub struct Heads(OnceLock<Vec<Head>>);
+pub struct Heads {
+    all: OnceLock<Vec<Head>>,
+    /// The user has given the job's command again.
+    are_in_doubt: AtomicBool,
+}
 
 struct Head {
     inode: Inode,
     reader: rustix::io::Result<File>,
     bytes: Mutex<Vec<u8>>,
+    /// One of the job's commands may be writing it anew.
+    is_lent: AtomicBool,
     tracker: Arc<Tracker>,
 }
 
@@ -116,13 +127,14 @@ impl Heads {
             inode,
             reader: reopen(&file, OFlags::RDONLY).map(File::from),
             bytes: Mutex::default(),
+            is_lent: false.into(),
             tracker: tracker.clone(),
         });
-        self.0.get_or_init(|| heads.inspect(|it| it.check(&mut it.bytes.lock())).collect());
+        self.all.get_or_init(|| heads.inspect(|it| it.check(&mut it.bytes.lock())).collect());
     }
 
     fn all(&self) -> impl Iterator<Item = &Head> {
-        self.0.get().into_iter().flatten()
+        self.all.get().into_iter().flatten()
     }
 
     /// Lets the job itself `change` a file, within that `extent`.
@@ -144,15 +156,37 @@ impl Heads {
         outcome
     }
 
+    /// For when a command is about to open this path, and write over what it has.
+    fn lend(&self, path: &Path) {
+        let inode = self.all().next().and_then(|_| rustix::fs::stat(path).ok());
+        for head in self.all().filter(|it| Some(it.inode) == inode.as_ref().map(Inode::of)) {
+            let mut bytes = head.bytes.lock();
+            head.check(&mut bytes);
+            head.is_lent.store(!self.are_in_doubt.load(SeqCst), SeqCst);
+        }
+    }
+
+    /// From now on no change is put down to a command.
+    pub fn doubt(&self) {
+        self.are_in_doubt.store(true, SeqCst);
+        for head in self.all() {
+            let _no_lending = head.bytes.lock();
+            head.is_lent.store(false, SeqCst);
+        }
+    }
+
     /// Call it after the files have been read for a checkpoint or an exit, and before that counts.
-    pub fn check(&self) -> Result<()> {
+    pub fn check(&self, has_descendant: impl Fn() -> bool) -> Result<()> {
         self.all().try_for_each(|head| {
             // Another machine has done it, so our cache must not answer.
             if let Ok(reader) = &head.reader {
                 let _ = fadvise(reader, 0, None, Advice::DontNeed);
                 tessellate_sys::revalidate(magic_link(reader).as_ref());
             }
-            head.check(&mut head.bytes.lock());
+            let mut bytes = head.bytes.lock();
+            let is_back = head.is_lent.load(SeqCst) && !has_descendant();
+            head.check(&mut bytes);
+            head.is_lent.fetch_and(!is_back, SeqCst);
             head.tracker.check()
         })
     }
@@ -165,6 +199,10 @@ impl Head {
         let reader = self.reader.as_ref().map_err(|&errno| errno.into());
         let why = match reader.and_then(|it| Ok((it, it.read_at(&mut now, 0)?))) {
             Ok((_, len)) if now[..len].starts_with(known) => return *known = now[..len].into(),
+            // Had it been emptied under the command, it would be empty still, or begin with a hole.
+            Ok((_, len)) if self.is_lent.load(SeqCst) && now[0] != 0 => {
+                return *known = now[..len].into();
+            }
             Ok((file, _)) => format!(
                 "another process has emptied or changed {}",
                 Location::shown(file).display()

@@ -18,6 +18,8 @@ pub struct Sighting {
     pub usage: Use,
     /// Absolute, and with the links that the child put in it.
     pub path: OsString,
+    /// It may then change bytes that the file has, and not only add to them.
+    pub overwrites: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -58,7 +60,9 @@ pub fn sightings(thread: i32, call: Call) -> Result<Vec<Sighting>, &'static str>
     use libc::*;
     let Call::Native(number, [a, b, c, d, e, f]) = call else { return Err("made 32-bit calls") };
     let word = |address| read_word(thread, address);
-    let opening = |from, text, flags: u64| {
+    let mut overwrites = matches!(number, SYS_creat | SYS_truncate);
+    let mut opening = |from, text, flags: u64| {
+        overwrites = flags as i32 & (libc::O_APPEND | libc::O_TRUNC) != libc::O_APPEND;
         Vec::from_iter(uses_of_open(flags as i32).iter().map(|&usage| (usage, from, text)))
     };
     let is_untraced = |flags: u64| flags & CLONE_UNTRACED as u64 != 0;
@@ -86,7 +90,12 @@ pub fn sightings(thread: i32, call: Call) -> Result<Vec<Sighting>, &'static str>
         SYS_rename => vec![(Replace, CWD, a), (Replace, CWD, b)],
         SYS_renameat | SYS_renameat2 => vec![(Replace, a, b), (Replace, c, d)],
         SYS_kill | SYS_rt_sigqueueinfo if b != 0 => {
-            return Ok(vec![Sighting { thread, usage: Signal, path: OsString::new() }]);
+            return Ok(vec![Sighting {
+                thread,
+                usage: Signal,
+                path: OsString::new(),
+                overwrites: false,
+            }]);
         }
         SYS_connect => return reaching(thread, b, c),
         SYS_sendto => return reaching(thread, e, f),
@@ -116,7 +125,12 @@ pub fn sightings(thread: i32, call: Call) -> Result<Vec<Sighting>, &'static str>
         if matches!(number, SYS_execve | SYS_execveat) && gains_rights(&path) {
             return Err("ran a program with rights of its own");
         }
-        all.push(Sighting { thread, usage, path: path.into() });
+        all.push(Sighting {
+            thread,
+            usage,
+            path: path.into(),
+            overwrites: usage == Write && overwrites,
+        });
     }
     Ok(all)
 }
@@ -124,14 +138,15 @@ pub fn sightings(thread: i32, call: Call) -> Result<Vec<Sighting>, &'static str>
 fn reaching(thread: i32, address: u64, len: u64) -> Result<Vec<Sighting>, &'static str> {
     let mut bytes = vec![0; size_of::<libc::sockaddr_storage>().min(len as u32 as usize)];
     let is_given = address != 0 && !bytes.is_empty() && read(thread, address, &mut bytes)?;
-    let sighting = Sighting { thread, usage: Use::Reach, path: OsString::from_vec(bytes) };
+    let sighting =
+        Sighting { thread, usage: Use::Reach, path: OsString::from_vec(bytes), overwrites: false };
     Ok(Vec::from_iter(is_given.then_some(sighting)))
 }
 
 /// The kernel opens a script's interpreter by itself.
 pub fn program_of(thread: i32) -> Option<Sighting> {
     let path = fs::read_link(format!("/proc/{thread}/exe")).ok()?.into();
-    Some(Sighting { thread, usage: Use::Read, path })
+    Some(Sighting { thread, usage: Use::Read, path, overwrites: false })
 }
 
 fn uses_of_open(flags: i32) -> &'static [Use] {
