@@ -6,6 +6,8 @@
 
 **Cause.** adopt/src/descriptors.rs:78, `shares_offset`, makes it a given file, though it has no name by which a later launcher could open it. Only read.
 
-**Open.** No fix has been tried yet.
+**Fix.** If a launcher of an adopted job is given nothing for a nameless file that was open for reading and writing above descriptor 2, it makes that again from the checkpoint, with a warning.
+
+**Cost.** A script that still has the old file does not see what the program writes from then on. It can hand that descriptor to `resume`.
 
 **Test.** `tests/bugs/cases/adopted-job-loses-its-scripts-deleted-scratch`.

@@ -6,6 +6,6 @@
 
 **Cause.** To the kernel the command stays in the launcher's group, and its `kill 0` was left to the kernel.
 
-**Fix.** The tracer takes a command's `kill 0` if the program's group is not the launcher's, and the origin sends it to the job's processes of that group. A command that [cannot be traced](../../docs/children.md#what-a-child-reads) is not helped.
+**Fix.** The tracer takes a command's `kill 0` if the program's group is not the launcher's, and the origin sends it to the job's processes of that group. A command that cannot be traced has [another fix](untraced-commands-kill-0-reaches-the-script.md).
 
 **Test.** `tests/bugs/cases/commands-kill-0-reaches-the-script`.

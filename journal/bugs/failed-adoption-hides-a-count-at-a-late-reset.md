@@ -6,6 +6,16 @@
 
 **Cause.** That call uses the error up, and [can return only one of the two](failed-adoption-loses-bytes-before-a-reset.md).
 
-**Open.** To return the count [hides the reset](failed-adoption-hides-a-reset.md). No way is known to put a socket's error back.
+**Open.** No fix is possible. Linux returns the count and leaves the error for the next call. Once a stop has ended the first call, the rest takes a new one, and no check before that is in one step with it. So either that call must spare the error, or the error must be put back. Each way was tried on a reset connection:
+
+| Tried | Result |
+|---|---|
+| A `send` of no bytes first, or `sendmmsg` | Each uses the error up |
+| `setsockopt` of `SO_ERROR` | `ENOPROTOOPT` |
+| `connect` to `AF_UNSPEC`, which sets `ECONNRESET` on a live connection | Sets nothing on a closed one |
+| `recvmmsg`, which stores the error of a later message in the socket | Leaves `EFAULT`. No message can be made to fail with `ECONNRESET` |
+| Returning the count alone | The next `read` finds a clean end, which [hides the reset](failed-adoption-hides-a-reset.md) |
+
+The error is the least harmful of these answers: after a reset, a count does not tell what the peer has received. The gap is two calls long.
 
 **Test.** `tests/bugs/cases/failed-adoption-hides-a-count-at-a-late-reset`.

@@ -1,10 +1,10 @@
 //! What belongs to the process as a whole.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs;
-use std::os::unix::ffi::OsStringExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -30,12 +30,30 @@ const SURROUNDINGS: [(&str, &str); 7] = [
     ("ns/time", "time namespace"),
 ];
 
+fn older_directory(process: &Process, own: &Path, env: &[OsString]) -> Option<PathBuf> {
+    let began = TICK * u32::try_from(process.stat().ok()?.starttime).ok()?;
+    // Both its start and a directory's birth are known only to a tick.
+    let age = tessellate_sys::uptime().saturating_sub(began) + 2 * TICK;
+    let is_young = |it: &Path| {
+        it.metadata()
+            .and_then(|it| it.created())
+            .is_ok_and(|it| it.elapsed().unwrap_or_default() < age)
+    };
+    let first = env.iter().find_map(|it| it.as_bytes().strip_prefix(b"PWD="));
+    let first = first.and_then(|it| Path::new(OsStr::from_bytes(it)).canonicalize().ok());
+    let older = own.ancestors().find(|it| !is_young(it) || first.as_deref() == Some(it))?;
+    (older != own && older.metadata().ok()?.dev() == own.metadata().ok()?.dev())
+        .then(|| older.into())
+}
+
 /// What it was started with.
 pub struct Command {
     pub program: PathBuf,
     pub args: Vec<OsString>,
     pub env: Vec<OsString>,
     pub working_directory: PathBuf,
+    /// If it may have made that itself: the nearest directory above that is older than it.
+    pub older_directory: Option<PathBuf>,
 }
 
 impl Command {
@@ -47,10 +65,12 @@ impl Command {
             Ok(all.map(|it| OsString::from_vec(it.into())).collect())
         };
         let (program, working_directory) = (process.exe()?, process.cwd()?);
+        let env = strings("environ")?;
         Ok(Command {
             program,
             args: strings("cmdline")?,
-            env: strings("environ")?,
+            older_directory: older_directory(process, &working_directory, &env),
+            env,
             working_directory,
         })
     }

@@ -186,6 +186,10 @@ pub trait Machine {
     fn yield_now(&mut self);
     /// This thread's, on all the nodes where it has run.
     fn thread_cpu_time(&self) -> Duration;
+    /// What this thread has used since [`Machine::begin_fork`], unless it was a child before that.
+    fn played_cpu_time(&self) -> Option<Duration> {
+        None
+    }
     /// The whole job's. Asks every node.
     fn usage(&mut self) -> Usage;
     /// The same, but cheap to call often, since it may lag. Its CPU time never goes back.

@@ -33,7 +33,7 @@ const LEAST_PAUSE: Duration = Duration::from_micros(100);
 const MOST_PAUSE: Duration = Duration::from_millis(50);
 
 pub const RAN_AHEAD: &str = "the program has given up a command's output, which was taken early for a \
-    checkpoint, so the command has outlived the SIGPIPE that Linux would have sent: if it does no harm for \
+    checkpoint, so the command has outlived the SIGPIPE or other signal that it would have had: if it does no harm for \
     it to run to its end, go on with --rerun-children";
 
 /// By how much a feed's writer is further than its own pipe would have let it get.

@@ -351,8 +351,8 @@ impl Table {
         let id = caller.process;
         if self.process(id).is_played() {
             return self.minding_groups(|table| {
-                table.remove_process(id);
-                table.end_child(id, ending, CpuTimes::default());
+                let cpu = table.remove_process(id).children_cpu;
+                table.end_child(id, ending, cpu);
             });
         }
         self.doom(id, Fate::Ends(ending));

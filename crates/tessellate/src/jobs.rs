@@ -173,7 +173,7 @@ impl Wanted {
 pub fn find(name: Option<PathBuf>, wanted: Wanted) -> Result<PathBuf> {
     let any_suits = |jobs: &Vec<Job>| jobs.iter().any(|job| wanted.suits(job));
     let mut jobs = match &name {
-        Some(name) if is_job(name) => return Ok(name.clone()),
+        Some(name) if is_job(name) => return Ok(crate::venue::past_link(name)),
         Some(name) if name.exists() => examine(in_or_under(name)),
         Some(name) => with_batch_id(&name.to_string_lossy())?,
         None => Some(examine(in_or_under(".".as_ref()))).filter(any_suits).unwrap_or_else(all),

@@ -115,16 +115,21 @@ pub fn adopt(mut arguments: RunArguments) -> Result<u8> {
     recipe.original = Some(snapshot.fingerprint.clone());
     // The checkpoint will be all there is of it, so it must outlast this launcher.
     let own_dir = site.job_dir.is_none().then(|| venue::job_dir_for(&recipe, None));
-    let own_dir = own_dir.map(|dir| dir.with_added_extension(pid.to_string()));
+    let usual = own_dir.map(|dir| dir.with_added_extension(pid.to_string()));
+    let places = usual.as_ref().zip(command.older_directory.as_ref());
+    let further_up = places.and_then(|(usual, older)| venue::keep_further_up(usual, older));
+    let own_dir = further_up.or(usual.clone());
     let adoptee = Adoptee::new(original, snapshot);
     (site.job_dir, site.adoptee) = (own_dir.clone().or(site.job_dir), Some(adoptee.clone()));
 
     let outcome = tessellate_launcher::run(recipe, &site);
     let is_handed_over = adoptee.is_handed_over();
     adoptee.finish(outcome.as_ref().map_or_else(crate::status_after, |&status| status));
-    own_dir
-        .filter(|_| outcome.is_ok() || !is_handed_over)
-        .inspect(|dir| venue::discard(dir, outcome.as_ref().ok()));
+    if let Some(dir) = own_dir.filter(|_| outcome.is_ok() || !is_handed_over) {
+        venue::discard(&dir, outcome.as_ref().ok());
+        let link = usual.filter(|it| !it.exists() && std::fs::remove_file(it).is_ok());
+        link.inspect(|it| venue::tidy_above(it));
+    }
     if is_handed_over { outcome } else { outcome.with_context(failure) }
 }
 
@@ -152,7 +157,7 @@ pub fn resume(mut arguments: ResumeArguments) -> Result<u8> {
     arguments.launching.enter_container()?;
     let may_be_new = arguments.from_copies || arguments.standby || arguments.record.is_some();
     let job_dir = match arguments.job_dir {
-        Some(job_dir) if may_be_new => job_dir,
+        Some(job_dir) if may_be_new => venue::past_link(&job_dir),
         name => jobs::find(name, jobs::Wanted::Stopped)?,
     };
     ensure!(

@@ -18,6 +18,7 @@ use tessellate_launcher::{
     DEFAULT_JOB_DIRS, DEPUTY_LOG, Nodes, Recipe, check_job_dir, standing_address, tell_user,
 };
 use tessellate_origin::ignored_signals;
+use tessellate_sys::ours;
 
 use crate::cli::{Launching, Stopping};
 
@@ -110,6 +111,25 @@ pub fn job_dir_for(recipe: &Recipe, parent: Option<&Path>) -> PathBuf {
     let program = Path::new(&recipe.program).file_name().unwrap_or_default().display();
     let hash = blake3::hash(&recipe.identity()).to_hex();
     parent.unwrap_or(&default).join(format!("{program}-{}", &hash[..16]))
+}
+
+/// Puts a job in the default directory of an `older` one, with a link in its `usual` place. So the
+/// program can remove the directory that it is in.
+pub fn keep_further_up(usual: &Path, older: &Path) -> Option<PathBuf> {
+    let job_dir = older.join(DEFAULT_JOB_DIRS).join(usual.file_name()?);
+    access(older, Access::WRITE_OK).ok()?;
+    check_job_dir(&job_dir)
+        .and_then(|()| ours::make_directory(usual.parent().unwrap_or(usual)))
+        .ok()?;
+    std::os::unix::fs::symlink(&job_dir, usual).ok().map(|()| job_dir)
+}
+
+/// Such a link may go while its job runs.
+pub fn past_link(job_dir: &Path) -> PathBuf {
+    let is_default = job_dir.parent().is_some_and(|it| it.ends_with(DEFAULT_JOB_DIRS));
+    let name = job_dir.components().as_path();
+    let real = (is_default && name.is_symlink()).then(|| name.canonicalize().ok()).flatten();
+    real.unwrap_or_else(|| job_dir.into())
 }
 
 /// For one from [`job_dir_for`], once it is of no more use. Given the `status` to exit with, it may

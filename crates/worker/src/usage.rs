@@ -61,8 +61,7 @@ impl Accounting {
 
     /// For the guest, whose CPU clock must not go back when it is restored.
     pub fn lifetime_usage(&self) -> Usage {
-        let usage = self.usage();
-        Usage { cpu: usage.cpu + *self.earlier_cpu_time.lock(), ..usage }
+        Usage { cpu: self.threads.own_cpu_time() + *self.earlier_cpu_time.lock(), ..self.usage() }
     }
 
     /// In this epoch.

@@ -28,6 +28,8 @@ pub enum ProcessCall {
     LeaveLocks(RobustLocks),
     /// Answers all the [`RobustLocks`] that were left.
     TakeLocks,
+    /// From a forked child that ends while it is being played: its CPU time.
+    PlayedFor(Duration),
     ExitProcess(Ending),
     /// The process's mappings have been saved, and if it is a separate child, its memory has been
     /// freed. It had used this much CPU time.

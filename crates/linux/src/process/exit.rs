@@ -6,6 +6,7 @@ use tessellate_types::{Addr, Tid};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::futex::{ANY_WAITER, update_word};
+use super::stand_in::is_forked;
 use crate::calls::{Ending, ProcessCall, RobustLocks};
 use crate::context::{Context, Stop, SysResult};
 use crate::{Errno, Machine, memory};
@@ -31,6 +32,9 @@ pub(crate) fn end_process<T>(cx: &mut Context, ending: Ending) -> SysResult<T> {
         memory::save_shared_files(cx);
     } else {
         memory::check_all_code(cx);
+    }
+    if let Some(time) = cx.machine.played_cpu_time().filter(|_| is_forked(cx.thread)) {
+        cx.query::<()>(ProcessCall::PlayedFor(time))?;
     }
     cx.query::<()>(ProcessCall::ExitProcess(ending))?;
     Err(Stop::Exit)

@@ -364,6 +364,9 @@ impl Files {
             }
             if let [(Some(name), Intent::Remove)] | [_, (Some(name), Intent::Move)] = &usual[..] {
                 tracker.move_out_set_aside(&ledger, name)?;
+                if self.rollback.iter().any(|it| it.host.settings.was_adopted) {
+                    super::signpost::remove_if_alone_in(name);
+                }
             }
             let renaming = record(&mut ledger, &usual)?;
             ledger.log.flush().map(|()| (renaming, usual))

@@ -133,7 +133,11 @@ impl Description {
     ) -> rustix::io::Result<Vec<Entry>> {
         let Some(Rollback { host, tracker }) = rollback else { return list_once(real, room) };
         let (translation, place) = (tracker.translation(), Location::shown(self));
-        let is_ours = |name: &[u8]| host.is_hidden(&place.join(OsStr::from_bytes(name)));
+        let is_ours = |name: &[u8]| {
+            let path = place.join(OsStr::from_bytes(name));
+            host.is_hidden(&path)
+                || host.settings.was_adopted && super::signpost::is_signpost(&path)
+        };
         loop {
             let mut entries = list_once(&real, room)?;
             let is_at_end = entries.is_empty();

@@ -31,6 +31,7 @@ mod resolve;
 mod room;
 mod saved;
 mod sharers;
+mod signpost;
 mod sockets;
 mod stamp;
 mod table;

@@ -40,7 +40,7 @@ impl OriginState {
         let (job, tracker, (attached, is_attached)) =
             (Arc::downgrade(self), tracker.clone(), mpsc::channel::<()>());
         tracker.ledger.lock().inputs.child_begins();
-        let lost = self.lost_pids();
+        let (lost, known) = (self.lost_pids(), self.pid_for_commands());
         let (events, family) = (self.events.clone(), self.family.mark);
         start_thread("origin-observer", move || {
             let lose_sight = |why: &String| {
@@ -51,7 +51,7 @@ impl OriginState {
                 tracker.disks.lose_sight();
                 tracker.ledger.lock().inputs.lose_sight(format!("one of its children {why}"))
             };
-            let observer = Observer::new(pid, is_of_interest, &lost).inspect_err(lose_sight);
+            let observer = Observer::new(pid, is_of_interest, &lost, known).inspect_err(lose_sight);
             let mut command = Command::new(pid);
             let feeds_of = |command: &Command| {
                 job.upgrade().map_or(Vec::new(), |it| it.files.feeds.written_by(command))
@@ -131,9 +131,9 @@ impl OriginState {
             return;
         }
         let (job, (attached, is_attached)) = (Arc::downgrade(self), mpsc::channel::<()>());
-        let lost = self.lost_pids();
+        let (lost, known) = (self.lost_pids(), self.pid_for_commands());
         start_thread("origin-observer", move || {
-            let Ok(observer) = Observer::new(pid, |_| false, &lost) else { return };
+            let Ok(observer) = Observer::new(pid, |_| false, &lost, known) else { return };
             drop(attached);
             let has_ended = || job.upgrade().is_some_and(|it| it.has_program_gone());
             let deliver =

@@ -64,6 +64,7 @@ pub fn fork(
         };
         if job.update(fork)? {
             job.reserved.lock().insert(id, placeholder);
+            job.make_own_group();
             job.mirror_group(id);
             job.files.fork(parent.process, id);
             return Ok(id);

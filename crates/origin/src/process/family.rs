@@ -15,12 +15,14 @@ use tessellate_sys::process::Stat;
 use tessellate_tasks::{Descendants, LOOK, Patience, Verdict, WAITING};
 use tessellate_types::OWN_FAILURE;
 
+use super::placeholder::OwnGroup;
 use crate::OriginState;
 
 const PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Family {
     pub mark: Mark,
+    pub(super) own_group: OwnGroup,
     state: Mutex<State>,
 }
 
@@ -38,7 +40,7 @@ struct State {
 
 impl Family {
     pub fn new(mark: Mark) -> Family {
-        Family { mark, state: Mutex::default() }
+        Family { mark, own_group: OwnGroup::default(), state: Mutex::default() }
     }
 
     pub fn will_grow(&self) -> io::Result<()> {
@@ -77,7 +79,7 @@ impl OriginState {
         if self.table.lock().has_running_child() {
             return true;
         }
-        let Family { mark, state } = &self.family;
+        let Family { mark, state, .. } = &self.family;
         let mut state = state.lock();
         if state.may_live && !state.known.iter().any(|&pid| mark.is_on(pid)) {
             if !state.known.is_empty() {
@@ -129,6 +131,7 @@ impl OriginState {
     pub(crate) fn kill_descendants(&self) {
         self.park_placeholders();
         self.kill_programs();
+        self.family.own_group.dissolve();
         self.zombies.lock().clear();
     }
 

@@ -184,6 +184,11 @@ fn serve_from_table(
             table.begin_exit(caller, code);
             DONE
         }
+        // Only the sum is seen, once it has ended.
+        PlayedFor(time) => {
+            table.process(own).children_cpu.user += time;
+            DONE
+        }
         ThreadGone => table.end_exit(own).into(),
         LeaveLocks(locks) => {
             table.left_locks.push(locks);
@@ -196,7 +201,8 @@ fn serve_from_table(
         }
         GroupOf { process, wants_session } => {
             let found = table.find_group_and_session(if process == Tid(0) { own } else { process });
-            reply(found.map(|ids| ids[usize::from(wants_session)]))
+            let found = found.map(|ids| ids[usize::from(wants_session)]);
+            reply(found.map(|id| if job.own_group() == Some(id.0) { job.pid } else { id }))
         }
         Describe => describe(table, caller, job.usage()).into(),
         SwapName(new) => table.process(own).swap_name(caller.thread, new.as_deref()).into(),

@@ -112,6 +112,14 @@ impl Origin {
 }
 
 impl OriginState {
+    /// The pid that its commands are to find for the program: an adopted one's, while its proxy has that.
+    pub(crate) fn pid_for_commands(&self) -> i32 {
+        let launcher = std::process::id();
+        let words = std::fs::read(format!("/proc/{}/cmdline", self.pid.0)).unwrap_or_default();
+        let is_proxy = words == format!("tessellate\0proxy\0{launcher}\0").as_bytes();
+        if is_proxy { self.pid.0 } else { launcher as i32 }
+    }
+
     /// What the program calls a real process.
     pub(crate) fn id_of(&self, pid: i32) -> Tid {
         let own = (pid == std::process::id() as i32).then_some(self.pid);
@@ -173,10 +181,14 @@ impl OriginState {
         sent.signal == 0 || self.claim_signal(child, sent)
     }
 
-    /// The program's group, if that command is in it. To the kernel it is then in the launcher's.
+    /// The program's group, if that command is in it. To the kernel it is then in another.
     fn programs_group_of(&self, thread: i32) -> Option<Tid> {
         let launchers = process_group();
-        (Stat::of(thread)?.relatives()[1] == launchers.0).then_some(())?;
+        let real = Stat::of(thread)?.relatives()[1];
+        if self.own_group() == Some(real) {
+            return Some(self.pid);
+        }
+        (real == launchers.0).then_some(())?;
         let mut line = std::iter::successors(status(thread).ok(), |it| status(it.ppid).ok());
         let started = line.find_map(|it| self.running_sender(it.tgid));
         let table = self.table.lock();
@@ -317,8 +329,11 @@ impl RealProcesses for OriginState {
         self.reserved.lock().get(&child).map(|it| it.pid)
     }
 
-    fn commands(&self) -> Vec<i32> {
-        self.family.mark.living().into_iter().flatten().collect()
+    fn commands_in_own_group(&self) -> Vec<i32> {
+        let groups = [Some(process_group().0), self.own_group()];
+        let is_in =
+            |&pid: &i32| Stat::of(pid).is_some_and(|it| groups.contains(&Some(it.relatives()[1])));
+        self.family.mark.living().into_iter().flatten().filter(is_in).collect()
     }
 }
 

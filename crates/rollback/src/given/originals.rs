@@ -297,6 +297,13 @@ impl Given {
         })
     }
 
+    /// Whether the first launcher had it with no name, and could read it.
+    pub fn was_scratch(&self, number: i32) -> bool {
+        let originals = self.originals.lock();
+        let original = originals.as_ref().and_then(|all| all.0.get(&number));
+        original.is_some_and(|it| it.can_be_read() && it.name.is_none())
+    }
+
     /// Moves an offset back to where a job without a checkpoint first found it.
     pub fn rewind(&self, number: i32, offset: u64) -> Result<()> {
         let Ok(slot) = self.get(number) else { return Ok(()) };

@@ -38,6 +38,13 @@ impl Plan<'_> {
         number == libc::STDIN_FILENO || self.launch.given.was_for_update(number)
     }
 
+    /// An adopted program may have had it from a script that has ended since.
+    fn was_scratch(&self, number: i32) -> bool {
+        self.launch.settings.was_adopted
+            && number > libc::STDERR_FILENO
+            && self.launch.given.was_scratch(number)
+    }
+
     pub(super) fn check_given(&self, key: Key, wanted: &Wanted) -> Result<()> {
         let Some(number) = wanted.saved.given.filter(|_| !wanted.is_only_copy()) else {
             return Ok(());
@@ -84,7 +91,7 @@ impl Plan<'_> {
         match slot {
             _ if self.image.is_none() => {}
             None => ensure!(
-                !wanted.names.is_empty(),
+                !wanted.names.is_empty() || self.was_scratch(number),
                 "descriptor {number} must be a file, as it was before"
             ),
             Some(slot) => ensure!(
@@ -142,6 +149,8 @@ impl Plan<'_> {
             let is_news = self.image.is_some() && !self.is_unwritten(wanted);
             if let Some(name) = wanted.names.first().filter(|_| is_news) {
                 observer.warn(&format!("the program's output goes on into {}", name.display()));
+            } else if self.image.is_some() && wanted.names.is_empty() && !self.is_recovery {
+                observer.warn(&format!("descriptor {number} was a deleted file, and is now a copy that only the job has"));
             }
             return self.stage_unwritten(wanted);
         };

@@ -3,6 +3,7 @@
 //! `std::process::Command` will not do: it searches `PATH`, reorders the environment, has no safe
 //! way to pass descriptors beyond the first three, and gives a pid only once all that is known.
 
+mod alias;
 mod family;
 mod helper;
 mod line;

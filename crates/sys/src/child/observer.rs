@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::alias::Alias;
 use super::path_calls::{DEBUGGER, Sighting, program_of, sightings};
 use super::pipework::{Leaver, Pipework};
 use super::placeholder::set_death_signal;
@@ -64,13 +65,14 @@ const FORBIDDEN: &str = "could not be traced";
 
 impl Observer {
     /// For a process that waits for its program. An error completes "a child ...".
-    /// Its descendants are kept off the `lost` pids.
+    /// Its descendants are kept off the `lost` pids, and find us as `known`.
     pub fn new(
         child: i32,
         matters: fn(&Sighting) -> bool,
         lost: &[i32],
+        known: i32,
     ) -> Result<Observer, String> {
-        let forked = fork_helper(|socket| life(&socket, child, matters, lost));
+        let forked = fork_helper(|socket| life(&socket, child, matters, lost, known));
         let (pid, socket) = forked.map_err(|_| FORBIDDEN)?;
         let observer = Observer { pid, socket };
         match receive(&observer.socket) {
@@ -144,10 +146,11 @@ fn life(
     child: i32,
     matters: fn(&Sighting) -> bool,
     lost: &[i32],
+    known: i32,
 ) -> io::Result<()> {
     // If we were stopped with the launcher's group, we could not end when it is killed.
     set_group(0, 0)?;
-    let launcher = Launcher::heed()?;
+    let launcher = Launcher::heed(known)?;
     Tracee::seize_calls(child)?;
     send(socket, &Report::Attached)?;
     let mut shields = Shields::default();
@@ -189,6 +192,7 @@ fn follow(
     let mut postponed = Postponed::default();
     let (mut has_program, mut has_begun) = (false, false);
     let (mut met, mut pipework) = (BTreeSet::new(), Pipework::default());
+    let mut alias = Alias::new(launcher.1, launcher.0 as i32);
     while !launcher.has_ended() {
         let (tracee, stop) = match await_stop() {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
@@ -196,6 +200,7 @@ fn follow(
             next => next?.ok_or(io::ErrorKind::NotFound)?,
         };
         postponed.wake(tracee);
+        alias.iter_mut().for_each(|it| it.note_stop(tracee, matches!(stop, Stop::AtCall)));
         if let Stop::Ended(status) = stop {
             met.remove(&tracee.0);
             if let Some(leaver) = pipework.end_thread(tracee, status.signal()) {
@@ -248,6 +253,8 @@ fn follow(
                     {
                         let _ = tracee.skip_call(result);
                         seen = Ok(Vec::new());
+                    } else if let (Some(alias), Ok(seen)) = (&mut alias, &seen) {
+                        alias.begin_call(tracee, call, seen);
                     }
                 }
                 None => {
@@ -321,17 +328,17 @@ fn has_program_ended(mut socket: &UnixStream) -> io::Result<bool> {
     socket.read_exact(&mut answer).map(|()| answer == [1])
 }
 
-/// The helper's parent, by its pid.
-struct Launcher(u32);
+/// The helper's parent, by its pid, and by the one that the children know.
+struct Launcher(u32, i32);
 
 impl Launcher {
     /// Its end will interrupt our waits: every second, since the first signal may come between two.
-    fn heed() -> io::Result<Launcher> {
+    fn heed(known: i32) -> io::Result<Launcher> {
         extern "C" fn ring_again(_: i32) {
             // SAFETY: it takes only a number.
             unsafe { libc::alarm(1) };
         }
-        let launcher = Launcher(parent_id());
+        let launcher = Launcher(parent_id(), known);
         // SAFETY: zeroes are a valid action, and the handler makes only a call that is safe there.
         unsafe {
             let mut action: libc::sigaction = std::mem::zeroed();
@@ -350,9 +357,13 @@ impl Launcher {
         seen: &Result<Vec<Sighting>, &str>,
     ) -> Option<i32> {
         let pid = self.0 as i32;
-        let is_own = |it: &Sighting| Path::new(&it.path).starts_with(format!("/proc/{pid}"));
+        let is_own = |it: &Sighting| {
+            [pid, self.1].iter().any(|pid| Path::new(&it.path).starts_with(format!("/proc/{pid}")))
+        };
         match call {
-            Call::Native(libc::SYS_kill, [to, ..]) if to as i32 == pid => Some(-libc::ESRCH),
+            Call::Native(libc::SYS_kill, [to, ..]) if [pid, self.1].contains(&(to as i32)) => {
+                Some(-libc::ESRCH)
+            }
             Call::Native(libc::SYS_getppid, _) => {
                 (Stat::of(tracee.0)?.relatives()[0] == pid).then_some(1)
             }

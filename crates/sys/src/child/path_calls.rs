@@ -200,7 +200,7 @@ fn past_own_link(thread: i32, path: &Path) -> Option<PathBuf> {
 }
 
 /// Empty for a null pointer, and `None` if the call will fail.
-fn read_text(thread: i32, mut address: u64) -> Result<Option<PathBuf>, &'static str> {
+pub(super) fn read_text(thread: i32, mut address: u64) -> Result<Option<PathBuf>, &'static str> {
     let mut text = Vec::new();
     while address != 0 {
         let mut piece = vec![0; (PAGE - address % PAGE) as usize];

@@ -253,7 +253,12 @@ impl Machine for Guest {
     }
 
     fn thread_cpu_time(&self) -> Duration {
-        self.cpu_time_elsewhere + self.handle.cpu_time()
+        let (own, as_child) = self.handle.split_cpu_time();
+        self.cpu_time_elsewhere + own + as_child.unwrap_or_default()
+    }
+
+    fn played_cpu_time(&self) -> Option<Duration> {
+        self.handle.played_cpu_time()
     }
 
     fn usage(&mut self) -> Usage {
@@ -329,6 +334,7 @@ impl Machine for Guest {
         self.stop_others()?;
         self.borrowing.give_back(&mut self.host.vcpu);
         self.faults.become_child();
+        self.handle.begin_child();
         Ok(())
     }
 
@@ -341,11 +347,15 @@ impl Machine for Guest {
         for region in reprotected.iter().rev() {
             self.mappings.protect_regions(region.span, region.mapping.prot).expect(all_there);
         }
+        self.handle.end_child();
+        // It may have been set by the child's clock.
+        self.poke_at = self.poke_at.map(|_| Duration::ZERO);
         self.resume_others();
     }
 
     fn snapshot(&mut self, left_out: &[Span]) -> Layout {
-        child::snapshot_of_job(self, left_out)
+        let cpu_time = self.played_cpu_time().unwrap_or_default();
+        Layout { cpu_time, ..child::snapshot_of_job(self, left_out) }
     }
 
     fn job(&mut self) -> &mut dyn Machine {

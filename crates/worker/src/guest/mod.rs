@@ -445,6 +445,10 @@ impl Guest {
     /// The greatest of three lower bounds: the sum, this thread's last answer with what it has used
     /// since, and any answer that another thread may have told it of.
     fn with_best_cpu_time(&mut self, sum: Usage) -> Usage {
+        if self.handle.split_cpu_time().1.is_some() {
+            let cpu = self.link.mesh.raise_high_water(sum.cpu.as_nanos() as u64);
+            return Usage { cpu: Duration::from_nanos(cpu), ..sum };
+        }
         let least = sum.cpu.max(self.cpu_time_of_others + self.thread_cpu_time());
         let cpu = Duration::from_nanos(self.link.mesh.raise_high_water(least.as_nanos() as u64));
         // Read again, since `cpu` may count what this thread has used in the meantime.

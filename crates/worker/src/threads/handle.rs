@@ -30,6 +30,16 @@ pub struct ThreadHandle {
     destination: Mutex<Option<NodeId>>,
     /// A bit for each tick, with the latest lowest.
     history: AtomicU8,
+    lent: Mutex<Lent>,
+}
+
+/// The CPU time that a thread has spent as a forked child.
+#[derive(Default)]
+struct Lent {
+    /// For how many it stands now, each the child of the one before, and its clock when the first began.
+    depth: u32,
+    since: Duration,
+    earlier: Duration,
 }
 
 impl ThreadHandle {
@@ -49,11 +59,43 @@ impl ThreadHandle {
             moves,
             destination,
             history,
+            lent: Mutex::default(),
         }
     }
 
     pub fn cpu_time(&self) -> Duration {
         self.kicker.cpu_time()
+    }
+
+    pub fn begin_child(&self) {
+        let mut lent = self.lent.lock();
+        if lent.depth == 0 {
+            lent.since = self.cpu_time();
+        }
+        lent.depth += 1;
+    }
+
+    pub fn end_child(&self) {
+        let mut lent = self.lent.lock();
+        lent.depth -= 1;
+        if lent.depth == 0 {
+            lent.earlier = lent.earlier + self.cpu_time() - lent.since;
+        }
+    }
+
+    /// That of the outermost child, which includes the others'.
+    pub fn played_cpu_time(&self) -> Option<Duration> {
+        let is_outermost = self.lent.lock().depth == 1;
+        self.split_cpu_time().1.filter(|_| is_outermost)
+    }
+
+    /// Its own, which stands still while it is a child, and what it has used as that.
+    pub fn split_cpu_time(&self) -> (Duration, Option<Duration>) {
+        let (lent, now) = (self.lent.lock(), self.cpu_time());
+        match lent.depth {
+            0 => (now - lent.earlier, None),
+            _ => (lent.since - lent.earlier, Some(now - lent.since)),
+        }
     }
 
     /// Makes sure that the thread sees it, whether it is running or asleep.

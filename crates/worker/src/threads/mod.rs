@@ -33,6 +33,8 @@ struct State {
     threads: FxHashMap<Tid, Arc<ThreadHandle>>,
     /// Used by threads that have left.
     departed_cpu_time: Duration,
+    /// The part of that which was no forked child's.
+    departed_own_cpu_time: Duration,
     /// How many threads this node has sent to each node, and how many it has received.
     sent: Vec<u64>,
     arrivals: u64,
@@ -89,7 +91,10 @@ impl ThreadTable {
 
     pub fn join(&self, tid: Tid, handle: Arc<ThreadHandle>, is_in_child: bool) {
         let mut state = self.state.lock();
-        state.in_children.extend(is_in_child.then_some(tid));
+        if is_in_child {
+            state.in_children.insert(tid);
+            handle.begin_child();
+        }
         if state.stops(tid) {
             handle.status.raise(Interrupt::Stop);
         }
@@ -99,8 +104,9 @@ impl ThreadTable {
 
     pub fn leave(&self, tid: Tid) {
         let mut state = self.state.lock();
-        let cpu_time = state.threads.remove(&tid).expect("it joined").cpu_time();
-        state.departed_cpu_time += cpu_time;
+        let handle = state.threads.remove(&tid).expect("it joined");
+        state.departed_cpu_time += handle.cpu_time();
+        state.departed_own_cpu_time += handle.split_cpu_time().0;
         state.in_children.remove(&tid);
         state.late.remove(&Actor::Guest(tid));
         self.note_fewer_running(&mut state);
@@ -172,6 +178,12 @@ impl ThreadTable {
     pub fn cpu_time(&self) -> Duration {
         let state = self.state.lock();
         state.departed_cpu_time + state.threads.values().map(|thread| thread.cpu_time()).sum()
+    }
+
+    /// The same, without the time of forked children.
+    pub fn own_cpu_time(&self) -> Duration {
+        let state = self.state.lock();
+        state.departed_own_cpu_time + state.threads.values().map(|it| it.split_cpu_time().0).sum()
     }
 
     pub fn freeze(&self, asker: Asker, forker: Tid) {

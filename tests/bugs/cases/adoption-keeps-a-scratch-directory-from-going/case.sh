@@ -20,6 +20,17 @@ else
 fi
 touch "$dir/go"
 ends 40 $pid || unsure "it did not end"
-[ $status = 0 ] && holds "it finished"
-[ $status = 1 ] && bug "the program fails: $(tail -n 1 "$dir/said")"
-unsure "status $status: $(cat "$dir/err")"
+[ $status != 1 ] || bug "the program fails: $(tail -n 1 "$dir/said")"
+[ $status = 0 ] || unsure "status $status: $(cat "$dir/err")"
+[ -z "${CONTROL:-}" ] || holds "it finished"
+ends 40 $launcher && [ -z "$(ls -A)" ] || bug "it has left $(ls -A)"
+
+# After a stop, the job is still found in the program's directory.
+rm "$dir/go" "$dir/said" "$dir/err"
+"$dir/program" "$dir/go" >/dev/null 2>"$dir/said" & pid=$!
+within 20 grep -q ready "$dir/said" || unsure "it did not start"
+"$ts" adopt $pid -n 3 2>"$dir/err" & launcher=$!
+within 30 grep -q "adopted process" "$dir/err" && kill $launcher && ends 40 $launcher || unsure "no stop: $(cat "$dir/err")"
+touch "$dir/go"
+timeout 60 "$ts" resume scratch/.tessellate/program-* >/dev/null 2>>"$dir/said" && [ ! -e scratch ] || bug "after a stop: $(tail -n 1 "$dir/said")"
+holds "it finished"

@@ -34,6 +34,7 @@ impl OriginState {
         for (&id, placeholder) in kept {
             self.reserved.lock().insert(id, placeholder.clone());
             *placeholder.owner.lock() = Some(Arc::downgrade(self));
+            self.make_own_group();
             self.mirror_group(id);
         }
     }
@@ -77,7 +78,7 @@ impl OriginState {
         let started = table.children.get(&group).and_then(|leader| leader.real_pid);
         drop(table);
         match group == own {
-            true => process_group().0,
+            true => self.own_group().filter(|_| own == self.pid).unwrap_or(process_group().0),
             false => {
                 started.or(self.reserved.lock().get(&group).map(|it| it.pid)).unwrap_or(group.0)
             }

@@ -1,6 +1,7 @@
 //! A child's real process. It holds the child's pid, and later runs its program. Each has a thread.
 
 mod keeping;
+mod own_group;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -16,6 +17,7 @@ use tessellate_sys::child::{
 use tessellate_tasks::Role;
 use tessellate_types::Tid;
 
+pub(super) use self::own_group::OwnGroup;
 use super::outside::Sender;
 use crate::OriginState;
 use crate::files::{Description, Exclusion};
@@ -88,6 +90,7 @@ impl Placeholder {
         // Its parent may be ending just now.
         let new = make().or_else(|_| make())?;
         let placeholder = job.reserved.lock().entry(id).or_insert(new).clone();
+        job.make_own_group();
         job.mirror_group(id);
         Ok(placeholder)
     }
@@ -245,6 +248,7 @@ fn watch(job: &Arc<OriginState>, id: Tid, pid: i32, started: Started) {
         }
     };
     // On Linux, a signal that it has sent is pending before its end is known.
+    job.await_groups_signals();
     job.events.await_signals();
     let cpu = CpuTimes { user: exit.user_cpu, system: exit.system_cpu };
     job.files.child_has_ended(pid);
