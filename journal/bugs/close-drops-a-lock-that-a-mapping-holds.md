@@ -6,6 +6,9 @@
 
 **Cause.** the lock seems to go with the last descriptor, as origin/src/files/mapped has a description of its own. Not traced.
 
-**Open.** No fix has been tried yet. A mapping has a description of its own (`keep`), since nobody counts a file's mappings. To keep the program's instead would hold the lock until the next sweep: past a forked child's exit, or another thread's `munmap`. That could hang a job that now works. Mappings must first be counted for each description.
+**Fix.** A description that is both locked and mapped is kept in its process's table, under a hidden number, as those of an unfinished call are. So checkpoints hold it, and an exit or `execve` closes it.
+It is let go when the process first unmaps any part of that file, so it never lasts longer than on Linux. [It can still go too soon](first-unmapping-drops-a-mappings-lock.md).
+
+**Cost.** In a job that takes locks, each `mmap` of a file reads one file in `/proc`.
 
 **Test.** `tests/bugs/cases/close-drops-a-lock-that-a-mapping-holds`.

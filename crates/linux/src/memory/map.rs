@@ -33,6 +33,10 @@ pub fn mmap(
     }
     let mut replaced = Vec::new();
     let start = make(cx, addr, len, flags, mapping, &mut replaced);
+    if start.is_err() {
+        // The origin must not hold a lock for it.
+        replaced.push(Region { span: Span::at(addr, 0), mapping });
+    }
     match mapping.backing {
         Backing::File { .. } => files::remapped(cx.machine, cx.thread.caller(), &replaced),
         Backing::Zeroes => note_unmapped(cx, &replaced),

@@ -108,6 +108,9 @@ impl Request<'_> {
             l_pid: lock.pid,
         };
         self.blocking(|| lock_range(file.as_fd(), command, &mut real))?;
+        if !is_posix {
+            self.keep_if_locked_and_mapped(&file)?;
+        }
         Ok(FileReply::Lock(RangeLock {
             kind: real.l_type,
             whence: real.l_whence,
@@ -134,7 +137,8 @@ impl Request<'_> {
         };
         let file = self.file(fd)?;
         self.files.will_change_lock(&file, call)?;
-        done(self.blocking(|| fs::flock(&file, operation)))
+        self.blocking(|| fs::flock(&file, operation))?;
+        done(self.keep_if_locked_and_mapped(&file))
     }
 
     pub fn seek(&self, fd: Fd, offset: i64, whence: i32) -> Outcome {

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::{RangeBounds, RangeInclusive};
 use std::os::fd::AsFd;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use tessellate_hostfs::Inode;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Fd;
 use tessellate_sys::process::first_thread;
@@ -12,6 +13,9 @@ use tessellate_types::Tid;
 
 use super::Description;
 use super::named_pipes::WaitingReaders;
+
+/// The hidden numbers below those of any thread's call.
+const FOR_MAPPINGS: RangeInclusive<Fd> = Fd(i32::MIN)..=Fd(i32::MIN / 2);
 
 const STANDARD: [Fd; 3] = [Fd(0), Fd(1), Fd(2)];
 
@@ -34,6 +38,8 @@ pub struct Table {
     /// Whether the process has ever asked for a lock that closing any descriptor releases.
     pub has_posix_locks: bool,
     pub waiting_readers: WaitingReaders,
+    /// The descriptions from which the process has mappings, in case it goes on to lock one.
+    pub mapped: Vec<Weak<Description>>,
     /// Whether it is the program's, whose pid is the launcher's, so that `/proc/PID` must follow it.
     is_shown: bool,
 }
@@ -47,6 +53,7 @@ impl Table {
             limit,
             has_posix_locks: false,
             waiting_readers: WaitingReaders::default(),
+            mapped: Vec::new(),
             is_shown: false,
         }
     }
@@ -86,6 +93,7 @@ impl Table {
             slots,
             has_posix_locks: false,
             waiting_readers: WaitingReaders::default(),
+            mapped: Vec::new(),
             is_shown: false,
             cwd: self.cwd.clone(),
             ..*self
@@ -99,6 +107,22 @@ impl Table {
 
     pub fn take_kept(&mut self, thread: Tid) -> Vec<Arc<Description>> {
         hidden(thread).filter_map(|fd| self.slots.remove(&fd)).map(|slot| slot.file).collect()
+    }
+
+    /// Holds a description for the sake of its lock, as its mapping does on Linux.
+    pub fn keep_for_mapping(&mut self, file: &Arc<Description>) {
+        let mut kept = self.slots.range(FOR_MAPPINGS);
+        if !kept.any(|(_, slot)| Arc::ptr_eq(&slot.file, file)) {
+            let free = (i32::MIN..0).map(Fd).find(|fd| !self.slots.contains_key(fd));
+            self.put(free.expect("no process has so many"), file.clone(), true);
+        }
+    }
+
+    /// The process has lost a mapping of the file.
+    pub fn take_kept_for_mappings(&mut self, inode: Inode) -> Vec<Arc<Description>> {
+        self.mapped.retain(|it| it.upgrade().is_some_and(|it| it.inode != inode));
+        let gone = self.slots.extract_if(FOR_MAPPINGS, |_, slot| slot.file.inode == inode);
+        gone.map(|(_, slot)| slot.file).collect()
     }
 
     pub fn get(&self, fd: Fd) -> Result<Arc<Description>, Errno> {

@@ -51,6 +51,10 @@ impl Request<'_> {
             self.cancel.check()?;
             mapped.change_ended.wait_for(&mut changing, CANCEL_POLL);
         }
+        drop(changing);
+        if matches!(reply, FileReply::Mappable { file: Some(_), .. }) {
+            self.note_mapping_of(&file)?;
+        }
         Ok(reply)
     }
 

@@ -6,6 +6,7 @@ mod calls;
 mod copies;
 mod direct;
 mod exchange;
+mod locks;
 mod program;
 mod read_pages;
 mod served;
