@@ -1,7 +1,7 @@
 //! Code that a program has generated may have `rdpid`, which cannot trap and names a node's own core.
 //! It is searched when it can no longer run, and so before the program's status counts.
 
-use tessellate_types::{Addr, Marks, Region, USER_SPACE};
+use tessellate_types::{Addr, Marks, PAGE_SIZE, Region, USER_SPACE};
 
 use super::layout::STACK_AREA;
 use super::limits::terms;
@@ -31,6 +31,9 @@ pub fn check_code(cx: &mut Context, regions: &[Region]) {
     }
     let (mut tail, mut end) = (Vec::new(), Addr::NULL);
     for region in code {
+        if is_kernels(cx, region) {
+            continue;
+        }
         for piece in cx.machine.maybe_touched(region.span) {
             for (start, bytes) in cx.machine.read_touched(piece).unwrap_or_default() {
                 let joined = [if start == end { &tail[..] } else { &[] }, &bytes].concat();
@@ -45,6 +48,13 @@ pub fn check_code(cx: &mut Context, regions: &[Region]) {
             }
         }
     }
+}
+
+/// An adopted program has a copy of its kernel's vDSO, whose entries have been made to lead to ours.
+fn is_kernels(cx: &mut Context, region: &Region) -> bool {
+    const NAME: &[u8] = b"linux-vdso.so";
+    let head = cx.machine.read_bytes(region.span.start, PAGE_SIZE as usize).unwrap_or_default();
+    head.starts_with(b"\x7fELF") && head.windows(NAME.len()).any(|it| it == NAME)
 }
 
 fn could_mislead(cx: &mut Context) -> bool {
