@@ -5,6 +5,7 @@
 use std::fs;
 use std::path::Path;
 
+use tessellate_store::seal;
 use tessellate_types::JobId;
 
 use crate::client::last_status;
@@ -25,15 +26,15 @@ impl<'a> Title<'a> {
         let job_dir = site.job_dir.as_deref().expect("a record needs one");
         let entries = StateFiles::of_user().map(|files| files.unfinished()).unwrap_or_default();
         let last_used = entries.into_iter().find(|it| it.job == record.job).map(|it| it.job_dir);
-        let is_original = |other: &Path| {
-            is_its_job(other, record.job)
-                && fs::canonicalize(other).ok() != fs::canonicalize(job_dir).ok()
-        };
+        let is_this = |other: &Path| fs::canonicalize(other).ok() == fs::canonicalize(job_dir).ok();
+        let is_original = |other: &Path| is_its_job(other, record.job) && !is_this(other);
         let is_over = record.exit_status.is_some();
         let flaw = if JobDir::may_be_copy(job_dir, record.job)
-            || last_used.is_some_and(|it| is_original(&it))
+            || last_used.as_deref().is_some_and(is_original)
         {
             "is a copy"
+        } else if seal::is_ambiguous(job_dir) && !last_used.as_deref().is_some_and(is_this) {
+            "may be a copy"
         } else if !is_over
             && !Stamp::of(site, record).is_ok_and(|it| it.is_none_or(|it| !it.is_behind(record)))
         {

@@ -29,20 +29,51 @@ pub fn is_broken(directory: &Path) -> bool {
 
 /// `None` if it is missing or cannot be read, which shows nothing.
 pub fn fits(directory: &Path) -> Option<bool> {
+    Some(examine(directory)? != Finding::Copy)
+}
+
+/// Whether it [`fits`], but would in a copy of hard links too, and there is one.
+pub fn is_ambiguous(directory: &Path) -> bool {
+    examine(directory) == Some(Finding::Either)
+}
+
+#[derive(PartialEq)]
+enum Finding {
+    Original,
+    Copy,
+    Either,
+}
+
+fn examine(directory: &Path) -> Option<Finding> {
     // Through one descriptor, since a launcher that was only paused may be renewing it.
     let file = tessellate_sys::ours::open(&directory.join(NAME)).ok()?;
-    let (inode, born) = identity(&file.metadata().ok()?);
+    let facts = file.metadata().ok()?;
     let text = io::read_to_string(file).ok()?;
     let sealed: Vec<u128> = text.split(' ').map(|it| it.parse().ok()).collect::<Option<_>>()?;
-    let (&[sealed_inode, sealed_born], sealed_place) = sealed.split_first_chunk()?;
+    Some(judge(
+        sealed.split_first_chunk()?,
+        (identity(&facts), facts.nlink()),
+        identity(&directory.metadata().ok()?),
+    ))
+}
+
+fn judge(
+    (&[sealed_inode, sealed_born], sealed_place): (&[u128; 2], &[u128]),
+    ((inode, born), links): ((u64, u128), u64),
+    (place, place_born): (u64, u128),
+) -> Finding {
     // One machine's kernel may give times of birth where another's does not.
     let differ = |a: u128, b: u128| (a.min(b) > 0).then_some(a != b);
-    let (place, place_born) = identity(&directory.metadata().ok()?);
-    // Before format 4 it named no directory. In an overlay, a directory's number does not last.
-    let has_moved = sealed_place
-        .first_chunk()
-        .is_some_and(|&[number, born]| differ(born, place_born).unwrap_or(number != place.into()));
-    Some(!has_moved && sealed_inode == inode.into() && differ(born, sealed_born) != Some(true))
+    let has_moved = match *sealed_place {
+        _ if sealed_inode != inode.into() || differ(born, sealed_born) == Some(true) => true,
+        // In an overlay, a directory's number does not last.
+        [number, born, ..] => differ(born, place_born).unwrap_or(number != place.into()),
+        // Before format 4 it named no directory. But the original is older than its seal.
+        _ if links == 1 => false,
+        _ if differ(born, place_born) == Some(true) => place_born > born,
+        _ => return Finding::Either,
+    };
+    if has_moved { Finding::Copy } else { Finding::Original }
 }
 
 pub fn remove(directory: &Path) -> io::Result<()> {
@@ -58,4 +89,13 @@ pub fn remove(directory: &Path) -> io::Result<()> {
 fn identity(file: &Metadata) -> (u64, u128) {
     let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
     (file.ino(), born.map_or(0, |it| it.as_nanos()))
+}
+
+#[test]
+fn an_old_seal_with_two_links_proves_only_what_the_times_of_birth_do() {
+    let find =
+        |born, links, place_born| judge((&[7, born], &[]), ((7, born), links), (3, place_born));
+    assert!(find(20, 2, 10) == Finding::Original && find(20, 2, 30) == Finding::Copy);
+    assert!(find(0, 2, 0) == Finding::Either && find(20, 2, 20) == Finding::Either);
+    assert!(find(0, 1, 0) == Finding::Original);
 }
