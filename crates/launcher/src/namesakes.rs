@@ -15,11 +15,13 @@ use crate::record::{self, JobRecord};
 use crate::{Recipe, Site, parameters};
 
 /// Returns the directory among these that has the command's unfinished job, and makes `recipe` that
-/// job's. Whether it may go on is decided as for any other.
+/// job's. Whether it may go on is decided as for any other. `former_instances` are those that earlier
+/// releases would have given it.
 pub fn find_again(
     directories: Vec<PathBuf>,
     recipe: &mut Recipe,
     site: &mut Site,
+    former_instances: &[Vec<u8>],
 ) -> Option<PathBuf> {
     directories.into_iter().find(|directory| {
         let Some(earlier) = unfinished_in(directory) else { return false };
@@ -27,7 +29,10 @@ pub fn find_again(
         let mut pipes = Vec::new();
         if recipe.script.is_some() && earlier.recipe.instance == recipe.instance {
             pipes = take_names_of_pipes(&earlier.recipe, &mut candidate);
-        } else if earlier.lacks_facts && has_same_place(&earlier.recipe, recipe, site) {
+        } else if earlier.lacks_facts
+            && (former_instances.contains(&earlier.recipe.instance)
+                || may_have_same_place(&earlier.recipe, recipe, site))
+        {
             candidate.instance.clone_from(&earlier.recipe.instance);
         }
         let is_same = candidate.identity() == earlier.recipe.identity();
@@ -50,13 +55,18 @@ fn unfinished_in(directory: &Path) -> Option<JobRecord> {
     record.exit_status.is_none().then_some(record)
 }
 
-/// Whether two runs with one command are the same of their script's. An instance ends in its count.
-fn has_same_place(earlier: &Recipe, now: &Recipe, site: &Site) -> bool {
+/// For two runs with one command, the first of an earlier release. Those hashed `$TMPDIR` as it was,
+/// so a new one hides whether the two are the same of their script's. An instance ends in its count.
+fn may_have_same_place(earlier: &Recipe, now: &Recipe, site: &Site) -> bool {
     let count = |it: &Recipe| it.instance.rsplit(|&byte| byte == b'-').next().map(Vec::from);
+    let scratch = |it: &Recipe| it.env.iter().find(|it| it.0 == "TMPDIR").cloned();
     now.script.is_some()
+        && scratch(earlier) != scratch(now)
         && count(earlier) == count(now)
         && !parameters::has_other_output(earlier, now)
-        && parameters::that_differ(earlier, now, site).is_empty()
+        // Any other is refused.
+        && (!parameters::is_requeue(earlier, now)
+            || parameters::that_differ(earlier, now, site).is_empty())
 }
 
 /// Gives each named pipe in `now` the name that it first had. Returns both names of each.

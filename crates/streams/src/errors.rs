@@ -4,10 +4,11 @@
 //! write is noted first, without a sync, and a rollback overwrites those very bytes with spaces.
 //! What came before the cut is given again from a [`copy`], if the file has lost it.
 
+mod commands;
 mod copy;
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -17,13 +18,13 @@ use anyhow::Result;
 use blake3::Hasher;
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, fcntl_getfl, fstat, tell};
-use rustix::pipe::PIPE_BUF;
 use serde::{Deserialize, Serialize};
 use tessellate_formats::Kind;
 use tessellate_hostfs::terminal;
 use tessellate_hostfs::{FileIdentity, Location, Time, examine, inode_of, reopen};
 use tessellate_rollback::{Fence, Launch, Tracker, frame, unframe};
 
+use self::commands::Commands;
 use self::copy::ErrorCopy;
 use crate::log::{find, read};
 
@@ -60,6 +61,8 @@ struct Notes {
     place: u64,
     /// Writes that follow each other share an entry.
     last: Stretch,
+    /// Since one was started with that file.
+    commands: Option<Commands>,
 }
 
 #[derive(Default)]
@@ -75,13 +78,30 @@ impl ErrorFile {
         let (notes, copy) = &mut *self.0.lock();
         match notes.take().filter(|it| Arc::ptr_eq(&it.fence, &fence)) {
             None => *copy = ErrorCopy::at(&fence, Some(&mark)).unwrap_or_default().0,
-            Some(Notes { last, .. }) if last.hasher.count() == 0 => {}
-            Some(Notes { head, last, .. }) => {
-                _ = copy.seal(&fence, &mark, &[head, last.entry()].concat())
+            Some(notes) => {
+                let theirs = notes.commands.and_then(|it| it.finish(copy, &fence));
+                let own = (notes.last.hasher.count() > 0)
+                    .then(|| [notes.head, notes.last.entry()].concat());
+                own.or(theirs).inspect(|it| _ = copy.seal(&fence, &mark, it));
             }
         }
         let (name, last) = (format!("{PREFIX}{mark}"), Stretch::default());
-        *notes = Some(Notes { fence, name, head: Vec::new(), file: None, place: 0, last });
+        *notes = Some(Notes {
+            fence,
+            name,
+            head: Vec::new(),
+            file: None,
+            place: 0,
+            last,
+            commands: None,
+        });
+    }
+
+    /// A command is about to be started with `file`.
+    pub fn will_be_shared(&self, launch: &Launch, file: impl AsFd) {
+        if let Some(Notes { commands: commands @ None, .. }) = &mut self.0.lock().0 {
+            *commands = open_again(launch, file, OFlags::RDONLY).and_then(Commands::at_end_of);
+        }
     }
 
     /// `write` is to put `bytes` in `file`, at `offset` or else at its own.
@@ -104,12 +124,13 @@ impl ErrorFile {
         notes.save(&file, &Stretch::of(at, bytes));
         let outcome = write();
         let written = &bytes[..outcome.unwrap_or(0)];
-        copy.add(&notes.fence, written);
         let is_alone = place_after(written.len()) == Ok(at + written.len() as u64);
         let found = || find(&*open_again(launch, &file, OFlags::RDONLY)?, at, written).ok()?;
         if let Some(at) = if is_alone { Some(at) } else { found() } {
+            notes.commands.iter_mut().for_each(|it| it.pass_over(at, written, copy, &notes.fence));
             notes.add(at, written);
         }
+        copy.add(&notes.fence, written);
         if !is_alone || written.len() < bytes.len() {
             notes.save(&file, &Stretch::default());
         }
@@ -123,10 +144,13 @@ impl ErrorFile {
         let is_lost = !sealed.as_ref().is_some_and(|file| last.iter().all(|it| is_in(file, it)));
         // All that it holds now is another's.
         let rewritten = sealed.filter(|_| is_lost).and_then(|it| inode_of(&it));
-        for name in fence.list(PREFIX)?.into_iter().filter(|it| Some(it) >= mark.as_ref()) {
-            let path = fence.own(format!("{PREFIX}{name}"));
-            let (file, written) = load(launch, &path)?;
-            let file = file.filter(|it| inode_of(it) != rewritten);
+        let names = fence.list(PREFIX)?.into_iter().filter(|it| Some(it) >= mark.as_ref());
+        let paths = Vec::from_iter(names.map(|name| fence.own(format!("{PREFIX}{name}"))));
+        let all = paths.iter().map(|it| load(launch, it)).collect::<io::Result<Vec<_>>>()?;
+        let end = all.iter().flat_map(|it| &it.1).map(|it| it.0 + it.1).max().unwrap_or(0);
+        for (path, (file, written)) in paths.iter().zip(all) {
+            let file =
+                file.filter(|it| inode_of(it) != rewritten && !may_be_anothers(launch, it, end));
             file.iter().try_for_each(|file| written.iter().try_for_each(|it| blank(file, it)))?;
             file.iter().try_for_each(|it| it.sync_data())?;
             fs::remove_file(path)?;
@@ -216,18 +240,23 @@ fn refill(
     if !last.is_empty() && last.iter().all(|it| is_in(&own, it)) {
         return Ok(());
     }
-    if !copy.is_whole() {
+    if !copy.is_whole(fence) {
         terminal::tell(
             "warning: the program's earlier standard error is lost: use `2>>` to keep it",
         );
         return Ok(());
     }
-    let (bytes, at) = (copy.bytes(fence)?, own.metadata()?.len());
-    io::stderr().write_all(&bytes)?;
-    let last = &bytes[bytes.len().saturating_sub(PIPE_BUF)..];
-    let at = at + (bytes.len() - last.len()) as u64;
-    let at = find(&own, at, last)?.unwrap_or(at);
-    Ok(fs::write(seal, [head(&own), Stretch::of(at, last).entry()].concat())?)
+    let start = own.metadata()?.len();
+    let (before, last) = copy.give(fence, &mut io::stderr())?;
+    let at = find(&own, start + before, &last)?.unwrap_or(start + before);
+    Ok(fs::write(seal, [head(&own), Stretch::of(at, &last).entry()].concat())?)
+}
+
+/// Whether an earlier launcher's file goes on past the `end` of what the job wrote. Nothing shows
+/// whether that was appended, or another run has emptied the file and begun with the same lines.
+fn may_be_anothers(launch: &Launch, file: &File, end: u64) -> bool {
+    inode_of(file).is_none_or(|it| !launch.given.has(it))
+        && !read(file, end, MOST_JOINED).is_ok_and(|it| terminal::are_messages(&it))
 }
 
 fn birth(file: impl AsFd) -> Option<Time> {

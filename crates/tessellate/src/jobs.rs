@@ -226,11 +226,15 @@ pub fn of_script(
 }
 
 /// Where the command's job is, or is to be, if it is given no directory of its own.
-pub fn directory_for(recipe: &mut Recipe, site: &mut Site) -> PathBuf {
+pub fn directory_for(
+    recipe: &mut Recipe,
+    site: &mut Site,
+    former_instances: &[Vec<u8>],
+) -> PathBuf {
     let usual = crate::venue::job_dir_for(recipe, site.job_dir.as_deref());
     let has_own = site.job_dir.is_some() && recipe.script.is_none();
     let others = if has_own || usual.exists() { Vec::new() } else { siblings(&usual) };
-    find_again(others, recipe, site).unwrap_or(usual)
+    find_again(others, recipe, site, former_instances).unwrap_or(usual)
 }
 
 /// The jobs beside it that have the same program.

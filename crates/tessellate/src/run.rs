@@ -48,8 +48,10 @@ fn launch(arguments: RunArguments, run: Option<wrapper::Run>) -> Result<u8> {
     let program = resolve_program(binary.unwrap_or(&arguments.command[0]))?;
     let mut recipe = recipe(arguments, program.into())?;
     let shared_dir = venue::job_dir_for(&recipe, site.job_dir.as_deref());
-    let (script, place) = run.map(|it| (it.script, it.place)).unzip();
-    recipe.instance = [venue::array_task(), place.unwrap_or_default()].concat();
+    let (script, places) = run.map(|it| (it.script, it.places)).unzip();
+    let instance = |place: &str| [&venue::array_task(), place.as_bytes()].concat();
+    let mut instances = Vec::from_iter(places.unwrap_or_default().split(' ').map(instance));
+    recipe.instance = instances.remove(0);
     recipe.script = script;
     recipe.output = venue::redirected_output().filter(|_| !site.output_is_log);
     let is_hired = matches!(recipe.nodes, Nodes::Hired(_));
@@ -59,7 +61,7 @@ fn launch(arguments: RunArguments, run: Option<wrapper::Run>) -> Result<u8> {
     if recipe.checkpoint_every.is_some() {
         venue::warn_if_output_is_foreign();
     }
-    let job_dir = jobs::directory_for(&mut recipe, &mut site);
+    let job_dir = jobs::directory_for(&mut recipe, &mut site, &instances);
     tessellate_overseer::describe(|attempt| {
         attempt.set_job(&recipe.identity());
         attempt.set_directory(site.job_dir.as_ref().unwrap_or(&job_dir));

@@ -159,7 +159,8 @@ impl StandIn for Runs {
 pub struct Run {
     pub binary: OsString,
     pub script: String,
-    pub place: Vec<u8>,
+    /// As [`Places::next`] gives them.
+    pub places: String,
     pub script_began: SystemTime,
     /// The wrapper's.
     pub inbox: String,
@@ -207,7 +208,7 @@ pub fn enter(arguments: &mut RunArguments) -> Option<Run> {
         script_began,
         inbox: inbox.to_string_lossy().into(),
         script: script.to_string_lossy().into(),
-        place: place.into_encoded_bytes(),
+        places: place.to_string_lossy().into(),
     })
 }
 

@@ -1,5 +1,7 @@
 //! Ends what a time limit would have ended, while the run's pipes are still open.
 
+use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -31,7 +33,7 @@ pub fn end_script(family: &Family, run: &mut Unfinished, is_watched: bool) {
     runs.retain(|&it| status(it).is_ok_and(|it| it.tracerpid as u32 != std::process::id()));
     send(&runs, SIGTERM);
     wait_until(RUNS_PATIENCE, || have_ended(&runs));
-    await_readers(family, run, false);
+    await_readers(family, &run.pipes, false);
     slurm::await_end_of_grace_time();
 
     send(&family.everyone().0, SIGSTOP);
@@ -51,14 +53,14 @@ pub fn end_script(family: &Family, run: &mut Unfinished, is_watched: bool) {
 }
 
 /// For a script that goes on. Those end who would keep half an output, whatever the script does.
-pub fn end_consumers(family: &Family, run: &mut Unfinished) {
-    let mut readers = await_readers(family, run, true);
+pub fn end_consumers(family: &Family, pipes: &BTreeMap<i32, OwnedFd>, status: u8) {
+    let mut readers = await_readers(family, pipes, true);
     // `SIGTERM` gives a pipeline the status of a stop, which must not hide that of a halt.
-    if run.status != STOPPED {
+    if status != STOPPED {
         // A log's may still have the reason in their buffers.
         let of_log = family.readers_of_errors(true);
         readers.retain(|it| !of_log.contains(it));
-        end_with(&readers, run.status);
+        end_with(&readers, status);
         readers.clear();
     }
     // `make` deletes a half-made target only after a signal.
@@ -83,10 +85,11 @@ fn end_with(readers: &[i32], status: u8) {
 }
 
 /// Returns them, once they have taken all that there is, and wait for more.
-fn await_readers(family: &Family, run: &Unfinished, only_own: bool) -> Vec<i32> {
+fn await_readers(family: &Family, pipes: &BTreeMap<i32, OwnedFd>, only_own: bool) -> Vec<i32> {
     let (readers, numbers) = family.readers(only_own);
     let are_idle = || {
-        let is_empty = |number| !ioctl_fionread(&run.pipes[number]).is_ok_and(|it| it > 0);
+        let is_empty =
+            |number| pipes.get(number).is_none_or(|it| !ioctl_fionread(it).is_ok_and(|it| it > 0));
         numbers.iter().all(is_empty)
             && readers.iter().filter_map(|&it| stat(it)).all(|it| it.state == 'S')
     };

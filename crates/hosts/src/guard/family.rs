@@ -53,6 +53,11 @@ pub fn stat(pid: i32) -> Option<Stat> {
     Process::new(pid).ok()?.stat().ok().filter(|it| it.state != 'Z')
 }
 
+pub fn children(pid: i32) -> Vec<i32> {
+    let all = all_processes().into_iter().flatten().flatten().flat_map(|it| it.stat());
+    all.filter(|it| it.ppid == pid && it.state != 'Z').map(|it| it.pid).collect()
+}
+
 pub fn threads(pid: i32) -> impl Iterator<Item = i32> {
     Process::new(pid).and_then(|it| it.tasks()).into_iter().flatten().flatten().map(|it| it.tid)
 }
@@ -114,25 +119,52 @@ pub struct Family {
     /// Those that are left, from its parent to the script.
     pub ancestors: Vec<i32>,
     pub script: i32,
+    /// The children that the launcher began with, as for `> >(...)`.
+    kin: Vec<i32>,
     /// What it writes to, by its numbers. What all of the script's output goes through is left out.
     pipes: BTreeMap<i32, Pipe>,
 }
 
 impl Family {
-    /// `ancestors` have each its [`birth`]. `None` if the script has ended.
+    /// `ancestors` and `kin` have each its [`birth`]. `None` if the script has ended.
     pub fn of(
         launcher: i32,
-        ancestors: &[(i32, Option<u64>)],
+        [ancestors, kin]: [&[(i32, Option<u64>)]; 2],
         pipes: &BTreeMap<i32, OwnedFd>,
     ) -> Option<Family> {
         let lives = |&&(pid, born): &&(i32, Option<u64>)| born.is_some() && birth(pid) == born;
-        let script = ancestors.last().filter(lives)?.0;
+        ancestors.last().filter(lives)?;
         let own = std::process::id() as i32;
         let name = |(&number, pipe): (&i32, &OwnedFd)| Some((number, file(own, pipe.as_raw_fd())?));
+        let [ancestors, kin] =
+            [ancestors, kin].map(|all| all.iter().filter(lives).map(|it| it.0).collect());
+        Family::with(launcher, ancestors, kin, pipes.iter().filter_map(name))
+    }
+
+    /// Seen from a run's ancestor, which has some of its pipes too.
+    pub fn of_sharer(pid: i32, script: i32, is_runs: impl Fn(&Pipe) -> bool) -> Option<Family> {
+        let mut ancestors = Vec::from_iter(line_between(pid, script).filter(|&it| it != pid));
+        ancestors.reverse();
+        let descriptors = Process::new(pid).ok()?.fd().ok()?.flatten();
+        let written = descriptors.filter(|it| it.mode().contains(FDPermissions::WRITE));
+        let pipes = written.filter_map(|it| Some((it.fd, file(pid, it.fd).filter(&is_runs)?)));
+        Family::with(pid, ancestors, children(pid), pipes).filter(|it| !it.pipes.is_empty())
+    }
+
+    fn with(
+        launcher: i32,
+        ancestors: Vec<i32>,
+        kin: Vec<i32>,
+        pipes: impl Iterator<Item = (i32, Pipe)>,
+    ) -> Option<Family> {
+        let script = *ancestors.last()?;
         let common = standard_outputs(script);
-        let pipes = pipes.iter().filter_map(name).filter(|it| !common.contains(&it.1)).collect();
-        let ancestors = ancestors.iter().filter(lives).map(|it| it.0).collect();
-        Some(Family { launcher, ancestors, script, pipes })
+        let pipes = pipes.filter(|it| !common.contains(&it.1)).collect();
+        Some(Family { launcher, ancestors, script, kin, pipes })
+    }
+
+    pub fn pipes(&self) -> impl Iterator<Item = &Pipe> {
+        self.pipes.values()
     }
 
     /// Those that a shell may have made for a `|`. The Korn shell uses sockets.
@@ -165,8 +197,11 @@ impl Family {
         let all = all_processes().into_iter().flatten().flatten().flat_map(|it| it.stat());
         let all = Vec::from_iter(all.filter(|it| it.state != 'Z' && it.pid != self.launcher));
         let (mut found, mut ours, mut next) = (vec![self.script], Vec::new(), 0);
+        for &child in &self.kin {
+            if is_tessellate(child) { &mut ours } else { &mut found }.push(child);
+        }
         while let Some(&parent) = found.get(next) {
-            for child in all.iter().filter(|it| it.ppid == parent) {
+            for child in all.iter().filter(|it| it.ppid == parent && !self.kin.contains(&it.pid)) {
                 if is_tessellate(child.pid) { &mut ours } else { &mut found }.push(child.pid);
             }
             next += 1;
@@ -211,7 +246,7 @@ impl Family {
 }
 
 #[allow(clippy::ptr_arg)]
-fn is_nameless(pipe: &Pipe) -> bool {
+pub fn is_nameless(pipe: &Pipe) -> bool {
     [&b"pipe:"[..], b"socket:"].iter().any(|it| pipe.as_os_str().as_bytes().starts_with(it))
 }
 

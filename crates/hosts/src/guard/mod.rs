@@ -46,6 +46,8 @@ use self::watch::Watch;
 
 const ENDING: &str = "ending the batch job, since its script would go on past this command, which has \
     not finished; if the script sees the status all the same, add --script-checks-status";
+/// Has the pids of the children that the launcher began with.
+const KIN: &str = "TESSELLATE_GUARDED_CHILDREN";
 const STOPPED: u8 = 128 + SIGTERM as u8;
 const KILLED: u8 = 128 + SIGKILL as u8;
 
@@ -58,6 +60,8 @@ pub fn start_guard(is_standby: bool) -> Result<Option<String>> {
     }
     let name = Inbox::new_name();
     let mut first = guard_command(&Vec::from_iter(line.iter().map(|it| it.pid)), is_standby);
+    let kin = family::children(line[0].pid);
+    first.env(KIN, Vec::from_iter(kin.iter().map(i32::to_string)).join(" "));
     first.arg("--detach").stdin(OwnedFd::from(Inbox::open(&name)?.0)).stdout(Stdio::null());
     ensure!(first.process_group(0).status()?.success(), "cannot start a process");
     Ok(Some(name))
@@ -96,13 +100,16 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
         return Ok(guard_command(line, is_standby).spawn().map(drop)?);
     }
     let (&launcher, ancestors) = line.split_first().context("no launcher")?;
-    let births = Vec::from_iter(ancestors.iter().map(|&pid| (pid, family::birth(pid))));
+    let with_birth = |pid| (pid, family::birth(pid));
+    let kin = std::env::var(KIN).unwrap_or_default();
+    let kin = Vec::from_iter(kin.split(' ').flat_map(str::parse).map(with_birth));
+    let births = [&Vec::from_iter(ancestors.iter().copied().map(with_birth))[..], &kin];
     let Some(watcher) = ancestors.last().and_then(|&it| watch::inbox(it)) else { return Ok(()) };
     let inbox = Inbox(io::stdin().as_fd().try_clone_to_owned()?.into());
     let is_piped =
-        |pipes: &_| Family::of(launcher, &births, pipes).is_none_or(|it| it.hides_status());
+        |pipes: &_| Family::of(launcher, births, pipes).is_none_or(|it| it.hides_status());
     let Some(mut run) = await_end(&inbox, launcher, &watcher, is_piped) else { return Ok(()) };
-    let Some(family) = Family::of(launcher, &births, &run.pipes) else { return Ok(()) };
+    let Some(family) = Family::of(launcher, births, &run.pipes) else { return Ok(()) };
 
     let (is_hidden, is_nested) = (
         run.has_left_pipeline || family.hides_status(),
@@ -114,6 +121,7 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
         return Ok(());
     }
     let is_heeded = heed::may_be_heeded(&family, is_hidden);
+    family.pipes().for_each(|it| run.attempt.files.add_output(it));
     let of_log = family.readers_of_errors(false);
     for reader in family.readers(false).0.into_iter().filter(|it| !of_log.contains(it)) {
         family::files(reader, FDPermissions::WRITE)
@@ -134,7 +142,7 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
             say("a pipeline may hide that this command has not finished, so the batch job will \
                  fail if its script ends with status 0");
         }
-        end::end_consumers(&family, &mut run);
+        end::end_consumers(&family, &run.pipes, run.status);
     }
     (run.call, run.pipes) = Default::default();
     if family::is_pipe(io::stderr()) {
@@ -146,7 +154,7 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
         }
     }
     let end_script = || {
-        Family::of(launcher, &births, &run.pipes).inspect(|it| end::end_script(it, &mut run, true));
+        Family::of(launcher, births, &run.pipes).inspect(|it| end::end_script(it, &mut run, true));
     };
     watch.map_or(Ok(()), |it| it.keep(family.script, end_script))
 }

@@ -3,6 +3,7 @@
 //!
 //! A process has one tracer, so the first guard watches for all the later ones too.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
@@ -19,7 +20,7 @@ use super::family::{self, Family, birth, is_tessellate};
 use super::hold::{Hold, calls_a_server};
 use super::rehearsal::{self, Step};
 use super::steps::{Misstep, Rules};
-use super::{ENDING, Unfinished, next_call, say};
+use super::{ENDING, Unfinished, end, next_call, say};
 use crate::slurm;
 
 pub struct Debt {
@@ -28,6 +29,19 @@ pub struct Debt {
     status: u8,
     hold: Hold,
     line: Vec<(i32, SystemTime)>,
+}
+
+impl Debt {
+    /// They were spared while that process could have tried again, or written the rest.
+    fn end_readers_of(&self, ending: i32, script: i32) {
+        let is_runs =
+            |it: &PathBuf| family::is_nameless(it) && self.attempt.files.has_output_at(it);
+        if self.line.iter().any(|it| it.0 == ending)
+            && let Some(family) = Family::of_sharer(ending, script, is_runs)
+        {
+            end::end_consumers(&family, &Default::default(), self.status);
+        }
+    }
 }
 
 type Debts = Arc<Mutex<Vec<Debt>>>;
@@ -94,6 +108,9 @@ impl Watch {
                      --script-checks-status");
                 let _ = script.set_first_argument(status.into());
                 slurm::cancel_job();
+            }
+            if tracee != script && matches!(stop, Stop::Ending(_)) {
+                debts.iter().for_each(|it| it.end_readers_of(tracee.0, script.0));
             }
             let call = matches!(stop, Stop::AtCall).then(|| tracee.call()).flatten();
             let seen = call.map_or(Some(Vec::new()), |call| Sighting::of_call(tracee.0, call));

@@ -96,6 +96,13 @@ impl Files {
         }
         let given = child.descriptors.iter().map(|(_, file)| file).filter(|it| is_writer(it));
         given.for_each(|file| self.disks.child_may_write(file));
+        if let Some(host) = self.rollback.as_ref().map(|it| &it.host) {
+            for (_, file) in child.descriptors.iter().filter(|it| it.1.file_type.is_file()) {
+                if host.given.passed(file.inode).is_some() {
+                    host.streams.errors.will_be_shared(host, file);
+                }
+            }
+        }
         self.note_places();
         self.disks.expect_writes();
     }

@@ -2,28 +2,29 @@
 //! the job goes on, and it may have held a result.
 //!
 //! Each cut that follows a write leaves a *seal*. Its name has the cut's mark, and the copy's length and
-//! hash. Its content says where the last bytes are.
+//! checksum. Its content says where the last bytes are.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
-use blake3::Hasher;
+use crc32fast::Hasher;
+use rustix::pipe::PIPE_BUF;
 use tessellate_rollback::{Fence, can_grow};
 
 const NAME: &str = "said";
 const SEAL: &str = "said-";
-/// The copy must not take the room that the job needs.
-const MOST_KEPT: u64 = 64 << 20;
 const CHECKED_EVERY: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct ErrorCopy {
     file: Option<File>,
-    /// Of all that was written. The copy is whole if the hasher has had as much.
+    /// Of all that was written.
     len: u64,
-    hasher: Hasher,
+    /// Of the same. A recovery goes on from its value, and need not read the copy.
+    sum: Hasher,
+    has_missed_some: bool,
 }
 
 impl ErrorCopy {
@@ -34,9 +35,9 @@ impl ErrorCopy {
         let mut copy = ErrorCopy::default();
         let Some(seal) = earlier.pop() else { return Ok((copy, None)) };
         copy.len = seal.split('.').nth(1).and_then(|it| it.parse().ok()).unwrap_or_default();
-        let hashed = open(fence).and_then(|it| copy.hasher.update_reader(it.take(copy.len)));
-        if !hashed.is_ok_and(|it| seal.ends_with(&*it.finalize().to_hex())) {
-            copy.hasher.reset();
+        match seal.split('.').nth(2).and_then(|it| it.parse().ok()) {
+            Some(sum) => copy.sum = Hasher::new_with_initial(sum),
+            None => copy.has_missed_some = true,
         }
         Ok((copy, Some(path(fence, &seal))))
     }
@@ -44,33 +45,42 @@ impl ErrorCopy {
     /// A copy that has missed a byte grows no more.
     pub fn add(&mut self, fence: &Fence, bytes: &[u8]) {
         let (start, end) = (self.len, self.len + bytes.len() as u64);
-        if self.is_whole() && end <= MOST_KEPT {
+        if !self.has_missed_some {
             self.file = self.file.take().or_else(|| open(fence).ok());
             let fits = |it: &&File| {
                 start / CHECKED_EVERY == end / CHECKED_EVERY || can_grow(it, end).unwrap_or(false)
             };
-            if self
-                .file
-                .as_ref()
-                .filter(fits)
-                .is_some_and(|it| it.write_all_at(bytes, start).is_ok())
-            {
-                self.hasher.update(bytes);
-            }
+            let file = self.file.as_ref().filter(fits);
+            self.has_missed_some = file.is_none_or(|it| it.write_all_at(bytes, start).is_err());
+            self.sum.update(bytes);
         }
         self.len = end;
     }
 
-    pub fn is_whole(&self) -> bool {
-        self.hasher.count() == self.len
+    pub fn is_whole(&self, fence: &Fence) -> bool {
+        let read = || -> io::Result<u32> {
+            let (mut reader, mut sum) =
+                (BufReader::new(open(fence)?.take(self.len)), Hasher::new());
+            while let piece @ [_, ..] = reader.fill_buf()? {
+                sum.update(piece);
+                let len = piece.len();
+                reader.consume(len);
+            }
+            Ok(sum.finalize())
+        };
+        !self.has_missed_some && read().is_ok_and(|it| it == self.sum.clone().finalize())
     }
 
     pub fn seal(&self, fence: &Fence, mark: &str, content: &[u8]) -> io::Result<()> {
-        fs::write(path(fence, &format!("{mark}.{}.{}", self.len, self.hasher.finalize())), content)
+        let sum = (!self.has_missed_some).then(|| self.sum.clone().finalize().to_string());
+        fs::write(path(fence, &format!("{mark}.{}.{}", self.len, sum.unwrap_or_default())), content)
     }
 
-    pub fn bytes(&self, fence: &Fence) -> io::Result<Vec<u8>> {
-        crate::log::read(&open(fence)?, 0, self.len)
+    /// Returns how many bytes come before the last few, and those.
+    pub fn give(&self, fence: &Fence, to: &mut impl Write) -> io::Result<(u64, Vec<u8>)> {
+        let (file, before) = (open(fence)?, self.len.saturating_sub(PIPE_BUF as u64));
+        io::copy(&mut (&file).take(self.len), to)?;
+        Ok((before, crate::log::read(&file, before, self.len - before)?))
     }
 
     /// No recovery will go back further than that cut.

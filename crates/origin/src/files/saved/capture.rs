@@ -162,6 +162,10 @@ impl Capture<'_> {
             return Ok(Object::MadeUp { path, text: text.into(), has_been_read });
         }
         if let Some(number) = self.passed(file) {
+            if file.given.is_none() && file.file_type.is_file() {
+                let is_at_end = tell(file).is_ok_and(|it| file.len().is_ok_and(|len| it >= len));
+                return Ok(Object::Reopened { number, is_at_end });
+            }
             return Ok(Object::Passed(number));
         }
         if let Some(number) = self.rollback.host.streams.number_of(file.inode) {

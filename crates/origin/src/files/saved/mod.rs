@@ -85,6 +85,8 @@ enum Object {
     Timer(Schedule),
     Epoll(Vec<(Index, EpollEvent)>),
     MadeUp { path: ByteBuf, text: ByteBuf, has_been_read: bool },
+    /// The file that the launcher passes through under this number, which the guest has opened by name.
+    Reopened { number: i32, is_at_end: bool },
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

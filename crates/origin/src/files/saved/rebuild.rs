@@ -175,6 +175,15 @@ impl Builder<'_> {
                 self.host.given.pass_again(number)?;
                 return describe_given(self.host, number);
             }
+            Object::Reopened { number, .. } => {
+                self.host.given.pass_again(number)?;
+                let given = describe_given(self.host, number)?;
+                // A pipe or a terminal may have taken its place, or another user's file.
+                match reopen(&*given, at_once).ok().filter(|_| given.file_type.is_file()) {
+                    Some(real) => (real, None),
+                    None => return Ok(given),
+                }
+            }
             Object::Stream(number) => (reopen(&self.streams[&number], at_once)?, None),
             Object::Pipe(id) => (self.pipe_end(id, at_once)?, None),
             Object::Socket(id) => {
@@ -286,6 +295,7 @@ impl SavedDescription {
         *file.restored_listing.lock() = self.listing.clone();
         match self.object {
             Object::Passed(_) => return Ok(()),
+            Object::Reopened { .. } if file.given.is_some() => return Ok(()),
             Object::Named(_) | Object::Input(..) | Object::Stream(_) => {
                 restored.reopened(file.inode, &self.attributes)
             }
@@ -298,6 +308,7 @@ impl SavedDescription {
                 watched.iter().try_for_each(|&(it, event)| file.restore_watch(&all[it], event))?;
             }
             Object::File { .. }
+            | Object::Reopened { .. }
             | Object::Counter { .. }
             | Object::Timer(_)
             | Object::MadeUp { .. } => {}
@@ -331,6 +342,13 @@ impl SavedDescription {
         });
         let len_at_cut = match self.object {
             Object::File { key, given: Some(_), .. } if restored.is_interleaved(key) => {
+                return Some(SeekFrom::End(0));
+            }
+            // Such a file is never cut, and a later launcher may have another.
+            Object::Reopened { number, is_at_end }
+                if OFlags::from_bits_retain(self.former.flags).intersects(OFlags::ACCMODE)
+                    && (is_at_end || !host.given.get(number).is_ok_and(|it| it.is_attached)) =>
+            {
                 return Some(SeekFrom::End(0));
             }
             Object::File { key, given: Some(_), .. } => restored.left_alone(key),

@@ -3,6 +3,8 @@
 //! Their numbers will not do, since a script that is given again may skip its finished steps. So a
 //! run is known by what the script has set up for it, and is counted only among runs that are alike.
 
+mod released;
+
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::{OsStr, OsString};
 use std::fs;
@@ -15,28 +17,38 @@ use tessellate_sys::process::Stat;
 
 #[derive(Default)]
 pub struct Places {
-    counts: HashMap<blake3::Hash, u32>,
+    /// By the released format whose place it is, if any.
+    counts: HashMap<(Option<u32>, blake3::Hash), u32>,
 }
 
 impl Places {
-    /// For a process that is stopped at the start of the binary.
+    /// For a process that is stopped at the start of the binary. The first word is its place, and the
+    /// others are those that earlier releases would have given it.
     pub fn next(&mut self, pid: i32) -> String {
+        let formats = [None].into_iter().chain(released::FORMATS.map(Some));
+        Vec::from_iter(formats.map(|it| self.next_in(it, pid))).join(" ")
+    }
+
+    fn next_in(&mut self, format: Option<u32>, pid: i32) -> String {
         let (run, own) = (Path::new("/proc").join(pid.to_string()), Path::new("/proc/self"));
         // What the script was itself given may differ from one submission to the next.
-        let variables = &variables(&run) - &variables(own);
+        let variables = &variables(format, &run) - &variables(format, own);
         let own_files = BTreeSet::from_iter(files(own).map(|(_, name)| name));
         let files = files(&run).filter(|(_, name)| !own_files.contains(name));
         let files = BTreeSet::from_iter(files.map(|(number, name)| [number, name].join(&b'>')));
         let link = |name| fs::read_link(run.join(name)).unwrap_or_default().into_os_string();
-        let line = without_pids(&read(&run, "cmdline"), link("cwd").as_ref(), &lineage(pid));
+        let mut line = read(&run, "cmdline");
+        if format.is_none() {
+            line = without_pids(&line, link("cwd").as_ref(), &lineage(pid));
+        }
         let command = [link("exe").into_vec(), link("cwd").into_vec(), line];
 
         let (mut hasher, env) = (blake3::Hasher::new(), environment(&run));
         for part in command.iter().chain(&variables).chain(&files) {
-            let part = without_scratch(&env, part);
+            let part = if format.is_none() { without_scratch(&env, part) } else { part.clone() };
             hasher.update(&part.len().to_le_bytes()).update(&part);
         }
-        let count = self.counts.entry(hasher.finalize()).or_default();
+        let count = self.counts.entry((format, hasher.finalize())).or_default();
         *count += 1;
         format!("{}-{count}", &hasher.finalize().to_hex()[..32])
     }
@@ -61,13 +73,20 @@ fn environment(process: &Path) -> Vec<(OsString, OsString)> {
 }
 
 /// Each as `NAME=VALUE`.
-fn variables(process: &Path) -> BTreeSet<Vec<u8>> {
+fn variables(format: Option<u32>, process: &Path) -> BTreeSet<Vec<u8>> {
     let env = environment(process);
-    // A run with another `PATH` must find its stopped job, which says whether that will do.
-    let parameters = env.iter().filter(|(name, _)| name != "PATH" && may_be_parameter(&env, name));
-    parameters
-        .map(|(name, value)| [name.as_bytes(), &without_jobserver(value.as_bytes())].join(&b'='))
-        .collect()
+    let setting = |(name, value): &(OsString, OsString)| {
+        let value = match format {
+            Some(format) if released::counts(format, &env, name) => value.as_bytes().into(),
+            // A run with another `PATH` must find its stopped job, which says whether that will do.
+            None if name != "PATH" && may_be_parameter(&env, name) => {
+                without_jobserver(value.as_bytes())
+            }
+            _ => return None,
+        };
+        Some([name.as_bytes(), &value].join(&b'='))
+    };
+    env.iter().filter_map(setting).collect()
 }
 
 /// The regular files that it has open by a name, each after its number. Standard error is only a log.
