@@ -6,8 +6,8 @@ build job
 last=$(taskset -cp $$ | grep -o '[0-9]*$')
 "$dir/job" >out & program=$!
 within 30 test -e ready || unsure "it did not start"
-taskset -c "$last" "$ts" adopt $program --nodes 1 --job-dir "$dir/job.d" & job=$!
-within 60 eval 'gone $job || checkpoint' || unsure "it was not adopted"
+taskset -c "$last" "$ts" adopt $program --nodes 2 --job-dir "$dir/job.d" & job=$!
+within 60 eval 'gone $job || "$ts" checkpoint "$dir/job.d"' || unsure "it was not adopted"
 touch go; ends 60 $job || unsure "it did not end"
 [ "$status:$(cat out)" = 0:over ] && holds "it finished"
 bug "status $status"
