@@ -8,6 +8,6 @@
 
 **Fix.** If the program leads a group and the launcher does not, its children get a real group of their own. A process of ours leads that, and passes its signals on to the program.
 
-**Cost.** One more process for such a job. SIGKILL for that group halts the job. A launcher that has a terminal makes no such group, since its commands could not read the terminal from there: under a script that was started from a terminal the bug remains.
+**Cost.** One more process for such a job. SIGKILL for that group halts the job. A launcher that has a terminal makes no such group, since its commands could not read the terminal from there: under a script that was started from a terminal [the bug remains](untraced-kill-0-on-a-terminal-reaches-the-script.md).
 
 **Test.** `tests/bugs/cases/untraced-commands-kill-0-reaches-the-script`.

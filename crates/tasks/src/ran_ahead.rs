@@ -31,7 +31,7 @@ pub struct RanAhead {
 }
 
 /// When a command would end on Linux.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Due {
     /// How many bytes the feed's pipe must have had room for.
     pub reach: u64,

@@ -90,6 +90,10 @@ impl OriginState {
     }
 
     pub(crate) fn note_early(&self, Early { feed, programs, due, written }: Early) {
+        for &pid in &programs {
+            self.change_writer(pid, feed, |it| it.due = it.due.max(Some(due)));
+        }
+        let Some(written) = written else { return };
         let fate = |signal| written.fates.get(&signal).copied().flatten();
         let by_pipe = fate(libc::SIGPIPE).map(|it| match it {
             Fate::Exited(status) => Ending::Exited(status),
@@ -98,7 +102,6 @@ impl OriginState {
         let (&writer, forebears) = programs.split_last().expect("it is one of them");
         for &pid in forebears {
             self.change_writer(pid, feed, |it| {
-                it.due = Some(due);
                 // It is known only of a shell that passes its child's status on.
                 it.if_abandoned = match by_pipe.filter(|_| it.if_abandoned.is_some()) {
                     Some(Ending::Killed(_)) => it.if_abandoned,
@@ -107,7 +110,7 @@ impl OriginState {
             });
         }
         self.change_writer(writer, feed, |it| {
-            (it.due, it.if_abandoned) = (Some(due), it.if_abandoned.and(by_pipe));
+            it.if_abandoned = it.if_abandoned.and(by_pipe);
             for &signal in written.fates.keys() {
                 let (bit, dies) = (1 << (signal - 1), fate(signal) == Some(Fate::Killed(signal)));
                 it.dies_of = SigSet(it.dies_of.0 & !bit | if dies { bit } else { 0 });

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use libc::*;
@@ -32,6 +33,8 @@ pub struct Leaver {
     pub killed_by: Option<i32>,
     /// The command's other processes that do not just wait for each other.
     pub busy: BTreeSet<i32>,
+    /// Those that pass on what it has written.
+    pub downstream: BTreeSet<i32>,
     /// One of the command's has set a timer, which may end such a wait.
     pub has_timer: bool,
 }
@@ -40,6 +43,8 @@ pub struct Leaver {
 pub struct Written {
     /// The number of its inode.
     pub pipe: u64,
+    /// The pipes that its readers write to, and theirs.
+    pub leads_to: BTreeSet<u64>,
     pub bytes: u64,
     /// The [`uptime`] at the end of its last write.
     pub at: Duration,
@@ -61,6 +66,8 @@ struct Outflow {
 #[derive(Default)]
 struct Member {
     parent: i32,
+    /// The pipes that it could read when it began to write to one.
+    inputs: BTreeSet<u64>,
     outflows: BTreeMap<u64, Outflow>,
 }
 
@@ -86,6 +93,8 @@ pub struct Pipework {
     /// The pipes that the first program was given.
     inherited: Option<BTreeSet<u64>>,
     last_writers: BTreeMap<u64, i32>,
+    /// For each pipe, those that its readers have written to.
+    sequels: BTreeMap<u64, BTreeSet<u64>>,
     /// For a thread to do before its next write to a pipe.
     chores: BTreeMap<(Tracee, u64), VecDeque<Chore>>,
     has_timer: bool,
@@ -106,6 +115,12 @@ fn pipe_at(thread: i32, fd: impl std::fmt::Display) -> Option<Pipe> {
         Err(rustix::io::Errno::NOENT | rustix::io::Errno::SRCH) => None,
         Err(_) => Some(Pipe { number: ANY_PIPE, is_named: true }),
     }
+}
+
+fn pipes_of(thread: Tracee, is_meant: impl Fn(&fs::DirEntry) -> bool) -> BTreeSet<u64> {
+    let all = fs::read_dir(format!("/proc/{}/fd", thread.0)).into_iter().flatten().flatten();
+    let pipes = all.filter(is_meant).filter_map(|it| pipe_at(thread.0, it.file_name().display()));
+    pipes.map(|it| it.number).collect()
 }
 
 /// As `sort` and `xz` do. A language's runtime catches faults too, and is too large to be copied.
@@ -131,12 +146,7 @@ impl Pipework {
     pub fn note_program(&mut self, thread: Tracee) {
         self.threads.retain(|other, it| it.pid != thread.0 || *other == thread);
         self.judge_again(thread.0);
-        self.inherited.get_or_insert_with(|| {
-            let all =
-                fs::read_dir(format!("/proc/{}/fd", thread.0)).into_iter().flatten().flatten();
-            let pipes = all.filter_map(|it| pipe_at(thread.0, it.file_name().display()));
-            pipes.map(|it| it.number).collect()
-        });
+        self.inherited.get_or_insert_with(|| pipes_of(thread, |_| true));
     }
 
     fn judge_again(&mut self, pid: i32) {
@@ -167,6 +177,7 @@ impl Pipework {
         let pipe = pipe.and_then(|fd| pipe_at(thread.0, fd as i32));
         if let Some(pipe) = &pipe {
             self.last_writers.insert(pipe.number, pid);
+            self.note_inputs(thread, pid, pipe.number);
             if !self.is_inner(pipe) {
                 self.judge(thread, pid, pipe.number, (number == SYS_write).then_some(c));
                 if self.do_chore(thread, pid, pipe.number) {
@@ -177,6 +188,29 @@ impl Pipework {
         let (call, pipe) = (Some((number, arguments)), pipe.map(|it| it.number));
         self.threads.insert(thread, Thread { pid, call, pipe });
         false
+    }
+
+    fn note_inputs(&mut self, thread: Tracee, pid: i32, output: u64) {
+        let member = self.members.entry(pid).or_default();
+        if member.outflows.contains_key(&output) {
+            return;
+        }
+        // A link's own mode says how its file was opened.
+        let is_read = |it: &fs::DirEntry| it.metadata().is_ok_and(|it| it.mode() & S_IRUSR != 0);
+        for input in pipes_of(thread, is_read) {
+            member.inputs.insert(input);
+            self.sequels.entry(input).or_default().insert(output);
+        }
+    }
+
+    fn pipes_after(&self, first: u64) -> BTreeSet<u64> {
+        let (mut all, mut next) = (BTreeSet::new(), vec![first]);
+        while let Some(pipe) = next.pop() {
+            next.extend(
+                self.sequels.get(&pipe).into_iter().flatten().filter(|&&it| all.insert(it)),
+            );
+        }
+        all
     }
 
     fn outflow(&mut self, pid: i32, pipe: u64) -> &mut Outflow {
@@ -277,15 +311,20 @@ impl Pipework {
     }
 
     fn describe(&self, pid: i32) -> Option<Leaver> {
-        let Member { parent, outflows } =
+        let Member { parent, outflows, .. } =
             self.members.get(&pid).filter(|it| !it.outflows.is_empty())?;
         let written = outflows.iter().map(|(&pipe, it)| Written {
             pipe,
+            leads_to: self.pipes_after(pipe),
             is_last: self.last_writers.get(&pipe) == Some(&pid),
             ..it.written.clone()
         });
-        let (parent, written, has_timer) = (*parent, written.collect(), self.has_timer);
-        Some(Leaver { pid, parent, written, killed_by: None, busy: BTreeSet::new(), has_timer })
+        let (parent, written, has_timer) = (*parent, Vec::from_iter(written), self.has_timer);
+        let carries =
+            |pipe: &u64| written.iter().any(|it| it.pipe == *pipe || it.leads_to.contains(pipe));
+        let downstream = self.members.iter().filter(|it| it.1.inputs.iter().any(carries));
+        let (downstream, busy) = (downstream.map(|it| *it.0).collect(), BTreeSet::new());
+        Some(Leaver { pid, parent, written, killed_by: None, busy, downstream, has_timer })
     }
 
     /// Whether only another process of the command can wake it, or a signal.

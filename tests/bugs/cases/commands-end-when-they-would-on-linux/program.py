@@ -48,8 +48,10 @@ def say(*words: object) -> None:
 
 
 TEXTS = ["zgrep 1 reads.gz", "cat reads & wait", "cat reads | cat; exit 3", "timeout 999 cat reads"]
+TEXTS.append("exec bash -c 'gzip -dc reads.gz > >(cat)'")
 waiting = [start(it) for it in TEXTS]
 background = start(f"cat reads & echo $! >writer; ({LINGER}) >/dev/null")
+behind = start(f"gzip -dc reads.gz | cat & ({LINGER}) >/dev/null")
 TIDY = ["exec sort -S 1M -T . reads", "exec xz -dc reads.xz", "gzip -dc reads.gz | sort"]
 closed, ended = [start(it) for it in TIDY], [start(it) for it in TIDY[:2]]
 read, short, passed = pipeline("gzip -dc reads.gz"), pipeline("seq 9"), pipeline("seq 50000")
@@ -64,7 +66,8 @@ while not os.path.exists(sys.argv[1]):
 threading.Thread(target=threading.Event().wait, daemon=True).start()
 for text, command in zip(TEXTS, waiting, strict=True):
     say(text, ends_unread(command, command), command.returncode)
-say("background", background.wait(), len(output(background).read()))
+for command in background, behind:
+    say("background", command.wait(), len(output(command).read()))
 for command in closed:
     output(command).close()
     say("closed", command.wait())

@@ -31,16 +31,22 @@ pub struct Early<'a> {
     pub feed: u32,
     pub programs: Vec<i32>,
     pub due: Due,
-    pub written: &'a Written,
+    /// `None` if others of the command have passed that on.
+    pub written: Option<&'a Written>,
 }
 
 impl Outlet {
+    fn is_own(&self, written: &Written) -> bool {
+        [self.pipe, ANY_PIPE].contains(&written.pipe)
+    }
+
     fn ahead_by<'a>(&self, leaver: &'a Leaver) -> Option<(&'a Written, u64)> {
-        let is_meant = |it: &&Written| {
-            [self.pipe, ANY_PIPE].contains(&it.pipe)
-                && (!self.is_earlier_stage || it.bytes > PIPE_BYTES)
+        let is_meant = |it: &&Written| match self.is_own(it) {
+            true => !self.is_earlier_stage || it.bytes > PIPE_BYTES,
+            false => it.leads_to.contains(&self.pipe) && it.bytes > PIPE_BYTES,
         };
-        let written = leaver.written.iter().find(is_meant)?;
+        let written =
+            leaver.written.iter().filter(is_meant).max_by_key(|it| (self.is_own(it), it.at))?;
         self.feed.pump();
         let [before, after] = self.feed.history.lock().around(written.at);
         // What came after its last write may be another's.
@@ -74,7 +80,10 @@ impl Exits {
         let above = Vec::from_iter(forebears.iter().copied().filter(|&it| is_started_program(it)));
 
         let is_moot = |(it, _): &(&Outlet, _)| it.is_earlier_stage || it.feed.is_over();
-        let must_wait = !above.is_empty() && !leaver.busy.is_empty();
+        // Those that pass its output on may be waiting for the end of that.
+        let is_last_stage = ahead.iter().any(|(outlet, (written, _))| outlet.is_own(written));
+        let counts = |it: &i32| is_last_stage || !leaver.downstream.contains(it);
+        let must_wait = !above.is_empty() && leaver.busy.iter().any(counts);
         if must_wait && !ahead.iter().all(is_moot) {
             let (since, polled_since) = held.unwrap_or((Instant::now(), None));
             let is_polled = forebears.iter().any(|it| leaver.busy.contains(it));
@@ -88,10 +97,12 @@ impl Exits {
         }
         let is_sure = !must_wait && !leaver.has_timer && leaver.killed_by.is_none();
         let programs = [&above[..], &[leaver.pid]].concat();
-        let early = |(outlet, (written, reach)): (&Outlet, _)| {
+        let early = |(outlet, (written, reach)): (&Outlet, (&'a Written, _))| {
             outlet.due.fetch_max(reach, Relaxed);
+            let written = Some(written).filter(|it| outlet.is_own(it));
             // A later stage may take any amount without writing.
-            let due = Due { reach, is_sure: is_sure && !outlet.is_earlier_stage };
+            let due =
+                Due { reach, is_sure: is_sure && written.is_some() && !outlet.is_earlier_stage };
             Early { feed: outlet.number, programs: programs.clone(), due, written }
         };
         Some(ahead.into_iter().map(early).collect())

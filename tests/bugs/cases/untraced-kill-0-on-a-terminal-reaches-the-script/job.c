@@ -1,0 +1,1 @@
+../../common/kill-own-group.c
