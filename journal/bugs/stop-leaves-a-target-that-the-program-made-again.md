@@ -6,7 +6,7 @@
 
 **Cause.** A loss was noted only if the name was still missing at the cut.
 
-**Fix.** If a stop finds an output that the command names deleted, and made again by the job since the signal, it takes no checkpoint, and removes the stump. It sees neither other outputs nor those on NFS, nor any once a child has started.
+**Fix.** If a stop finds an output that the command names deleted, and made again by the job since the signal, it takes no checkpoint, and removes the stump. [A later fix](stop-leaves-a-stump-once-a-child-has-run.md) sees any output.
 
 **Cost.** That stop loses the work since the last checkpoint.
 

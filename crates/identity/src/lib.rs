@@ -93,6 +93,10 @@ impl Inputs {
         self.files.contains_key(location) || self.links.contains_key(location)
     }
 
+    pub fn has_lost_sight(&self) -> bool {
+        self.unseen.is_some()
+    }
+
     pub fn lose_sight(&mut self, why: String) {
         self.unseen.get_or_insert(why);
     }

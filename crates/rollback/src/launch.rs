@@ -177,7 +177,7 @@ impl Launch {
 
     /// For a job that has stopped unfinished, for a signal from that time on.
     pub fn remove_remade_targets(&self, since: std::time::Instant) -> Result<()> {
-        Ok(self.last_tracker.lock().iter().try_for_each(|it| it.remove_remade_targets(since))?)
+        Ok(self.last_tracker.lock().iter().try_for_each(|it| it.remove_remade_outputs(since))?)
     }
 
     /// Only once, since a restore that fails leaves files other than as the tracker knew them.

@@ -109,6 +109,9 @@ pub struct SavedFiles {
     /// Directories that a rollback could not remove for others' files in them, and that the program
     /// has yet to make again.
     pub left_standing: BTreeSet<Location>,
+    /// Outputs that others took shortly before the cut, as an engine does that has cancelled the job.
+    /// A command that is given again would end without them.
+    pub taken_outputs: BTreeSet<Location>,
     pub inputs: Inputs,
     pub absences: Absences,
     pub translation: Arc<Translation>,

@@ -26,7 +26,7 @@ pub const STEPS: &[Step] = &[
     // The job's files.
     Zeroes("SavedFile", &["takes_turns", "is_watched", "has_others_lines"]),
     Zeroes("SavedFile", &["is_fed"]),
-    Zeroes("SavedFiles", &["left_standing"]),
+    Zeroes("SavedFiles", &["left_standing", "taken_outputs"]),
     Edit("SavedFiles", |it| {
         it.at("parents").list().iter_mut().for_each(|name| *name = List(vec![name.clone(), Zero]));
     }),

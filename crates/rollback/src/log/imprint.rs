@@ -29,6 +29,10 @@ pub enum Imprint {
 }
 
 impl Imprint {
+    pub fn is_empty(self) -> bool {
+        matches!(self, Imprint::Dated(0, _) | Imprint::Measured(0) | Imprint::Summed(0, _))
+    }
+
     /// As far as the status tells.
     pub fn fits(self, status: &Statx) -> bool {
         match self {

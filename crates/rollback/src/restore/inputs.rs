@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io;
 use std::time::SystemTime;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tessellate_hostfs::{Inode, Location};
 use tessellate_identity::{
     Circumstances, Comparer, Inputs, Occasion, PUT_BACK, Usage, regular_file_at,
@@ -119,6 +119,21 @@ impl Plan<'_> {
         });
         *self.launch.pollers.lock() = image.inputs.waiting_threads();
         Ok(replaced)
+    }
+
+    /// A new run would make them again. Nothing stands in the way once the user has put them back.
+    pub(super) fn refuse_taken_outputs(&self, comparer: &Comparer) -> Result<()> {
+        let Some(image) = self.image.filter(|_| !self.is_recovery) else { return Ok(()) };
+        let is_rerun = self.launch.circumstances(&image.inputs, comparer).occasion == Occasion::Rerun;
+        let is_lacking = |it: &&Location| image.names.contains_key(it) || !it.exists();
+        if let Some(name) = image.taken_outputs.iter().filter(|_| is_rerun).find(is_lacking) {
+            bail!(
+                "another process took {} shortly before the job's checkpoint, which lacks what was in \
+                 it; `tessellate resume` goes on without that",
+                name.display()
+            );
+        }
+        Ok(())
     }
 
     /// The job has rewritten or removed an input, and the command now has another there.

@@ -252,6 +252,7 @@ impl<'a> Plan<'a> {
         self.regard_others(observer)?;
         self.keep_fed_files(last)?;
         self.refuse_new_input()?;
+        self.refuse_taken_outputs(comparer)?;
         let sight = self.foresee()?;
         self.check_inputs(comparer, |it| sight.may_change(it))?;
         self.files.iter().try_for_each(|(&key, wanted)| {

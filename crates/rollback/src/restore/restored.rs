@@ -150,6 +150,9 @@ impl Plan<'_> {
                 .iter()
                 .for_each(|it| self.launch.left_standing.add(it, Some(image.cut_at)));
         }
+        for name in self.image.filter(|_| self.is_recovery).iter().flat_map(|it| &it.taken_outputs) {
+            ledger.losses.note_taken(name, Some(std::time::Instant::now()));
+        }
         ledger.turns.left_standing = self.launch.left_standing.clone();
         // How the job made them is forgotten. A file may have been made by a call that replaces others'.
         let claimed = ledger.names.iter().filter(|it| !matches!(it.1, Entry::File(_)));

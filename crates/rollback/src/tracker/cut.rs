@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::DirEntryExt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
@@ -61,7 +62,7 @@ impl Tracker {
         let at_home = if self.fence.is_durable { list_home() } else { BTreeMap::new() };
         let mut ledger = self.ledger.lock();
         ensure!(!ledger.is_saving, "the last checkpoint is still being saved");
-        let targets = ledger.take_deleted_targets();
+        let targets = ledger.losses.targets.take_deleted();
         let deleted = ledger.deleted_outputs(&mut open, &targets);
         ledger.refresh_names(open.saved.iter().flat_map(|(_, name)| name), &deleted)?;
         let (mut nameless, mut described) = (BTreeMap::new(), BTreeMap::new());
@@ -123,7 +124,7 @@ impl Tracker {
             }
         }
         let mark = Mark { cut: ledger.log.mark.cut + 1, ..ledger.log.mark };
-        ledger.start_generation(Log::new(self.fence.clone(), mark));
+        ledger.start_generation(Log::new(self.fence.clone(), mark), deleted.keys());
         ledger.is_saving = true;
         self.moved_offsets.lock().clear();
         self.has_lost_write.store(false, SeqCst);
@@ -141,6 +142,7 @@ impl Tracker {
                 parents: BTreeMap::new(),
                 at_home,
                 left_standing: ledger.turns.left_standing.all(),
+                taken_outputs: BTreeSet::new(),
                 inputs,
                 absences: ledger.absences.clone(),
                 translation: ledger.translation.clone(),
@@ -328,13 +330,14 @@ impl Ledger {
         inputs.clone()
     }
 
-    fn start_generation(&mut self, log: Log) {
+    fn start_generation<'a>(&mut self, log: Log, deleted: impl Iterator<Item = &'a Location>) {
         self.files.retain(|_, file| file.strong_count() > 0);
         for file in self.files.values().filter_map(Weak::upgrade) {
             file.state.lock().begin_generation(log.mark);
         }
         self.log = log;
         self.newborn.clear();
+        self.remade.begin_generation(deleted);
         (self.turns.locked, self.turns.released) = Default::default();
         self.turns.claimed.retain(|it| self.names.contains_key(it));
         let touched = std::mem::take(&mut self.touched);
@@ -379,6 +382,8 @@ impl FilesCut {
             self.changed.pop();
         }
         self.do_without(&gone);
+        self.image.taken_outputs =
+            self.tracker.ledger.lock().losses.taken_outputs().cloned().collect();
         self.writers.iter().for_each(|writer| self.tracker.ask_of_writes(writer));
         self.tracker.check_syncs()?;
         if has_changes {
@@ -404,6 +409,7 @@ impl FilesCut {
         for (name, entry) in self.image.names.extract_if(.., is_gone) {
             let mut ledger = self.tracker.ledger.lock();
             ledger.names.remove(&name);
+            ledger.losses.note_taken(&name, Some(Instant::now()));
             ledger.losses.note_unsaved(&name);
             if let Entry::File(key) = entry {
                 ledger.named.remove(&key);

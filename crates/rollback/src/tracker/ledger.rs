@@ -15,6 +15,7 @@ use tessellate_types::Segment;
 use super::busy::Busy;
 use super::keeping::Kept;
 use super::losses::Losses;
+use super::remade::Remade;
 use super::turns::Turns;
 use crate::file::feeders::FedFiles;
 use crate::file::{Held, State, Tracked};
@@ -29,7 +30,8 @@ pub struct Ledger {
     pub kept: Kept,
     pub(crate) turns: Turns,
     pub(super) imprints: Arc<Notes<Imprint>>,
-    pub(super) losses: Losses,
+    pub(crate) losses: Losses,
+    pub(super) remade: Remade,
     /// Every name that the job has touched and that existed at the last cut, as it was then.
     pub names: BTreeMap<Location, Entry>,
     /// Those in this generation's log.
@@ -76,6 +78,7 @@ impl Ledger {
             imprints: Arc::new(Notes::new(fence.clone())),
             turns: Turns::default(),
             losses: Losses::default(),
+            remade: Remade::default(),
             names: BTreeMap::new(),
             touched: BTreeSet::new(),
             newborn: BTreeSet::new(),
@@ -267,6 +270,7 @@ impl Ledger {
             self.imprints.note(file.key, state.watch.imprint);
             drop(state);
             self.touch_file(&file);
+            self.remade.note_left(location, true);
         }
         if !matches!(entry, Entry::Absent | Entry::Directory(_)) {
             self.log.add(Record::Name(location.clone(), entry));

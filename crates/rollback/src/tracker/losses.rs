@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::fstat;
-use tessellate_hostfs::{Inode, Location, disk};
+use tessellate_hostfs::{Location, disk};
 
 use super::Tracker;
 use super::cut::{OpenFile, OpenFiles};
@@ -19,6 +19,11 @@ use super::targets::Targets;
 use crate::file::{Held, Tracked};
 use crate::saved::{Entry, Key};
 
+/// An engine may cancel a job and delete its outputs so long before the scheduler stops it.
+pub const ENGINES_LEAD: Duration = Duration::from_secs(120);
+/// So many are enough to refuse a command.
+const MOST_TAKEN: usize = 1000;
+
 #[derive(Default)]
 pub struct Losses {
     pub targets: Targets,
@@ -26,8 +31,8 @@ pub struct Losses {
     last: Option<Instant>,
     /// From when a signal to stop may have been the reason.
     suspect_since: Option<Instant>,
-    /// The names of the targets that a stop's cut has found deleted.
-    deleted_targets: Vec<Location>,
+    /// The outputs that others have taken lately, each with the latest time at which they may have.
+    taken: BTreeMap<Location, Instant>,
     /// What a restore has left deleted or emptied, and no cut has seen yet.
     given_up: Vec<Location>,
     /// The directories from which files were found to have gone by the checkpoint before, and by this.
@@ -38,6 +43,7 @@ pub struct Losses {
 impl Losses {
     pub fn begin_cut(&mut self) {
         self.outboxes = std::mem::take(&mut self.next_outboxes);
+        self.taken.retain(|_, at| at.elapsed() < ENGINES_LEAD);
         for name in std::mem::take(&mut self.given_up) {
             self.note_outbox(&name);
             self.note(&name);
@@ -51,11 +57,33 @@ impl Losses {
     /// For a closed file that no image has whole. No signal is blamed if others were already
     /// taking files from there at the checkpoint before.
     pub fn note_unsaved(&mut self, name: &Location) {
-        let is_outbox = |it: &Path| self.outboxes.contains(&it.into()) && it.is_dir();
-        if !name.parent().is_some_and(is_outbox) {
+        if !self.is_in_outbox(name) {
             self.note(name);
         }
         self.note_outbox(name);
+    }
+
+    pub fn is_in_outbox(&self, name: &Location) -> bool {
+        name.parent().is_some_and(|it| self.outboxes.contains(&it.into()) && it.is_dir())
+    }
+
+    /// `at` is `None` if nothing is missing after all.
+    pub fn note_taken(&mut self, name: &Location, at: Option<Instant>) {
+        let is_collected = self.is_in_outbox(name) && !self.targets.is_named(name);
+        match at.filter(|_| !is_collected) {
+            Some(_) if self.taken.len() >= MOST_TAKEN => {}
+            Some(at) => drop(self.taken.insert(name.clone(), at)),
+            None => drop(self.taken.remove(name)),
+        }
+    }
+
+    pub fn was_just_taken(&self, name: &Location) -> bool {
+        self.taken.contains_key(name)
+    }
+
+    /// See [`SavedFiles::taken_outputs`](crate::SavedFiles::taken_outputs).
+    pub fn taken_outputs(&self) -> impl Iterator<Item = &Location> {
+        self.taken.iter().filter(|it| it.1.elapsed() < ENGINES_LEAD).map(|it| it.0)
     }
 
     fn note_outbox(&mut self, name: &Location) {
@@ -68,23 +96,11 @@ impl Tracker {
         self.ledger.lock().losses.targets.arguments = arguments.to_vec();
     }
 
-    /// For a job that has stopped. What it has made in the place of a deleted output would pass for
-    /// finished. No checkpoint has that, and any rollback would remove it.
-    pub(crate) fn remove_remade_targets(&self, since: Instant) -> std::io::Result<()> {
-        // A call that is stuck on a disk must not hold up the stop.
-        let Some(mut ledger) = self.ledger.try_lock_for(Duration::from_secs(1)) else {
-            return Ok(());
-        };
-        ledger.losses.suspect_since = Some(since);
-        ledger.take_deleted_targets();
-        let remade = ledger.remade_targets();
-        remade.iter().try_for_each(|it| crate::log::remove_if_there(&self.fence.through(it)))
-    }
-
     /// Whether another process has deleted or emptied one of the job's files since then, for all
     /// that the last cut shows, and that cut has no copy.
     pub fn has_lost_file_since(&self, moment: Instant) -> bool {
-        self.ledger.lock().losses.last.is_some_and(|it| it >= moment)
+        let ledger = self.ledger.lock();
+        ledger.losses.last >= Some(moment) || ledger.remade.since(moment).next().is_some()
     }
 
     /// Later cuts keep the last checkpoint's copy of what may have gone since then.
@@ -122,30 +138,6 @@ impl Ledger {
         self.losses.suspect_since.is_some()
     }
 
-    /// The program runs on for a moment after the signal, and may open such an output again.
-    fn remade_targets(&self) -> Vec<Location> {
-        let Some(since) = self.losses.suspect_since else { return Vec::new() };
-        let is_remade = |name: &&Location| {
-            let born = name.symlink_metadata().and_then(|it| it.created());
-            let file =
-                name.status().ok().flatten().and_then(|it| self.known(Inode::of(&it), Some(name)));
-            born.is_ok_and(|it| it >= SystemTime::now() - since.elapsed())
-                && file.is_some_and(|it| it.state.lock().is_written && !self.kept.has_copy(it.key))
-        };
-        self.losses.deleted_targets.iter().filter(is_remade).cloned().collect()
-    }
-
-    pub(super) fn take_deleted_targets(&mut self) -> Vec<(Held, Arc<dyn OpenFile>)> {
-        let (names, targets): (Vec<_>, _) = self.losses.targets.take_deleted().into_iter().unzip();
-        if self.is_stopping() {
-            self.losses.deleted_targets.extend(names);
-        }
-        if !self.remade_targets().is_empty() {
-            self.losses.last = Some(Instant::now());
-        }
-        targets
-    }
-
     /// The outputs that others may have deleted for the signal to stop, and that can still be read.
     /// The next image has them under their old names. Those among the `targets` are added to `open`.
     pub(super) fn deleted_outputs(
@@ -166,7 +158,7 @@ impl Ledger {
                 && fstat(description).is_ok_and(|it| it.st_nlink == 0)
                 && name.find().is_ok_and(|it| it.is_none())
                 && name.parent().is_some_and(Path::is_dir)
-                && latest_time_of_loss(name) >= Some(since))
+                && latest_time_of_loss(name) >= since.checked_sub(ENGINES_LEAD))
             .then(|| (name.clone(), file.key))
         };
         let closed = targets.iter().filter(|it| old_name(&it.1).is_some());
@@ -183,6 +175,13 @@ impl Ledger {
     pub(super) fn note_if_lost(&mut self, file: &Tracked) {
         let state = file.state.lock();
         let has_gone = |it: &&Location| self.touched.contains(it) && !self.names.contains_key(it);
+        if let Some(name) = state.names.last().filter(has_gone)
+            && state.is_written
+            && !state.watch.imprint.is_empty()
+            && self.should_have_output(name)
+        {
+            self.losses.note_taken(name, latest_time_of_loss(name));
+        }
         match state.names.last().filter(has_gone).filter(|_| state.is_written && !self.child_ran) {
             Some(name) if state.is_held() => self.losses.note(name),
             Some(name) => self.losses.note_unsaved(name),
@@ -191,6 +190,13 @@ impl Ledger {
     }
 
     pub(super) fn note_absence(&mut self, name: &Location) {
+        let has_data = |it: &Arc<Tracked>| it.state.lock().status.0 > 0;
+        if let Some(Entry::File(key)) = self.names.get(name)
+            && self.named.get(key).is_some_and(has_data)
+            && self.should_have_output(name)
+        {
+            self.losses.note_taken(name, latest_time_of_loss(name));
+        }
         if self.is_untouched(name) {
             self.losses.note_outbox(name);
             self.losses.note(name);

@@ -10,6 +10,7 @@ pub mod keeping;
 pub mod ledger;
 mod losses;
 pub mod others;
+mod remade;
 pub mod renaming;
 mod syncing;
 mod targets;
@@ -120,7 +121,10 @@ impl Tracker {
             return Ok(None);
         }
         let held = ledger.will_write(file.as_fd(), name.clone())?;
-        name.inspect(|name| ledger.losses.targets.note_written(&held, file.as_fd(), name));
+        if let Some(name) = &name {
+            ledger.losses.targets.note_written(&held, file.as_fd(), name);
+            ledger.remade.note_left(name, true);
+        }
         Ok(Some(held))
     }
 
@@ -230,6 +234,7 @@ impl Tracker {
     /// It is logged, so that a later launcher can tell it from a change by others.
     pub fn child_will_change(&self, name: Location, is_new: bool) {
         self.yield_to_child(&name);
+        self.ledger.lock().remade.child_will_change(&name);
         if self.with_inputs(|inputs, doings| inputs.child_will_change(&name, is_new, doings)) {
             let _ = self.or_halt(|| {
                 let mut ledger = self.ledger.lock();

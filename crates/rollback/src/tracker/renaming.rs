@@ -6,6 +6,7 @@
 use std::fs;
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Result;
 use rustix::fs::{Access, AtFlags, CWD, FileType, Statx, accessat, fstatfs};
@@ -13,6 +14,7 @@ use tessellate_hostfs::{Inode, Kind, Location, disk, examine, examine_at, is_sil
 
 use super::Tracker;
 use super::ledger::{Found, Ledger};
+use super::remade::Watch;
 use crate::file::{State, Tracked};
 use crate::locks::LONGEST_IN_NAME_LOCK;
 use crate::log::kept::Form;
@@ -41,6 +43,10 @@ pub struct Renaming {
     retaken: Option<Location>,
     /// The name that it removes, if that is another's and looks like a lock.
     cleared: Option<Location>,
+    /// The name that it makes, if others have taken an output from there.
+    remade: Option<Location>,
+    /// The name that it replaces, if they may yet do so.
+    watched: Option<(Location, Watch)>,
 }
 
 impl Tracker {
@@ -71,7 +77,11 @@ impl Ledger {
         // A network file system remembers that a name was absent, until it looks at the directory.
         name.parent().filter(|_| is_first).inspect(|it| tessellate_sys::revalidate(it));
         renaming.retaken = self.turns.released.get(name).cloned();
-        if name.find()?.is_none() && self.touch(name)?.is_none() && is_first {
+        if name.find()?.is_some() {
+            return Ok(());
+        }
+        renaming.remade = self.should_have_output(name).then(|| name.clone());
+        if self.touch(name)?.is_none() && is_first {
             renaming.new_name = Some(name.clone());
         }
         Ok(())
@@ -219,6 +229,9 @@ impl Ledger {
         is_exchange: bool,
         renaming: &mut Renaming,
     ) -> Result<()> {
+        if !is_exchange && self.log.fence().is_durable && self.should_have_output(to) {
+            renaming.watched = self.remade.watch(to).map(|it| (to.clone(), it));
+        }
         self.will_make(to, renaming)?;
         renaming.old_name = Some((from.clone(), None));
         self.note_if_cleared(from, renaming)?;
@@ -310,11 +323,27 @@ impl Ledger {
             && accessat(CWD, &**directory, rights, AtFlags::EACCESS).is_err()
     }
 
-    pub fn has_renamed(&mut self, renaming: Renaming) -> Result<()> {
-        let Renaming { gained, loser, subject, old_name, carried, cleared, .. } = renaming;
-        if let Some((file, found)) = renaming.moved {
-            self.kept.copy_moved(&file, found.as_fd(), self.log.mark);
+    /// Where the call has left outputs, and whether in the place of one that others had taken.
+    fn note_outputs(&mut self, renaming: &mut Renaming) {
+        let watched = renaming.watched.take();
+        let just_gone = watched.and_then(|(name, it)| self.remade.end_watch(it, &name).then_some(name));
+        if let Some(name) = renaming.remade.take().or(just_gone) {
+            // A draft is whole, whatever it would have replaced.
+            self.losses.note_taken(&name, renaming.moved.is_none().then(Instant::now));
+            self.has_remade(name);
         }
+        let moved = renaming.carried.iter().filter(|_| !renaming.gained.is_empty());
+        for name in moved.map(|it| &it.0).chain(renaming.old_name.as_ref().map(|it| &it.0)) {
+            self.remade.note_left(name, false);
+        }
+        for (_, name, is_unwritten) in &renaming.carried {
+            self.remade.note_left(name, !is_unwritten);
+        }
+    }
+
+    pub fn has_renamed(&mut self, mut renaming: Renaming) -> Result<()> {
+        self.note_outputs(&mut renaming);
+        let Renaming { gained, loser, subject, old_name, carried, cleared, .. } = renaming;
         self.inputs.cleared.extend(cleared);
         for (from, to, is_unwritten) in carried {
             let is_anothers = is_unwritten && !self.inputs.is_childs(&from);
@@ -340,6 +369,13 @@ impl Ledger {
                 self.losses.targets.forget(file.key);
             }
         }
+        if let Some((file, found)) = renaming.moved {
+            self.kept.copy_moved(&file, found.as_fd(), self.log.mark);
+            let is_written = file.state.lock().is_written;
+            if let Some((_, name)) = subject.as_ref().filter(|_| is_written && !self.child_ran) {
+                self.losses.targets.note_written(&file, found.as_fd(), name);
+            }
+        }
         subject.map_or(Ok(()), |(file, name)| self.follow_copy_up(&file, &name))
     }
 
@@ -363,6 +399,7 @@ impl Ledger {
 
     /// The names may be somebody else's after all, and then a rollback must leave them alone.
     pub fn has_failed(&mut self, renaming: Renaming) -> Result<()> {
+        renaming.watched.map(|(name, it)| self.remade.end_watch(it, &name));
         for name in renaming.new_name.into_iter().chain(renaming.strangers) {
             self.touched.remove(&name);
             self.log.add(Record::NotMade(name));

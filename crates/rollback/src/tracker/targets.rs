@@ -23,21 +23,24 @@ pub struct Targets {
     marked: BTreeMap<Key, Arc<Target>>,
 }
 
-/// With the name under which the job first wrote it.
-struct Target(Arc<Tracked>, OwnedFd, Location);
+struct Target(Arc<Tracked>, OwnedFd);
 
 pub type Deleted = (Held, Arc<dyn OpenFile>);
 
 impl Targets {
-    pub fn note_written(&mut self, file: &Arc<Tracked>, open: BorrowedFd, name: &Location) {
+    pub fn is_named(&self, name: &Location) -> bool {
         let last = name.file_name().unwrap_or_default().as_encoded_bytes();
+        self.arguments.iter().any(|it| it.as_encoded_bytes().ends_with(last))
+    }
+
+    pub fn note_written(&mut self, file: &Arc<Tracked>, open: BorrowedFd, name: &Location) {
         if self.marked.len() < MOST
             && !self.marked.contains_key(&file.key)
-            && self.arguments.iter().any(|it| it.as_encoded_bytes().ends_with(last))
+            && self.is_named(name)
             && !disk::may_be_remote(open)
             && let Ok(mark) = reopen(open, OFlags::PATH)
         {
-            self.marked.insert(file.key, Arc::new(Target(file.clone(), mark, name.clone())));
+            self.marked.insert(file.key, Arc::new(Target(file.clone(), mark)));
         }
     }
 
@@ -54,10 +57,10 @@ impl Targets {
     }
 
     /// While one is held, the ledger knows it without a name.
-    pub fn take_deleted(&mut self) -> Vec<(Location, Deleted)> {
+    pub fn take_deleted(&mut self) -> Vec<Deleted> {
         let deleted =
             self.marked.extract_if(.., |_, it| fstat(&it.1).is_ok_and(|it| it.st_nlink == 0));
-        deleted.map(|(_, it)| (it.2.clone(), (Held::new(it.0.clone()), it as _))).collect()
+        deleted.map(|(_, it)| (Held::new(it.0.clone()), it as _)).collect()
     }
 }
 
