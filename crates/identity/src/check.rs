@@ -94,6 +94,11 @@ impl Inputs {
             self.add_changes_to_listings(&mut changes, now);
             let reordered = self.searches.changed_order().filter(|it| !now.is_own(it));
             changes.extend(reordered.map(|it| (it.clone(), Complaint::Reordered)));
+            let is_new = |it: &&Location| {
+                it.symlink_metadata().is_ok() && !now.is_own(it) && !self.was_used(it)
+            };
+            let taken = self.turns.freed.iter().filter(is_new);
+            changes.extend(taken.map(|it| (it.clone(), Complaint::Added)));
         }
         let awaited = self.add_changes_to_names(&mut changes, now);
         changes.retain(|it, _| !(now.is_launchers)(it) && !is_table_of_processes(it));

@@ -8,6 +8,7 @@
 //! - A `file` is known by its `hash`, and may be reached through a `link`.
 //! - `searches` has the names that the job looked for, and `words` those that its command may hold.
 //! - A name that was not there may come late only if the job is `waiting` for it.
+//! - `turns` has what it did under its locks, and `submission` the files that are named after its job.
 //! - `check` compares all that with the present, and excuses what the job's `children` did.
 
 mod check;
@@ -17,6 +18,8 @@ mod hash;
 mod link;
 mod searches;
 mod sources;
+mod submission;
+mod turns;
 mod waiting;
 mod words;
 
@@ -30,6 +33,7 @@ pub use link::links_along;
 use rustix::fs::{Stat, stat};
 pub use searches::{Finding, Look};
 use serde::{Deserialize, Serialize};
+pub use submission::Renamed;
 use tessellate_hostfs::{Inode, Kind, Location, Translation};
 pub use waiting::ANY_CHILD;
 pub use words::{possible_names, values_used};
@@ -38,6 +42,7 @@ use crate::children::Children;
 use crate::file::Version;
 use crate::link::Link;
 use crate::searches::Searches;
+use crate::turns::Turns;
 
 /// Each is in every checkpoint.
 const MOST_SEARCHES: usize = 200_000;
@@ -57,6 +62,7 @@ pub struct Inputs {
     /// Others' directories and short files that it has removed. Its script may make them each time.
     pub cleared: BTreeSet<Location>,
     searches: Searches,
+    pub turns: Turns,
     children: Children,
     /// Why the job may have inputs that we do not know of.
     unseen: Option<String>,
@@ -176,6 +182,7 @@ impl Inputs {
     pub fn note_listing(&mut self, directory: &Location) {
         if self.has_room() {
             self.searches.note_listing(directory);
+            self.turns.note_listing(directory);
         }
     }
 

@@ -20,7 +20,7 @@ pub const STEPS: &[Step] = &[
                 .for_each(|name| *name = List(vec![name.clone(), Zero]));
         }
     }),
-    Zeroes("Inputs", &["waits", "first_names", "cleared"]),
+    Zeroes("Inputs", &["waits", "first_names", "cleared", "turns"]),
     Zeroes("Input", &["was_read_by_child"]),
     Zeroes("Thread", &["polls_until"]),
     // The job's files.

@@ -14,6 +14,7 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 pub use exceptions::may_be_parameter;
+use tessellate_rollback::Renamed;
 
 use crate::options::without_scratch;
 use crate::{Recipe, Site};
@@ -67,6 +68,17 @@ pub(crate) fn other_scratch(first: &Recipe) -> Vec<(PathBuf, PathBuf)> {
         Some((old.canonicalize().unwrap_or(old.into()), new)).filter(|(old, new)| old != new)
     };
     exceptions::SCRATCH_DIRECTORIES.split(' ').chain(["TEMP", "TMP"]).filter_map(both).collect()
+}
+
+pub(crate) fn renamed(first: &Recipe) -> Vec<Renamed> {
+    let both = |variable: &'static str| {
+        let (old, new) = (value(&first.env, variable.as_ref())?.into(), std::env::var_os(variable)?);
+        Some(Renamed { variable, old, new }).filter(|it| it.old != it.new)
+    };
+    let is_in_command =
+        |it: &Renamed| first.args.iter().any(|word| it.applied_to(word.as_bytes()).is_some());
+    let all = exceptions::NAMES_OF_SUBMISSION.split(' ').filter_map(both);
+    all.filter(|it| !is_in_command(it)).collect()
 }
 
 /// Whether Slurm has started the very submission again that began the job.

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 
+use rustix::fs::{Mode, OFlags};
 use rustix::process::Pid;
 use tessellate_hostfs::{Inode, Location};
 use tessellate_sys::process::{FdInfo, Stat};
@@ -54,6 +56,11 @@ impl Descriptor {
     pub fn written(&self) -> Option<Inode> {
         rustix::fs::lstat(&self.link).ok().filter(|it| it.st_mode & libc::S_IWUSR != 0)?;
         rustix::fs::stat(&self.link).ok().as_ref().map(Inode::of)
+    }
+
+    /// Marks its file.
+    pub fn find(&self) -> Option<OwnedFd> {
+        rustix::fs::open(&self.link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()
     }
 
     pub fn holds_lock(&self) -> bool {

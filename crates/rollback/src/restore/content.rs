@@ -191,6 +191,12 @@ impl Plan<'_> {
         if let Some(file) = self.fed.get(&key) {
             return Staged::held_open(file.clone()).map(Some);
         }
+        if let Some(file) = self.deleted.get(&key) {
+            let staged = Staged::held_open(self.launch.locks.reopen(file, OFlags::RDONLY)?)?;
+            if let Some(staged) = self.in_place(key, staged, source.as_deref_mut())? {
+                return Ok(Some(staged));
+            }
+        }
         let has_no_use = wanted.names.is_empty() && wanted.saved.content.is_none();
         if has_no_use && !wanted.needs_own_inode() {
             return Ok(None);

@@ -21,6 +21,7 @@ mod patch;
 mod reading;
 mod removal;
 mod restored;
+mod revival;
 mod rivals;
 mod rotated;
 mod scratch;
@@ -52,7 +53,7 @@ use crate::bulk::Source;
 use crate::file::feeders::FedFiles;
 use crate::given::Trust;
 use crate::launch::Launch;
-use crate::locks::Opened;
+use crate::locks::{Opened, Unclosed};
 use crate::log::appends::Tail;
 use crate::log::imprint::Imprint;
 use crate::log::notes::Note;
@@ -108,6 +109,8 @@ pub struct Plan<'a> {
     is_final: bool,
     survivors: BTreeMap<Key, Survivor>,
     fed: FedFiles,
+    /// The other deleted files that keep their inodes.
+    deleted: BTreeMap<Key, Unclosed>,
     owners: removal::Owners,
     descriptors: OnceCell<sharers::Descriptors>,
     sharers: Sharers,
@@ -195,6 +198,7 @@ impl<'a> Plan<'a> {
         self.forget_what_the_user_took();
         self.clear_way_to_shared_files(&*observer)?;
         let mut staged = self.stage_all(source, &*observer)?;
+        self.deleted.clear();
         self.place_all(&mut staged, &*observer)?;
         self.set_aside_taken(&*observer)?;
         self.set_aside_taken_links(&*observer)?;
@@ -251,6 +255,8 @@ impl<'a> Plan<'a> {
         let guards = self.take_guards()?;
         self.regard_others(observer)?;
         self.keep_fed_files(last)?;
+        self.keep_deleted_files(last)?;
+        self.refuse_reviving_rolled_back_lines()?;
         self.refuse_new_input()?;
         self.refuse_taken_outputs(comparer)?;
         let sight = self.foresee()?;

@@ -3,15 +3,24 @@
 //! A copy does for a file that is the job's alone. It would not get what another process goes on
 //! writing, nor give another link what the job does.
 
-use anyhow::{Result, ensure};
-use rustix::fs::OFlags;
-use tessellate_hostfs::unnoticed;
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
 
-use super::Plan;
+use anyhow::{Result, bail, ensure};
+use rustix::fs::OFlags;
+use tessellate_hostfs::{FileIdentity, examine, unnoticed};
+
+use super::sharers::Descriptors;
+use super::{Plan, Wanted};
+use crate::locks::Unclosed;
+use crate::log::imprint::Imprint;
+use crate::log::notes::Note;
 use super::content::{Staged, Way};
 use crate::log::kept::{self, Form};
-use crate::log::remove_if_there;
-use crate::saved::Key;
+use crate::log::{Deed, remove_if_there};
+use crate::saved::{Key, SavedFile};
 use crate::tracker::Tracker;
 
 impl Plan<'_> {
@@ -35,6 +44,59 @@ impl Plan<'_> {
         Ok(())
     }
 
+    /// Nothing shows all who have one open, or what they will do with it. So each goes back in its own
+    /// inode, if that can be reached.
+    pub(super) fn keep_deleted_files(&mut self, last: Option<&Tracker>) -> Result<()> {
+        let mut held = last.map(|it| take(&mut it.ledger.lock().deleted)).unwrap_or_default();
+        let deleted = self.files.iter().filter(|(_, it)| may_have_other_users(&it.saved));
+        let deleted = Vec::from_iter(deleted.map(|it| *it.0));
+        let imprints = if deleted.is_empty() { BTreeMap::new() } else { Imprint::read(self.fence)? };
+        for key in deleted {
+            let wanted = &self.files[&key];
+            let file = held.remove(&key).or_else(|| self.find_in_others(wanted));
+            let open = file.as_ref().and_then(|it| self.launch.locks.reopen(it, OFlags::RDONLY).ok());
+            let is_unwritten = wanted.last_writer.is_none() && self.knows_every_write(wanted);
+            let stays = open.is_some() && (is_unwritten || self.idle.is_some());
+            let has_news = match &open {
+                Some(open) if stays => {
+                    FileIdentity::of(&examine(open)?) != wanted.saved.attributes.real
+                        && (open.metadata()?.len() != wanted.saved.len
+                            || !self.compare(open, key, wanted)?.is_empty())
+                }
+                Some(open) if self.knows_every_write(wanted) => {
+                    !imprints.get(&key).unwrap_or(&wanted.left).fits(&examine(open)?)
+                }
+                _ => false,
+            };
+            let wanted = self.files.get_mut(&key).expect("it has just been listed");
+            has_news.then(|| wanted.note(Deed::OthersWrote));
+            wanted.stays = stays;
+            if !stays && wanted.others_wrote() && !self.launch.settings.keep_new_files {
+                // The next launcher may not find it.
+                self.scratch.log_deeds([(key, Deed::OthersWrote)])?;
+                bail!(
+                    "{}: another process has written to it since the checkpoint; add --keep-new-files \
+                     to `tessellate resume` if that can be lost",
+                    wanted.restoring()
+                );
+            }
+            self.deleted.extend(file.filter(|_| open.is_some()).map(|it| (key, it)));
+        }
+        Ok(())
+    }
+
+    /// For a new launcher. Those processes are the only way to it.
+    fn find_in_others(&self, wanted: &Wanted) -> Option<Unclosed> {
+        let name = wanted.saved.last_name.as_ref().filter(|_| self.is_alone && self.has_log)?;
+        let users = self.descriptors.get_or_init(Descriptors::list).0.get(&**name)?;
+        let is_it = |found: &OwnedFd| {
+            examine(found).is_ok_and(|now| {
+                now.stx_nlink == 0 && wanted.sightings().any(|it| it.are_of(&now, false))
+            })
+        };
+        Some(Arc::new(users.iter().filter_map(|it| it.find()).find(is_it)?))
+    }
+
     /// Opens its kept link by a name that goes at once. Or the next image would take ours for the job's.
     pub(super) fn stage_without_name(&self, key: Key) -> Result<Staged> {
         let link = kept::path(self.fence, key, Form::Link);
@@ -50,4 +112,14 @@ impl Plan<'_> {
         })?;
         Staged::held_open(found)
     }
+}
+
+/// Whether it has lost its last name. A memfd and a file from `O_TMPFILE` never had one.
+fn may_have_other_users(file: &SavedFile) -> bool {
+    let last = file.last_name.as_ref().and_then(|it| it.file_name()).map(|it| it.as_encoded_bytes());
+    last.is_some_and(|it| !it.starts_with(b"memfd:") && !it.starts_with(b"#"))
+        && file.links == 0
+        && file.content.is_some()
+        && file.given.is_none()
+        && !file.is_fed
 }

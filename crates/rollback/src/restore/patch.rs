@@ -265,12 +265,13 @@ impl Plan<'_> {
             return Ok(None);
         };
         let Some(name) = Location::of(file) else { return Ok(None) };
+        let label = format!("{key}{}", self.label_of_end(&name));
         let are_likely_ours = !self.has_log || self.child_ran && wanted.is_shared();
         let copy_end = |mut copy: &File| {
             (&*file).seek(SeekFrom::Start(start))?;
             io::copy(&mut &*file, &mut copy).map(drop)
         };
-        let (aside, open) = (self.copy_aside(&name, key, are_likely_ours, copy_end))
+        let (aside, open) = (self.copy_aside(&name, label, are_likely_ours, copy_end))
             .context("others have appended to it, and that cannot be set aside")?;
         let warning = format!(
             "others may have appended to {}, so the end that it loses is kept in {}",

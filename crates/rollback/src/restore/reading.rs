@@ -190,6 +190,7 @@ impl<'a> Plan<'a> {
             unwritten_outputs: BTreeSet::new(),
             idle: None,
             fed: BTreeMap::new(),
+            deleted: BTreeMap::new(),
             owners: BTreeMap::new(),
             is_final: false,
             adrift,

@@ -154,9 +154,14 @@ impl Plan<'_> {
             ledger.losses.note_taken(name, Some(std::time::Instant::now()));
         }
         ledger.turns.left_standing = self.launch.left_standing.clone();
-        // How the job made them is forgotten. A file may have been made by a call that replaces others'.
+        // How the job made most of them is forgotten. A file may have been made by a call that replaces others'.
         let claimed = ledger.names.iter().filter(|it| !matches!(it.1, Entry::File(_)));
-        ledger.turns.claimed = claimed.map(|it| it.0.clone()).collect();
+        let is_claimed = |it: &&Location| {
+            matches!(ledger.names.get(it), Some(Entry::File(key))
+                if self.files.get(key).is_some_and(|it| it.is_own() && !it.saved.takes_turns))
+        };
+        let latest = ledger.inputs.turns.guards().filter(is_claimed);
+        ledger.turns.claimed = claimed.map(|it| it.0).chain(latest).cloned().collect();
         ledger.unsynced =
             self.names.keys().filter_map(|it| it.parent()).map(Location::from).collect();
         let others = self.names.iter().filter_map(|(location, entry)| match entry {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::os::fd::AsFd;
+use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -271,7 +272,10 @@ impl Plan<'_> {
             let stays = |it: &&Wanted| it.others_wrote() && it.stays && !it.is_appended;
             let left = self.files.values().filter(stays).find_map(|it| it.names.first());
             let changed = left.or(self.first_rewritten_by_others()?).cloned();
-            if let Some(name) = self.first_changed_entry(!sure.is_empty()).or(changed) {
+            let counts = |new: &Location| {
+                !sure.is_empty() || doubtful.iter().any(|it| self.has_worked_beside(new, it))
+            };
+            if let Some(name) = self.first_changed_entry(counts).or(changed) {
                 bail!(
                     "the job had {} locked at its checkpoint, but not ever since, and another process \
                      has changed {}; {IF_NO_GUARD}",
@@ -294,8 +298,19 @@ impl Plan<'_> {
         Ok(())
     }
 
-    /// In a directory that the job had listed. One that has gone, or that has come if `new_ones_count`.
-    fn first_changed_entry(&self, new_ones_count: bool) -> Option<Location> {
+    /// Whether the job had listed that name's directory in its turn, and has since changed names there.
+    /// What is among the machine's temporary files hardly guards a directory that is not.
+    fn has_worked_beside(&self, name: &Location, guard: &Location) -> bool {
+        let Some((image, directory)) = self.image.zip(name.parent()) else { return false };
+        let is_temporary = |it: &Path| it.starts_with(std::env::temp_dir());
+        let is_its_work = |it: &Location| it.parent() == Some(directory) && it != guard;
+        image.inputs.turns.has_listed_under(guard, &directory.into())
+            && (!is_temporary(guard) || is_temporary(directory))
+            && self.touched.iter().any(is_its_work)
+    }
+
+    /// In a directory that the job had listed. One that has gone, or that has come and `counts`.
+    fn first_changed_entry(&self, counts: impl Fn(&Location) -> bool) -> Option<Location> {
         let image = self.image?;
         let is_recent = |name: &Location| {
             let directory = name.parent().and_then(|it| Location::from(it).examine().ok()?);
@@ -309,7 +324,7 @@ impl Plan<'_> {
                 || self.launch.given.slots().values().any(|slot| it.leads_to(slot.inode))
         };
         image.inputs.changed_entries().find(|it| {
-            !is_the_jobs(it) && is_recent(it) && (new_ones_count || it.symlink_metadata().is_err())
+            !is_the_jobs(it) && is_recent(it) && (it.symlink_metadata().is_err() || counts(it))
         })
     }
 

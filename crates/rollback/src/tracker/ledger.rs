@@ -19,6 +19,7 @@ use super::remade::Remade;
 use super::turns::Turns;
 use crate::file::feeders::FedFiles;
 use crate::file::{Held, State, Tracked};
+use crate::locks::Unclosed;
 use crate::log::appends::Tail;
 use crate::log::imprint::Imprint;
 use crate::log::notes::Notes;
@@ -51,6 +52,8 @@ pub struct Ledger {
     /// Earlier epochs' records know these by their keys, which must last as long as the records.
     pub restored: Vec<Arc<Tracked>>,
     pub(crate) fed: FedFiles,
+    /// Those without a name that the job still had open when the epoch ended.
+    pub deleted: BTreeMap<Key, Unclosed>,
     pub inputs: Inputs,
     pub absences: Absences,
     pub translation: Arc<Translation>,
@@ -89,6 +92,7 @@ impl Ledger {
             named: BTreeMap::new(),
             restored: Vec::new(),
             fed: FedFiles::new(),
+            deleted: BTreeMap::new(),
             inputs: Inputs::default(),
             absences: Absences::default(),
             translation: Arc::default(),

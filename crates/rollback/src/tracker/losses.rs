@@ -42,8 +42,8 @@ pub struct Losses {
 
 impl Losses {
     pub fn begin_cut(&mut self) {
+        self.taken = self.taken_outputs().map(|it| (it.clone(), self.taken[it])).collect();
         self.outboxes = std::mem::take(&mut self.next_outboxes);
-        self.taken.retain(|_, at| at.elapsed() < ENGINES_LEAD);
         for name in std::mem::take(&mut self.given_up) {
             self.note_outbox(&name);
             self.note(&name);
@@ -63,14 +63,17 @@ impl Losses {
         self.note_outbox(name);
     }
 
-    pub fn is_in_outbox(&self, name: &Location) -> bool {
+    pub fn is_collected(&self, name: &Location) -> bool {
+        self.is_in_outbox(name) && !self.targets.is_named(name)
+    }
+
+    fn is_in_outbox(&self, name: &Location) -> bool {
         name.parent().is_some_and(|it| self.outboxes.contains(&it.into()) && it.is_dir())
     }
 
     /// `at` is `None` if nothing is missing after all.
     pub fn note_taken(&mut self, name: &Location, at: Option<Instant>) {
-        let is_collected = self.is_in_outbox(name) && !self.targets.is_named(name);
-        match at.filter(|_| !is_collected) {
+        match at.filter(|_| !self.is_collected(name)) {
             Some(_) if self.taken.len() >= MOST_TAKEN => {}
             Some(at) => drop(self.taken.insert(name.clone(), at)),
             None => drop(self.taken.remove(name)),
@@ -83,7 +86,9 @@ impl Losses {
 
     /// See [`SavedFiles::taken_outputs`](crate::SavedFiles::taken_outputs).
     pub fn taken_outputs(&self) -> impl Iterator<Item = &Location> {
-        self.taken.iter().filter(|it| it.1.elapsed() < ENGINES_LEAD).map(|it| it.0)
+        let goes_on = |it: &Path| self.next_outboxes.contains(&it.into());
+        let lately = self.taken.iter().filter(|it| it.1.elapsed() < ENGINES_LEAD).map(|it| it.0);
+        lately.filter(move |it| !(self.is_collected(it) && it.parent().is_some_and(goes_on)))
     }
 
     fn note_outbox(&mut self, name: &Location) {

@@ -90,7 +90,7 @@ impl Ledger {
     }
 
     pub(super) fn has_remade(&mut self, name: Location) {
-        if !self.losses.is_in_outbox(&name) || self.losses.targets.is_named(&name) {
+        if !self.losses.is_collected(&name) {
             let now = Instant::now();
             self.remade.times.entry(name).or_insert((now, now)).1 = now;
         }

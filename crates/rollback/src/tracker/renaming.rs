@@ -350,7 +350,10 @@ impl Ledger {
             self.inputs.note_new_name(&from, &to, is_anothers);
         }
         if let Some((name, lock)) = old_name {
-            self.turns.claimed.remove(&name);
+            self.inputs.turns.end(&name);
+            if self.turns.claimed.remove(&name) && loser.is_some() && subject.is_none() {
+                self.inputs.turns.note_freed(&name);
+            }
             lock.map(|it| self.has_released(name, Some(it))).transpose()?;
         }
         for (file, name) in gained {

@@ -33,9 +33,12 @@ impl Tracker {
     /// The guest is about to lock it. `is_whole` says that the lock is exclusive, and of no inner range.
     pub fn will_take_lock(&self, open: BorrowedFd, is_whole: bool) -> Result<()> {
         let Some(name) = Location::of(open).filter(|it| !it.is_kernels()) else { return Ok(()) };
-        if self.ledger.lock().turns.locked.get(&name) >= Some(&is_whole) {
+        let mut ledger = self.ledger.lock();
+        ledger.inputs.turns.begin(&name);
+        if ledger.turns.locked.get(&name) >= Some(&is_whole) {
             return Ok(());
         }
+        drop(ledger);
         let status = examine(open)?;
         let found = Imprint::Dated(status.stx_size, time(status.stx_mtime));
         let mut ledger = self.ledger.lock();
@@ -63,6 +66,7 @@ impl Ledger {
     /// The job has made the name by a call that fails if it is taken.
     pub fn has_claimed(&mut self, name: &Location) {
         self.turns.claimed.insert(name.clone());
+        self.inputs.turns.begin(name);
     }
 
     /// The job is about to remove the name. Returns what has it, if that may be a lock.

@@ -7,7 +7,7 @@
 mkdir outbox
 begin 'write outbox/1 x' 'meet one' 'write outbox/2 x' 'meet two'
 at one; rm outbox/1; checkpoint || unsure "no checkpoint"
-pass one; at two; rm outbox/2; stop
+pass one; at two; sleep 1.2; rm outbox/2; stop
 pass two; run; ends 40 $job || unsure "the job did not end"
 [ $status != 0 ] || [ -e outbox/2 ] || bug "status 0, without the output"
 holds "status $status"

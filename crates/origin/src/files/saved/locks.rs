@@ -41,12 +41,9 @@ impl HeldLocks {
 }
 
 impl Files {
-    /// For when an epoch is over, and the program is not.
+    /// For when an epoch is over, and the program is not. Its deleted files are kept too.
     pub fn keep_locks(&self) {
-        let Some(Rollback { host, .. }) = &self.rollback else { return };
-        if !self.has_locks.load(Relaxed) {
-            return;
-        }
+        let Some(Rollback { host, tracker }) = &self.rollback else { return };
         let mut all = self.kept_open.lock().clone();
         for table in self.tables.read().values() {
             all.extend(table.lock().iter().map(|it| it.1.file.clone()));
@@ -56,6 +53,17 @@ impl Files {
         );
         all.sort_by_key(|it| it.as_raw_fd());
         all.dedup_by_key(|it| it.as_raw_fd());
+        let deleted = all.iter().filter_map(|file| {
+            let held = file.held.get().filter(|it| it.state.lock().is_orphan)?;
+            Some((held.key, file.clone() as Unclosed))
+        });
+        let deleted = BTreeMap::from_iter(deleted);
+        if !deleted.is_empty() {
+            tracker.ledger.lock().deleted = deleted;
+        }
+        if !self.has_locks.load(Relaxed) {
+            return;
+        }
         for file in all.iter().filter(|it| !locks_of(it.as_fd()).is_empty()) {
             let locked_in = file.held.get().and_then(|it| it.state.lock().watch.locked_in);
             host.locks.keep(file.inode, locked_in);
