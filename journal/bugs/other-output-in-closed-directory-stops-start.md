@@ -4,8 +4,10 @@
 
 **Cause.** a rollback reaches such a file by its name (`Tracker::was_given`). Only standard output that is opened just to write is held like a pipe's instead.
 
-**Tried.** taking such a file for one without a name. Recoveries and resumes then came out right, but a rollback silently dropped a line that another had appended. By reading, the file would also be left out of the last sync and of the list of outputs. Not starting is safer.
+**Tried.** taking such a file for one without a name. Recoveries and resumes then came out right, but a rollback silently dropped a line that another had appended. By reading, the file would also be left out of the last sync and of the list of outputs.
 
-**Open.** To hold such a file like a pipe, as is done for standard output, was weighed and not built. It could give a wrong answer: `flock` on the pipe for `9>lock` would succeed and keep nobody out, a seek would fail, and `1<>` could not be read. A fix is left to try: treat the file as one without a name in the ledger only, set others' bytes aside in the job's directory, and sync and list it at the end by its descriptor. Without that listing, the same command would empty a finished output and give 0.
+To hold it like a pipe could give a wrong answer: `flock` on the pipe for `9>lock` would keep nobody out, a seek would fail, and `1<>` could not be read.
+
+**Fix.** Only the ledger takes it for a file without a name, and keeps a descriptor of it (`tracker/unreachable.rs`). So every checkpoint has it even once the job has closed it, others' bytes are set aside in the job's directory, and it is synced and listed at the end. `closed-directorys-output-goes-back` tries each of those. A file that the user may not both read and write still stops the start.
 
 **Test.** `tests/bugs/cases/other-output-in-closed-directory-stops-start`.

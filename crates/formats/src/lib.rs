@@ -58,6 +58,7 @@ kinds! {
     UNDO_FLOOR: "(Mark, [string])" in "undo-log",
     APPENDS: "(Key, Tail)" in "appends",
     IMPRINTS: "(Key, Imprint)" in "imprints",
+    FRONTS: "(Key, Front)" in "fronts",
     OUTPUT_NOTE: "Note" in "output-progress",
     TRANSCRIPT: "Mark" in "transcript",
     ERROR_ENTRY: "Entry" in "errors",

@@ -92,6 +92,11 @@ impl Location {
         (location.is_absolute() && !is_stale && !is_deleted).then_some(location)
     }
 
+    /// Whether it is behind a directory that is closed to us.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.find().err() == Some(Errno::ACCESS)
+    }
+
     /// What `/proc` calls a file, whether or not that is a name.
     pub fn shown(file: impl AsFd) -> Location {
         std::fs::read_link(magic_link(file)).unwrap_or_default().into()

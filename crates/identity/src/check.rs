@@ -122,6 +122,21 @@ impl Inputs {
         complain(changes, rest)
     }
 
+    pub fn is_as_read(&self, name: &Location) -> bool {
+        let comparer = Comparer::new(false, &|_| false);
+        self.used_up.get(name).is_some_and(|it| comparer.complaint(it, name).is_none())
+    }
+
+    /// The inputs that the job has removed or moved away, and whose names are taken again.
+    pub fn staged_again(&self) -> impl Iterator<Item = &Location> {
+        self.used_up.keys().filter(|name| {
+            (self.searches.finding(name) == Some(Finding::Lacking) || self.cleared.contains(name))
+                && !self.was_used(name)
+                && !describes_machine(name)
+                && crate::regular_file_at(name).is_some()
+        })
+    }
+
     /// The length and time of what the job read there, and has since rewritten, removed or moved.
     pub fn used_up_at(&self, name: &Location) -> Option<(u64, tessellate_hostfs::Time)> {
         self.used_up.get(name).map(Version::len_and_time)

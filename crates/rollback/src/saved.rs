@@ -62,6 +62,8 @@ pub struct SavedFile {
     pub is_written: bool,
     /// Whether the job had made it or emptied it. If not, others may be writing parts of it.
     pub is_own: bool,
+    /// Its length and checksum before the job's first write, if it is older than the job.
+    pub first_found: Option<Box<(u64, [u8; 32])>>,
     /// Whether the job had read it, mapped it or passed it on, by a descriptor that it was given.
     pub was_read: bool,
     pub content: Option<Arc<Blocks>>,

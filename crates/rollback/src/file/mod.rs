@@ -55,6 +55,8 @@ pub struct State {
     pub is_written: bool,
     /// Whether the job has made it or emptied it.
     pub is_own: bool,
+    /// See [`SavedFile::first_found`].
+    pub first_found: Option<Box<(u64, [u8; 32])>>,
     /// Whether the job has read it, mapped it or passed it on, by a descriptor that it was given.
     pub was_read: bool,
     /// It was open at a cut by a name that had gone, so only an image can bring it back.
@@ -172,6 +174,7 @@ impl State {
             attributes,
             is_written,
             is_own: self.is_own,
+            first_found: self.first_found.clone().filter(|_| !self.is_own),
             was_read: self.was_read,
             content: None,
             is_appended: self.tail.is_some(),

@@ -155,6 +155,7 @@ impl State {
 
     /// Some bytes have changed, and we do not know which.
     pub fn lose_track(&mut self) {
+        self.watch.has_lost_track = true;
         self.mark_dirty(EVERYTHING);
         if let Some(saving) = &mut self.saving {
             saving.failure = Some("its offset moved during a write".into());

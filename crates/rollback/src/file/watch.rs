@@ -11,6 +11,7 @@ use tessellate_hostfs::{Time, examine_at, time};
 
 use super::{EVERYTHING, State};
 use crate::log::Deed;
+use crate::log::front::Front;
 use crate::log::imprint::{Imprint, LARGEST_SUMMED, sum};
 use crate::saved::Mark;
 
@@ -31,6 +32,9 @@ pub struct Watch {
     pub retimers: u32,
     /// Whether the job has written over any of its bytes.
     pub is_overwritten: bool,
+    pub front: Front,
+    /// A write of the job's may have landed elsewhere than we thought.
+    pub has_lost_track: bool,
     /// Its length when the generation began.
     pub len_at_cut: u64,
     /// Whether others have added to it since the job first wrote it.
@@ -69,6 +73,14 @@ impl State {
             Imprint::Summed(..) => self.read(file, |it| sum(it, part.start..part.end.min(len))),
             Imprint::Unknown | Imprint::Dated(..) | Imprint::Measured(_) => Ok(0),
         }
+    }
+
+    /// By the guest's description if that can read. To close another would make a server take each write at once.
+    pub fn sum_of_part(&mut self, file: BorrowedFd, part: &Range<u64>) -> io::Result<u64> {
+        sum(file, part.clone()).or_else(|_| {
+            self.reader.must_stay_open |= self.watch.is_remote == Some(true) && self.holders > 0;
+            self.read(file, |it| sum(it, part.clone()))
+        })
     }
 
     /// Takes the file as it is.

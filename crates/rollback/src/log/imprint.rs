@@ -1,9 +1,8 @@
 //! How the job has left each file. One that looks otherwise has been written by another process.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsFd;
 
 use rustix::fs::Statx;
 use serde::{Deserialize, Serialize};
@@ -55,15 +54,19 @@ impl Note for Imprint {
 }
 
 /// A hash of a part of a file. A file's is the wrapping sum of its parts', and zeroes add nothing.
-pub fn sum(file: &File, part: Range<u64>) -> io::Result<u64> {
+pub fn sum(file: impl AsFd, part: Range<u64>) -> io::Result<u64> {
     let (offset, mut bytes) = (part.start, vec![0; part.end.saturating_sub(part.start) as usize]);
     // Another process may have cut it short.
-    let count = file.read_at(&mut bytes, offset)?;
+    let count = rustix::io::pread(file, &mut bytes[..], offset)?;
+    Ok(sum_of(&bytes[..count], offset))
+}
+
+pub fn sum_of(bytes: &[u8], offset: u64) -> u64 {
     let mix = |(at, &byte): (u64, &u8)| {
         let spread = |it: u64| (it ^ it >> 31).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         spread(spread(spread(at << 8 | u64::from(byte))))
     };
-    Ok((offset..).zip(&bytes[..count]).filter(|it| *it.1 != 0).map(mix).fold(0, u64::wrapping_add))
+    (offset..).zip(bytes).filter(|it| *it.1 != 0).map(mix).fold(0, u64::wrapping_add)
 }
 
 #[test]

@@ -97,6 +97,23 @@ pub fn write_unsynced(original: &File, to: &Path) -> io::Result<File> {
     Ok(copy)
 }
 
+/// The one that a copy of that file would end in.
+pub fn checksum_of(file: &File) -> io::Result<[u8; 32]> {
+    let (len, mut hashes) = (file.metadata()?.len(), Hashes::new());
+    each_block_with_data(file, len, |index, bytes| {
+        hashes.insert(index, blake3::hash(bytes).into());
+        Ok(())
+    })?;
+    Ok(checksum(len, &hashes))
+}
+
+/// The length and checksum of a copy's content, as it states them.
+pub fn describe_copy(path: &Path) -> io::Result<(u64, [u8; 32])> {
+    let (copy, mut sum) = (File::open(path)?, [0; 32]);
+    let len = copy.metadata()?.len().saturating_sub(sum.len() as u64);
+    copy.read_exact_at(&mut sum, len).map(|()| (len, sum))
+}
+
 fn checksum(len: u64, hashes: &Hashes) -> [u8; 32] {
     blake3::hash(&postcard::to_stdvec(&(len, hashes)).expect("it is plain data")).into()
 }

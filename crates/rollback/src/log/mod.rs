@@ -6,6 +6,7 @@
 pub mod appends;
 mod fence;
 mod frame;
+pub mod front;
 pub mod imprint;
 pub mod kept;
 pub mod notes;

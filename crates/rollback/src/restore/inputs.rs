@@ -171,6 +171,23 @@ let as_read = image.inputs.used_up_at(name);
         Ok(())
     }
 
+    /// A new run would read and remove them, as the job has done. It would take them for more work.
+    pub(super) fn remove_inputs_again(&mut self) -> Result<()> {
+        let Some(image) = self.image.filter(|_| self.follows_script()) else { return Ok(()) };
+        let is_the_jobs = self.names_of_the_job();
+        for name in image.inputs.staged_again() {
+            if !is_the_jobs(name)
+                && !self.left_to_others.contains(name)
+                && !name.ancestors().any(|it| self.changed_by_children.contains(&it.into()))
+                && image.inputs.is_as_read(name)
+            {
+                std::fs::remove_file(self.fence.through(name))?;
+                self.names.insert(name.clone(), Entry::Absent);
+            }
+        }
+        Ok(())
+    }
+
     /// For a file that the job had not written by the cut. Whether its name has the same bytes again.
     fn is_staged_again(&self, name: &Location, key: Key) -> Result<bool> {
         let file = &self.files[&key];

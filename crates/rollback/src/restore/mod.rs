@@ -10,6 +10,7 @@ mod collected;
 mod content;
 mod directories;
 mod foresight;
+mod fronts;
 mod given;
 mod idle;
 mod inputs;
@@ -55,6 +56,7 @@ use crate::given::Trust;
 use crate::launch::Launch;
 use crate::locks::{Opened, Unclosed};
 use crate::log::appends::Tail;
+use crate::log::front::Front;
 use crate::log::imprint::Imprint;
 use crate::log::notes::Note;
 use crate::log::{self, Fence, Record, kept};
@@ -153,7 +155,7 @@ impl<'a> Plan<'a> {
 
     pub fn carry_out(
         mut self,
-        source: Option<&mut (dyn Source + '_)>,
+        mut source: Option<&mut (dyn Source + '_)>,
         observer: Arc<dyn Observer>,
     ) -> Result<Restored> {
         kept::return_to(self.fence, self.mark())?;
@@ -185,7 +187,7 @@ impl<'a> Plan<'a> {
         let locked = self.unlock_directories()?;
         let is_the_jobs = self.names_of_the_job();
         let comparer = Comparer::new(self.is_recovery, &is_the_jobs);
-        let guards = self.check(last.as_deref(), &comparer, &*observer).inspect_err(|_| {
+        let guards = self.check(last.as_deref(), &comparer, source.as_deref_mut(), &*observer).inspect_err(|_| {
             locked.iter().for_each(|(name, mode)| _ = chmod(self.fence.through(name), *mode));
         })?;
 
@@ -200,12 +202,14 @@ impl<'a> Plan<'a> {
         let mut staged = self.stage_all(source, &*observer)?;
         self.deleted.clear();
         self.place_all(&mut staged, &*observer)?;
+        self.remove_inputs_again()?;
         self.set_aside_taken(&*observer)?;
         self.set_aside_taken_links(&*observer)?;
         self.log_outcome()?;
         drop(guards);
         Tail::discard(self.fence)?;
         Imprint::discard(self.fence)?;
+        Front::discard(self.fence)?;
         self.drop_suspicion()?;
         for (&number, &offset) in self.offsets.iter().filter(|_| self.image.is_none()) {
             let is_its_end = |it: &Wanted| (it.saved.given, it.saved.len) == (Some(number), offset);
@@ -242,6 +246,7 @@ impl<'a> Plan<'a> {
         &mut self,
         last: Option<&Tracker>,
         comparer: &Comparer,
+        source: Option<&mut (dyn Source + '_)>,
         observer: &dyn Observer,
     ) -> Result<Vec<Opened>> {
         self.check_mounts()?;
@@ -249,10 +254,11 @@ impl<'a> Plan<'a> {
         self.check_for_new_links()?;
         self.follow_rotated_files()?;
         self.survivors = self.survey(last)?;
-        self.bring_back_collected(observer)?;
+        self.bring_back_collected(last, observer)?;
         self.refuse_replaced_links()?;
         self.find_new_files()?;
         let guards = self.take_guards()?;
+        self.weigh_fronts(source)?;
         self.regard_others(observer)?;
         self.keep_fed_files(last)?;
         self.keep_deleted_files(last)?;

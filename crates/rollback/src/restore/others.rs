@@ -14,15 +14,17 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{OFlags, Statx};
 use tessellate_hostfs::{Attributes, FileIdentity, Inode, Location, Translation, examine, time};
 
+use super::removal::Owners;
 use super::sharers::has_waiter;
 use super::survey::regular;
 use super::turns::is_log_of;
 use super::wanted::Writer;
 use super::{Plan, Wanted};
+use crate::given::Trust;
 use crate::locks::Opened;
 use crate::log::imprint::{Imprint, LARGEST_SUMMED, sum};
 use crate::log::notes::Note;
-use crate::log::{Deed, Record};
+use crate::log::{Deed, Record, kept};
 use crate::observer::Observer;
 use crate::saved::{Entry, Key};
 use crate::tracker::cut::parents;
@@ -222,6 +224,7 @@ impl Plan<'_> {
             || is_another
             || !self.has_log
             || wanted.last_writer == Some(Writer::Restore)
+            || self.is_as_first_found(file)?
         {
             Ok(Verdict::GoesBack)
         } else if wanted.is_new() || wanted.last_writer.is_some() || self.child_ran {
@@ -235,6 +238,18 @@ impl Plan<'_> {
         } else {
             self.judge_unwritten(file)
         }
+    }
+
+    /// Whether the script has prepared it again, as with `cp template work`. A new run would make of
+    /// it what the checkpoint has.
+    fn is_as_first_found(&self, Present { wanted, name, status, .. }: &Present) -> Result<bool> {
+        let Some((len, checksum)) = wanted.saved.first_found.as_deref() else { return Ok(false) };
+        Ok(self.follows_script()
+            && wanted.is_common()
+            && !wanted.is_appended
+            && status.stx_size == *len
+            && !self.is_in_use_by_others(name, status)
+            && kept::checksum_of(&*self.open_named(name)?)? == *checksum)
     }
 
     /// The job has not written it since the cut.
@@ -295,6 +310,7 @@ impl Plan<'_> {
     fn judge_written(&self, file: &Present, left: Imprint) -> Result<Verdict> {
         let Present { key, wanted, name, status } = file;
         let is_as_left = left.fits(status)
+            && wanted.has_own_front != Some(false)
             && match left {
                 Imprint::Summed(len, left) => sum(&*self.open_named(name)?, 0..len)? == left,
                 Imprint::Unknown | Imprint::Dated(..) | Imprint::Measured(_) => true,
@@ -348,7 +364,12 @@ impl Plan<'_> {
             true => Ok(!wanted.is_appended),
             false => self.differs_in_front(file),
         };
-        if is_common && (others_wrote_last || wanted.others_wrote()) && is_mixed()? {
+        // Others may only have touched it. Under a lock, what follows the front belongs with that.
+        let is_only_the_jobs = wanted.has_own_front == Some(true)
+            && (!takes_turns
+                || status.stx_size <= wanted.saved.len && !wanted.deeds.contains(&Deed::Took));
+        let has_others = (others_wrote_last || wanted.others_wrote()) && !is_only_the_jobs;
+        if is_common && has_others && is_mixed()? {
             let is_indexed = |(other, it): (&Key, &Wanted)| {
                 let place = it.names.first().or(it.last_name.as_ref()).and_then(|it| it.parent());
                 let is_written = it.is_new() || it.last_writer.is_some();
@@ -473,6 +494,7 @@ impl Plan<'_> {
         let changed =
             self.files.values().filter(|it| it.stays && it.others_wrote() && it.saved.takes_turns);
         let changed = Vec::from_iter(changed.flat_map(|it| it.names.clone()));
+        let left = Imprint::read(self.fence)?;
         // Its old pages would be laid over the database's newer ones.
         let is_merged_log = |name: &Location| changed.iter().any(|it| is_log_of(name, it));
         for (name, entry) in self.names.clone() {
@@ -497,7 +519,10 @@ impl Plan<'_> {
                  `tessellate resume` to go on with it as it is, or else {MOVE_IT}",
                 name.display()
             );
-            let may_be_left = self.begins_anew() || self.is_recovery && is_untouched || is_edited;
+            let is_new_input = self.begins_anew()
+                && !self.may_have_filled(&name, wanted, &owners)?
+                && !self.has_copy_of_own(&name, &left)?;
+            let may_be_left = is_new_input || self.is_recovery && is_untouched || is_edited;
             if let Some((key, _)) = wanted.filter(|it| it.1.saved.given.is_some()) {
                 // To bring it back without the job's output would make that pass for finished.
                 if self.is_final && name.find()?.is_none() {
@@ -537,6 +562,25 @@ impl Plan<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether what has that name may be the job's, though no record shows it as the job left it: a
+    /// child has had a hand in it, or an older release has made it.
+    fn may_have_filled(&self, name: &Location, old: Option<(Key, &Wanted)>, owners: &Owners) -> Result<bool> {
+        let inode = regular(name)?.as_ref().map(Inode::of_statx);
+        let has_met = inode.is_some_and(|it| self.made.contains_key(&it) || owners.contains_key(&it));
+        Ok(name.ancestors().any(|it| self.changed_by_children.contains(&it.into()))
+            || self.touched.contains(name)
+                && (self.child_ran && has_met || old.is_some_and(|it| !it.1.saved.is_watched)))
+    }
+
+    /// Whether it is a copy of what the job left, by the user's word or by its length and time.
+    fn has_copy_of_own(&self, name: &Location, left: &BTreeMap<Key, Imprint>) -> Result<bool> {
+        let settings = &self.launch.settings;
+        let is_vouched = matches!(settings.trust, Trust::Vouched) && !settings.keep_new_files;
+        Ok(regular(name)?.is_some_and(|now| {
+            is_vouched || left.values().any(|it| matches!(it, Imprint::Dated(1.., _)) && it.fits(&now))
+        }))
     }
 
     /// Whether the job has only added to it and closed it, so that whoever takes it away or empties

@@ -37,6 +37,10 @@ impl Patch {
         self.missing.first().into_iter().chain(self.surplus.first()).min().map(|it| it * BLOCK)
     }
 
+    pub fn blocks(&self) -> impl Iterator<Item = u64> {
+        self.missing.iter().chain(&self.surplus).copied()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.missing.is_empty() && self.surplus.is_empty() && !self.changes_len
     }
@@ -292,7 +296,7 @@ impl Plan<'_> {
         observer: &dyn Observer,
     ) -> Result<()> {
         let len = file.metadata()?.len();
-        let mut blocks = BTreeSet::from_iter(patch.missing.iter().chain(&patch.surplus).copied());
+        let mut blocks = BTreeSet::from_iter(patch.blocks());
         let is_end_spared = wanted.is_shared()
             || self.may_end_in_others_bytes(key, wanted) && !self.tails.contains_key(&key);
         if patch.changes_len && len > patch.len && !is_end_spared && wanted.may_hold_others_writes()

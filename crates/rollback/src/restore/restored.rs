@@ -73,7 +73,7 @@ impl Plan<'_> {
                 (saved.links, saved.is_appended.then(|| Tail::at(saved.len)));
             state.shared_tail = self.files[&key].is_shared().then(|| Tail::at(saved.len));
             state.has_no_feeder = names.is_empty() && !self.fed.contains_key(&key);
-            state.can_be_linked = saved.can_be_linked;
+            (state.can_be_linked, state.first_found) = (saved.can_be_linked, saved.first_found.clone());
             state.watch.takes_turns = saved.takes_turns;
             (state.watch.len_at_cut, state.watch.has_others_lines) =
                 (saved.len, saved.has_others_lines);
@@ -138,7 +138,11 @@ impl Plan<'_> {
             // A file that went to one of the launcher's descriptors may have a new name.
             for (file, way, _) in files.values().filter(|it| it.0.state.lock().given.is_some()) {
                 ledger.names.retain(|_, entry| *entry != Entry::File(file.key));
-                if let Some(name) = Location::of(way.open()?) {
+                let found = way.open()?;
+                let name = Location::of(&found);
+                if name.as_ref().is_some_and(Location::is_out_of_reach) {
+                    ledger.note_unreachable(file, found.as_fd())?;
+                } else if let Some(name) = name {
                     file.add_name(&name);
                     ledger.names.insert(name, Entry::File(file.key));
                 }
@@ -201,6 +205,7 @@ impl Restored {
     pub fn find(&self, key: Key, name: Option<&Location>) -> Result<(Held, OwnedFd)> {
         let (file, way, _) = &self.files[&key];
         let by_name = match name {
+            Some(name) if file.state.lock().given.is_some() && name.is_out_of_reach() => None,
             Some(name) if name.try_leads_to(file.inode)? => name.find()?,
             _ => None,
         };

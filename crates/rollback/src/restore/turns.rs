@@ -263,17 +263,15 @@ impl Plan<'_> {
         let lost = self.launch.locks.lost.lock().clone();
         // These may well be a scratch file, or an output that is locked for its own sake.
         let is_doubtful = |name: &&Location| matches!(self.names.get(name), Some(Entry::File(it)) if self.files[it].saved.is_written && self.files[it].saved.len > 0);
-        let (mut doubtful, mut sure): (Vec<_>, Vec<_>) =
+        let (mut doubtful, sure): (Vec<_>, Vec<_>) =
             lost.iter().filter(|it| self.is_guard(it)).partition(is_doubtful);
-        for (name, entry) in self.lost_names() {
-            if self.is_bare_lock(name, entry) { &mut sure } else { &mut doubtful }.push(name);
-        }
+        doubtful.extend(self.lost_names().map(|it| it.0));
         if let Some(guard) = sure.first().or(doubtful.first()) {
             let stays = |it: &&Wanted| it.others_wrote() && it.stays && !it.is_appended;
             let left = self.files.values().filter(stays).find_map(|it| it.names.first());
             let changed = left.or(self.first_rewritten_by_others()?).cloned();
-            let counts = |new: &Location| {
-                !sure.is_empty() || doubtful.iter().any(|it| self.has_worked_beside(new, it))
+            let counts = |entry: &Location| {
+                !sure.is_empty() || doubtful.iter().any(|it| self.may_guard(it, entry))
             };
             if let Some(name) = self.first_changed_entry(counts).or(changed) {
                 bail!(
@@ -298,18 +296,20 @@ impl Plan<'_> {
         Ok(())
     }
 
-    /// Whether the job had listed that name's directory in its turn, and has since changed names there.
-    /// What is among the machine's temporary files hardly guards a directory that is not.
-    fn has_worked_beside(&self, name: &Location, guard: &Location) -> bool {
-        let Some((image, directory)) = self.image.zip(name.parent()) else { return false };
+    /// For a guard that may be scratch, and a name that has come or gone. The job must have listed its
+    /// directory in its turn. What is among the machine's temporary files guards nothing that is not.
+    fn may_guard(&self, guard: &Location, entry: &Location) -> bool {
+        let Some((image, directory)) = self.image.zip(entry.parent()) else { return false };
         let is_temporary = |it: &Path| it.starts_with(std::env::temp_dir());
         let is_its_work = |it: &Location| it.parent() == Some(directory) && it != guard;
         image.inputs.turns.has_listed_under(guard, &directory.into())
             && (!is_temporary(guard) || is_temporary(directory))
-            && self.touched.iter().any(is_its_work)
+            && (entry.symlink_metadata().is_err()
+                || self.names.get(guard).is_some_and(|it| self.is_bare_lock(guard, it))
+                || self.touched.iter().any(is_its_work))
     }
 
-    /// In a directory that the job had listed. One that has gone, or that has come and `counts`.
+    /// In a directory that the job had listed. One that has come or gone, and `counts`.
     fn first_changed_entry(&self, counts: impl Fn(&Location) -> bool) -> Option<Location> {
         let image = self.image?;
         let is_recent = |name: &Location| {
@@ -324,7 +324,7 @@ impl Plan<'_> {
                 || self.launch.given.slots().values().any(|slot| it.leads_to(slot.inode))
         };
         image.inputs.changed_entries().find(|it| {
-            !is_the_jobs(it) && is_recent(it) && (it.symlink_metadata().is_err() || counts(it))
+            !is_the_jobs(it) && is_recent(it) && counts(it)
         })
     }
 
@@ -349,6 +349,7 @@ impl Plan<'_> {
             let inode = Inode::of_statx(&status);
             let is_rewritten = if owners.get(&inode) == Some(key) {
                 wanted.others_wrote()
+                    && wanted.has_own_front != Some(true)
                     && !wanted.is_only_copy()
                     && self.has_other_front(name, *key, wanted)?
             } else {

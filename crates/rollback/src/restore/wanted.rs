@@ -37,6 +37,8 @@ pub struct Wanted {
     pub last_writer: Option<Writer>,
     /// How the job left it, if the log says.
     pub left: Imprint,
+    /// Whether only the job has changed the bytes that it had at the cut, if its [front](super::fronts) tells.
+    pub has_own_front: Option<bool>,
     /// Whether its content stays as it is, since only others can have changed that since the cut.
     pub stays: bool,
     /// So many of its first bytes stay, since the script's earlier steps have written them anew.
@@ -61,6 +63,7 @@ impl Wanted {
             later,
             last_writer: None,
             left: Imprint::Unknown,
+            has_own_front: None,
             stays: false,
             new_front: Cell::new(0),
             has_live_sharer: false,

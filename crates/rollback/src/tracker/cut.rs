@@ -63,6 +63,10 @@ impl Tracker {
         let mut ledger = self.ledger.lock();
         ensure!(!ledger.is_saving, "the last checkpoint is still being saved");
         let targets = ledger.losses.targets.take_deleted();
+        if !ledger.unreachable.is_empty() {
+            open.saved.retain(|it| !ledger.unreachable.contains_key(&it.0.inode()));
+            open.saved.extend(ledger.unreachable_files().map(|it| (it, None)));
+        }
         let deleted = ledger.deleted_outputs(&mut open, &targets);
         ledger.refresh_names(open.saved.iter().flat_map(|(_, name)| name), &deleted)?;
         let (mut nameless, mut described) = (BTreeMap::new(), BTreeMap::new());
@@ -84,7 +88,7 @@ impl Tracker {
                     false => SavedFile { last_name, seals, is_fed, ..state.describe() },
                 };
                 described.insert(file.key, saved);
-                let needs_link = state.is_written && state.links > 0
+                let needs_link = state.is_written && state.links > 0 && !ledger.unreachable.contains_key(&file.inode)
                     || state.can_be_linked && ledger.kept.has_link(file.key);
                 drop(state);
                 if needs_link {

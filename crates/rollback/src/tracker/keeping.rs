@@ -1,7 +1,7 @@
 //! Which data is kept in the undo directory, and until when.
 
 use std::collections::BTreeMap;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -9,8 +9,9 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, fstat, linkat, lstat, open, statvfs, unlink};
 use rustix::io::Errno;
+use tessellate_hostfs::disk::may_be_remote;
 use tessellate_hostfs::{
-    Inode, Location, Time, forget_times, is_write_only, magic_link, unnoticed,
+    Inode, Location, Time, forget_times, is_write_only, magic_link, reopen, unnoticed,
 };
 
 use crate::file::Tracked;
@@ -26,8 +27,13 @@ const LARGEST_MOVED: u64 = 1 << 20;
 const ROOM_FOR_MOVED: u64 = 64 << 20;
 const SMALLEST_CHARGE: u64 = 16 << 10;
 
+/// Each takes a descriptor, and keeps a deleted file's room until the next commit.
+const MOST_MARKED: usize = 64;
+
 pub struct Kept {
     fence: Arc<Fence>,
+    /// Each mark has a clone.
+    marks: Arc<()>,
     files: BTreeMap<Key, Item>,
     /// How much of [`ROOM_FOR_MOVED`] that generation has used.
     moved: (Mark, u64),
@@ -42,6 +48,8 @@ struct Item {
     /// The file is held while it has a link, so that it keeps its key.
     linked: Option<Arc<Tracked>>,
     has_copy: bool,
+    /// Marks one that the job has moved, and that was too large to copy.
+    moved: Option<(OwnedFd, Arc<()>)>,
     /// When the first child started that may have changed the original since.
     copied_before_child: Option<Mark>,
     last_needed: Mark,
@@ -51,6 +59,7 @@ impl Kept {
     pub fn new(fence: Arc<Fence>) -> Kept {
         Kept {
             fence,
+            marks: Arc::default(),
             moved: Default::default(),
             files: BTreeMap::new(),
             nodes: BTreeMap::new(),
@@ -197,9 +206,12 @@ impl Kept {
         let used = before.saturating_add(state.status.0.max(SMALLEST_CHARGE));
         let is_only_copy = !state.is_saved() && state.links == 1 && !self.has_copy(file.key);
         let is_cheap = state.status.0 <= LARGEST_MOVED && used <= ROOM_FOR_MOVED;
-        // It must not take room that the program needs.
-        if !is_only_copy || !is_cheap || self.free_room() < 16 * ROOM_FOR_MOVED {
+        if !is_only_copy {
             return;
+        }
+        // It must not take room that the program needs.
+        if !is_cheap || self.free_room() < 16 * ROOM_FOR_MOVED {
+            return self.mark_moved(file.key, open, now);
         }
         self.moved = (now, used);
         self.files.entry(file.key).or_default().last_needed = now;
@@ -210,6 +222,21 @@ impl Kept {
         if state.read(open, write).is_err() {
             let _ = fs::remove_file(copy);
         }
+    }
+
+    /// A server would keep a hidden name for it, which keeps its directory from going.
+    fn mark_moved(&mut self, key: Key, open: BorrowedFd, now: Mark) {
+        if Arc::strong_count(&self.marks) <= MOST_MARKED
+            && !may_be_remote(open)
+            && let Ok(mark) = reopen(open, OFlags::PATH)
+        {
+            let item = self.files.entry(key).or_default();
+            (item.moved, item.last_needed) = (Some((mark, self.marks.clone())), now);
+        }
+    }
+
+    pub fn moved(&self, key: Key) -> Option<BorrowedFd<'_>> {
+        Some(self.files.get(&key)?.moved.as_ref()?.0.as_fd())
     }
 
     fn write_copy(&self, file: &Tracked, open: BorrowedFd, draft: &Path) -> io::Result<()> {

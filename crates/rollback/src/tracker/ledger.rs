@@ -16,12 +16,15 @@ use super::busy::Busy;
 use super::keeping::Kept;
 use super::losses::Losses;
 use super::remade::Remade;
+use super::targets::Target;
 use super::turns::Turns;
 use crate::file::feeders::FedFiles;
 use crate::file::{Held, State, Tracked};
 use crate::locks::Unclosed;
 use crate::log::appends::Tail;
+use crate::log::front::Front;
 use crate::log::imprint::Imprint;
+use crate::log::kept::{self, Form};
 use crate::log::notes::Notes;
 use crate::log::{Deed, Fence, Log, Record};
 use crate::saved::{Absences, Entry, Key, Mark};
@@ -33,6 +36,7 @@ pub struct Ledger {
     pub(super) imprints: Arc<Notes<Imprint>>,
     pub(crate) losses: Losses,
     pub(super) remade: Remade,
+    pub(super) unreachable: BTreeMap<Inode, Arc<Target>>,
     /// Every name that the job has touched and that existed at the last cut, as it was then.
     pub names: BTreeMap<Location, Entry>,
     /// Those in this generation's log.
@@ -82,6 +86,7 @@ impl Ledger {
             turns: Turns::default(),
             losses: Losses::default(),
             remade: Remade::default(),
+            unreachable: BTreeMap::new(),
             names: BTreeMap::new(),
             touched: BTreeSet::new(),
             newborn: BTreeSet::new(),
@@ -292,7 +297,8 @@ impl Ledger {
     pub fn will_write(&mut self, open: BorrowedFd, name: Option<Location>) -> Result<Held> {
         let name = name.map(|name| self.by_usual_path(name)).transpose()?;
         let file = Held::new(self.track(open, name.as_ref())?);
-        if name.is_none() && file.find().is_none() && file.state.lock().links > 0 {
+        let is_given = self.unreachable.contains_key(&file.inode);
+        if name.is_none() && !is_given && file.find().is_none() && file.state.lock().links > 0 {
             // It has names that we do not know, so a restore has no other way to it.
             self.kept.link(&file, open, self.log.mark)?;
         }
@@ -328,6 +334,14 @@ impl Ledger {
             self.keep_copy(&file, open)?;
         }
         let mut state = file.state.lock();
+        if is_first {
+            let copy = self.kept.path(file.key, Form::Copy);
+            state.first_found = Some(kept::describe_copy(&copy)?.into());
+        }
+        if !state.is_writable {
+            let len = if is_first || is_left_out { state.status.0 } else { state.watch.len_at_cut };
+            state.watch.front = Front::new(self.log.mark, len);
+        }
         // A checkpoint has a file that the job was given, so others' bytes since then count already.
         let known =
             state.shared_tail.filter(|_| is_first && state.given.is_some() && state.status.0 > 0);

@@ -15,6 +15,7 @@ pub mod renaming;
 mod syncing;
 mod targets;
 mod turns;
+mod unreachable;
 
 use std::collections::BTreeSet;
 use std::os::fd::AsFd;
@@ -25,9 +26,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use parking_lot::{Condvar, Mutex, RwLock};
-use rustix::fs::{FileType, OFlags, Statx, fcntl_getfl, fstat, fstatfs};
+use rustix::fs::{Access, AtFlags, CWD, FileType, OFlags, Statx, accessat, fcntl_getfl, fstat, fstatfs};
 use rustix::io;
-use tessellate_hostfs::{Inode, Kind, Location, Translation, is_set_aside, is_silly_name};
+use tessellate_hostfs::{Inode, Kind, Location, Translation, is_set_aside, is_silly_name, magic_link};
 use tessellate_identity::{Doings, Inputs, Usage};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::JobTime;
@@ -36,6 +37,7 @@ use self::hasher::Hasher;
 use self::ledger::Ledger;
 use crate::file::Held;
 use crate::log::appends::Tail;
+use crate::log::front::Front;
 use crate::log::imprint::Imprint;
 use crate::log::notes::Notes;
 use crate::log::{Fence, Record};
@@ -48,6 +50,7 @@ pub struct Tracker {
     pub ledger: Mutex<Ledger>,
     pub appends: Notes<Tail>,
     imprints: Arc<Notes<Imprint>>,
+    fronts: Notes<Front>,
     pub disks: Arc<Disks>,
     /// The descriptors whose offsets are in this generation's log. The ledger may be held for long.
     moved_offsets: Mutex<BTreeSet<i32>>,
@@ -76,6 +79,7 @@ impl Tracker {
             imprints: ledger.imprints.clone(),
             ledger: ledger.into(),
             appends: Notes::new(fence.clone()),
+            fronts: Notes::new(fence.clone()),
             disks: Disks::new(has_past),
             moved_offsets: Default::default(),
             save_ended: Default::default(),
@@ -116,7 +120,7 @@ impl Tracker {
     /// `None` for a file that is not rolled back.
     pub fn will_write(&self, file: impl AsFd) -> Result<Option<Held>> {
         let mut ledger = self.ledger.lock();
-        let name = Location::of(&file);
+        let name = ledger.name_of(&file);
         if name.as_ref().is_some_and(Location::is_kernels) {
             return Ok(None);
         }
@@ -149,15 +153,20 @@ impl Tracker {
     /// is logged, and so nothing that others write is undone.
     pub fn was_given(&self, open: impl AsFd, number: i32) -> Result<Held> {
         let mut ledger = self.ledger.lock();
-        let name = Location::of(&open).filter(|name| !name.is_kernels());
+        let mut name = Location::of(&open).filter(|name| !name.is_kernels());
+        let closed = name.take_if(|it| it.is_out_of_reach());
         let file = Held::new(ledger.track(&open, name.as_ref())?);
-        if let Some(name) = name {
+        if let Some(name) = closed {
+            let rights = Access::READ_OK | Access::WRITE_OK;
             ensure!(
-                name.find().err() != Some(rustix::io::Errno::ACCESS),
-                "descriptor {number} is {}, in a directory that is closed to you, so it could not \
-                 be rolled back: put the file where you can reach it",
+                accessat(CWD, magic_link(&open), rights, AtFlags::EACCESS).is_ok(),
+                "descriptor {number} is {}, which is closed to you, so it could not be rolled back: \
+                 use a file of your own",
                 name.display()
             );
+            ledger.note_unreachable(&file, open.as_fd())?;
+        }
+        if let Some(name) = name {
             let (entry, _) = ledger.look(&name)?;
             ledger.names.insert(name, entry);
         }
@@ -187,7 +196,8 @@ impl Tracker {
 
     pub fn hold(&self, file: impl AsFd) -> Result<Held> {
         let mut ledger = self.ledger.lock();
-        Ok(Held::new(ledger.track(&file, Location::of(&file).as_ref())?))
+        let name = ledger.name_of(&file);
+        Ok(Held::new(ledger.track(&file, name.as_ref())?))
     }
 
     /// The guest is about to take an `fcntl` lock, which we must not release by closing the file.

@@ -88,9 +88,42 @@ impl Tracker {
         state.watch.is_overwritten |= cut.is_none() && !bytes.is_empty() && bytes.start < end;
         let share = len.and_then(|len| state.share_of_sum(open, &bytes, len));
         self.imprints.note(file.key, Imprint::Unknown);
-        let outcome = change(&mut state, asked);
+        let outcome = self.summing_front((file, open), &mut state, &bytes, |it| change(it, asked));
         let looked = share.and_then(|share| state.has_changed(open, &bytes, share));
         self.note_imprint(file, &mut state, looked);
+        outcome
+    }
+
+    /// Adds what `change` does to those bytes to the file's [`Front`](crate::log::front::Front).
+    fn summing_front<T>(
+        &self,
+        (file, open): (&Tracked, BorrowedFd),
+        state: &mut State,
+        bytes: &Range<u64>,
+        change: impl FnOnce(&mut State) -> T,
+    ) -> T {
+        let part = bytes.start..bytes.end.min(state.watch.front.len);
+        let Some(so_far) = state.watch.front.change.take_if(|_| !part.is_empty()) else {
+            let outcome = change(state);
+            if std::mem::take(&mut state.watch.has_lost_track) {
+                state.watch.front.change = None;
+                self.fronts.note(file.key, state.watch.front);
+            }
+            return outcome;
+        };
+        self.fronts.note(file.key, state.watch.front);
+        let is_counted = state.given.is_none()
+            && !state.watch.is_mapped
+            && state.watch.front.affords(part.end - part.start);
+        let share = |state: &mut State| state.sum_of_part(open, &part).ok();
+        let before = is_counted.then(|| share(state)).flatten();
+        let outcome = change(state);
+        if let Some((before, after)) = before.and_then(|it| Some((it, share(state)?)))
+            && !std::mem::take(&mut state.watch.has_lost_track)
+        {
+            state.watch.front.change = Some(so_far.wrapping_add(after).wrapping_sub(before));
+            self.fronts.note(file.key, state.watch.front);
+        }
         outcome
     }
 
@@ -118,7 +151,8 @@ impl Tracker {
         let mut state = file.state.lock();
         if !state.watch.is_mapped {
             let looked = state.look_for_others(open);
-            state.watch.is_mapped = true;
+            (state.watch.is_mapped, state.watch.front.change) = (true, None);
+            self.fronts.note(file.key, state.watch.front);
             let looked = looked.and_then(|_| state.begin_watch(open));
             self.note_imprint(file, &mut state, looked);
         }

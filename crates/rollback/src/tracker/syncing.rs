@@ -126,6 +126,7 @@ impl Tracker {
         let are_synced = self.sync_if_many(written.iter())? && !child_ran;
         let mut doubtful = written.iter().filter(|it| !are_synced || !it.state.lock().is_settled());
         doubtful.try_for_each(|file| self.sync_content(file))?;
+        let unreachable = self.sync_unreachable()?;
         self.sync_unknown_writes()?;
         self.fence.sync_directories(&directories).context("syncing the job's directories")?;
         drop(self.syncs.write());
@@ -138,6 +139,7 @@ impl Tracker {
             Some(state.read(found, |open| Output::of(name, is_given, open)))
         };
         let outputs = written.iter().filter(|_| self.fence.is_durable).filter_map(describe);
+        let outputs = outputs.chain(unreachable.into_iter().map(Ok));
         outputs.collect::<io::Result<_>>().context("reading the job's output")
     }
 }

@@ -23,7 +23,8 @@ pub struct Targets {
     marked: BTreeMap<Key, Arc<Target>>,
 }
 
-struct Target(Arc<Tracked>, OwnedFd);
+/// A file, and a descriptor that marks it.
+pub struct Target(pub Arc<Tracked>, pub OwnedFd);
 
 pub type Deleted = (Held, Arc<dyn OpenFile>);
 

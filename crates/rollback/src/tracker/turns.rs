@@ -33,6 +33,9 @@ impl Tracker {
     /// The guest is about to lock it. `is_whole` says that the lock is exclusive, and of no inner range.
     pub fn will_take_lock(&self, open: BorrowedFd, is_whole: bool) -> Result<()> {
         let Some(name) = Location::of(open).filter(|it| !it.is_kernels()) else { return Ok(()) };
+        if self.ledger.lock().name_of(open).is_none() {
+            return Ok(());
+        }
         let mut ledger = self.ledger.lock();
         ledger.inputs.turns.begin(&name);
         if ledger.turns.locked.get(&name) >= Some(&is_whole) {
