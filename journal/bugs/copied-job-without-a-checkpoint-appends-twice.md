@@ -6,6 +6,6 @@
 
 **Cause.** `leave_names_to_others` (crates/rollback/src/restore/others.rs) takes any other inode at the name for a new input, if the program `begins_anew`. It does so for `resume` too, and although the length and time are those that the job left. Read, and the control fits. By reading, a file system whose inode numbers differ between machines or mounts does the same.
 
-**Fix.** Another inode is no new input under `--trust-copy`, or if it has the length and time with which the job left a file (`has_copy_of_own`). The name goes back, and what had it is set aside.
+**Fix.** Another inode is no new input under `--trust-copy`, or if it has the length and time with which the job left a file (`has_anothers_version`). The name goes back, and what had it is set aside.
 
 **Test.** `tests/bugs/cases/copied-job-without-a-checkpoint-appends-twice`.

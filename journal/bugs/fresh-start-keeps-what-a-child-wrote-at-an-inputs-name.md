@@ -6,6 +6,6 @@
 
 **Cause.** `leave_names_to_others` (crates/rollback/src/restore/others.rs) leaves any name that `has_anothers_file` if the program `begins_anew`, even when `child_ran`. A file that a child made or wrote is not `is_own_file`. Read, and the control fits.
 
-**Fix.** A name goes back if a child has changed it, or if a child has run and the job has put there a file that the log knows (`may_have_filled`). What has the name is set aside. Any other file there is still taken for a new input.
+**Fix.** A name goes back if a child has changed it, or if a child has run and the job has put there a file that the log knows (`may_be_childs`). What has the name is set aside. Any other file there is still taken for a new input.
 
 **Test.** `tests/bugs/cases/fresh-start-keeps-what-a-child-wrote-at-an-inputs-name`.

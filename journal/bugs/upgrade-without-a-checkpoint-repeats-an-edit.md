@@ -6,6 +6,6 @@
 
 **Cause.** `leave_names_to_others` (crates/rollback/src/restore/others.rs) leaves a name that `has_anothers_file` when the program `begins_anew`. `is_own_file` knows the job's new files only by `self.made`, which comes from records that formats 1 to 3 did not write. So the job's own draft passes for another's. Read, and the control fits. The same lack has a rollback of an upgraded job set aside every file that it had made, as "not as the job had left it".
 
-**Fix.** A name that an older release's job has touched goes back, as it did in that release, and what has it is set aside (`may_have_filled`). Its log cannot tell the job's draft from a new input.
+**Fix.** A name that an older release's job has touched goes back, as it did in that release, and what has it is set aside (`has_anothers_version`). Its log cannot tell the job's draft from a new input.
 
 **Test.** `tests/bugs/cases/upgrade-without-a-checkpoint-repeats-an-edit`.

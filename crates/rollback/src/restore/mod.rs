@@ -21,6 +21,7 @@ mod others;
 mod patch;
 mod reading;
 mod removal;
+mod restaged;
 mod restored;
 mod revival;
 mod rivals;
@@ -43,7 +44,7 @@ use parking_lot::{MappedMutexGuard, MutexGuard};
 pub use restored::Restored;
 pub use rivals::{end_rivals, rivals};
 use rustix::fs::chmod;
-use tessellate_hostfs::{Attributes, Inode, Location, Sharers};
+use tessellate_hostfs::{Attributes, Inode, Location, Sharers, Time};
 use tessellate_identity::Comparer;
 pub use unwitnessed::note_lack_of_witnesses;
 
@@ -101,6 +102,9 @@ pub struct Plan<'a> {
     /// The inputs that the checkpoint has copies of.
     pub libraries: BTreeSet<Location>,
     has_log: bool,
+    is_of_older_release: bool,
+    /// The lengths and times with which the job has left its files.
+    stamps: BTreeSet<(u64, Time)>,
     tails: BTreeMap<Key, Tail>,
     scratch: Scratch,
     /// Whether the last epoch was this launcher's.
@@ -260,6 +264,7 @@ impl<'a> Plan<'a> {
         let guards = self.take_guards()?;
         self.weigh_fronts(source)?;
         self.regard_others(observer)?;
+        self.regard_new_fronts()?;
         self.keep_fed_files(last)?;
         self.keep_deleted_files(last)?;
         self.refuse_reviving_rolled_back_lines()?;

@@ -20,7 +20,6 @@ use super::survey::regular;
 use super::turns::is_log_of;
 use super::wanted::Writer;
 use super::{Plan, Wanted};
-use crate::given::Trust;
 use crate::locks::Opened;
 use crate::log::imprint::{Imprint, LARGEST_SUMMED, sum};
 use crate::log::notes::Note;
@@ -73,6 +72,8 @@ impl Plan<'_> {
     /// Fails if going back would undo changes of others' that depend on the job's, or it on them.
     pub(super) fn regard_others(&mut self, observer: &dyn Observer) -> Result<()> {
         let imprints = if self.has_log { Imprint::read(self.fence)? } else { BTreeMap::new() };
+        let dated = |it: &Imprint| if let Imprint::Dated(len @ 1.., at) = *it { Some((len, at)) } else { None };
+        self.stamps = imprints.values().filter_map(dated).collect();
         let (mut indexes, mut doubted) = (BTreeMap::new(), Vec::new());
         let old = self.survivors.iter().filter_map(|(key, it)| Some((*key, it.name.clone()?)));
         for (key, name) in Vec::from_iter(old.chain(self.made.values().cloned())) {
@@ -494,7 +495,6 @@ impl Plan<'_> {
         let changed =
             self.files.values().filter(|it| it.stays && it.others_wrote() && it.saved.takes_turns);
         let changed = Vec::from_iter(changed.flat_map(|it| it.names.clone()));
-        let left = Imprint::read(self.fence)?;
         // Its old pages would be laid over the database's newer ones.
         let is_merged_log = |name: &Location| changed.iter().any(|it| is_log_of(name, it));
         for (name, entry) in self.names.clone() {
@@ -512,16 +512,14 @@ impl Plan<'_> {
                 && !self.is_recovery
                 && !self.launch.settings.is_rerun
                 && wanted.is_some_and(|(_, it)| is_later_version(&name, it))
-                && self.has_anothers_file(&name, &owners)?;
+                && self.has_anothers_version(&name, &owners)?;
             ensure!(
                 !is_edited || self.is_vouched_for(),
                 "another process has replaced {} since the checkpoint; add --keep-new-files to \
                  `tessellate resume` to go on with it as it is, or else {MOVE_IT}",
                 name.display()
             );
-            let is_new_input = self.begins_anew()
-                && !self.may_have_filled(&name, wanted, &owners)?
-                && !self.has_copy_of_own(&name, &left)?;
+            let is_new_input = self.begins_anew() && !self.may_be_childs(&name, &owners)?;
             let may_be_left = is_new_input || self.is_recovery && is_untouched || is_edited;
             if let Some((key, _)) = wanted.filter(|it| it.1.saved.given.is_some()) {
                 // To bring it back without the job's output would make that pass for finished.
@@ -545,7 +543,7 @@ impl Plan<'_> {
             {
                 observer
                     .warn(&format!("{} has been taken away, and is not put back", name.display()));
-            } else if !may_be_left || !self.has_anothers_file(&name, &owners)? {
+            } else if !may_be_left || !self.has_anothers_version(&name, &owners)? {
                 continue;
             }
             if let Entry::File(key) = entry {
@@ -564,23 +562,12 @@ impl Plan<'_> {
         Ok(())
     }
 
-    /// Whether what has that name may be the job's, though no record shows it as the job left it: a
-    /// child has had a hand in it, or an older release has made it.
-    fn may_have_filled(&self, name: &Location, old: Option<(Key, &Wanted)>, owners: &Owners) -> Result<bool> {
+    /// Whether a child may have had a hand in what has that name.
+    fn may_be_childs(&self, name: &Location, owners: &Owners) -> Result<bool> {
         let inode = regular(name)?.as_ref().map(Inode::of_statx);
         let has_met = inode.is_some_and(|it| self.made.contains_key(&it) || owners.contains_key(&it));
         Ok(name.ancestors().any(|it| self.changed_by_children.contains(&it.into()))
-            || self.touched.contains(name)
-                && (self.child_ran && has_met || old.is_some_and(|it| !it.1.saved.is_watched)))
-    }
-
-    /// Whether it is a copy of what the job left, by the user's word or by its length and time.
-    fn has_copy_of_own(&self, name: &Location, left: &BTreeMap<Key, Imprint>) -> Result<bool> {
-        let settings = &self.launch.settings;
-        let is_vouched = matches!(settings.trust, Trust::Vouched) && !settings.keep_new_files;
-        Ok(regular(name)?.is_some_and(|now| {
-            is_vouched || left.values().any(|it| matches!(it, Imprint::Dated(1.., _)) && it.fits(&now))
-        }))
+            || self.touched.contains(name) && self.child_ran && has_met)
     }
 
     /// Whether the job has only added to it and closed it, so that whoever takes it away or empties

@@ -177,6 +177,8 @@ impl<'a> Plan<'a> {
             launch,
             fence,
             image,
+            is_of_older_release: files.values().any(|it| !it.saved.is_watched),
+            stamps: BTreeSet::new(),
             names,
             files,
             new_files,

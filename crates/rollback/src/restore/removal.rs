@@ -9,9 +9,10 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use rustix::fs::{FileType, Statx};
 use rustix::io::Errno;
-use tessellate_hostfs::{DRAFT, Inode, Location, is_silly_name};
+use tessellate_hostfs::{DRAFT, Inode, Location, is_silly_name, time};
 
 use super::{Plan, Wanted};
+use crate::given::Trust;
 use crate::log::appends::Tail;
 use crate::log::kept::TAKEN;
 use crate::observer::Observer;
@@ -40,6 +41,19 @@ impl Plan<'_> {
             _ => self.is_own_node(name, &status),
         };
         Ok(!is_ours)
+    }
+
+    /// The same, where that would keep the name from going back. It must not be a copy of what the job
+    /// left, by the user's word or by its length and time, nor what an older release made unlogged.
+    pub(super) fn has_anothers_version(&self, name: &Location, owners: &Owners) -> Result<bool> {
+        let settings = &self.launch.settings;
+        let is_vouched = matches!(settings.trust, Trust::Vouched) && !settings.keep_new_files;
+        let is_as_left = |now: Statx| self.stamps.contains(&(now.stx_size, time(now.stx_mtime)));
+        let may_be_the_jobs = !self.is_recovery
+            && (is_vouched
+                || self.is_of_older_release && self.touched.contains(name)
+                || name.examine()?.is_some_and(is_as_left));
+        Ok(!may_be_the_jobs && self.has_anothers_file(name, owners)?)
     }
 
     fn is_own_file(&self, name: &Location, status: &Statx, owners: &Owners) -> Result<bool> {
@@ -89,9 +103,8 @@ impl Plan<'_> {
         }
         // The job or its child may have made it unseen, and then it does not belong among the results.
         // An older release did not log which files the job made.
-        let is_of_older_release = || self.files.values().any(|it| !it.saved.is_watched);
         let aside =
-            self.set_aside(name, self.child_ran || !self.has_log || is_of_older_release())?;
+            self.set_aside(name, self.child_ran || !self.has_log || self.is_of_older_release)?;
         let (name, aside) = (name.display(), aside.display());
         observer.warn(&format!("{name} was not as the job had left it, and is now {aside}"));
         Ok(())

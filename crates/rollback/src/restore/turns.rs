@@ -353,7 +353,7 @@ impl Plan<'_> {
                     && !wanted.is_only_copy()
                     && self.has_other_front(name, *key, wanted)?
             } else {
-                (wanted.is_logged || !self.is_recovery) && self.has_anothers_file(name, &owners)?
+                (wanted.is_logged || !self.is_recovery) && self.has_anothers_version(name, &owners)?
             };
             if is_rewritten {
                 return Ok(Some(name));
@@ -373,7 +373,7 @@ impl Plan<'_> {
         {
             let Some(log) = wanted.names.first().or(wanted.last_name.as_ref()) else { continue };
             let is_theirs = wanted.deeds.contains(&Deed::Took) && !wanted.saved.takes_turns
-                || self.open.contains(key) && self.has_anothers_file(log, &owners)?;
+                || self.open.contains(key) && self.has_anothers_version(log, &owners)?;
             if is_theirs
                 && let Some(name) =
                     databases.iter().find(|it| is_log_of(log, it) && !self.is_guard(it))

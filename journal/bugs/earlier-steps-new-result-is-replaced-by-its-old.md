@@ -1,0 +1,13 @@
+# `earlier-steps-new-result-is-replaced-by-its-old`
+
+**Found by** a model that tested clients and repeated commands, and wrote none of that code.
+
+**Showed.** The script is `wc -l <sample >report; tessellate run -- tool report`, and the tool appends to that name. After a stop the sample is corrected, and the script runs again. Its first step writes the new count. The job puts the old count back, and gives 0. A warning says only that "others may have appended". With `tool >>report` the new front stays, or the command is refused.
+
+**Cause.** rollback/src/restore/others.rs `refuse_reviving_lines` excuses `follows_script()`, and the front of a file that was opened by name is the checkpoint's. Only read.
+
+**Fix.** A checkpoint knows the length and checksum of what stood there before the job's first line. If the same command finds other bytes of that length, they stay, as in a file that was given (`restore/restaged.rs`).
+
+**Cost.** With another length the command is refused. Move the file away, and the job goes on with what stood there at first.
+
+**Test.** `tests/bugs/cases/earlier-steps-new-result-is-replaced-by-its-old`.
