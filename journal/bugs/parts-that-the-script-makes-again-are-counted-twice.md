@@ -6,8 +6,6 @@
 
 **Cause.** A removed input that has its first bytes passes identity/src/check.rs, and the restore does not remove it again. Not confirmed.
 
-**Fix.** The same command removes each input that the job had read and then removed or moved, if it is there again with the very bytes that it read (`remove_inputs_again`). A new run would remove it too. Other bytes are refused, as before.
-
-**Cost.** Such a file is read twice.
+**Fix.** The same command removes each input that the job had read and then removed or moved, if it is there again with the very bytes that it read (`restore/restaged.rs`). A new run would remove it too. Other bytes are refused, as before.
 
 **Test.** `tests/bugs/cases/parts-that-the-script-makes-again-are-counted-twice`.

@@ -94,6 +94,8 @@ impl Inputs {
             self.add_changes_to_listings(&mut changes, now);
             let reordered = self.searches.changed_order().filter(|it| !now.is_own(it));
             changes.extend(reordered.map(|it| (it.clone(), Complaint::Reordered)));
+            let altered = self.attributes.changed().filter(|it| !now.is_own(it));
+            changes.extend(altered.map(|it| (it.clone(), Complaint::OtherAttribute)));
             let is_new = |it: &&Location| {
                 it.symlink_metadata().is_ok() && !now.is_own(it) && !self.was_used(it)
             };
@@ -125,16 +127,6 @@ impl Inputs {
     pub fn is_as_read(&self, name: &Location) -> bool {
         let comparer = Comparer::new(false, &|_| false);
         self.used_up.get(name).is_some_and(|it| comparer.complaint(it, name).is_none())
-    }
-
-    /// The inputs that the job has removed or moved away, and whose names are taken again.
-    pub fn staged_again(&self) -> impl Iterator<Item = &Location> {
-        self.used_up.keys().filter(|name| {
-            (self.searches.finding(name) == Some(Finding::Lacking) || self.cleared.contains(name))
-                && !self.was_used(name)
-                && !describes_machine(name)
-                && crate::regular_file_at(name).is_some()
-        })
     }
 
     /// The length and time of what the job read there, and has since rewritten, removed or moved.

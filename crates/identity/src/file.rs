@@ -81,6 +81,7 @@ pub enum Complaint {
     Restamped,
     Reordered,
     OtherMode,
+    OtherAttribute,
     Retargeted,
     Added,
 }
@@ -95,6 +96,7 @@ impl fmt::Display for Complaint {
             Complaint::Restamped => "has changed in length or time",
             Complaint::Reordered => "has become newer than a file that it goes with",
             Complaint::OtherMode => "has changed in kind or permissions",
+            Complaint::OtherAttribute => "has changed in an extended attribute",
             Complaint::Retargeted => "has been pointed elsewhere",
             Complaint::Added => "has been added",
         })

@@ -11,6 +11,7 @@
 //! - `turns` has what it did under its locks, and `submission` the files that are named after its job.
 //! - `check` compares all that with the present, and excuses what the job's `children` did.
 
+mod attributes;
 mod check;
 mod children;
 mod file;
@@ -38,6 +39,7 @@ use tessellate_hostfs::{Inode, Kind, Location, Translation};
 pub use waiting::ANY_CHILD;
 pub use words::{possible_names, values_used};
 
+use crate::attributes::Asked;
 use crate::children::Children;
 use crate::file::Version;
 use crate::link::Link;
@@ -63,6 +65,7 @@ pub struct Inputs {
     pub cleared: BTreeSet<Location>,
     searches: Searches,
     pub turns: Turns,
+    pub attributes: Asked,
     children: Children,
     /// Why the job may have inputs that we do not know of.
     unseen: Option<String>,

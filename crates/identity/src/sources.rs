@@ -3,7 +3,7 @@
 
 use tessellate_hostfs::Location;
 
-use crate::{Input, Inputs, regular_file_at};
+use crate::{Finding, Input, Inputs, describes_machine, regular_file_at};
 
 impl Inputs {
     /// What was at `from` is at `to` now. `is_anothers` says that the job did not put it at `from`.
@@ -36,5 +36,22 @@ impl Inputs {
         let known = self.files.entry(source).or_insert(input);
         known.usage = known.usage.max(input.usage);
         true
+    }
+
+    /// Where the job has linked or moved others' files to, each with where it found that.
+    pub fn moves(&self) -> impl Iterator<Item = (&Location, &Location)> {
+        self.first_names.iter()
+    }
+
+    /// The names of those, and of the inputs that it has used up.
+    pub fn former_names(&self) -> impl Iterator<Item = &Location> {
+        self.first_names.values().chain(self.used_up.keys()).filter(|it| !describes_machine(it))
+    }
+
+    /// Whether it has taken away what had that name, and has read nothing there since.
+    pub fn has_freed(&self, name: &Location) -> bool {
+        (self.searches.finding(name) == Some(Finding::Lacking) || self.cleared.contains(name))
+            && !self.has(name)
+            && !self.former_files.contains_key(name)
     }
 }

@@ -112,6 +112,9 @@ impl Request<'_> {
     }
 
     pub fn attribute(&self, target: Target, key: Option<&ByteBuf>) -> Outcome {
+        if let Target::Real(name) = &target {
+            self.files.will_read_attribute(name, key.map(|it| &it[..]));
+        }
         /// Linux's limit on a value, and on the list of names.
         const MOST_BYTES: usize = 1 << 16;
         let name = self.lookalike(target)?;

@@ -96,7 +96,9 @@ impl Plan<'_> {
             child_ran: self.child_ran,
             changed_by_children: &self.changed_by_children,
             is_the_jobs: &self.names_of_the_job(),
-            is_launchers: &|it| self.launch.is_launchers(it) || put_off(it) || may_differ(it),
+            is_launchers: &|it| {
+                self.launch.is_launchers(it) || put_off(it) || may_differ(it) || self.is_restaged(it)
+            },
             libraries: &self.libraries,
             ..usual
         })
@@ -171,23 +173,6 @@ let as_read = image.inputs.used_up_at(name);
         Ok(())
     }
 
-    /// A new run would read and remove them, as the job has done. It would take them for more work.
-    pub(super) fn remove_inputs_again(&mut self) -> Result<()> {
-        let Some(image) = self.image.filter(|_| self.follows_script()) else { return Ok(()) };
-        let is_the_jobs = self.names_of_the_job();
-        for name in image.inputs.staged_again() {
-            if !is_the_jobs(name)
-                && !self.left_to_others.contains(name)
-                && !name.ancestors().any(|it| self.changed_by_children.contains(&it.into()))
-                && image.inputs.is_as_read(name)
-            {
-                std::fs::remove_file(self.fence.through(name))?;
-                self.names.insert(name.clone(), Entry::Absent);
-            }
-        }
-        Ok(())
-    }
-
     /// For a file that the job had not written by the cut. Whether its name has the same bytes again.
     fn is_staged_again(&self, name: &Location, key: Key) -> Result<bool> {
         let file = &self.files[&key];
@@ -202,7 +187,7 @@ let as_read = image.inputs.used_up_at(name);
     }
 
     /// Whether what has that name is as the job had it at the cut, or has made it since.
-    fn is_as_left(&self, name: &Location, owners: &Owners) -> Result<bool> {
+    pub(super) fn is_as_left(&self, name: &Location, owners: &Owners) -> Result<bool> {
         let Some(status) = name.examine()? else { return Ok(false) };
         let inode = Inode::of_statx(&status);
         let key = self.made.get(&inode).map(|it| &it.0).or(owners.get(&inode));
@@ -271,7 +256,7 @@ let as_read = image.inputs.used_up_at(name);
     }
 }
 
-fn have_same_content(one: &Location, other: &Location) -> io::Result<bool> {
+pub fn have_same_content(one: &Location, other: &Location) -> io::Result<bool> {
     let hash = |name: &Location| {
         blake3::Hasher::new().update_reader(File::open(&**name)?).map(|it| it.finalize())
     };

@@ -103,6 +103,8 @@ pub struct Plan<'a> {
     pub libraries: BTreeSet<Location>,
     has_log: bool,
     is_of_older_release: bool,
+    /// What the job had taken away, and the script has staged again.
+    restaged: BTreeSet<Location>,
     /// The lengths and times with which the job has left its files.
     stamps: BTreeSet<(u64, Time)>,
     tails: BTreeMap<Key, Tail>,
@@ -206,7 +208,7 @@ impl<'a> Plan<'a> {
         let mut staged = self.stage_all(source, &*observer)?;
         self.deleted.clear();
         self.place_all(&mut staged, &*observer)?;
-        self.remove_inputs_again()?;
+        self.remove_restaged_inputs()?;
         self.set_aside_taken(&*observer)?;
         self.set_aside_taken_links(&*observer)?;
         self.log_outcome()?;
@@ -264,11 +266,12 @@ impl<'a> Plan<'a> {
         let guards = self.take_guards()?;
         self.weigh_fronts(source)?;
         self.regard_others(observer)?;
-        self.regard_new_fronts()?;
         self.keep_fed_files(last)?;
         self.keep_deleted_files(last)?;
         self.refuse_reviving_rolled_back_lines()?;
+        self.regard_new_fronts()?;
         self.refuse_new_input()?;
+        self.regard_restaged_inputs()?;
         self.refuse_taken_outputs(comparer)?;
         let sight = self.foresee()?;
         self.check_inputs(comparer, |it| sight.may_change(it))?;

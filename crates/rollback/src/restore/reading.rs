@@ -179,6 +179,7 @@ impl<'a> Plan<'a> {
             image,
             is_of_older_release: files.values().any(|it| !it.saved.is_watched),
             stamps: BTreeSet::new(),
+            restaged: BTreeSet::new(),
             names,
             files,
             new_files,

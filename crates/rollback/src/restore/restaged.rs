@@ -1,17 +1,120 @@
-//! A script that is given again repeats the steps in front of the job. One of those may begin a file
-//! to which the job appends, and this time with another result.
+//! A script that is given again repeats the steps in front of the job. Those may stage again what
+//! the job has since edited, appended to, moved or removed, and this time with other bytes.
 
-use std::fs::File;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 
 use anyhow::{Result, ensure};
+use tessellate_hostfs::Location;
+use tessellate_identity::Inputs;
 
+use super::inputs::have_same_content;
 use super::removal::has_only_messages;
 use super::survey::regular;
 use super::{Plan, Wanted};
 use crate::log::kept;
+use crate::saved::{Entry, Key};
+
+/// Each file that the job has moved away, by the name under which it found that.
+type Moved<'a> = BTreeMap<&'a Location, Key>;
 
 impl Plan<'_> {
+    /// The job may have yet to read what it has edited or moved, so other bytes there are a new input.
+    pub(super) fn regard_restaged_inputs(&mut self) -> Result<()> {
+        let Some(image) = self.image.filter(|_| self.follows_script()) else { return Ok(()) };
+        let moved = Moved::from_iter(image.inputs.moves().filter_map(|(to, from)| {
+            let entry = image.names.get(to).filter(|it| image.names.get(from) != Some(it))?;
+            if let Entry::File(key) = *entry { Some((from, key)) } else { None }
+        }));
+        let edited = self.files.iter().filter(|(_, it)| {
+            it.saved.first_found.as_deref().is_some_and(|it| it.0 > 0) && it.is_common() && !it.is_appended
+        });
+        let edited = edited.filter_map(|(&key, it)| Some((it.names.first()?, key)));
+        let owners = self.owners();
+        for (name, key) in moved.iter().map(|(&name, &key)| (name, key)).chain(edited) {
+            let Some(Entry::File(now)) = image.names.get(name) else { continue };
+            ensure!(
+                self.files.get(now).is_none_or(|it| it.is_appended || it.saved.given.is_some())
+                    || regular(name)?.is_none_or(|it| it.stx_size == 0)
+                    || self.is_as_left(name, &owners)?
+                    || self.has_first_bytes(name, key)?,
+                "the job's inputs are not as they were: {} has changed since the job found it; move it \
+                 away, and the job goes on with what it first found there",
+                name.display()
+            );
+        }
+        let is_the_jobs = self.names_of_the_job();
+        let is_freed = |it: &Location| {
+            image.inputs.has_freed(it)
+                && !is_the_jobs(it)
+                && !self.left_to_others.contains(it)
+                && !it.ancestors().any(|it| self.changed_by_children.contains(&it.into()))
+        };
+        let former = BTreeSet::from_iter(image.inputs.former_names());
+        let tops = former.iter().filter_map(|it| it.ancestors().map(Location::from).filter(is_freed).last());
+        let mut restaged = BTreeSet::new();
+        for top in BTreeSet::from_iter(tops) {
+            let inner = top.below();
+            let is_complete = former.range::<&Location, _>(&inner.start..&inner.end).all(|it| it.exists());
+            if is_complete && self.is_as_staged(&top, &image.inputs, &moved)? {
+                restaged.insert(top);
+            }
+        }
+        self.restaged = restaged;
+        Ok(())
+    }
+
+    /// Whether it has nothing but what the job once found there.
+    fn is_as_staged(&self, name: &Location, inputs: &Inputs, moved: &Moved) -> Result<bool> {
+        if regular(name)?.is_some() {
+            let key = moved.get(name);
+            return Ok(inputs.is_as_read(name)
+                || key.map(|&it| self.has_first_bytes(name, it)).transpose()? == Some(true));
+        } else if !name.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+            return Ok(false);
+        }
+        let mut has_file = false;
+        for entry in fs::read_dir(&**name)? {
+            if !self.is_as_staged(&entry?.path().into(), inputs, moved)? {
+                return Ok(false);
+            }
+            has_file = true;
+        }
+        Ok(has_file)
+    }
+
+    /// Whether the name has what the job first found in that file.
+    fn has_first_bytes(&self, name: &Location, key: Key) -> Result<bool> {
+        let Some(wanted) = self.files.get(&key) else { return Ok(false) };
+        let file = self.open_named(name)?;
+        Ok(match (wanted.saved.first_found.as_deref(), self.survivors.get(&key)) {
+            (Some((_, checksum)), _) => kept::checksum_of(&file)? == *checksum,
+            _ if wanted.saved.is_written || file.metadata()?.len() != wanted.saved.len => false,
+            _ if wanted.has_copy() => self.compare(&file, key, wanted)?.is_empty(),
+            (_, Some(original)) => {
+                let link = || kept::path(self.fence, key, kept::Form::Link).into();
+                original.name.as_ref() != Some(name)
+                    && have_same_content(name, &original.name.clone().unwrap_or_else(link))?
+            }
+            (_, None) => false,
+        })
+    }
+
+    pub(super) fn is_restaged(&self, name: &Location) -> bool {
+        !self.restaged.is_empty() && name.ancestors().any(|it| self.restaged.contains(&it.into()))
+    }
+
+    /// A new run would take them away too. The job would take them for more work.
+    pub(super) fn remove_restaged_inputs(&mut self) -> Result<()> {
+        for name in &self.restaged {
+            let path = self.fence.through(name);
+            if name.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+            self.names.insert(name.clone(), Entry::Absent);
+        }
+        Ok(())
+    }
+
     /// As for a file that the job was given: the new result stays if it has the old one's length.
     pub(super) fn regard_new_fronts(&self) -> Result<()> {
         let is_log = |it: &Wanted| {
