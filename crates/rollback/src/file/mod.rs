@@ -136,7 +136,7 @@ impl State {
         (self.generation, self.is_logged, self.is_writable) = (mark, false, false);
         (self.deeds, self.watch.is_imprint_logged) = (Vec::new(), false);
         (self.is_base_of_last_cut, self.watch.len_at_cut) = (false, self.status.0);
-        self.is_being_left_out = false;
+        (self.is_being_left_out, self.watch.turns_begun) = (false, u64::MAX);
     }
 
     /// For one that has gone. Returns whether its base is all of it, and then leaves nothing to save.

@@ -27,6 +27,8 @@ pub struct Watch {
     pub takes_turns: bool,
     /// The generation of its last call about a lock.
     pub locked_in: Option<Mark>,
+    /// How many turns the job had begun when it last changed the file.
+    pub turns_begun: u64,
     pub is_mapped: bool,
     /// How many calls of the job's are setting its times.
     pub retimers: u32,

@@ -148,6 +148,8 @@ pub enum Deed {
     Overwrote,
     /// It is about to be copied for a cut that is to do without it, should that be committed.
     LeftOut,
+    /// The job has changed it, or one of its names, while it may have had a lock.
+    InTurn,
 }
 
 impl Deed {

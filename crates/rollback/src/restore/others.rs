@@ -340,7 +340,15 @@ impl Plan<'_> {
         };
         let is_older = !wanted.is_new() && wanted.saved.given.is_none();
         if others_wrote_last && self.begins_anew() && is_older && !takes_turns && is_replaced()? {
+            let is_only_touched = wanted.has_own_front == Some(true) && status.stx_size <= wanted.saved.len;
+            if is_only_touched {
+                return Ok(Verdict::IsSpared);
+            } else if !wanted.is_appended && wanted.has_own_front != Some(false) {
+                self.refuse_doubtful_input(file, left)?;
+            }
             return Ok(Verdict::IsGivenUp);
+        } else if others_wrote_last && self.begins_anew() && wanted.is_new() {
+            self.refuse_doubtful_input(file, left)?;
         }
         if others_wrote_last || wanted.others_wrote() {
             self.refuse_reviving_lines(file)?;
@@ -403,6 +411,22 @@ impl Plan<'_> {
         } else {
             Verdict::GoesBack
         })
+    }
+
+    /// For a fresh start, where the job has replaced an older file. A new input of the same length
+    /// looks as if the job's version had only been touched.
+    fn refuse_doubtful_input(&self, Present { name, status, .. }: &Present, left: Imprint) -> Result<()> {
+        let Some(&Entry::File(key)) = self.names.get(name) else { return Ok(()) };
+        ensure!(
+            self.is_final
+                || self.is_vouched_for()
+                || !matches!(left, Imprint::Dated(len @ 1.., _) if len == status.stx_size)
+                || self.has_first_bytes(name, key)?,
+            "it has the length with which the job left it, but another time; move it away to begin \
+             with what the job first found there, or add --keep-new-files to `tessellate resume` if \
+             it is a new input"
+        );
+        Ok(())
     }
 
     /// Our copy of a file that the job appends to has lines of others', which their rollback may have taken out.

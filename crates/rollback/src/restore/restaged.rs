@@ -85,7 +85,7 @@ impl Plan<'_> {
     }
 
     /// Whether the name has what the job first found in that file.
-    fn has_first_bytes(&self, name: &Location, key: Key) -> Result<bool> {
+    pub(super) fn has_first_bytes(&self, name: &Location, key: Key) -> Result<bool> {
         let Some(wanted) = self.files.get(&key) else { return Ok(false) };
         let file = self.open_named(name)?;
         Ok(match (wanted.saved.first_found.as_deref(), self.survivors.get(&key)) {

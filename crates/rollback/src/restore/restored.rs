@@ -157,6 +157,8 @@ impl Plan<'_> {
         for name in self.image.filter(|_| self.is_recovery).iter().flat_map(|it| &it.taken_outputs) {
             ledger.losses.note_taken(name, Some(std::time::Instant::now()));
         }
+        ledger.turns.has_unseen_lock =
+            !self.launch.locks.files().is_empty() || !self.launch.locks.lost.lock().is_empty();
         ledger.turns.left_standing = self.launch.left_standing.clone();
         // How the job made most of them is forgotten. A file may have been made by a call that replaces others'.
         let claimed = ledger.names.iter().filter(|it| !matches!(it.1, Entry::File(_)));

@@ -156,7 +156,8 @@ impl Plan<'_> {
 
     /// A file of the cut to which the job has done more than to add.
     fn first_rewritten_by_job(&self) -> Result<Option<&Location>> {
-        for (key, wanted) in self.files.iter().filter(|it| it.1.is_logged && may_be_guarded(it.1)) {
+        let guarded = self.files.iter().filter(|it| it.1.is_logged && may_be_guarded(it.1));
+        for (key, wanted) in guarded.filter(|it| !self.needs_no_lock(it.1)) {
             let is_rewritten = match self.survivors.get(key).and_then(|it| it.name.as_ref()) {
                 None => true,
                 Some(_) if wanted.last_writer.is_none() || wanted.is_only_copy() => false,
@@ -167,6 +168,11 @@ impl Plan<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// Whether the job has written it since the cut, and only while it had no lock at all.
+    fn needs_no_lock(&self, file: &Wanted) -> bool {
+        file.last_writer.is_some() && !file.deeds.contains(&Deed::InTurn) && self.knows_every_change()
     }
 
     /// The job will find such a name taken, as if its holder had come just after the cut.
@@ -297,13 +303,18 @@ impl Plan<'_> {
     }
 
     /// For a guard that may be scratch, and a name that has come or gone. The job must have listed its
-    /// directory in its turn. What is among the machine's temporary files guards nothing that is not.
+    /// directory in its turn. A private name in `$TMPDIR`, as from `mkdtemp`, guards nothing outside it.
     fn may_guard(&self, guard: &Location, entry: &Location) -> bool {
         let Some((image, directory)) = self.image.zip(entry.parent()) else { return false };
         let is_temporary = |it: &Path| it.starts_with(std::env::temp_dir());
+        let is_private = match self.names.get(guard) {
+            Some(Entry::File(key)) => self.files[key].saved.attributes.mode & 0o077 == 0,
+            Some(Entry::Directory(it)) => it.mode & 0o077 == 0,
+            _ => false,
+        };
         let is_its_work = |it: &Location| it.parent() == Some(directory) && it != guard;
         image.inputs.turns.has_listed_under(guard, &directory.into())
-            && (!is_temporary(guard) || is_temporary(directory))
+            && !(is_private && is_temporary(guard) && !is_temporary(directory))
             && (entry.symlink_metadata().is_err()
                 || self.names.get(guard).is_some_and(|it| self.is_bare_lock(guard, it))
                 || self.touched.iter().any(is_its_work))
@@ -335,6 +346,7 @@ impl Plan<'_> {
             may_be_guarded(it.1)
                 && !(self.follows_script() && it.1.is_own())
                 && !it.1.stays
+                && !self.needs_no_lock(it.1)
                 && it.1.last_writer != Some(Writer::Restore)
         };
         for (key, wanted) in

@@ -90,6 +90,7 @@ impl Wanted {
             | Deed::SomebodyWrote
             | Deed::Took
             | Deed::Overwrote
+            | Deed::InTurn
             | Deed::LeftOut => {}
         }
         if !self.deeds.contains(&deed) {

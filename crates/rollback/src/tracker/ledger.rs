@@ -356,6 +356,7 @@ impl Ledger {
             self.will_do(&file, Deed::Wrote);
         }
         self.will_do(&file, deed);
+        self.note_if_in_turn(&file);
         self.log.flush()?;
         let mut state = file.state.lock();
         (state.is_written, state.is_writable) = (true, true);

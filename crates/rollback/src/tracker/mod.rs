@@ -20,7 +20,7 @@ mod unreachable;
 use std::collections::BTreeSet;
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -51,6 +51,7 @@ pub struct Tracker {
     pub appends: Notes<Tail>,
     imprints: Arc<Notes<Imprint>>,
     fronts: Notes<Front>,
+    turns_begun: Arc<AtomicU64>,
     pub disks: Arc<Disks>,
     /// The descriptors whose offsets are in this generation's log. The ledger may be held for long.
     moved_offsets: Mutex<BTreeSet<i32>>,
@@ -77,6 +78,7 @@ impl Tracker {
         Arc::new(Tracker {
             fence: fence.clone(),
             imprints: ledger.imprints.clone(),
+            turns_begun: ledger.turns.begun.clone(),
             ledger: ledger.into(),
             appends: Notes::new(fence.clone()),
             fronts: Notes::new(fence.clone()),

@@ -5,6 +5,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::OpenOptionsExt;
+use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Context, Result};
 use tessellate_hostfs::Location;
@@ -58,7 +59,10 @@ impl Tracker {
         };
         let is_first_overwrite = !state.deeds.contains(&Deed::Overwrote)
             && matches!(&asked, Part::Within(bytes) if bytes.start < state.watch.len_at_cut);
+        let may_be_first_in_turn = !state.deeds.contains(&Deed::InTurn)
+            && state.watch.turns_begun != self.turns_begun.load(SeqCst);
         if state.covers_others_bytes(&within)
+            || may_be_first_in_turn
             || is_first_overwrite
             || state.watch.has_news
             || state.watch.has_doubt
@@ -74,6 +78,7 @@ impl Tracker {
                 }
                 cut.map(|from| ledger.keep_others_bytes(file, open, from)).transpose()?;
                 ledger.keep_covered_bytes(file, open, within)?;
+                may_be_first_in_turn.then(|| ledger.note_if_in_turn(file));
                 is_first_overwrite.then(|| ledger.will_do(file, Deed::Overwrote));
                 ledger.log.flush()
             })?;

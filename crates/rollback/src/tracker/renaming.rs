@@ -267,6 +267,7 @@ impl Ledger {
     fn will_lose(&mut self, name: &Location, renaming: &mut Renaming) -> Result<Option<Found>> {
         self.note_if_stranger(name, renaming);
         let Some((file, found)) = self.touch(name)? else { return Ok(None) };
+        self.note_if_in_turn(&file);
         if file.state.lock().given.is_some() {
             let name = name.display();
             self.irreversible(format!("moved or removed {name}, which it was given open"));

@@ -3,10 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 
 use anyhow::Result;
 use rustix::fs::FileType;
-use tessellate_hostfs::{Location, examine, time};
+use tessellate_hostfs::{Inode, Location, examine, inode_of, time};
 
 use super::Tracker;
 use super::ledger::Ledger;
@@ -14,7 +17,7 @@ use super::renaming::Renaming;
 use crate::file::Tracked;
 use crate::locks::LONGEST_IN_NAME_LOCK;
 use crate::log::imprint::Imprint;
-use crate::log::{Record, Removed};
+use crate::log::{Deed, Record, Removed};
 use crate::standing::Standing;
 
 #[derive(Default)]
@@ -25,6 +28,12 @@ pub struct Turns {
     pub(crate) claimed: BTreeSet<Location>,
     /// Those that it has given back in this generation. Whatever has one now is another's.
     pub(super) released: BTreeSet<Location>,
+    /// How many locks it has taken, and names it has claimed. Each write looks, without the ledger.
+    pub(super) begun: Arc<AtomicU64>,
+    /// The files that it has locked, and may still have open.
+    lockers: BTreeMap<Inode, Weak<Tracked>>,
+    /// It may have a lock whose end we would not see: on a directory, or from an earlier epoch.
+    pub(crate) has_unseen_lock: bool,
     /// See [`SavedFiles::left_standing`](crate::SavedFiles::left_standing).
     pub(crate) left_standing: Standing,
 }
@@ -38,6 +47,11 @@ impl Tracker {
         }
         let mut ledger = self.ledger.lock();
         ledger.inputs.turns.begin(&name);
+        ledger.turns.begun.fetch_add(1, SeqCst);
+        match inode_of(open).and_then(|it| ledger.known(it, Some(&name))) {
+            Some(file) => drop(ledger.turns.lockers.insert(file.inode, Arc::downgrade(&file))),
+            None => ledger.turns.has_unseen_lock = true,
+        }
         if ledger.turns.locked.get(&name) >= Some(&is_whole) {
             return Ok(());
         }
@@ -70,6 +84,20 @@ impl Ledger {
     pub fn has_claimed(&mut self, name: &Location) {
         self.turns.claimed.insert(name.clone());
         self.inputs.turns.begin(name);
+        self.turns.begun.fetch_add(1, SeqCst);
+    }
+
+    /// The job is about to change the file or one of its names.
+    pub(super) fn note_if_in_turn(&mut self, file: &Tracked) {
+        let Turns { begun, lockers, has_unseen_lock, claimed, .. } = &mut self.turns;
+        file.state.lock().watch.turns_begun = begun.load(SeqCst);
+        let is_open = |it: &Weak<Tracked>| it.upgrade().is_some_and(|it| it.state.lock().is_held());
+        while lockers.first_key_value().is_some_and(|it| !is_open(it.1)) {
+            lockers.pop_first();
+        }
+        if *has_unseen_lock || !lockers.is_empty() || !claimed.is_empty() {
+            self.will_do(file, Deed::InTurn);
+        }
     }
 
     /// The job is about to remove the name. Returns what has it, if that may be a lock.
