@@ -182,6 +182,10 @@ impl Inputs {
         self.note_search(name, Finding::Lacking);
     }
 
+    pub fn has_listed(&self, directory: &Location) -> bool {
+        self.searches.has_listed(directory)
+    }
+
     pub fn note_listing(&mut self, directory: &Location) {
         if self.has_room() {
             self.searches.note_listing(directory);

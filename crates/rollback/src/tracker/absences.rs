@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rustix::fs::{Stat, fstat};
-use tessellate_hostfs::{Kind, Location, Time};
+use rustix::process::geteuid;
+use tessellate_hostfs::{Kind, Location, Time, time};
 use tessellate_linux::Errno;
 
 use super::Tracker;
+use super::ledger::Ledger;
 use crate::log::Fence;
 use crate::saved::{Absences, SavedFiles};
 
@@ -41,6 +43,29 @@ impl Absences {
 }
 
 impl Tracker {
+    /// For a name that the job is about to make. It may have chosen that by what it found beside it.
+    pub fn will_add_to_listed(&self, ledger: &Ledger, name: &Location) -> Result<(), Errno> {
+        let directory = name.parent().map(Location::from).filter(|it| {
+            !ledger.absences.0.is_empty()
+                && ledger.inputs.has_listed(it)
+                && ledger.touched.range(it.below()).next().is_none()
+        });
+        let is_suspect = |it: &Location| {
+            let born = it.examine().ok().flatten().map(|it| time(it.stx_btime));
+            !ledger.names.contains_key(it)
+                && !ledger.inputs.has(it)
+                && born.is_some_and(|it| it == Time::default() || ledger.absences.include(it))
+                && it.status().ok().flatten().is_some_and(|it| {
+                    it.st_uid == geteuid().as_raw() && ledger.absences.may_explain(&it, &self.fence)
+                })
+        };
+        let entries = directory.iter().flat_map(|it| std::fs::read_dir(&**it)).flatten().flatten();
+        match entries.map(|it| Location::from(it.path())).find(is_suspect) {
+            Some(name) => Err(self.halt_for_snapshot(&name)),
+            None => Ok(()),
+        }
+    }
+
     /// For a file that the job has opened to write, keeping what is in it.
     pub fn will_build_on(&self, file: impl AsFd) -> Result<(), Errno> {
         let Ok(status) = fstat(&file) else { return Ok(()) };
@@ -51,11 +76,15 @@ impl Tracker {
             return Ok(());
         }
         drop(ledger);
-        Err(self.halt(format!(
+        Err(self.halt_for_snapshot(&name))
+    }
+
+    fn halt_for_snapshot(&self, name: &Location) -> Errno {
+        self.halt(format!(
             "{} was written while the job's directory says that it was not running, as if that were \
              from a snapshot: take out what the job wrote there, if anything, and add --trust-copy \
              to `tessellate resume`",
             name.display()
-        )))
+        ))
     }
 }

@@ -1,0 +1,11 @@
+# Class: wrong-answer
+# Needs: plain use
+# Promise: `same-command`: it ends as a native run would, or is refused.
+# Happens: Before each part, a tool looks for an optional mask. Its parts hardly compute, and it is stopped. The mask is added, and the same command uses it for only the rest.
+# Control: The first part computes for a second.
+. "$here/turns.sh"
+build parts
+go() { "$ts" run --nodes 2 --job-dir "$dir/job" -- "$dir/parts" >"$dir/out" 2>"$dir/err" & job=$!; }
+go; at one; stop; touch mask; pass one; go; finish
+[ "$(cat "$dir/out")" = "masked masked" ] || bug "status 0, with: $(cat "$dir/out")"
+holds "the native answer"
