@@ -20,12 +20,12 @@ pub const STEPS: &[Step] = &[
                 .for_each(|name| *name = List(vec![name.clone(), Zero]));
         }
     }),
-    Zeroes("Inputs", &["waits", "first_names", "cleared", "turns"]),
+    Zeroes("Inputs", &["waits", "first_names", "cleared", "turns", "attributes"]),
     Zeroes("Input", &["was_read_by_child"]),
     Zeroes("Thread", &["polls_until"]),
     // The job's files.
     Zeroes("SavedFile", &["takes_turns", "is_watched", "has_others_lines"]),
-    Zeroes("SavedFile", &["is_fed"]),
+    Zeroes("SavedFile", &["is_fed", "first_found"]),
     Zeroes("SavedFiles", &["left_standing", "taken_outputs"]),
     Edit("SavedFiles", |it| {
         it.at("parents").list().iter_mut().for_each(|name| *name = List(vec![name.clone(), Zero]));
