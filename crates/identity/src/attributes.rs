@@ -24,9 +24,10 @@ impl Asked {
     }
 
     pub(crate) fn changed(&self) -> impl Iterator<Item = &Location> {
-        let changed = self.0.iter().filter(|((name, key), then)| {
-            name.exists() && digest(name, key.as_deref()) != **then
-        });
+        let changed = self
+            .0
+            .iter()
+            .filter(|((name, key), then)| name.exists() && digest(name, key.as_deref()) != **then);
         changed.map(|((name, _), _)| name)
     }
 }
@@ -41,7 +42,8 @@ fn digest(name: &Location, key: Option<&[u8]>) -> [u8; 8] {
         Some(key) => getxattr(&**name, key, &mut bytes[..]).map(|len| bytes[..len].to_vec()).ok(),
         None => {
             let len = listxattr(&**name, &mut bytes[..]).unwrap_or(0);
-            let mut keys = Vec::from_iter(bytes[..len].split(|&it| it == 0).filter(|it| is_users(it)));
+            let mut keys =
+                Vec::from_iter(bytes[..len].split(|&it| it == 0).filter(|it| is_users(it)));
             keys.sort_unstable();
             Some(keys.join(&0))
         }

@@ -57,8 +57,10 @@ impl Renamed {
         let mut read = read.filter(|it| self.other_name(it, &home).is_some_and(|it| it.exists()));
         let is_named_so = |it: &&Location| self.other_name(it, &home).is_some();
         let mut childrens = inputs.children.made.iter();
-        if let Some(name) =
-            read.next().or_else(|| outputs.find(is_named_so)).or_else(|| childrens.find(is_named_so))
+        if let Some(name) = read
+            .next()
+            .or_else(|| outputs.find(is_named_so))
+            .or_else(|| childrens.find(is_named_so))
         {
             bail!(
                 "the job had another ${}, and has used {}, which is named after that; {REMEDY}",

@@ -72,7 +72,8 @@ pub(crate) fn other_scratch(first: &Recipe) -> Vec<(PathBuf, PathBuf)> {
 
 pub(crate) fn renamed(first: &Recipe) -> Vec<Renamed> {
     let both = |variable: &'static str| {
-        let (old, new) = (value(&first.env, variable.as_ref())?.into(), std::env::var_os(variable)?);
+        let (old, new) =
+            (value(&first.env, variable.as_ref())?.into(), std::env::var_os(variable)?);
         Some(Renamed { variable, old, new }).filter(|it| it.old != it.new)
     };
     let is_in_command =

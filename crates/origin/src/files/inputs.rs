@@ -111,7 +111,8 @@ impl Files {
     /// With no `key`, it lists them.
     pub fn will_read_attribute(&self, name: &Name, key: Option<&[u8]>) {
         let Some(tracker) = self.tracker().filter(|it| it.fence.is_durable) else { return };
-        let file = std::fs::canonicalize(std::ffi::OsStr::from_bytes(&name.absolute())).map(Location::from);
+        let file = std::fs::canonicalize(std::ffi::OsStr::from_bytes(&name.absolute()))
+            .map(Location::from);
         if let Some(file) = file.ok().filter(|it| !it.is_kernels() && !tracker.has_made(it)) {
             tracker.with_inputs(|inputs, _| inputs.attributes.note(file, key));
         }

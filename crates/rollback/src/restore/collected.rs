@@ -18,7 +18,11 @@ use crate::tracker::Tracker;
 
 impl Plan<'_> {
     /// Each becomes a kept link, as if the job had removed the file itself. One that cannot stays missing.
-    pub(super) fn bring_back_collected(&mut self, last: Option<&Tracker>, observer: &dyn Observer) -> Result<()> {
+    pub(super) fn bring_back_collected(
+        &mut self,
+        last: Option<&Tracker>,
+        observer: &dyn Observer,
+    ) -> Result<()> {
         // A command that is given again is held to the inputs that it has now.
         if self.is_final || self.follows_script() || !self.has_log {
             return Ok(());
@@ -48,7 +52,8 @@ impl Plan<'_> {
         let original = last.and_then(|it| it.ledger.lock().kept.moved(key).map(open));
         let (mut copy, len) = match original.transpose()? {
             Some(original) => original.metadata().map(|it| (original, it.len()))?,
-            None => kept::open_checked(&kept::path(self.fence, key, Form::Moved)).map(|it| (it.0, it.1))?,
+            None => kept::open_checked(&kept::path(self.fence, key, Form::Moved))
+                .map(|it| (it.0, it.1))?,
         };
         let stamp = (len, time(examine(&copy)?.stx_mtime));
         anyhow::ensure!(stamp == (saved.len, saved.attributes.modified), "it had changed");

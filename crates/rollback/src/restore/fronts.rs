@@ -12,13 +12,16 @@ use crate::log::notes::Note;
 use crate::saved::Key;
 
 impl Plan<'_> {
-    pub(super) fn weigh_fronts(&mut self, mut source: Option<&mut (dyn Source + '_)>) -> Result<()> {
+    pub(super) fn weigh_fronts(
+        &mut self,
+        mut source: Option<&mut (dyn Source + '_)>,
+    ) -> Result<()> {
         let mark = self.mark();
         for (key, front) in Front::read(self.fence)? {
             let Some((wanted, change)) = self.files.get(&key).zip(front.change) else { continue };
             // An epoch begins with its files as they were at the cut.
-            let is_since_cut = front.generation == mark
-                || front.generation.cut == 0 && front.generation > mark;
+            let is_since_cut =
+                front.generation == mark || front.generation.cut == 0 && front.generation > mark;
             if is_since_cut
                 && front.len == wanted.saved.len
                 && wanted.last_writer == Some(Writer::Job)
@@ -35,7 +38,11 @@ impl Plan<'_> {
         Ok(())
     }
 
-    fn change_of_front(&self, key: Key, source: Option<&mut (dyn Source + '_)>) -> Result<Option<u64>> {
+    fn change_of_front(
+        &self,
+        key: Key,
+        source: Option<&mut (dyn Source + '_)>,
+    ) -> Result<Option<u64>> {
         let Some(name) = self.survivors.get(&key).and_then(|it| it.name.as_ref()) else {
             return Ok(None);
         };

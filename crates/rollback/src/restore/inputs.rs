@@ -97,7 +97,10 @@ impl Plan<'_> {
             changed_by_children: &self.changed_by_children,
             is_the_jobs: &self.names_of_the_job(),
             is_launchers: &|it| {
-                self.launch.is_launchers(it) || put_off(it) || may_differ(it) || self.is_restaged(it)
+                self.launch.is_launchers(it)
+                    || put_off(it)
+                    || may_differ(it)
+                    || self.is_restaged(it)
             },
             libraries: &self.libraries,
             ..usual
@@ -127,7 +130,8 @@ impl Plan<'_> {
     /// A new run would make them again. Nothing stands in the way once the user has put them back.
     pub(super) fn refuse_taken_outputs(&self, comparer: &Comparer) -> Result<()> {
         let Some(image) = self.image.filter(|_| !self.is_recovery) else { return Ok(()) };
-        let is_rerun = self.launch.circumstances(&image.inputs, comparer).occasion == Occasion::Rerun;
+        let is_rerun =
+            self.launch.circumstances(&image.inputs, comparer).occasion == Occasion::Rerun;
         let is_lacking = |it: &&Location| image.names.contains_key(it) || !it.exists();
         if let Some(name) = image.taken_outputs.iter().filter(|_| is_rerun).find(is_lacking) {
             bail!(

@@ -193,9 +193,11 @@ impl<'a> Plan<'a> {
         let locked = self.unlock_directories()?;
         let is_the_jobs = self.names_of_the_job();
         let comparer = Comparer::new(self.is_recovery, &is_the_jobs);
-        let guards = self.check(last.as_deref(), &comparer, source.as_deref_mut(), &*observer).inspect_err(|_| {
-            locked.iter().for_each(|(name, mode)| _ = chmod(self.fence.through(name), *mode));
-        })?;
+        let guards = self
+            .check(last.as_deref(), &comparer, source.as_deref_mut(), &*observer)
+            .inspect_err(|_| {
+                locked.iter().for_each(|(name, mode)| _ = chmod(self.fence.through(name), *mode));
+            })?;
 
         self.log_claims()?;
         self.make_parents(&*observer)?;

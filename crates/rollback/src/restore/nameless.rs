@@ -12,13 +12,13 @@ use anyhow::{Result, bail, ensure};
 use rustix::fs::OFlags;
 use tessellate_hostfs::{FileIdentity, examine, unnoticed};
 
+use super::content::{Staged, Way};
 use super::sharers::Descriptors;
 use super::{Plan, Wanted};
 use crate::locks::Unclosed;
 use crate::log::imprint::Imprint;
-use crate::log::notes::Note;
-use super::content::{Staged, Way};
 use crate::log::kept::{self, Form};
+use crate::log::notes::Note;
 use crate::log::{Deed, remove_if_there};
 use crate::saved::{Key, SavedFile};
 use crate::tracker::Tracker;
@@ -50,11 +50,13 @@ impl Plan<'_> {
         let mut held = last.map(|it| take(&mut it.ledger.lock().deleted)).unwrap_or_default();
         let deleted = self.files.iter().filter(|(_, it)| may_have_other_users(&it.saved));
         let deleted = Vec::from_iter(deleted.map(|it| *it.0));
-        let imprints = if deleted.is_empty() { BTreeMap::new() } else { Imprint::read(self.fence)? };
+        let imprints =
+            if deleted.is_empty() { BTreeMap::new() } else { Imprint::read(self.fence)? };
         for key in deleted {
             let wanted = &self.files[&key];
             let file = held.remove(&key).or_else(|| self.find_in_others(wanted));
-            let open = file.as_ref().and_then(|it| self.launch.locks.reopen(it, OFlags::RDONLY).ok());
+            let open =
+                file.as_ref().and_then(|it| self.launch.locks.reopen(it, OFlags::RDONLY).ok());
             let is_unwritten = wanted.last_writer.is_none() && self.knows_every_write(wanted);
             let stays = open.is_some() && (is_unwritten || self.idle.is_some());
             let has_news = match &open {
@@ -116,7 +118,8 @@ impl Plan<'_> {
 
 /// Whether it has lost its last name. A memfd and a file from `O_TMPFILE` never had one.
 fn may_have_other_users(file: &SavedFile) -> bool {
-    let last = file.last_name.as_ref().and_then(|it| it.file_name()).map(|it| it.as_encoded_bytes());
+    let last =
+        file.last_name.as_ref().and_then(|it| it.file_name()).map(|it| it.as_encoded_bytes());
     last.is_some_and(|it| !it.starts_with(b"memfd:") && !it.starts_with(b"#"))
         && file.links == 0
         && file.content.is_some()

@@ -72,7 +72,9 @@ impl Plan<'_> {
     /// Fails if going back would undo changes of others' that depend on the job's, or it on them.
     pub(super) fn regard_others(&mut self, observer: &dyn Observer) -> Result<()> {
         let imprints = if self.has_log { Imprint::read(self.fence)? } else { BTreeMap::new() };
-        let dated = |it: &Imprint| if let Imprint::Dated(len @ 1.., at) = *it { Some((len, at)) } else { None };
+        let dated = |it: &Imprint| {
+            if let Imprint::Dated(len @ 1.., at) = *it { Some((len, at)) } else { None }
+        };
         self.stamps = imprints.values().filter_map(dated).collect();
         let (mut indexes, mut doubted) = (BTreeMap::new(), Vec::new());
         let old = self.survivors.iter().filter_map(|(key, it)| Some((*key, it.name.clone()?)));
@@ -340,7 +342,8 @@ impl Plan<'_> {
         };
         let is_older = !wanted.is_new() && wanted.saved.given.is_none();
         if others_wrote_last && self.begins_anew() && is_older && !takes_turns && is_replaced()? {
-            let is_only_touched = wanted.has_own_front == Some(true) && status.stx_size <= wanted.saved.len;
+            let is_only_touched =
+                wanted.has_own_front == Some(true) && status.stx_size <= wanted.saved.len;
             if is_only_touched {
                 return Ok(Verdict::IsSpared);
             } else if !wanted.is_appended && wanted.has_own_front != Some(false) {
@@ -415,7 +418,11 @@ impl Plan<'_> {
 
     /// For a fresh start, where the job has replaced an older file. A new input of the same length
     /// looks as if the job's version had only been touched.
-    fn refuse_doubtful_input(&self, Present { name, status, .. }: &Present, left: Imprint) -> Result<()> {
+    fn refuse_doubtful_input(
+        &self,
+        Present { name, status, .. }: &Present,
+        left: Imprint,
+    ) -> Result<()> {
         let Some(&Entry::File(key)) = self.names.get(name) else { return Ok(()) };
         ensure!(
             self.is_final
@@ -589,7 +596,8 @@ impl Plan<'_> {
     /// Whether a child may have had a hand in what has that name.
     fn may_be_childs(&self, name: &Location, owners: &Owners) -> Result<bool> {
         let inode = regular(name)?.as_ref().map(Inode::of_statx);
-        let has_met = inode.is_some_and(|it| self.made.contains_key(&it) || owners.contains_key(&it));
+        let has_met =
+            inode.is_some_and(|it| self.made.contains_key(&it) || owners.contains_key(&it));
         Ok(name.ancestors().any(|it| self.changed_by_children.contains(&it.into()))
             || self.touched.contains(name) && self.child_ran && has_met)
     }

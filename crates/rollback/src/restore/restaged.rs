@@ -28,7 +28,9 @@ impl Plan<'_> {
             if let Entry::File(key) = *entry { Some((from, key)) } else { None }
         }));
         let edited = self.files.iter().filter(|(_, it)| {
-            it.saved.first_found.as_deref().is_some_and(|it| it.0 > 0) && it.is_common() && !it.is_appended
+            it.saved.first_found.as_deref().is_some_and(|it| it.0 > 0)
+                && it.is_common()
+                && !it.is_appended
         });
         let edited = edited.filter_map(|(&key, it)| Some((it.names.first()?, key)));
         let owners = self.owners();
@@ -52,11 +54,14 @@ impl Plan<'_> {
                 && !it.ancestors().any(|it| self.changed_by_children.contains(&it.into()))
         };
         let former = BTreeSet::from_iter(image.inputs.former_names());
-        let tops = former.iter().filter_map(|it| it.ancestors().map(Location::from).filter(is_freed).last());
+        let tops = former
+            .iter()
+            .filter_map(|it| it.ancestors().map(Location::from).filter(is_freed).last());
         let mut restaged = BTreeSet::new();
         for top in BTreeSet::from_iter(tops) {
             let inner = top.below();
-            let is_complete = former.range::<&Location, _>(&inner.start..&inner.end).all(|it| it.exists());
+            let is_complete =
+                former.range::<&Location, _>(&inner.start..&inner.end).all(|it| it.exists());
             if is_complete && self.is_as_staged(&top, &image.inputs, &moved)? {
                 restaged.insert(top);
             }
@@ -148,7 +153,8 @@ impl Plan<'_> {
     /// For a new inode.
     pub(super) fn copy_new_front(&self, wanted: &Wanted, mut to: &File) -> Result<()> {
         let len = wanted.new_front.get();
-        if let Some(name) = wanted.names.first().filter(|_| len > 0 && wanted.saved.given.is_none()) {
+        if let Some(name) = wanted.names.first().filter(|_| len > 0 && wanted.saved.given.is_none())
+        {
             to.rewind()?;
             io::copy(&mut (&*self.open_named(name)?).take(len), &mut to)?;
         }

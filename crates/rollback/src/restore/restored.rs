@@ -73,7 +73,8 @@ impl Plan<'_> {
                 (saved.links, saved.is_appended.then(|| Tail::at(saved.len)));
             state.shared_tail = self.files[&key].is_shared().then(|| Tail::at(saved.len));
             state.has_no_feeder = names.is_empty() && !self.fed.contains_key(&key);
-            (state.can_be_linked, state.first_found) = (saved.can_be_linked, saved.first_found.clone());
+            (state.can_be_linked, state.first_found) =
+                (saved.can_be_linked, saved.first_found.clone());
             state.watch.takes_turns = saved.takes_turns;
             (state.watch.len_at_cut, state.watch.has_others_lines) =
                 (saved.len, saved.has_others_lines);
@@ -154,7 +155,8 @@ impl Plan<'_> {
                 .iter()
                 .for_each(|it| self.launch.left_standing.add(it, Some(image.cut_at)));
         }
-        for name in self.image.filter(|_| self.is_recovery).iter().flat_map(|it| &it.taken_outputs) {
+        for name in self.image.filter(|_| self.is_recovery).iter().flat_map(|it| &it.taken_outputs)
+        {
             ledger.losses.note_taken(name, Some(std::time::Instant::now()));
         }
         ledger.turns.has_unseen_lock =

@@ -172,7 +172,9 @@ impl Plan<'_> {
 
     /// Whether the job has written it since the cut, and only while it had no lock at all.
     fn needs_no_lock(&self, file: &Wanted) -> bool {
-        file.last_writer.is_some() && !file.deeds.contains(&Deed::InTurn) && self.knows_every_change()
+        file.last_writer.is_some()
+            && !file.deeds.contains(&Deed::InTurn)
+            && self.knows_every_change()
     }
 
     /// The job will find such a name taken, as if its holder had come just after the cut.
@@ -334,9 +336,7 @@ impl Plan<'_> {
                 || self.launch.is_launchers(it)
                 || self.launch.given.slots().values().any(|slot| it.leads_to(slot.inode))
         };
-        image.inputs.changed_entries().find(|it| {
-            !is_the_jobs(it) && is_recent(it) && counts(it)
-        })
+        image.inputs.changed_entries().find(|it| !is_the_jobs(it) && is_recent(it) && counts(it))
     }
 
     /// A file of the cut that is to go back, though others have written over it or replaced it.
@@ -365,7 +365,8 @@ impl Plan<'_> {
                     && !wanted.is_only_copy()
                     && self.has_other_front(name, *key, wanted)?
             } else {
-                (wanted.is_logged || !self.is_recovery) && self.has_anothers_version(name, &owners)?
+                (wanted.is_logged || !self.is_recovery)
+                    && self.has_anothers_version(name, &owners)?
             };
             if is_rewritten {
                 return Ok(Some(name));

@@ -88,7 +88,9 @@ impl Tracker {
                     false => SavedFile { last_name, seals, is_fed, ..state.describe() },
                 };
                 described.insert(file.key, saved);
-                let needs_link = state.is_written && state.links > 0 && !ledger.unreachable.contains_key(&file.inode)
+                let needs_link = state.is_written
+                    && state.links > 0
+                    && !ledger.unreachable.contains_key(&file.inode)
                     || state.can_be_linked && ledger.kept.has_link(file.key);
                 drop(state);
                 if needs_link {

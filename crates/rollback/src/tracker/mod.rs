@@ -26,9 +26,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use parking_lot::{Condvar, Mutex, RwLock};
-use rustix::fs::{Access, AtFlags, CWD, FileType, OFlags, Statx, accessat, fcntl_getfl, fstat, fstatfs};
+use rustix::fs::{
+    Access, AtFlags, CWD, FileType, OFlags, Statx, accessat, fcntl_getfl, fstat, fstatfs,
+};
 use rustix::io;
-use tessellate_hostfs::{Inode, Kind, Location, Translation, is_set_aside, is_silly_name, magic_link};
+use tessellate_hostfs::{
+    Inode, Kind, Location, Translation, is_set_aside, is_silly_name, magic_link,
+};
 use tessellate_identity::{Doings, Inputs, Usage};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::JobTime;

@@ -327,7 +327,8 @@ impl Ledger {
     /// Where the call has left outputs, and whether in the place of one that others had taken.
     fn note_outputs(&mut self, renaming: &mut Renaming) {
         let watched = renaming.watched.take();
-        let just_gone = watched.and_then(|(name, it)| self.remade.end_watch(it, &name).then_some(name));
+        let just_gone =
+            watched.and_then(|(name, it)| self.remade.end_watch(it, &name).then_some(name));
         if let Some(name) = renaming.remade.take().or(just_gone) {
             // A draft is whole, whatever it would have replaced.
             self.losses.note_taken(&name, renaming.moved.is_none().then(Instant::now));
