@@ -6,6 +6,6 @@
 
 **Cause.** NFS has no lease, and no call that cuts a file only if it has not grown.
 
-**Open.** ATTEMPT
+**Open.** A new inode at every rollback would keep it, at the price of a second copy of every output.
 
 **Test.** `tests/bugs/cases/rollback-on-nfs-loses-a-first-line-in-the-instant-of-its-cut`.

@@ -354,6 +354,11 @@ impl Files {
                 name.display()
             )).into());
         }
+        if let [.., (Some(name), intent)] = &places[..]
+            && !matches!(intent, Intent::Remove | Intent::Alter)
+        {
+            tracker.will_add_to_listed(&ledger, name)?;
+        }
         let (renaming, usual) = tracker.or_halt(|| {
             let mut usual = Vec::new();
             for (place, intent) in places.clone() {

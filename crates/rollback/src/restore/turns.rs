@@ -343,8 +343,9 @@ impl Plan<'_> {
     fn first_rewritten_by_others(&self) -> Result<Option<&Location>> {
         let owners = self.owners();
         let goes_back = |it: &(&Key, &Wanted)| {
+            let is_scripts = self.follows_script() && it.1.is_own();
             may_be_guarded(it.1)
-                && !(self.follows_script() && it.1.is_own())
+                && !is_scripts
                 && !it.1.stays
                 && !self.needs_no_lock(it.1)
                 && it.1.last_writer != Some(Writer::Restore)

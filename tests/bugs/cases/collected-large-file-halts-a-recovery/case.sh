@@ -5,9 +5,9 @@
 # Control: The file is small.
 . "$here/turns.sh"
 head -c 4M /dev/urandom >../original; cp ../original reads
-begin 'meet one' 'mv reads done' 'meet two'
-save_at one; pass one; at two; rm done
+begin 'meet one' 'mv reads used' 'meet two'
+save_at one; pass one; at two; rm used
 kill_worker; pass two; ends 40 $job || unsure "the job did not end"
 [ $status = 0 ] || bug "status $status: $(tail -n 1 "$dir/err")"
-cmp ../original done || bug "other bytes"
+cmp ../original used || bug "other bytes"
 holds "it came back, and was moved again"
