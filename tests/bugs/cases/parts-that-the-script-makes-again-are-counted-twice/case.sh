@@ -24,7 +24,7 @@ while os.listdir("parts"): take(min(os.listdir("parts")))
 print(total)
 END
 script() {
-  [ -n "${CONTROL:-}" -a -e parts ] || { mkdir -p parts; split -d -n l/4 reads parts/; }
+  [[ -n ${CONTROL:-} && -e parts ]] || { mkdir -p parts; split -d -n l/4 reads parts/; }
   exec "$ts" run -n 2 --job-dir "$dir/job" --checkpoint-every 1000h -- /usr/bin/python3 "$dir/tools/p.py" "$dir/go" >"$dir/out"
 }
 script 2>"$dir/err" & job=$!

@@ -17,7 +17,7 @@ while not os.path.exists(sys.argv[1]): time.sleep(.02)
 print(sum(map(int, open("work"))))
 END
 script() {
-  [ -n "${CONTROL:-}" -a -e work ] || seq 1000 >in
+  [[ -n ${CONTROL:-} && -e work ]] || seq 1000 >in
   exec "$ts" run -n 2 --job-dir "$dir/job" --checkpoint-every 1000h -- /usr/bin/python3 "$dir/tools/p.py" "$dir/go" >"$dir/out"
 }
 script 2>"$dir/err" & job=$!

@@ -20,7 +20,7 @@ f.seek(1000); f.write(b"second")
 END
 cp template work; /usr/bin/python3 "$dir/tools/p.py" / && mv work "$dir/native" || unsure "it fails natively"
 script() {
-  [ -n "${CONTROL:-}" -a -e work ] || cp template work
+  [[ -n ${CONTROL:-} && -e work ]] || cp template work
   exec "$ts" run -n 2 --job-dir "$dir/job" --checkpoint-every 1000h -- /usr/bin/python3 "$dir/tools/p.py" "$dir/go"
 }
 script 2>"$dir/err" & job=$!

@@ -1,5 +1,8 @@
 # Makes two transactions in SQLite. In the midst of each it waits for a file in the directory that is its argument.
-import os, sqlite3, sys, time
+import os
+import sqlite3
+import sys
+import time
 
 base = sqlite3.connect("db", isolation_level=None)
 for gate in "one", "two":
