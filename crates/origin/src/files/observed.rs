@@ -258,6 +258,9 @@ impl Rollback {
             Err(_) if to_read => Finding::TriedOnce,
             Err(_) => Finding::NotYet,
         };
+        if !matches!(finding, Finding::There(..)) {
+            self.tracker.has_missed(&name);
+        }
         // What it finds, or does not, depends on where these lead.
         if *name != *path {
             self.note_links(path, Usage::ByChild);
@@ -285,7 +288,7 @@ impl Rollback {
 
     pub(super) fn will_list(&self, directory: &Location) {
         if self.tracker.fence.is_durable && (may_matter(directory) || self.is_named(directory)) {
-            self.tracker.ledger.lock().inputs.note_listing(directory);
+            self.tracker.will_list(directory);
         }
     }
 

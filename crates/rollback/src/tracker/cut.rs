@@ -303,6 +303,7 @@ impl Ledger {
                 Entry::Absent if self.keeps_lost_name(&location) => continue,
                 Entry::Absent => {
                     self.note_absence(&location);
+                    self.note_if_left(&location);
                     self.names.remove(&location)
                 }
                 entry => self.names.insert(location, entry),

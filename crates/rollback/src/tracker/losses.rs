@@ -128,6 +128,7 @@ impl Ledger {
         };
         let is_suspect = |since| latest_time_of_loss(name) >= Some(since);
         self.is_untouched(name)
+            && !self.remade.was_missed(name)
             && self.losses.suspect_since.is_some_and(is_suspect)
             && name.parent().is_some_and(will_be_there)
             && match &self.names[name] {
@@ -160,6 +161,8 @@ impl Ledger {
             let is_output = (state.is_written || state.given.is_some())
                 && (self.touched.contains(name) || self.names.contains_key(name));
             (is_output
+                && !self.remade.was_missed(name)
+                && self.should_have_output(name)
                 && fstat(description).is_ok_and(|it| it.st_nlink == 0)
                 && name.find().is_ok_and(|it| it.is_none())
                 && name.parent().is_some_and(Path::is_dir)

@@ -266,12 +266,17 @@ impl Tracker {
         if FileType::from_raw_mode(status.stx_mode.into()).is_dir() {
             return Ok(status);
         }
-        let ledger = self.ledger.lock();
+        let mut ledger = self.ledger.lock();
         // A commit may have removed ours meanwhile.
         let inode = Inode::of_statx(&status);
         let is_known = ledger.files.contains_key(&inode) || ledger.kept.has_node(inode);
         let mut status = if status.stx_nlink > 1 || is_known { look()? } else { status };
         let file = ledger.files.get(&Inode::of_statx(&status)).and_then(Weak::upgrade);
+        if let Some(file) = file.as_ref().filter(|_| status.stx_nlink == 0) {
+            let name =
+                file.state.lock().names.last().or(ledger.losses.targets.name_of(file.key)).cloned();
+            name.inspect(|it| ledger.note_missed(it));
+        }
         let is_kept = file.is_some_and(|file| ledger.kept.has_link(file.key))
             || ledger.kept.has_node(Inode::of_statx(&status));
         status.stx_nlink = status.stx_nlink.saturating_sub(is_kept.into());

@@ -24,6 +24,8 @@ pub struct Remade {
     childrens: BTreeSet<Location>,
     /// When the job first and last made each again. One that a collector keeps taking is no engine's.
     times: BTreeMap<Location, (Instant, Instant)>,
+    /// The outputs that the program has found gone. No cut may have them as if they were still there.
+    missed: BTreeSet<Location>,
     watcher: Option<OwnedFd>,
 }
 
@@ -35,6 +37,10 @@ impl Remade {
         self.left.insert(name.clone(), is_output);
     }
 
+    pub fn was_missed(&self, name: &Location) -> bool {
+        self.missed.contains(name)
+    }
+
     pub fn child_will_change(&mut self, name: &Location) {
         self.childrens.insert(name.clone());
     }
@@ -42,7 +48,7 @@ impl Remade {
     /// The cut has saved outputs under the `deleted` names.
     pub fn begin_generation<'a>(&mut self, deleted: impl Iterator<Item = &'a Location>) {
         self.left = deleted.map(|it| (it.clone(), true)).collect();
-        self.childrens.clear();
+        (self.childrens, self.missed) = Default::default();
         self.times.retain(|_, (_, last)| last.elapsed() < ENGINES_LEAD);
     }
 
@@ -89,6 +95,23 @@ impl Ledger {
             && (childrens.is_empty() || !name.ancestors().any(|it| childrens.contains(&it.into())))
     }
 
+    pub(super) fn note_missed(&mut self, name: &Location) {
+        if self.should_have_output(name) {
+            self.remade.missed.insert(name.clone());
+        }
+    }
+
+    /// For a name that a cut finds free. Its file may have forgotten it by now.
+    pub(super) fn note_if_left(&mut self, name: &Location) {
+        let is_named = self.losses.targets.is_named(name);
+        if self.touched.contains(name)
+            && (is_named || !self.child_ran)
+            && self.should_have_output(name)
+        {
+            self.losses.note_unsaved(name);
+        }
+    }
+
     pub(super) fn has_remade(&mut self, name: Location) {
         if !self.losses.is_collected(&name) {
             let now = Instant::now();
@@ -98,6 +121,20 @@ impl Ledger {
 }
 
 impl Tracker {
+    /// The program is told that nothing has that name.
+    pub fn has_missed(&self, name: &Location) {
+        self.ledger.lock().note_missed(name);
+    }
+
+    /// The program is about to list the directory.
+    pub fn will_list(&self, directory: &Location) {
+        let mut ledger = self.ledger.lock();
+        ledger.inputs.note_listing(directory);
+        let gone =
+            ledger.losses.targets.deleted_names().filter(|it| it.parent() == Some(directory));
+        Vec::from_iter(gone.cloned()).iter().for_each(|it| ledger.note_missed(it));
+    }
+
     /// For a job that has stopped. No checkpoint has those files there, and any rollback would remove them.
     pub(crate) fn remove_remade_outputs(&self, since: Instant) -> std::io::Result<()> {
         // A call that is stuck on a disk must not hold up the stop.

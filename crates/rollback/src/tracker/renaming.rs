@@ -77,11 +77,9 @@ impl Ledger {
         // A network file system remembers that a name was absent, until it looks at the directory.
         name.parent().filter(|_| is_first).inspect(|it| tessellate_sys::revalidate(it));
         renaming.retaken = self.turns.released.get(name).cloned();
-        if name.find()?.is_some() {
-            return Ok(());
-        }
+        // It may go between our look and the call, which succeeds only if it has.
         renaming.remade = self.should_have_output(name).then(|| name.clone());
-        if self.touch(name)?.is_none() && is_first {
+        if name.find()?.is_none() && self.touch(name)?.is_none() && is_first {
             renaming.new_name = Some(name.clone());
         }
         Ok(())
@@ -233,6 +231,9 @@ impl Ledger {
             renaming.watched = self.remade.watch(to).map(|it| (to.clone(), it));
         }
         self.will_make(to, renaming)?;
+        if to.find()?.is_some() {
+            renaming.remade = None;
+        }
         renaming.old_name = Some((from.clone(), None));
         self.note_if_cleared(from, renaming)?;
         renaming.subject = self.will_move(from, to, renaming)?.map(|it| (it, to.clone()));

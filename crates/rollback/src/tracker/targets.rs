@@ -20,7 +20,7 @@ const MOST: usize = 32;
 #[derive(Default)]
 pub struct Targets {
     pub arguments: Vec<OsString>,
-    marked: BTreeMap<Key, Arc<Target>>,
+    marked: BTreeMap<Key, (Arc<Target>, Location)>,
 }
 
 /// A file, and a descriptor that marks it.
@@ -36,17 +36,17 @@ impl Targets {
 
     pub fn note_written(&mut self, file: &Arc<Tracked>, open: BorrowedFd, name: &Location) {
         if self.marked.len() < MOST
-            && !self.marked.contains_key(&file.key)
+            && self.marked.get(&file.key).is_none_or(|it| it.1 != *name)
             && self.is_named(name)
             && !disk::may_be_remote(open)
             && let Ok(mark) = reopen(open, OFlags::PATH)
         {
-            self.marked.insert(file.key, Arc::new(Target(file.clone(), mark)));
+            self.marked.insert(file.key, (Arc::new(Target(file.clone(), mark)), name.clone()));
         }
     }
 
     pub fn get(&self, key: Key) -> Option<BorrowedFd<'_>> {
-        self.marked.get(&key).map(|it| it.as_fd())
+        self.marked.get(&key).map(|it| it.0.as_fd())
     }
 
     pub fn forget(&mut self, key: Key) {
@@ -59,9 +59,29 @@ impl Targets {
 
     /// While one is held, the ledger knows it without a name.
     pub fn take_deleted(&mut self) -> Vec<Deleted> {
-        let deleted =
-            self.marked.extract_if(.., |_, it| fstat(&it.1).is_ok_and(|it| it.st_nlink == 0));
-        deleted.map(|(_, it)| (Held::new(it.0.clone()), it as _)).collect()
+        let deleted = self.marked.extract_if(.., |_, it| it.0.is_deleted());
+        let with_name = |(target, name): (Arc<Target>, Location)| {
+            // A search for it may have dropped the name that it had.
+            if target.0.state.lock().names.is_empty() {
+                target.0.add_name(&name);
+            }
+            (Held::new(target.0.clone()), target as _)
+        };
+        deleted.map(|it| with_name(it.1)).collect()
+    }
+
+    pub fn deleted_names(&self) -> impl Iterator<Item = &Location> {
+        self.marked.values().filter(|it| it.0.is_deleted()).map(|it| &it.1)
+    }
+
+    pub fn name_of(&self, key: Key) -> Option<&Location> {
+        self.marked.get(&key).map(|it| &it.1)
+    }
+}
+
+impl Target {
+    fn is_deleted(&self) -> bool {
+        fstat(&self.1).is_ok_and(|it| it.st_nlink == 0)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Tells the job's inputs which threads are polling for a name, and when each moves on.
 
 use tessellate_identity::{Finding, Look};
+use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileCall};
 use tessellate_protocol::loan::Scope;
 
@@ -17,7 +18,12 @@ impl Request<'_> {
         call: impl FnOnce() -> Outcome<T>,
     ) -> Outcome<T> {
         let was_lacking = self.note_look(name, look)?;
-        let reply = call()?;
+        let reply = call();
+        if !was_lacking && matches!(reply, Err(Stop::Failed(Errno::ENOENT))) {
+            // It has gone between our look and the call.
+            self.note_look(name, look)?;
+        }
+        let reply = reply?;
         if was_lacking {
             // It has come between our look and the call.
             self.note_look(name, look)?;
