@@ -6,7 +6,7 @@
 needs script
 build job
 echo 'trap "echo script" WINCH; "$@" "$(kill -l WINCH)"; echo "status $?"' >"$dir/script"
-said() { timeout 60 script -qec "bash $dir/script $*" /dev/null | tr -d '\r' | xargs; }
+said() { timeout 60 script -qec "bash $dir/script $* 2>$dir/err" /dev/null | tr -d '\r' | xargs; }
 native=$(said "$dir/job")
 [ "$native" = "same group command program status 0" ] || unsure "natively: $native"
 ours=$(said "$ts" run -n 2 -- "$dir/job")
