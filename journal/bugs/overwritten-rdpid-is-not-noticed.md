@@ -3,6 +3,7 @@
 **Found by** the model that mended [`generated-rdpid-names-another-core`](generated-rdpid-names-another-core.md), as what that leaves.
 
 **Showed.** The same, where the code is in memory that can be both written and run, and is overwritten before the program ends.
+In such memory it is not looked for at all unless a thread is pinned, since [data would be taken for it](data-in-an-executable-heap-halts-the-end.md).
 
 **Cause.** The instruction is written, run and erased with no call and no trap.
 

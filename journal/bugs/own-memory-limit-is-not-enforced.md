@@ -16,6 +16,6 @@ The origin keeps the headroom that the last count found, and all is counted agai
 | Have `malloc` fail at the limit | Our heap can be larger than glibc's, so a job that fits natively would give up, with status 0 |
 | One shared total in the allocator | Every heap's growth would move that page between nodes |
 
-**Cost.** A new halt. Under such a limit, each `mmap` and each step of a heap's growth takes two round trips to the origin. Without one, a heap makes a call for each 64th by which it passes its peak. A job that an earlier release began has no reports, and its heaps are not counted.
+**Cost.** A new halt. Under such a limit, each `mmap` takes two round trips to the origin. A heap makes a call for each 64th by which it passes its peak, which then takes one too. A job that an earlier release began has no reports, and its heaps are not counted.
 
 **Test.** `tests/bugs/cases/own-memory-limit-is-not-enforced`.

@@ -7,6 +7,7 @@
 **Cause.** Only five local file systems were saved [by exchange](own-write-hides-anothers-store-to-a-copied-mapping.md). On the others a save compared the page and then wrote it.
 
 **Fix.** Every save goes through a real mapping. That covers only the pages being saved, so a limit on addresses cannot refuse it. Only a file that cannot be mapped at all is written, and no other process can store to that.
+So is one that a job of format 1 had mapped, whose descriptor cannot read. At first that halted such a job after an upgrade, which the `upgrade` tests showed.
 
 **Cost.** A server now gets whole pages, as it does from the native program. So two machines that store to one page of a file on NFS undo each other, as on Linux.
 

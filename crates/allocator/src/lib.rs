@@ -55,7 +55,7 @@ pub const PR_WATCH_THREAD: i32 = 0x5445_5353;
 pub const PR_ADVISE_SPANS: i32 = 0x5445_5354;
 pub const MOST_SPANS: usize = 64;
 
-/// Another. A heap's [`report`] has grown by so many bytes. It returns whether the process has a limit.
+/// Another. A heap's [`report`] has passed its peak by so many bytes.
 pub const PR_NOTE_GROWTH: i32 = 0x5445_5355;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -21,7 +21,7 @@ pub const REPORTING_HEAPS: u64 = HEAPS_START + COUNT_AT as u64;
 struct Report {
     /// No more than the pages in use.
     pages: AtomicU32,
-    /// The runtime need not hear of growth up to here.
+    /// The runtime need not hear of growth up to here. It lowers this whenever it counts the heaps.
     quiet_until: AtomicU32,
 }
 
@@ -51,15 +51,13 @@ fn publish(heap: usize, old: usize, new: usize) {
     };
     let pages = new.try_into().unwrap_or(u32::MAX);
     report.pages.store(pages, Relaxed);
-    if new > old && pages > report.quiet_until.load(Relaxed) {
+    let quiet_until = report.quiet_until.load(Relaxed);
+    if new > old && pages > quiet_until {
         let id = ((heap - base) / HEAP_SPAN) as u16;
         if old == 0 && count.load(Relaxed) < id {
             count.fetch_max(id, Relaxed);
         }
-        // First, so that it cannot undo the runtime's request for a report.
         report.quiet_until.store(pages, Relaxed);
-        if system::note_growth((new - old) * PAGE) {
-            report.quiet_until.store(0, Relaxed);
-        }
+        system::note_growth((pages - quiet_until) as usize * PAGE);
     }
 }

@@ -113,9 +113,9 @@ unsafe fn advise(advice: Advice, spans: &[[usize; 2]]) -> bool {
 }
 
 /// See [`PR_NOTE_GROWTH`]. Linux itself refuses it.
-pub fn note_growth(bytes: usize) -> bool {
+pub fn note_growth(bytes: usize) {
     // SAFETY: it changes no memory.
-    unsafe { call(number::PRCTL, [PR_NOTE_GROWTH as usize, bytes, 0, 0]) == Some(1) }
+    unsafe { call(number::PRCTL, [PR_NOTE_GROWTH as usize, bytes, 0, 0]) };
 }
 
 pub fn wait(word: &AtomicU32, expected: u32) {

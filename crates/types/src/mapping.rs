@@ -79,6 +79,8 @@ impl Marks {
     pub const DATA: Marks = Marks(8);
     /// A child that is being played has unmapped it, and its parent will have it back.
     pub const HIDDEN: Marks = Marks(16);
+    /// Linux would not have it mapped: it is a detached segment, or is kept only for another's sake.
+    pub const UNCOUNTED: Marks = Marks(32);
 
     pub fn has_any(self, other: Marks) -> bool {
         self.0 & other.0 != 0

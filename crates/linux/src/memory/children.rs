@@ -1,7 +1,7 @@
 //! What the job's process must leave alone for its separate children: the copies that hold their
 //! private memory, and the mappings of its own that they share.
 
-use tessellate_types::{Region, Sharing, Span, USER_SPACE};
+use tessellate_types::{Marks, Region, Sharing, Span, USER_SPACE};
 
 use super::{Contents, map};
 use crate::calls::ProcessCall;
@@ -41,6 +41,9 @@ pub fn must_stay(cx: &mut Context, region: Region) -> bool {
         && cx.query(ProcessCall::IsShared(region.span)) == Ok(true)
     {
         cx.machine.warn("munmap: memory that a child shares stays mapped until the child lets go");
+    }
+    if stays {
+        cx.machine.mark(region.span, Marks::NONE, Marks::UNCOUNTED);
     }
     stays
 }

@@ -1,7 +1,7 @@
 //! Code that a program has generated may have `rdpid`, which cannot trap and names a node's own core.
 //! It is searched when it can no longer run, and so before the program's status counts.
 
-use tessellate_types::{Addr, Marks, PAGE_SIZE, Region, USER_SPACE};
+use tessellate_types::{Addr, Marks, PAGE_SIZE, Prot, Region, USER_SPACE};
 
 use super::layout::STACK_AREA;
 use super::limits::terms;
@@ -11,6 +11,8 @@ use crate::context::Context;
 
 /// With a prefix for its register, less one byte.
 const CARRIED: usize = 4;
+/// So many bytes on either side show whether a match is in code.
+const CONTEXT: usize = 512;
 
 /// For when the program ends.
 pub fn check_all_code(cx: &mut Context) {
@@ -25,9 +27,13 @@ pub fn check_code(cx: &mut Context, regions: &[Region]) {
     // Any bytes turn up in data.
     let is_data = |it: &Region| it.mapping.marks.has_any(Marks::DATA) || STACK_AREA.covers(it.span);
     let code = regions.iter().filter(|it| it.mapping.may_have_generated_code() && !is_data(it));
-    let code = Vec::from_iter(code);
+    let mut code = Vec::from_iter(code);
     if code.is_empty() || !could_mislead(cx) {
         return;
+    }
+    // Some runtimes let all of their heap run, and most jobs have only a part of a machine.
+    if !terms(cx, TermsCall::Look).has_pinned {
+        code.retain(|it| !it.mapping.prot.covers(Prot::WRITE));
     }
     let (mut tail, mut end) = (Vec::new(), Addr::NULL);
     for region in code {
@@ -67,6 +73,11 @@ fn has_rdpid(code: &[u8]) -> bool {
             code[at..],
             [0xf3, 0x0f, 0xc7, 0xf8..=0xff, ..]
                 | [0xf3, 0x41 | 0x48 | 0x49, 0x0f, 0xc7, 0xf8..=0xff, ..]
-        )
+        ) && !is_noise(&code[at.saturating_sub(CONTEXT)..code.len().min(at + CONTEXT)])
     })
+}
+
+/// Zeroes, the commonest prefix and padding are about one in a hundred of random bytes, and far more of code.
+fn is_noise(bytes: &[u8]) -> bool {
+    bytes.iter().filter(|it| [0x00, 0x48, 0xcc].contains(it)).count() < bytes.len() / 20
 }

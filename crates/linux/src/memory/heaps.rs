@@ -70,19 +70,17 @@ pub fn advise_heaps(
     Ok(())
 }
 
-/// A little less than what they hold. `None` if the program has none.
-pub fn used_bytes(machine: &mut dyn Machine) -> Option<u64> {
-    are_mapped(machine).then(|| {
-        let pages = reports(machine).map(|[used, _]| machine.read_value::<u32>(Addr(used)));
-        pages.map(|it| u64::from(it.unwrap_or(0)) * PAGE_SIZE).sum()
-    })
-}
-
-/// Has each heap tell of its next growth, even if it has been larger before.
-pub fn ask_for_reports(machine: &mut dyn Machine) {
-    if are_mapped(machine) {
-        reports(machine).for_each(|[_, quiet]| _ = machine.write_value(Addr(quiet), &0_u32));
-    }
+/// A little less than what they hold. `None` if the program has none. Each will tell of any growth
+/// from here, even if it has been larger before.
+pub fn count_bytes(machine: &mut dyn Machine) -> Option<u64> {
+    let count = |machine: &mut dyn Machine, [used, quiet]: [u64; 2]| {
+        let [pages, peak] = [used, quiet].map(|it| machine.read_value(Addr(it)).unwrap_or(0_u32));
+        if peak > pages {
+            let _ = machine.write_value(Addr(quiet), &pages);
+        }
+        u64::from(pages) * PAGE_SIZE
+    };
+    are_mapped(machine).then(|| reports(machine).map(|it| count(machine, it)).sum())
 }
 
 fn reports(machine: &mut dyn Machine) -> impl Iterator<Item = [u64; 2]> + use<> {

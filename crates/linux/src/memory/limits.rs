@@ -27,6 +27,7 @@ pub fn current_terms(cx: &mut Context) -> MemoryTerms {
 }
 
 pub fn sizes(mapping: Mapping, len: u64) -> Sizes {
+    let len = if mapping.marks.has_any(Marks::UNCOUNTED) { 0 } else { len };
     let is_data = mapping.sharing == Sharing::Private && mapping.prot.covers(Prot::WRITE);
     [len, if is_data { len } else { 0 }]
 }
@@ -43,30 +44,28 @@ pub fn admit(cx: &mut Context, new: Sizes, replaced: &[Region]) -> Result<(), Er
 }
 
 /// See [`tessellate_allocator::PR_NOTE_GROWTH`].
-pub fn note_heap_growth(cx: &mut Context, bytes: u64) -> bool {
+pub fn note_heap_growth(cx: &mut Context, bytes: u64) {
     check(cx, [0; 2], bytes).expect("no mapping is asked for");
-    current_terms(cx).has_limit()
 }
 
 /// The program has changed one of its limits.
 pub fn note_limit(cx: &mut Context) {
     cx.machine.announce_terms();
     if current_terms(cx).has_limit() {
-        heaps::ask_for_reports(cx.machine);
+        heaps::count_bytes(cx.machine);
     }
 }
 
 fn check(cx: &mut Context, more: Sizes, more_in_heaps: u64) -> Result<(), Errno> {
     let most = more[0].max(more[1]).max(more_in_heaps);
-    // A child that is being played has set its limit for the program that it will start.
-    if most == 0 || cx.thread.child.is_some() || !cx.machine.may_have_terms() {
+    if most == 0 || !cx.machine.may_have_terms() {
         return Ok(());
     }
     if cx.query(ProcessCall::Terms(TermsCall::Spend(most))) == Ok(true) {
         return Ok(());
     }
     let limits = terms(cx, TermsCall::Look).limits;
-    let in_heaps = heaps::used_bytes(cx.machine);
+    let in_heaps = heaps::count_bytes(cx.machine);
     let mut regions = own_regions(cx.machine, USER_SPACE);
     // Linux counts only what the first thread has used of its stack.
     regions.retain(|it| !STACK_AREA.covers(it.span) && !it.mapping.marks.has_any(Marks::HIDDEN));

@@ -16,18 +16,18 @@ use crate::{Errno, Machine, Place, files, loader};
 
 pub fn mmap(
     cx: &mut Context,
-    addr: Addr,
-    len: u64,
+    (addr, len): (Addr, u64),
     prot: u32,
     flags: i32,
-    fd: i32,
-    offset: u64,
+    (fd, offset): (i32, u64),
+    marks: Marks,
 ) -> SysResult<Region> {
     if len == 0 || !offset.is_multiple_of(PAGE_SIZE) {
         return Err(Errno::EINVAL.into());
     }
     let len = pages(Addr::NULL, len, Errno::ENOMEM)?.len();
-    let mapping = describe(cx, Prot(prot as u8 & 7), flags, Fd(fd), offset, len)?;
+    let mut mapping = describe(cx, Prot(prot as u8 & 7), flags, Fd(fd), offset, len)?;
+    mapping.marks = mapping.marks.changed(Marks::NONE, marks);
     if mapping.may_have_generated_code() {
         cx.machine.may_generate_code();
     }

@@ -16,7 +16,7 @@ pub fn mmap(
     fd: i32,
     offset: u64,
 ) -> SysResult {
-    let made = map::mmap(cx, addr, len, prot, flags, fd, offset)?;
+    let made = map::mmap(cx, (addr, len), prot, flags, (fd, offset), Marks::NONE)?;
     let has = |flag: i32| flags & flag != 0;
     match has(libc::MAP_POPULATE) && !has(libc::MAP_NONBLOCK) {
         true if !made.mapping.marks.has_any(Marks::ANY_LOCK) => {

@@ -4,11 +4,11 @@
 //! one address, however often it is attached.
 
 use libc::{IPC_CREAT, IPC_EXCL, IPC_PRIVATE};
-use tessellate_types::{Addr, JobTime, Prot, Sharing, Span};
+use tessellate_types::{Addr, JobTime, Marks, Prot, Sharing, Span};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::map::{mmap, munmap};
-use super::own_regions;
+use super::{limits, own_regions};
 use crate::Errno;
 use crate::calls::{CHUNK, Description, Permissions, ProcessCall, SegmentCall, SharedSegment};
 use crate::context::{Context, SysResult};
@@ -57,9 +57,8 @@ pub fn shmget(cx: &mut Context, key: i32, len: u64, flags: i32) -> SysResult {
     let mut how = libc::MAP_SHARED | libc::MAP_ANONYMOUS;
     how |= if flags & libc::SHM_NORESERVE != 0 { libc::MAP_NORESERVE } else { 0 };
     how |= if flags & libc::SHM_HUGETLB != 0 { libc::MAP_HUGETLB } else { 0 };
-    let start = mmap(cx, Addr::NULL, len, (libc::PROT_READ | libc::PROT_WRITE) as u32, how, -1, 0)?
-        .span
-        .start;
+    let prot = (libc::PROT_READ | libc::PROT_WRITE) as u32;
+    let start = mmap(cx, (Addr::NULL, len), prot, how, (-1, 0), Marks::UNCOUNTED)?.span.start;
     let (bytes, kept_at) = (Span::at(start, len), cx.machine.address_in_job(start));
     match ask(cx, SegmentCall::Add { key, bytes, kept_at, mode: flags as u32 & 0o777 }) {
         Ok(made) => Ok(made.id as u64),
@@ -74,11 +73,26 @@ pub fn shmat(cx: &mut Context, id: i32, at: Addr, flags: i32) -> SysResult {
     } else if flags & libc::SHM_EXEC != 0 {
         return cx.refuse("code in a segment", Errno::EACCES);
     }
+    if cx.machine.may_have_terms() {
+        let len = ask(cx, SegmentCall::Describe(id))?.bytes.page_aligned().len();
+        limits::admit(cx, [len, 0], &[])?;
+    }
     match ask(cx, SegmentCall::Attach(id)) {
         Err(Errno::EACCES) => {
             cx.refuse("a segment that this process neither made nor inherited", Errno::EACCES)
         }
-        attached => Ok(attached?.bytes.start.0),
+        attached => Ok(attached.inspect(|it| note_attachments(cx, it))?.bytes.start.0),
+    }
+}
+
+/// It counts against a limit only while it is attached.
+fn note_attachments(cx: &mut Context, segment: &SharedSegment) {
+    // The mappings of a child that is being played are its parent's.
+    if let Some(&count) = segment.holders.get(&cx.caller().process)
+        && cx.thread.child.is_none()
+    {
+        let gained = if count == 0 { Marks::UNCOUNTED } else { Marks::NONE };
+        cx.machine.mark(segment.bytes.page_aligned(), Marks::UNCOUNTED, gained);
     }
 }
 
@@ -156,7 +170,11 @@ fn leave(cx: &mut Context, segment: &SharedSegment) -> Result<(), Errno> {
 }
 
 fn change(cx: &mut Context, call: SegmentCall) -> SysResult {
+    let detaches = matches!(call, SegmentCall::Detach { .. });
     let segment = ask(cx, call)?;
+    if detaches {
+        note_attachments(cx, &segment);
+    }
     match segment.is_gone() && segment.holders.contains_key(&cx.caller().process) {
         true => munmap(cx, segment.bytes.start, segment.bytes.len()),
         false => Ok(0),

@@ -65,9 +65,7 @@ pub fn prctl(cx: &mut Context, option: i32, value: Addr) -> SysResult {
             let Registers { rdx, r10, .. } = cx.thread.registers;
             memory::advise_heaps(cx.machine, value.0, Addr(rdx), r10)?;
         }
-        tessellate_allocator::PR_NOTE_GROWTH => {
-            return Ok(memory::note_heap_growth(cx, value.0).into());
-        }
+        tessellate_allocator::PR_NOTE_GROWTH => memory::note_heap_growth(cx, value.0),
         libc::PR_GET_DUMPABLE => return Ok(swap(cx, Setting::Dumpable, None)? as u64),
         libc::PR_SET_DUMPABLE if value.0 > 1 => return Err(Errno::EINVAL.into()),
         libc::PR_SET_DUMPABLE => drop(swap(cx, Setting::Dumpable, Some(value.0 as i32))?),

@@ -139,8 +139,8 @@ impl Request<'_> {
                             None => break,
                         }
                     }
-                    // Then no other process can have it mapped either.
-                    Err(Errno::ENODEV) => {
+                    // Nobody can map the file, or the job's first release has opened it only to write.
+                    Err(Errno::ENODEV | Errno::EACCES) => {
                         for run in changes {
                             let (to, new) = (Position::At(at + run.start as u64), &ours[run]);
                             if self.files.write(&writer, to, new)? < new.len() as u64 {
