@@ -10,6 +10,7 @@
 build job
 core=$(taskset -cp $$ | grep -o '[0-9]*$')
 [ "$core" -ge 2 ] || unsure "needs a third core"
-found=$(timeout 100 taskset -c "$core" "$ts" run --nodes 2 -- "$dir/job" $([ -n "${CONTROL:-}" ] || echo exec) 2>&1)
+how="exec"; [ -z "${CONTROL:-}" ] || how=
+found=$(timeout 100 taskset -c "$core" "$ts" run --nodes 2 -- "$dir/job" $how 2>&1)
 case $?:$found in 0:*"done") holds "it finished" ;; 125:*rdpid*) bug "status 125: ${found##*): }" ;; esac
 unsure "$found"

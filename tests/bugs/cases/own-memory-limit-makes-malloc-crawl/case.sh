@@ -11,7 +11,8 @@
 build job
 run() { timeout 50 "$ts" run --nodes 2 --placement spread -- "$dir/job" "$@"; }
 free=$(run) || unsure "it fails without a limit"
-limited=$(run $([ -n "${CONTROL:-}" ] || echo limit)); status=$?
+how=limit; [ -z "${CONTROL:-}" ] || how=
+limited=$(run $how); status=$?
 [ $status != 124 ] || bug "over 50 s under the limit, and $free ms without"
 [ $status = 0 ] || unsure "status $status"
 [ "$limited" -le $((10 * free + 2000)) ] || bug "$limited ms under the limit, and $free ms without"
