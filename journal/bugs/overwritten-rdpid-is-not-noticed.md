@@ -4,6 +4,7 @@
 
 **Showed.** The same, where the code is in memory that can be both written and run, and is overwritten before the program ends.
 In such memory it is not looked for at all unless a thread is pinned, since [data would be taken for it](data-in-an-executable-heap-halts-the-end.md).
+On a part of one machine, an unpinned thread also gets the real core from `rdtscp` in generated code, since [to trap that was too slow](clock-crawls-once-code-is-generated.md).
 
 **Cause.** The instruction is written, run and erased with no call and no trap.
 

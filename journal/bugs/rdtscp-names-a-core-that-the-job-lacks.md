@@ -6,8 +6,8 @@
 
 **Cause.** crates/worker/src/guest/telltales.rs, `prepare`: on one boot, `rdtscp` traps only for a confined thread. `rdpid` never does, on any number of machines, and halts only a confined one. Only read.
 
-**Fix.** On a node that has a real core whose number the job lacks, `rdtscp` always traps. `rdpid` cannot, so a job whose code has it halts there.
+**Fix.** On a node that has a real core whose number the job lacks, `rdtscp` traps if a file has it. `rdpid` cannot, so a job whose code has it halts there.
 
-**Cost.** A new halt. On such nodes, a program that has `rdtscp` or generates code pays for the trap in every fault and call, as it does on several machines.
+**Cost.** A new halt. On such nodes, a program that has `rdtscp` pays for the trap in every fault, call and reading of the clock, as it does on several machines.
 
 **Test.** `tests/bugs/cases/rdtscp-names-a-core-that-the-job-lacks`.

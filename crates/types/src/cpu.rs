@@ -37,6 +37,8 @@ impl Telltales {
     pub const VSYSCALL: Telltales = Telltales(8);
     /// Not in the code, but as much for every node to know: some process has set terms for new mappings.
     pub const MEMORY_TERMS: Telltales = Telltales(16);
+    /// Code that cannot be searched beforehand, and may read the counter in either way.
+    pub const GENERATED: Telltales = Telltales(32);
 
     pub fn has(self, other: Telltales) -> bool {
         self.0 & other.0 != 0

@@ -82,13 +82,11 @@ pub(crate) fn serve(
             .into(),
         ProcessCall::FindTelltales { generates_code } => {
             job.table.lock().generates_code |= generates_code;
-            // That cannot be searched, so all that can be answered is.
-            let unseen =
-                job.table.lock().generates_code.then_some([Telltales::RDTSC, Telltales::RDTSCP]);
+            let unseen = job.table.lock().generates_code.then_some(Telltales::GENERATED);
             let has_terms =
                 job.table.lock().processes.values().any(|it| it.terms.affect_mappings());
             let terms = has_terms.then_some(Telltales::MEMORY_TERMS);
-            let all = unseen.into_iter().flatten().chain(terms).chain([job.files.telltales()]);
+            let all = unseen.into_iter().chain(terms).chain([job.files.telltales()]);
             Telltales::from_iter(all).into()
         }
         ProcessCall::Terms(call) => job.table.lock().process(own).terms.serve(call),

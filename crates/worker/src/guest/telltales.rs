@@ -70,13 +70,16 @@ pub(super) fn prepare(guest: &mut Guest, thread: &Thread) {
         );
     }
     let names_core = found.has(Telltales::RDTSCP) || found.has(Telltales::RDPID);
-    let confined = names_core.then(|| thread.confined_cpu(guest)).flatten();
+    let confined = (names_core || found.has(Telltales::GENERATED))
+        .then(|| thread.confined_cpu(guest))
+        .flatten();
     if confined.is_some() && found.has(Telltales::RDPID) {
         guest.halt(
             "the program pins a thread to cores, and its code has the instruction rdpid, which \
                  would name another core: turn its pinning off, or use a build without rdpid",
         );
     }
+    // Not for generated code alone: every runtime with a compiler would have a slow clock under a scheduler.
     let is_on_unknown_core = names_core && guest.has_unknown_core();
     if is_on_unknown_core && found.has(Telltales::RDPID) {
         guest.halt(
@@ -84,7 +87,9 @@ pub(super) fn prepare(guest: &mut Guest, thread: &Thread) {
                  lacks: give the job whole machines, or use a build without rdpid",
         );
     }
-    let is_read = found.has(Telltales::RDTSC) || found.has(Telltales::RDTSCP);
+    let is_read = [Telltales::RDTSC, Telltales::RDTSCP, Telltales::GENERATED]
+        .into_iter()
+        .any(|it| found.has(it));
     let counter = Some(guest.cluster().counter).filter(|it| is_read && it.only_boot.is_none());
     let answers = (counter.is_some() || confined.is_some() || is_on_unknown_core)
         .then(|| CounterAnswers { counter, core: confined.unwrap_or_else(|| guest.current_cpu()) });
