@@ -157,9 +157,10 @@ impl Ledger {
         let old_name = |description: &Arc<dyn OpenFile>| {
             let file = self.known(description.inode(), None)?;
             let state = file.state.lock();
-            let name = state.names.last().filter(|_| self.named.contains_key(&file.key))?;
+            let name = &state.names.last().filter(|_| self.named.contains_key(&file.key))?.clone();
             let is_output = (state.is_written || state.given.is_some())
                 && (self.touched.contains(name) || self.names.contains_key(name));
+            drop(state);
             (is_output
                 && !self.remade.was_missed(name)
                 && self.should_have_output(name)
