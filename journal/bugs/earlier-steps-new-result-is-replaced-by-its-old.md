@@ -6,8 +6,8 @@
 
 **Cause.** rollback/src/restore/others.rs `refuse_reviving_lines` excuses `follows_script()`, and the front of a file that was opened by name is the checkpoint's. Only read.
 
-**Fix.** A checkpoint knows the length and checksum of what stood there before the job's first line. If the same command finds other bytes of that length, they stay, as in a file that was given (`restore/restaged.rs`).
+**Fix.** A checkpoint knows how many bytes stood before the job's first line. If the same command finds the file begun anew, that is kept in the undo directory, and the job's lines are put behind it at each return to that checkpoint (`restore/begun.rs`). A file that has the job's first line, or ends in any of its lines, has only been edited, and goes back as before.
 
-**Cost.** With another length the command is refused. Move the file away, and the job goes on with what stood there at first.
+**Cost.** A new beginning of over 64 MiB refuses the command. An offset that the program remembers in that file may be off by the difference in length.
 
 **Test.** `tests/bugs/cases/earlier-steps-new-result-is-replaced-by-its-old`.

@@ -6,6 +6,8 @@
 
 **Cause.** `leave_names_to_others` (crates/rollback/src/restore/others.rs) leaves any name that `has_anothers_file` if the program `begins_anew`, even when `child_ran`. A file that a child made or wrote is not `is_own_file`. Read, and the control fits.
 
-**Fix.** A name goes back if a child has changed it, or if a child has run and the job has put there a file that the log knows (`may_be_childs`). What has the name is set aside. Any other file there is still taken for a new input.
+**Fix.** Until the first checkpoint, the log says after each last child which lengths and times are at the names of older files that the job has changed. Those go back, and anything else is a new input.
+
+**Cost.** Two synced records for each command in that time. If a child was alive at the kill, or there are over 256 such names, a fresh start is refused unless the name has its first bytes.
 
 **Test.** `tests/bugs/cases/fresh-start-keeps-what-a-child-wrote-at-an-inputs-name`.

@@ -6,6 +6,6 @@
 
 **Cause.** rollback/src/restore/turns.rs `lost_names`, `is_bare_lock` and `check_turns` take any removed directory for a `mkdir` lock. Only read.
 
-**Fix.** For a guard that may be scratch, a name that has come or gone counts only in a directory that the job listed while it had the guard. One under `$TMPDIR` that only its owner may use guards no directory outside it (`may_guard`).
+**Fix.** For a guard that may be scratch, a name that has come or gone counts only in a directory that the job listed while it had the guard (`may_guard`).
 
 **Test.** `tests/bugs/cases/scratch-directory-is-taken-for-a-lock`.

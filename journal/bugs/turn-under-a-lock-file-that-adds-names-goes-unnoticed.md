@@ -6,7 +6,7 @@
 
 **Cause.** Such a name may be scratch, so new names in a listed directory did not count for it.
 
-**Fix.** They count if the job listed that directory while it had the name, and has changed names there since the checkpoint (`identity/src/turns.rs`). A private name under `$TMPDIR` guards nothing outside it. The job's latest such names also stay locks after a rollback, which used to forget how a file was made.
+**Fix.** They count if the job listed that directory while it had the name, and has changed names there since the checkpoint (`identity/src/turns.rs`). The job's latest such names also stay locks after a rollback, which used to forget how a file was made.
 
 **Cost.** A halt if a small scratch file meets all of that while others add to the directory. `resume --keep-new-files` goes on.
 

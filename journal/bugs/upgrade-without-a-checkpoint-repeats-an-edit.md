@@ -6,6 +6,8 @@
 
 **Cause.** `leave_names_to_others` (crates/rollback/src/restore/others.rs) leaves a name that `has_anothers_file` when the program `begins_anew`. `is_own_file` knows the job's new files only by `self.made`, which comes from records that formats 1 to 3 did not write. So the job's own draft passes for another's. Read, and the control fits. The same lack has a rollback of an upgraded job set aside every file that it had made, as "not as the job had left it".
 
-**Fix.** A name that an older release's job has touched goes back, as it did in that release, and what has it is set aside (`has_anothers_version`). Its log cannot tell the job's draft from a new input.
+**Fix.** A file at such a name goes back, and is set aside, if it is no newer than the old log's last record (`may_be_unlogged_work`).
+
+**Cost.** A newer one may be the job's or a new input, so the fresh start is refused, unless it has the first bytes.
 
 **Test.** `tests/bugs/cases/upgrade-without-a-checkpoint-repeats-an-edit`.

@@ -49,6 +49,10 @@ impl Inputs {
         }
     }
 
+    pub fn has_child(&self) -> bool {
+        self.children.living > 0
+    }
+
     pub fn is_childs(&self, location: &Location) -> bool {
         self.children.made.contains(location)
     }

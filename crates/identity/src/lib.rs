@@ -186,6 +186,13 @@ impl Inputs {
         self.searches.has_listed(directory)
     }
 
+    /// The same, for a name that it may have changed before.
+    pub fn note_if_input_removed(&mut self, name: &Location) {
+        if self.has(name) || self.used_up.contains_key(name) {
+            self.note_removal(name);
+        }
+    }
+
     pub fn note_listing(&mut self, directory: &Location) {
         if self.has_room() {
             self.searches.note_listing(directory);

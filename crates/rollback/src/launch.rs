@@ -36,8 +36,6 @@ pub struct Launch {
     earlier_signs: Vec<PathBuf>,
     /// What restores have had to say about our standard error, by the cut that it went back to.
     pub(crate) late_warnings: Mutex<BTreeMap<(u32, u32), Vec<String>>>,
-    /// The files whose first bytes the script has written anew, with the cut that has the old ones.
-    pub(crate) new_fronts: Mutex<BTreeSet<(crate::Key, crate::Mark)>>,
     /// Those that the last restore found in the log.
     pub logged_signals: Mutex<Vec<crate::LoggedSignal>>,
     /// See [`crate::SavedFiles::left_standing`].
@@ -101,7 +99,6 @@ impl Launch {
             sign_of_life: (name, lock),
             earlier_signs,
             late_warnings: Mutex::default(),
-            new_fronts: Mutex::default(),
             logged_signals: Mutex::default(),
             left_standing: Standing::default(),
             last_tracker: Mutex::default(),

@@ -119,7 +119,7 @@ impl OriginState {
                     .inspect_err(lose_feeds);
             }
             job.upgrade().inspect(|it| it.files.feeds.forget(&command));
-            tracker.with_inputs(|inputs, doings| inputs.child_ends(doings));
+            tracker.child_ends();
             let _ = observer.map(Observer::let_go);
         });
         let _ = is_attached.recv();

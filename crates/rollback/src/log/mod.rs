@@ -22,10 +22,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 pub use fence::{Fence, OUTPUT_COPY, OUTPUT_LIST, remove_if_there};
 pub use frame::{frame, unframe};
-use rustix::fs::Statx;
+use rustix::fs::{AtFlags, CWD, Statx};
 use serde::{Deserialize, Serialize};
 use tessellate_formats::{self as formats, Kind};
-use tessellate_hostfs::{FileIdentity, Location, boot_id};
+use tessellate_hostfs::{FileIdentity, Location, Time, boot_id, examine_at, time};
 pub use upgrade::upgrade;
 
 use self::imprint::Imprint;
@@ -84,6 +84,8 @@ pub enum Record {
     },
     /// A restore has dealt with the locks and links so far.
     TurnsUndone,
+    /// All children have ended, and files of these lengths and times have older files' names.
+    ChildrenLeft(Vec<(u64, Time)>),
 }
 
 /// What the job has removed. A loss of power may bring it back.
@@ -275,6 +277,13 @@ fn batches<'a>(bytes: &'a [u8], least_len: usize, name: &str) -> Result<(Vec<&'a
     let len = bytes.len() - rest.len();
     ensure!(!more_follows && len >= least_len, "the undo log {name} is damaged");
     Ok((batches, len))
+}
+
+/// When a launcher last added to a log. A restore's own records come at the end of an epoch.
+pub fn last_written(fence: &Fence) -> Result<Time> {
+    let notes = fence.list(LENGTH)?.into_iter().filter(|it| !it.ends_with(&u32::MAX.to_string()));
+    let written = |it| examine_at(CWD, fence.own(format!("{LENGTH}{it}")), AtFlags::empty());
+    Ok(notes.flat_map(written).map(|it| time(it.stx_mtime)).max().unwrap_or_default())
 }
 
 pub fn name(mark: Mark) -> String {

@@ -224,7 +224,6 @@ impl Plan<'_> {
         }
         let built = self.build(key, wanted, source.as_deref_mut(), observer);
         if built.as_ref().err().and_then(errno).is_some_and(disk::is_full)
-            && wanted.new_front.get() == 0
             && self.make_room(key, wanted, source.as_deref_mut(), observer)?
         {
             return self.build(key, wanted, source, observer).map(Some);
@@ -429,7 +428,6 @@ impl Plan<'_> {
             None => self.nameless(&wanted.saved)?,
             Some(it) => options.read(true).write(true).create_new(true).mode(0o600).open(it)?,
         };
-        self.copy_new_front(wanted, &file)?;
         self.fill(&mut file, key, wanted, source, observer)?;
         if let Some(seals) = wanted.saved.seals.filter(|_| draft.is_none()) {
             // A seal may fix the mode. Files on tmpfs have one already, and take no more.

@@ -6,6 +6,7 @@
 //! damaged checkpoint destroys nothing, and a file that the job has only moved always has a name.
 
 mod adrift;
+mod begun;
 mod collected;
 mod content;
 mod directories;
@@ -105,6 +106,11 @@ pub struct Plan<'a> {
     is_of_older_release: bool,
     /// What the job had taken away, and the script has staged again.
     restaged: BTreeSet<Location>,
+    begun_anew: Vec<Key>,
+    /// Whether the log says how the last children left the older files' names.
+    have_children_ended: bool,
+    /// When an older release last wrote to the log.
+    last_logged: Time,
     /// The lengths and times with which the job has left its files.
     stamps: BTreeSet<(u64, Time)>,
     tails: BTreeMap<Key, Tail>,
@@ -199,6 +205,8 @@ impl<'a> Plan<'a> {
                 locked.iter().for_each(|(name, mode)| _ = chmod(self.fence.through(name), *mode));
             })?;
 
+        let begun_anew = std::mem::take(&mut self.begun_anew);
+        self.keep_new_fronts(&begun_anew)?;
         self.log_claims()?;
         self.make_parents(&*observer)?;
         self.place_directories()?;
@@ -210,6 +218,7 @@ impl<'a> Plan<'a> {
         let mut staged = self.stage_all(source, &*observer)?;
         self.deleted.clear();
         self.place_all(&mut staged, &*observer)?;
+        self.put_lines_behind_new_fronts(&begun_anew)?;
         self.remove_restaged_inputs()?;
         self.set_aside_taken(&*observer)?;
         self.set_aside_taken_links(&*observer)?;
@@ -271,7 +280,7 @@ impl<'a> Plan<'a> {
         self.keep_fed_files(last)?;
         self.keep_deleted_files(last)?;
         self.refuse_reviving_rolled_back_lines()?;
-        self.regard_new_fronts()?;
+        self.begun_anew = self.find_new_fronts()?;
         self.refuse_new_input()?;
         self.regard_restaged_inputs()?;
         self.refuse_taken_outputs(comparer)?;

@@ -75,7 +75,7 @@ impl Plan<'_> {
         let dated = |it: &Imprint| {
             if let Imprint::Dated(len @ 1.., at) = *it { Some((len, at)) } else { None }
         };
-        self.stamps = imprints.values().filter_map(dated).collect();
+        self.stamps.extend(imprints.values().filter_map(dated));
         let (mut indexes, mut doubted) = (BTreeMap::new(), Vec::new());
         let old = self.survivors.iter().filter_map(|(key, it)| Some((*key, it.name.clone()?)));
         for (key, name) in Vec::from_iter(old.chain(self.made.values().cloned())) {
@@ -328,7 +328,11 @@ impl Plan<'_> {
         let is_database = wanted.saved.takes_turns
             && !self.open.contains(key)
             && !self.turns.wholly_locked.contains(name);
-        let may_be_childs = self.child_ran && (is_childs || wanted.is_own() || !is_database);
+        let is_after_children = self.have_children_ended
+            && self.begins_anew()
+            && matches!(self.names.get(name), Some(Entry::File(_)))
+            && !self.stamps.contains(&(status.stx_size, time(status.stx_mtime)));
+        let may_be_childs = self.child_ran && !is_after_children && (is_childs || wanted.is_own() || !is_database);
         let others_wrote_last =
             has_stranger && !may_be_childs && (self.is_alone || !is_note_old()?);
         let is_locked_output = wanted.is_own() && self.launch.locks.exclusive.lock().contains(key);
@@ -550,7 +554,7 @@ impl Plan<'_> {
                  `tessellate resume` to go on with it as it is, or else {MOVE_IT}",
                 name.display()
             );
-            let is_new_input = self.begins_anew() && !self.may_be_childs(&name, &owners)?;
+            let is_new_input = self.begins_anew() && !self.may_be_unlogged_work(&name, wanted, &owners)?;
             let may_be_left = is_new_input || self.is_recovery && is_untouched || is_edited;
             if let Some((key, _)) = wanted.filter(|it| it.1.saved.given.is_some()) {
                 // To bring it back without the job's output would make that pass for finished.
@@ -593,13 +597,36 @@ impl Plan<'_> {
         Ok(())
     }
 
-    /// Whether a child may have had a hand in what has that name.
-    fn may_be_childs(&self, name: &Location, owners: &Owners) -> Result<bool> {
-        let inode = regular(name)?.as_ref().map(Inode::of_statx);
-        let has_met =
-            inode.is_some_and(|it| self.made.contains_key(&it) || owners.contains_key(&it));
-        Ok(name.ancestors().any(|it| self.changed_by_children.contains(&it.into()))
-            || self.touched.contains(name) && self.child_ran && has_met)
+    /// For a fresh start: whether what has that name is the work of a child or of an older release,
+    /// which no record shows. It fails if that may as well be a new input.
+    fn may_be_unlogged_work(&self, name: &Location, old: Option<(Key, &Wanted)>, owners: &Owners) -> Result<bool> {
+        let (Some(now), Some((key, _))) = (regular(name)?, old) else { return Ok(false) };
+        let inode = Inode::of_statx(&now);
+        let has_met = self.made.contains_key(&inode) || owners.contains_key(&inode);
+        let is_touched = self.touched.contains(name);
+        let may_be_childs = !self.have_children_ended
+            && (name.ancestors().any(|it| self.changed_by_children.contains(&it.into()))
+                || is_touched && self.child_ran && has_met);
+        let may_be_old_work = self.is_of_older_release && is_touched;
+        if !(may_be_childs || may_be_old_work)
+            || self.is_vouched_for() && !self.is_final
+            || !self.has_anothers_file(name, owners)?
+        {
+            return Ok(false);
+        }
+        // Its rename comes just after the record.
+        let was_made_in_time = time(now.stx_mtime) <= self.last_logged
+            && now.stx_ctime.tv_sec <= self.last_logged.0 + 1;
+        ensure!(
+            self.is_final
+                || was_made_in_time
+                || self.stamps.contains(&(now.stx_size, time(now.stx_mtime)))
+                || self.has_first_bytes(name, key)?,
+            "nothing shows whether {} is the job's own work or a new input; move it away to begin with \
+             what the job first found there, or add --keep-new-files to `tessellate resume` if it is new",
+            name.display()
+        );
+        Ok(true)
     }
 
     /// Whether the job has only added to it and closed it, so that whoever takes it away or empties

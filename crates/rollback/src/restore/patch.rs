@@ -183,12 +183,9 @@ impl Plan<'_> {
         let (len, slots) = (file.metadata()?.len(), self.launch.given.slots());
         let given = slots.values().find(|it| it.inode == inode && it.role == Role::Written);
         if patch.changes_len && wanted.is_appended && len > 0 && !is_locked_for_us() {
-            // A new inode would be lost on whoever gave us this one, and costs a copy.
-            let has_others =
-                wanted.others_wrote() || self.tails.get(&key).is_some_and(|it| it.is_shared(len));
+            // A new inode would be lost on whoever gave us this one.
             let is_parents = || wanted.names.first().is_none_or(|it| self.is_written_by_parent(it));
-            let must_stay =
-                || wanted.needs_own_inode() || given.is_some() && (!has_others || is_parents());
+            let must_stay = || wanted.needs_own_inode() || given.is_some() && is_parents();
             shorten_shared(file, given.map(|it| &*it.file), patch.len, must_stay, &mut spare)?;
         } else if let Some(given) =
             given.filter(|_| wanted.has_live_sharer && patch.changes_len && len > patch.len)

@@ -48,7 +48,7 @@ impl<'a> Plan<'a> {
         let mut files: BTreeMap<_, _> =
             saved.map(|(key, saved)| (key, Wanted::new(saved))).collect();
         let (mut child_ran, mut retimed) = (false, BTreeSet::new());
-        let mut offsets = BTreeMap::new();
+        let (mut offsets, mut stamps, mut have_children_ended) = (BTreeMap::new(), BTreeSet::new(), false);
         let (mut changed_attributes, mut signals) = (BTreeSet::new(), Vec::new());
         let mut changed_by_children = BTreeSet::new();
         let (mut last_new, mut retracted) = (BTreeSet::new(), BTreeSet::new());
@@ -127,7 +127,13 @@ impl<'a> Plan<'a> {
                 Record::SignalSpent(signal) => signals.retain(|it| it.sent.signal != signal),
                 Record::Times(key) => drop(retimed.insert(key)),
                 Record::ChildChanged(name) => drop(changed_by_children.insert(name)),
-                Record::Child(_) if launch.settings.rerun_children => child_ran = true,
+                Record::Child(_) if launch.settings.rerun_children => {
+                    (child_ran, have_children_ended) = (true, false);
+                }
+                Record::ChildrenLeft(left) => {
+                    stamps.extend(left);
+                    have_children_ended = true;
+                }
                 Record::Child(program) => bail!(
                     "since its last checkpoint the job has run {program}, whose effects cannot be \
                      undone; if it is safe to run again, say so with --rerun-children"
@@ -178,7 +184,10 @@ impl<'a> Plan<'a> {
             fence,
             image,
             is_of_older_release: files.values().any(|it| !it.saved.is_watched),
-            stamps: BTreeSet::new(),
+            stamps,
+            have_children_ended,
+            last_logged: log::last_written(fence)?,
+            begun_anew: Vec::new(),
             restaged: BTreeSet::new(),
             names,
             files,

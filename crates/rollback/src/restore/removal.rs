@@ -49,9 +49,9 @@ impl Plan<'_> {
         let settings = &self.launch.settings;
         let is_vouched = matches!(settings.trust, Trust::Vouched) && !settings.keep_new_files;
         let is_as_left = |now: Statx| self.stamps.contains(&(now.stx_size, time(now.stx_mtime)));
-        let may_be_the_jobs = !self.is_recovery
-            && (is_vouched
-                || self.is_of_older_release && self.touched.contains(name)
+        let may_be_the_jobs = (!self.is_recovery || self.begins_anew())
+            && (is_vouched && !self.is_recovery
+                || self.is_of_older_release && !self.begins_anew() && self.touched.contains(name)
                 || name.examine()?.is_some_and(is_as_left));
         Ok(!may_be_the_jobs && self.has_anothers_file(name, owners)?)
     }

@@ -87,6 +87,10 @@ impl Plan<'_> {
                 state.mark_dirty(EVERYTHING);
             }
             state.mark_dirty(0..wanted.new_front.get());
+            if wanted.is_begun_anew {
+                state.mark_dirty(EVERYTHING);
+                state.tail = Some(Tail::at(status.stx_size));
+            }
             state.watch.others_wrote_in =
                 (wanted.stays && wanted.others_wrote()).then_some(ledger.log.mark);
             let file = ledger.insert(key, inode, state);
@@ -108,6 +112,7 @@ impl Plan<'_> {
             files.insert(key, (file, way, attributes));
         }
         ledger.fed = self.fed.clone();
+        ledger.displaced = (self.image.is_none() && self.fence.is_durable).then(BTreeSet::new);
         self.idle.iter().for_each(|it| it.hand_to(&mut ledger));
         for (&key, wanted) in &self.files {
             let link = wanted.may_have_link().then(|| self.kept_link(key)).transpose()?.flatten();

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::os::fd::AsFd;
-use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -305,18 +304,11 @@ impl Plan<'_> {
     }
 
     /// For a guard that may be scratch, and a name that has come or gone. The job must have listed its
-    /// directory in its turn. A private name in `$TMPDIR`, as from `mkdtemp`, guards nothing outside it.
+    /// directory in its turn.
     fn may_guard(&self, guard: &Location, entry: &Location) -> bool {
         let Some((image, directory)) = self.image.zip(entry.parent()) else { return false };
-        let is_temporary = |it: &Path| it.starts_with(std::env::temp_dir());
-        let is_private = match self.names.get(guard) {
-            Some(Entry::File(key)) => self.files[key].saved.attributes.mode & 0o077 == 0,
-            Some(Entry::Directory(it)) => it.mode & 0o077 == 0,
-            _ => false,
-        };
         let is_its_work = |it: &Location| it.parent() == Some(directory) && it != guard;
         image.inputs.turns.has_listed_under(guard, &directory.into())
-            && !(is_private && is_temporary(guard) && !is_temporary(directory))
             && (entry.symlink_metadata().is_err()
                 || self.names.get(guard).is_some_and(|it| self.is_bare_lock(guard, it))
                 || self.touched.iter().any(is_its_work))

@@ -41,6 +41,8 @@ pub struct Wanted {
     pub has_own_front: Option<bool>,
     /// Whether its content stays as it is, since only others can have changed that since the cut.
     pub stays: bool,
+    /// Whether the job's lines follow [another front](super::begun) than at the cut.
+    pub is_begun_anew: bool,
     /// So many of its first bytes stay, since the script's earlier steps have written them anew.
     pub new_front: Cell<u64>,
     /// Whether another step of a script may be writing through the description that the job was given.
@@ -65,6 +67,7 @@ impl Wanted {
             left: Imprint::Unknown,
             has_own_front: None,
             stays: false,
+            is_begun_anew: false,
             new_front: Cell::new(0),
             has_live_sharer: false,
         }

@@ -233,6 +233,7 @@ impl Tracker {
             }
         }
         if image.mark.epoch == self.fence.epoch.0 {
+            ledger.displaced = None;
             ledger.restored.clear();
             ledger.unsynced.clear();
         }

@@ -61,6 +61,8 @@ pub struct Ledger {
     pub inputs: Inputs,
     pub absences: Absences,
     pub translation: Arc<Translation>,
+    /// The names at which the job has changed older files, while it has no checkpoint.
+    pub(crate) displaced: Option<BTreeSet<Location>>,
     pub child_ran: bool,
     pub has_names_since_child: bool,
     pub is_irreversible: bool,
@@ -101,6 +103,7 @@ impl Ledger {
             inputs: Inputs::default(),
             absences: Absences::default(),
             translation: Arc::default(),
+            displaced: None,
             child_ran: false,
             has_names_since_child: false,
             is_irreversible: false,
@@ -218,6 +221,9 @@ impl Ledger {
         if !found.as_ref().is_some_and(|(file, _)| file.state.lock().is_written) {
             let doings = Doings { touched: &self.touched, child_ran: self.child_ran };
             self.inputs.look_again(location, doings);
+            if found.is_some() && !self.touched.contains(location) {
+                self.displaced.as_mut().map(|it| it.insert(location.clone()));
+            }
         }
         let was_released = self.turns.released.remove(location);
         if self.touched.insert(location.clone()) || is_new_to_log || was_released {

@@ -48,6 +48,9 @@ use crate::log::{Fence, Record};
 use crate::observer::Observer;
 use crate::output::Disks;
 
+/// Each is looked at whenever the last child ends.
+const MOST_DISPLACED: usize = 256;
+
 pub struct Tracker {
     pub fence: Arc<Fence>,
     /// Held across each change to a name, so that paths stay true.
@@ -245,6 +248,21 @@ impl Tracker {
         let Ledger { inputs, touched, .. } = &mut *self.ledger.lock();
         inputs.awaited.retain(|it| !it.ancestors().any(|it| touched.contains(&it.into())));
         inputs.check_awaited()
+    }
+
+    /// After the last, the log gets what a fresh start needs to tell their work from a new input.
+    pub fn child_ends(&self) {
+        let ledger = &mut *self.ledger.lock();
+        ledger.inputs.child_ends(Doings { touched: &ledger.touched, child_ran: ledger.child_ran });
+        let names = ledger.displaced.as_ref().filter(|it| (1..=MOST_DISPLACED).contains(&it.len()));
+        if let Some(names) = names.filter(|_| !ledger.inputs.has_child()) {
+            let found = names.iter().filter_map(|it| it.examine().ok()?);
+            let left = found.map(|it| (it.stx_size, tessellate_hostfs::time(it.stx_mtime)));
+            ledger.log.add(Record::ChildrenLeft(left.collect()));
+            ledger.has_names_since_child = true;
+            // Without it, a fresh start is only in doubt.
+            let _ = ledger.log.flush();
+        }
     }
 
     /// It is logged, so that a later launcher can tell it from a change by others.

@@ -354,6 +354,9 @@ impl Ledger {
         }
         if let Some((name, lock)) = old_name {
             self.inputs.turns.end(&name);
+            if !name.is_symlink() && !name.exists() {
+                self.inputs.note_if_input_removed(&name);
+            }
             if self.turns.claimed.remove(&name) && loser.is_some() && subject.is_none() {
                 self.inputs.turns.note_freed(&name);
             }

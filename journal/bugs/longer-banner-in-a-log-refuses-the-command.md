@@ -1,0 +1,11 @@
+# `longer-banner-in-a-log-refuses-the-command`
+
+**Found by** a model that tried to break these fixes, and wrote none of them.
+
+**Showed.** REGRESSION. The script is `echo "job $ID on $(hostname)" >run.log; tessellate run -- tool --log run.log`, and the tool only appends there. After a stop the banner is a byte longer (node9, node10). The same command is refused, each time: the remedy, to move the file away, is undone by the script. cf150497 went on.
+
+**Cause.** rollback/src/restore/restaged.rs `regard_new_fronts`: `ensure!(now == len)`. Read; the control fits.
+
+**Fix.** [The job's lines go behind the new front](earlier-steps-new-result-is-replaced-by-its-old.md), whatever its length.
+
+**Test.** `tests/bugs/cases/longer-banner-in-a-log-refuses-the-command`.
