@@ -187,6 +187,11 @@ impl Plan<'_> {
         self.is_final || self.image.is_none() && !self.is_recovery
     }
 
+    /// Whether the files go back for a job that is over, and not for a command that begins it anew.
+    fn is_only_tidying(&self) -> bool {
+        self.is_final && !self.follows_script()
+    }
+
     /// A later one may have got the number of an earlier one.
     pub(super) fn find_new_files(&mut self) -> Result<()> {
         let mut by_number = BTreeMap::<u64, BTreeMap<Key, &Wanted>>::new();
@@ -429,7 +434,7 @@ impl Plan<'_> {
     ) -> Result<()> {
         let Some(&Entry::File(key)) = self.names.get(name) else { return Ok(()) };
         ensure!(
-            self.is_final
+            self.is_only_tidying()
                 || self.is_vouched_for()
                 || !matches!(left, Imprint::Dated(len @ 1.., _) if len == status.stx_size)
                 || self.has_first_bytes(name, key)?,
@@ -609,7 +614,7 @@ impl Plan<'_> {
                 || is_touched && self.child_ran && has_met);
         let may_be_old_work = self.is_of_older_release && is_touched;
         if !(may_be_childs || may_be_old_work)
-            || self.is_vouched_for() && !self.is_final
+            || self.is_vouched_for()
             || !self.has_anothers_file(name, owners)?
         {
             return Ok(false);
@@ -618,7 +623,7 @@ impl Plan<'_> {
         let was_made_in_time = time(now.stx_mtime) <= self.last_logged
             && now.stx_ctime.tv_sec <= self.last_logged.0 + 1;
         ensure!(
-            self.is_final
+            self.is_only_tidying()
                 || was_made_in_time
                 || self.stamps.contains(&(now.stx_size, time(now.stx_mtime)))
                 || self.has_first_bytes(name, key)?,
