@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/cases/rollback-loses-a-line-appended-to-its-output-on-nfs`.
 
-**Cost.** A line can still be lost if its writer first appears in the instant between that look and the cut.
+**Cost.** A line could still be lost in the instant between that look and the cut: see [the later fix](rollback-on-nfs-loses-a-first-line-in-the-instant-of-its-cut.md).

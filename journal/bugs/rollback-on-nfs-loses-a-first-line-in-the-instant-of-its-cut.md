@@ -6,6 +6,8 @@
 
 **Cause.** NFS has no lease, and no call that cuts a file only if it has not grown.
 
-**Open.** A new inode at every rollback would keep it, at the price of a second copy of every output.
+**Fix.** A file that was given with `>>` is never cut there. Its name gets a new inode, and the old one is kept, unless the script has it open or it has other links. Those, and a file that was given with `>`, still have the instant.
+
+**Cost.** Each rollback copies that output, and leaves the old one, in the job's directory or under a name with a dot.
 
 **Test.** `tests/bugs/cases/rollback-on-nfs-loses-a-first-line-in-the-instant-of-its-cut`.

@@ -33,7 +33,8 @@ impl Plan<'_> {
     /// Returns the files that the script may have begun anew.
     pub(super) fn find_new_fronts(&self) -> Result<Vec<Key>> {
         let mut new = Vec::new();
-        let logs = self.files.iter().filter(|it| self.follows_script() && old_front(it.1).is_some());
+        let logs =
+            self.files.iter().filter(|it| self.follows_script() && old_front(it.1).is_some());
         for (&key, wanted) in logs {
             let name = &wanted.names[0];
             let Some(status) = regular(name)? else { continue };

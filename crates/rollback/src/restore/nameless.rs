@@ -73,7 +73,10 @@ impl Plan<'_> {
             let wanted = self.files.get_mut(&key).expect("it has just been listed");
             has_news.then(|| wanted.note(Deed::OthersWrote));
             wanted.stays = stays;
-            if !stays && wanted.others_wrote() && !self.launch.settings.keep_new_files {
+            if !stays && wanted.others_wrote() && wanted.is_appended {
+                // Their lines stay in the old inode, and the job's log goes on in a copy.
+                continue;
+            } else if !stays && wanted.others_wrote() && !self.launch.settings.keep_new_files {
                 // The next launcher may not find it.
                 self.scratch.log_deeds([(key, Deed::OthersWrote)])?;
                 bail!(

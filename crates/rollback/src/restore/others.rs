@@ -131,6 +131,7 @@ impl Plan<'_> {
         }
         self.leave_locks_to_others()?;
         self.follow_directories()?;
+        self.leave_restaged_directories()?;
         self.leave_names_to_others(observer)?;
         self.leave_live_files_to_others()
     }
@@ -337,7 +338,8 @@ impl Plan<'_> {
             && self.begins_anew()
             && matches!(self.names.get(name), Some(Entry::File(_)))
             && !self.stamps.contains(&(status.stx_size, time(status.stx_mtime)));
-        let may_be_childs = self.child_ran && !is_after_children && (is_childs || wanted.is_own() || !is_database);
+        let may_be_childs =
+            self.child_ran && !is_after_children && (is_childs || wanted.is_own() || !is_database);
         let others_wrote_last =
             has_stranger && !may_be_childs && (self.is_alone || !is_note_old()?);
         let is_locked_output = wanted.is_own() && self.launch.locks.exclusive.lock().contains(key);
@@ -559,7 +561,8 @@ impl Plan<'_> {
                  `tessellate resume` to go on with it as it is, or else {MOVE_IT}",
                 name.display()
             );
-            let is_new_input = self.begins_anew() && !self.may_be_unlogged_work(&name, wanted, &owners)?;
+            let is_new_input =
+                self.begins_anew() && !self.may_be_unlogged_work(&name, wanted, &owners)?;
             let may_be_left = is_new_input || self.is_recovery && is_untouched || is_edited;
             if let Some((key, _)) = wanted.filter(|it| it.1.saved.given.is_some()) {
                 // To bring it back without the job's output would make that pass for finished.
@@ -604,7 +607,12 @@ impl Plan<'_> {
 
     /// For a fresh start: whether what has that name is the work of a child or of an older release,
     /// which no record shows. It fails if that may as well be a new input.
-    fn may_be_unlogged_work(&self, name: &Location, old: Option<(Key, &Wanted)>, owners: &Owners) -> Result<bool> {
+    fn may_be_unlogged_work(
+        &self,
+        name: &Location,
+        old: Option<(Key, &Wanted)>,
+        owners: &Owners,
+    ) -> Result<bool> {
         let (Some(now), Some((key, _))) = (regular(name)?, old) else { return Ok(false) };
         let inode = Inode::of_statx(&now);
         let has_met = self.made.contains_key(&inode) || owners.contains_key(&inode);

@@ -48,7 +48,8 @@ impl<'a> Plan<'a> {
         let mut files: BTreeMap<_, _> =
             saved.map(|(key, saved)| (key, Wanted::new(saved))).collect();
         let (mut child_ran, mut retimed) = (false, BTreeSet::new());
-        let (mut offsets, mut stamps, mut have_children_ended) = (BTreeMap::new(), BTreeSet::new(), false);
+        let (mut offsets, mut stamps, mut have_children_ended) =
+            (BTreeMap::new(), BTreeSet::new(), false);
         let (mut changed_attributes, mut signals) = (BTreeSet::new(), Vec::new());
         let mut changed_by_children = BTreeSet::new();
         let (mut last_new, mut retracted) = (BTreeSet::new(), BTreeSet::new());

@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use anyhow::{Result, ensure};
-use tessellate_hostfs::Location;
+use tessellate_hostfs::{Location, time};
 use tessellate_identity::Inputs;
 
+use super::Plan;
 use super::inputs::have_same_content;
 use super::survey::regular;
-use super::Plan;
+use crate::given::Trust;
 use crate::log::kept;
 use crate::saved::{Entry, Key};
 
@@ -102,6 +103,44 @@ impl Plan<'_> {
             }
             (_, None) => false,
         })
+    }
+
+    /// For a fresh start, where the job had moved a directory away and the script has filled a new one.
+    /// That stays whole, and the old one's files are set aside.
+    pub(super) fn leave_restaged_directories(&mut self) -> Result<()> {
+        let is_copy =
+            matches!(self.launch.settings.trust, Trust::Vouched) && !self.is_vouched_for();
+        if !self.begins_anew() || is_copy {
+            return Ok(());
+        }
+        let moved = self.names.iter().filter(|it| self.touched.contains(it.0));
+        let moved = moved.filter_map(|it| {
+            if let Entry::Directory(old) = it.1 { Some((it.0.clone(), old.clone())) } else { None }
+        });
+        for (top, old) in Vec::from_iter(moved) {
+            let Some(now) = top.examine()?.filter(|it| !old.are_of(it, true)) else { continue };
+            let born = Some(time(now.stx_btime)).filter(|it| *it != (0, 0));
+            let is_old = |it: &Location| {
+                it.examine().ok().flatten().is_some_and(|it| old.are_of(&it, false))
+            };
+            if born.unwrap_or(time(now.stx_ctime)) <= self.last_logged
+                || self.turns.made_directories.contains(&top)
+                || self.changed_by_children.contains(&top)
+                || !fs::read_dir(&*top).is_ok_and(|mut it| it.next().is_some())
+                || !self.names.keys().any(is_old)
+            {
+                continue;
+            }
+            let within = self.names.range(top.below()).map(|it| it.0.clone()).chain([top.clone()]);
+            for name in Vec::from_iter(within) {
+                if let Some(Entry::File(key)) = self.names.remove(&name) {
+                    self.files.entry(key).and_modify(|it| it.names.retain(|it| *it != name));
+                    self.adrift.insert((name.clone(), key));
+                }
+                self.left_to_others.insert(name);
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn is_restaged(&self, name: &Location) -> bool {

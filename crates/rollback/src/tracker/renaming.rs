@@ -355,7 +355,13 @@ impl Ledger {
         if let Some((name, lock)) = old_name {
             self.inputs.turns.end(&name);
             if !name.is_symlink() && !name.exists() {
-                self.inputs.note_if_input_removed(&name);
+                let file = subject.as_ref().map(|it| &it.0).or(loser.as_ref());
+                match file.is_some_and(|it| !it.state.lock().is_own)
+                    && !self.inputs.is_childs(&name)
+                {
+                    true => self.inputs.note_removal(&name),
+                    false => self.inputs.note_if_input_removed(&name),
+                }
             }
             if self.turns.claimed.remove(&name) && loser.is_some() && subject.is_none() {
                 self.inputs.turns.note_freed(&name);
