@@ -32,6 +32,9 @@ pub(super) const BLOCK: u64 = 1 << 20;
 const OPENING_LEN: usize = 64;
 /// While the reader is this far behind what it may have, the guest waits, as it would for a pipe.
 const MOST_BEHIND: u64 = 64 << 20;
+/// A checkpoint is asked for once the uncommitted bytes take this part of the free room. It copies
+/// them twice, perhaps to the same disk, while the guest writes on.
+const SHARE_OF_ROOM: u64 = 16;
 
 /// The bytes that the reader had not taken when it was saved.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -70,6 +73,10 @@ pub(super) struct State {
     opening: Vec<u8>,
     /// A save is reading the spool from here on.
     saving_from: Option<u64>,
+    /// The end of the spool when we last looked at the free room.
+    looked_at: u64,
+    /// What was committed when we last asked for a checkpoint for want of room.
+    asked_after: Option<u64>,
     /// Each byte is committed as it comes.
     is_flowing: bool,
     /// The job is stopping, so the reader's going may be the signal's work.
@@ -132,6 +139,8 @@ impl HeldOutput {
             notice: None,
             archive,
             saving_from: None,
+            looked_at: 0,
+            asked_after: None,
             is_flowing: false,
             hides_end: false,
             deserted_at: None,
@@ -315,6 +324,20 @@ impl State {
         self.inlet = Inlet::Shut(reopen(inlet, OFlags::WRONLY | OFlags::NONBLOCK)?);
         Ok(())
     }
+
+    /// On a disk that is full, no checkpoint may be able to release them.
+    fn ask_for_checkpoint_if_large(&mut self) {
+        let end = self.spool.end();
+        if end.abs_diff(self.looked_at) < BLOCK || self.asked_after == Some(self.committed) {
+            return;
+        }
+        self.looked_at = end;
+        let held = end.saturating_sub(self.committed);
+        if self.spool.free_bytes().is_ok_and(|free| held > free / SHARE_OF_ROOM) {
+            self.asked_after = Some(self.committed);
+            self.alarm.observer().inspect(|observer| observer.wants_checkpoint());
+        }
+    }
 }
 
 /// `None` once the pipe has been replaced or shut, or has no writers.
@@ -345,6 +368,7 @@ fn collect(output: &Weak<HeldOutput>, inlet: &Weak<OwnedFd>) -> Option<()> {
         return Some(());
     }
     let count = output.drain(&mut state).map_err(|error| alarm.halt(&error)).ok()?;
+    state.ask_for_checkpoint_if_large();
     // A cut may have got there first, so look again while nothing else can drain it.
     (count > 0 || events_now(&inlet, PollFlags::IN) != PollFlags::HUP).then_some(())
 }

@@ -8,7 +8,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use tessellate_hostfs::disk;
 
 /// With this many bytes in memory, they must go to the disk before more are added.
@@ -70,6 +70,10 @@ impl Spool {
 
     pub fn takes_room(&self) -> bool {
         self.memory_start > self.file_start
+    }
+
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        Ok(fstatvfs(&self.file).map(|it| it.f_bavail.saturating_mul(it.f_frsize))?)
     }
 
     pub fn add(&mut self, bytes: &[u8]) {
