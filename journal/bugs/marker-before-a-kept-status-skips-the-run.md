@@ -6,6 +6,8 @@
 
 **Cause.** The guard lets a script go on that would fail by itself.
 
-**Open.** No fix is possible within the promises. `kept=$?; date >>log; exit $kept` does just the same under either status, and a script that ends with a failure is promised not to be cancelled. Only the next submission gives the file a meaning, and that starts no run.
+**Fix.** No copy can tell that marker from `date >>log`, but the text above the run can. A script may not make a file whose test would skip a run, unless only the failure has led to that (crates/hosts/src/guard/marker.rs).
+
+**Cost.** Only a name that is spelt out is known: see [what is left](marker-in-a-variable-before-a-kept-status.md).
 
 **Test.** `tests/bugs/cases/marker-before-a-kept-status-skips-the-run`.

@@ -47,6 +47,10 @@ pub fn traps_for_warnings(pid: i32) -> Vec<Trap> {
     Text::of(pid).script.filter(|_| is_shell(pid)).map_or(Vec::new(), |it| Trap::all_in(&it))
 }
 
+pub fn markers(pid: i32) -> Vec<String> {
+    super::marker::all_in(&Vec::from_iter(Text::of(pid).commands().filter(|_| is_shell(pid))))
+}
+
 fn heed(pid: i32) -> Heed {
     let text = Text::of(pid);
     match is_shell(pid) {
@@ -61,7 +65,7 @@ pub fn is_shell(pid: i32) -> bool {
     executable(pid).is_some_and(|it| tessellate_sys::process::is_shell(&it))
 }
 
-fn is_run(command: &str) -> bool {
+pub fn is_run(command: &str) -> bool {
     ["tessellate run ", "tessellate resume"].iter().any(|it| command.contains(it))
 }
 

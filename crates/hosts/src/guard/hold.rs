@@ -5,11 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::iter;
+use std::path::Path;
 
 use tessellate_sys::child::{Sighting, Use};
 use tessellate_sys::process::status;
 use tessellate_sys::trace::Call;
 
+use super::heed;
 use super::rehearsal::{Forecast, Step};
 
 #[derive(Default)]
@@ -17,11 +19,22 @@ pub struct Hold {
     pub forecast: Forecast,
     /// The commands that are running, each with whether it may touch anything.
     commands: BTreeMap<i32, bool>,
+    /// The names of the run's [markers](super::marker), until another run may have earned one.
+    pub markers: Vec<String>,
 }
 
 impl Hold {
     pub fn new(forecast: Forecast) -> Hold {
-        Hold { forecast, commands: BTreeMap::new() }
+        let markers = forecast.leaves.keys().flat_map(|&it| heed::markers(it)).collect();
+        Hold { forecast, commands: BTreeMap::new(), markers }
+    }
+
+    pub fn is_marker_made_by(&self, seen: &Sighting) -> bool {
+        let path = Path::new(&seen.path);
+        let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+        self.markers.contains(&name)
+            && matches!(seen.usage, Use::Write | Use::Make)
+            && !path.exists()
     }
 
     /// `is_reaction` says that some run's failure has led to `step`.

@@ -14,6 +14,7 @@ mod end;
 mod family;
 mod heed;
 mod hold;
+mod marker;
 mod recipe;
 mod rehearsal;
 mod sockets;

@@ -134,6 +134,11 @@ impl Watch {
                 if let Some((step, call)) = step.as_ref().zip(call) {
                     is_past |= hold.forbids(tracee.0, step, call, is_anys_reaction);
                 }
+                is_past |=
+                    !is_anys_reaction && seen.iter().flatten().any(|it| hold.is_marker_made_by(it));
+                if is_run && family::is_launcher(tracee.0) {
+                    hold.markers.clear();
+                }
                 if let Stop::Ended(_) = stop {
                     hold.forget(tracee.0);
                 }
