@@ -22,6 +22,7 @@ endings=(warning term halt refusal)
 # cell SHELL WAY ENDING
 cell() {
   local run="$ts run $where --job-dir $dir/job -- perl tool" launcher
+  [ "$3" != loss ] || run=${run/ -- / --checkpoint-every never -- }
   [[ $1 = dash && $2 =~ pipefail|argument ]] && return
   echo "== $*"
   rm -rf "$dir"/{job,go,waiting} out draft; seq 60 >in; cp in "$dir/native"
@@ -39,9 +40,14 @@ cell() {
     : >"$dir/job"; submit "$dir/script"; must_fail "$@"; rm "$dir/job"
   else
     submit "$dir/script"
-    within 30 test -d ../waiting && within 30 checkpoint || unsure "$*: the job did not run"
+    within 30 test -d ../waiting && { [ "$3" = loss ] || within 30 checkpoint; } || unsure "$*: the job did not run"
     launcher=$(status 's["launcher_pid"]')
-    if [ "$3" = term ]; then terminate "$launcher"; else warn "$launcher"; fi
+    case $3 in
+      term) terminate "$launcher" ;;
+      loss) within 30 worker 1 && kill -9 "$(worker 1)" || unsure "$*: no worker" ;;
+      *-first) terminate "$launcher" "${3%-first}" ;;
+      *) warn "$launcher" ;;
+    esac
     must_fail "$@"
     within 30 gone "$launcher" || bug "$*: the launcher runs on"
   fi
