@@ -47,6 +47,20 @@ pub fn traps_for_warnings(pid: i32) -> Vec<Trap> {
     Text::of(pid).script.filter(|_| is_shell(pid)).map_or(Vec::new(), |it| Trap::all_in(&it))
 }
 
+/// Whether it is a shell that keeps a run's status in a variable, and tests that or ends with it.
+pub fn decides_by_status(pid: i32) -> bool {
+    is_shell(pid) && Text::of(pid).decides_by_status()
+}
+
+/// Whether it is a shell that does something with its own text after its run, as `cat $0 | qsub` does.
+pub fn hands_itself_on(pid: i32) -> bool {
+    let names_itself = |it: &&str| {
+        ["$0", "${0}"].iter().any(|own| it.contains(own))
+            && !["dirname", "basename"].iter().any(|part| it.contains(part))
+    };
+    is_shell(pid) && Text::of(pid).after_run().iter().any(names_itself)
+}
+
 pub fn markers(pid: i32) -> Vec<String> {
     super::marker::all_in(&Vec::from_iter(Text::of(pid).commands().filter(|_| is_shell(pid))))
 }
@@ -142,6 +156,31 @@ impl Text {
         } else {
             Heed::None
         }
+    }
+
+    /// From the first, if one can be found.
+    fn after_run(&self) -> Vec<&str> {
+        let commands = Vec::from_iter(self.commands());
+        commands[commands.iter().position(|it| it.contains(" run ")).unwrap_or(0)..].into()
+    }
+
+    fn decides_by_status(&self) -> bool {
+        let commands = self.after_run();
+        let decides = |name: &str, command: &&str| {
+            let deciders = ["[", "[[", "((", "case", "test", "exit", "return"];
+            let mut rest = command.split_whitespace().skip_while(|it| !deciders.contains(it));
+            rest.any(|word| {
+                word.split(|it: char| !it.is_alphanumeric() && it != '_').any(|it| it == name)
+            })
+        };
+        commands.iter().enumerate().any(|(at, command)| {
+            let is_of_run =
+                commands[at.saturating_sub(1)..=at].iter().any(|it| it.contains(" run "));
+            let before = ["=$?", "=${pipestatus"].iter().find_map(|it| command.split_once(it));
+            let name =
+                before.and_then(|it| it.0.split_whitespace().next_back()).filter(|_| is_of_run);
+            name.is_some_and(|name| commands[at + 1..].iter().any(|it| decides(name, it)))
+        })
     }
 
     fn gives_up(&self) -> bool {
@@ -252,4 +291,15 @@ fn a_recipe_gives_up_unless_it_may_try_again() {
     {
         assert!(!gives_up(line), "{line}");
     }
+}
+
+#[test]
+fn a_kept_status_counts_only_if_it_is_the_runs_and_decides_something() {
+    let decides = |script: &str| {
+        Text::new("sh", Some(&script.replace("RUN", "tessellate run -- a"))).decides_by_status()
+    };
+    assert!(
+        decides("RUN; s=$?; a; exit $s") && decides("RUN || s=$?; if [ \"$s\" = 143 ]; then a; fi")
+    );
+    assert!(!decides("RUN; s=$?; echo $s; exit 0") && !decides("RUN; a; s=$?; exit $s"));
 }

@@ -2,6 +2,7 @@
 //! guard sees to that itself, unless something between the two may try it again.
 
 use std::iter;
+use std::path::Path;
 
 use libc::{SIGKILL, SIGTERM};
 use procfs::process::Stat;
@@ -39,8 +40,12 @@ pub fn end_recipe(spares_script: bool) {
     }
 }
 
-/// Such as `timeout` and `time`.
+/// Such as `timeout` and `time`. One that is given a script of its own may be trying again.
 fn is_wrapper(pid: i32) -> bool {
-    let own = words(std::process::id() as i32);
-    !heed::is_shell(pid) && words(pid).ends_with(&own) && words(pid) != own
+    let (own, theirs) = (words(std::process::id() as i32), words(pid));
+    let is_script = |word: &String| {
+        word.contains('(') || Path::new(&format!("/proc/{pid}/cwd")).join(word).is_file()
+    };
+    let options = theirs.strip_suffix(&own[..]).and_then(|it| it.get(1..));
+    !heed::is_shell(pid) && options.is_some_and(|it| !it.iter().any(is_script))
 }

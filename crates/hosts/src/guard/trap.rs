@@ -33,7 +33,7 @@ impl Trap {
             let rest = script[at + word.len()..].trim_start().trim_start_matches("-- ");
             let Some((action, rest)) = first_word(rest) else { continue };
             let text = with_functions(action, script);
-            let is_elsewhere = reads_in && text == action && !action.contains(['=', '>']);
+            let is_elsewhere = reads_in && text == action && !action.contains(['=', '>', ' ']);
             let names = Vec::from_iter(words(rest.split(['\n', ';']).next().unwrap_or_default()));
             let is_named = |(name, number): &(&str, i32)| {
                 let is_it = |it: &str| it == *name || it.parse() == Ok(*number);
@@ -54,10 +54,16 @@ impl Trap {
         self.is_elsewhere
             || self.has_word("exit")
             || self.has_word("exec")
-            || self.text.contains("$$")
+            || self.has_word("kill") && self.text.contains(" $$")
     }
 
-    pub fn has_word(&self, word: &str) -> bool {
+    pub fn may_run(&self, program: &str, arguments: &[String]) -> bool {
+        let is_spelt = |word: &String| self.text.contains(&word.to_lowercase());
+        self.has_word(program)
+            && (self.text.contains(['$', '*', '`']) || arguments.iter().all(is_spelt))
+    }
+
+    fn has_word(&self, word: &str) -> bool {
         words(&self.text).any(|it| it.eq_ignore_ascii_case(word))
     }
 

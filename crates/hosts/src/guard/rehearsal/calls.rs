@@ -28,7 +28,9 @@ pub struct Stage<'a> {
     made: BTreeSet<PathBuf>,
     /// Those of them whose names are new each time, as for a here-document.
     scratch: BTreeSet<PathBuf>,
-    /// Each of those, by what stands for it in `/proc`.
+    /// Those that it appends to.
+    logs: BTreeSet<PathBuf>,
+    /// Each that it has written, by what stands for it in `/proc`.
     opened: BTreeMap<PathBuf, PathBuf>,
     /// The pipes that commands would have written to.
     answers: BTreeSet<PathBuf>,
@@ -86,7 +88,8 @@ impl<'a> Stage<'a> {
         premise: Premise,
         ended: VecDeque<(i32, u8)>,
     ) -> Self {
-        let (made, scratch, opened, answers, read, taken, stale_stops, course) = Default::default();
+        let (made, scratch, logs, opened, answers, read, taken, stale_stops, course) =
+            Default::default();
         Stage {
             copy,
             origin,
@@ -94,6 +97,7 @@ impl<'a> Stage<'a> {
             ended,
             made,
             scratch,
+            logs,
             opened,
             answers,
             read,
@@ -138,7 +142,10 @@ impl<'a> Stage<'a> {
             SYS_write if self.opened.contains_key(&file()) => {
                 let mut bytes = vec![0; c as usize];
                 memory(tracee.0).ok()?.read_exact_at(&mut bytes, b).ok()?;
-                let name = self.opened.get(&file()).filter(|it| !self.scratch.contains(*it));
+                let name = self
+                    .opened
+                    .get(&file())
+                    .filter(|it| !self.scratch.contains(*it) && !self.logs.contains(*it));
                 self.course.steps.push(Step::Write(name.cloned().unwrap_or_default(), bytes));
                 Real
             }
@@ -146,8 +153,10 @@ impl<'a> Stage<'a> {
             SYS_futex if b as i32 & FUTEX_CMD_MASK == FUTEX_WAKE => Pretended(0),
             SYS_execve if !path?.exists() => Pretended(-ENOENT),
             SYS_execve => self.command(tracee, step?, call),
-            SYS_open | SYS_creat => self.open(tracee, a, &seen, step)?,
-            SYS_openat => self.open(tracee, b, &seen, step)?,
+            SYS_open | SYS_creat => {
+                self.open(tracee, (a, if number == SYS_open { b } else { 0 }), &seen, step)?
+            }
+            SYS_openat => self.open(tracee, (b, c), &seen, step)?,
             SYS_wait4 => self.wait(tracee, a as i32, b)?,
             SYS_chdir => Real,
             SYS_clone if a & !(forks as u64) == 0 => Real,
@@ -214,7 +223,7 @@ impl<'a> Stage<'a> {
     fn open(
         &mut self,
         tracee: Tracee,
-        name: u64,
+        (name, flags): (u64, u64),
         seen: &[Sighting],
         change: Option<Step>,
     ) -> Option<Answer> {
@@ -226,6 +235,7 @@ impl<'a> Stage<'a> {
             return Some(Answer::Real);
         }
         self.made.insert(path.into());
+        self.logs.extend((flags as i32 & libc::O_APPEND != 0).then(|| path.into()));
         self.scratch.extend((seen[0].usage == Use::Make).then(|| path.into()));
         change.into_iter().for_each(|it| self.note(it));
         let text = text(&memory(tracee.0).ok()?, name)?;

@@ -72,6 +72,8 @@ pub struct Leave {
     own: BTreeSet<Step>,
     /// Those by which it would go on, as if the run had succeeded.
     later: BTreeSet<Step>,
+    /// Those that every copy has taken, so that no real step is one of them in other words.
+    fixed: Option<BTreeSet<Step>>,
     /// Some copy has acted on the run.
     pub heeds: bool,
 }
@@ -86,6 +88,8 @@ impl Leave {
         let own = &contrast.failed.steps[..contrast.own_steps(records)];
         self.heeds |= contrast.differs() || !own.is_empty();
         self.grant(own);
+        let taken = set(&contrast.failed.steps);
+        self.fixed = Some(self.fixed.as_ref().map_or(taken.clone(), |it| it & &taken));
     }
 
     pub(super) fn grant(&mut self, steps: &[Step]) {
@@ -100,7 +104,8 @@ impl Leave {
     /// A real step may have a command's answer in it, or lie in a branch that no copy took.
     pub fn allows(&self, step: &Step) -> bool {
         let has_like = |steps: &BTreeSet<Step>| steps.iter().any(|it| it.is_like(step));
-        let signs = [self.heeds, has_like(&self.own), !has_like(&self.later)];
+        let vague = self.fixed.as_ref().map_or(self.own.clone(), |it| &self.own - it);
+        let signs = [self.heeds, has_like(&vague), !has_like(&self.later)];
         self.own.contains(step)
             || !self.later.contains(step) && signs.into_iter().filter(|&it| it).count() >= 2
     }

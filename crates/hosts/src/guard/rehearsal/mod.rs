@@ -112,6 +112,13 @@ impl Rehearsal<'_> {
         leave.add(&quiet, &mut self.records);
         counting.inspect(|it| leave.add(it, &mut self.records));
         leave.add_own(&failing, &mut self.records);
+        // The copies have not come to that place, for lack of what a command would have made.
+        if (first.status != Some(0) || !leave.heeds)
+            && first.has_guessed
+            && heed::decides_by_status(pid)
+        {
+            return None;
+        }
         let traps = heed::traps_for_warnings(pid);
         self.is_plain &= traps.is_empty()
             && leave.grants_nothing()
@@ -136,7 +143,9 @@ fn parting<'a>(course: &'a Course, usual: &Course, trap: Option<&Trap>) -> &'a [
         return &course.steps;
     }
     let is_named = |step: &&Step| match step {
-        Step::Command(_) => trap.is_some_and(|it| it.has_word(step.program())),
+        Step::Command(words) => {
+            trap.is_some_and(|it| it.may_run(step.program(), words.get(1..).unwrap_or_default()))
+        }
         Step::Change(name) | Step::Move(name) => trap.is_some_and(|it| it.may_write(name)),
         Step::Write(..) => true,
     };

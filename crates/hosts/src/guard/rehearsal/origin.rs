@@ -10,6 +10,7 @@ use tessellate_sys::trace::Call;
 
 use super::step::{Step, stem, texts};
 use crate::guard::family::words;
+use crate::guard::heed;
 
 /// The schedulers' words for it.
 const REQUEUES: [&str; 5] = ["requeue", "requeuehold", "qrerun", "qresub", "brequeue"];
@@ -22,6 +23,8 @@ pub struct Origin {
     commands: Vec<(Vec<String>, Surroundings)>,
     /// By their bytes, since a scheduler runs a copy.
     scripts: Vec<Vec<u8>>,
+    /// What it submits may be made from its own text.
+    hands_itself_on: bool,
 }
 
 impl Origin {
@@ -34,7 +37,11 @@ impl Origin {
             (words(pid), Surroundings::of(pid, variables))
         };
         let scripts = line[1..].iter().flat_map(|&it| named_scripts(it, &words(it)));
-        Origin { commands: line.iter().map(command).collect(), scripts: scripts.collect() }
+        Origin {
+            commands: line.iter().map(command).collect(),
+            scripts: scripts.collect(),
+            hands_itself_on: line[1..].iter().copied().any(heed::hands_itself_on),
+        }
     }
 
     /// `pid` is about to take `step`, by `call`.
@@ -49,13 +56,14 @@ impl Origin {
         let input = || read_script(format!("/proc/{pid}/fd/{STDIN_FILENO}").as_ref());
         let given = || named_scripts(pid, &parts).into_iter().chain(input());
         let repeats = |(earlier, surroundings): &(Vec<String>, Surroundings)| {
-            earlier.ends_with(command)
+            (earlier.ends_with(command) || !earlier.is_empty() && command.ends_with(earlier))
                 && *surroundings == Surroundings::of(pid, texts(pid, variables).unwrap_or_default())
         };
         let ours = self.commands.first().and_then(|it| it.0.first()).map_or("tessellate", |it| it);
         command.windows(2).any(|it| stem(&it[0]) == stem(ours) && it[1] == "resume")
             || has(&REQUEUES)
-            || has(&SUBMITS) && given().any(|it| self.scripts.contains(&it))
+            || has(&SUBMITS)
+                && (self.hands_itself_on || given().any(|it| self.scripts.contains(&it)))
             || self.commands.iter().any(repeats)
     }
 }
