@@ -6,7 +6,7 @@
 
 **Cause.** In every world `mkdir` and `cp` make nothing, so both copies end early with 1. rehearsal/leave.rs:48 does not count that as failing, and no step gets leave. Read, and the control fits.
 
-**Fix.** If the text keeps the run's status and later tests it or ends with it, and the copies have guessed and not got that far, the script goes on.
+**Fix.** If the text keeps the run's status and later tests it or ends with it, and the copies have guessed and not got that far, the script goes on. So does one that is no shell's, if its copy fails after a guess.
 
 **Cost.** Such a script is held only to the rules on files and on markers that are spelt out.
 

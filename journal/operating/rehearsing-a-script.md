@@ -50,5 +50,5 @@ That cure took each doubt for safe, so `echo $(date)` anywhere [freed a marker](
 
 Letting a copy's commands really run on a private view of the files was not built: `cp` of an assembly would copy it into memory, and a command with threads cannot be followed.
 
-**What is left.** A script that cannot be traced, and an engine with threads, are believed.
+**What is left.** A script that cannot be traced, an engine with threads, and one whose copy dies of a guess are believed.
 A step before a reaction has leave: `s=$?; touch done; exit $s` cannot be told from an engine's wrapper that writes its record, unless the text skips the run by that very name.

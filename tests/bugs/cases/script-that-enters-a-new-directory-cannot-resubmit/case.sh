@@ -17,5 +17,12 @@ for steps in 'mkdir -p logs; cd logs || exit; date >end; cd ..' 'set -e; mkdir -
   first 'RUN >out; s=$?; '"$steps"'; [ $s != 143 ] || qsub "$0"; exit $s'
   [ -e submitted ] || wrong+=" [$steps]"
 done
+shell=python3
+first 'import os, subprocess, sys
+status = subprocess.call("RUN".split(), stdout=open("out", "w"))
+os.makedirs("logs"); os.chdir("logs")
+if status == 143: subprocess.call(["qsub", sys.argv[0]])
+sys.exit(status)'
+[ -e submitted ] || wrong+=" [Python]"
 [ -z "$wrong" ] || bug "ended before it submitted itself:$wrong"
 holds "each submitted itself again"

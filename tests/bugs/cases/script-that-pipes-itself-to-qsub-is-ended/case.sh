@@ -10,7 +10,7 @@
 # Repeats: 3 of 3 runs; the control 0 of 3
 . "$here/stopped.sh"
 printf '#!/bin/sh\necho x >>%s/cwd/submitted\n' "$dir" >"$dir/bin/qsub"; chmod +x "$dir/bin/qsub"
-wrong= wrapper='timeout 100'
+wrong='' wrapper='timeout 100'
 for steps in 'cat "$0" | qsub' 'echo "bash $0" | qsub' 'sed "s/^TRY=1/TRY=2/" "$0" >next; qsub next'; do
   [ -z "${CONTROL:-}" ] || steps='qsub "$0"' wrapper=
   first 'TRY=1\nRUN >out; if [ ! -e result ]; then '"$steps"'; fi'

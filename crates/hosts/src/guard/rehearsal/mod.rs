@@ -95,10 +95,12 @@ impl Rehearsal<'_> {
         self.reactions.extend(quiet.reactions.iter().cloned());
         self.told = [first.status.unwrap_or(status); 3];
         self.is_plain &= first.status.is_some() && !first.has_asked;
-        // An engine that cannot be followed is promised its retry.
-        let is_engine = first.status.is_none()
-            && !heed::is_shell(pid)
-            && (first.steps.is_empty() || quiet.differs());
+        // An engine is promised its retry, if its copy cannot be followed or has died of a guess.
+        let is_engine = !heed::is_shell(pid)
+            && match first.status {
+                None => first.steps.is_empty() || quiet.differs(),
+                Some(status) => status != 0 && first.has_guessed,
+            };
         if is_engine || quiet.fails(self.has_debts) {
             self.is_plain &= first.steps.is_empty();
             return None;

@@ -1,0 +1,11 @@
+# `substituted-log-ends-a-script-that-heeds`
+
+**Found by** a model that tried to break the guard's new rule, and wrote none of it.
+
+**Showed.** The run's standard error goes to `2> >(tee log >&2)`, which hides no status. The script would submit itself and `exit $s`, or try again in `until`. It is ended at once, unless the word `pipefail` is somewhere in it. The build before these fixes does the same.
+
+**Cause.** guard/family.rs, `hides_status`, counts the substitution's pipe as a pipeline's, and guard/heed.rs, `may_be_heeded`, then wants that word. Only read.
+
+**Open.** No fix has been tried. 0.2.0 documents the same, and `set -o pipefail` avoids it. A pipe on standard error that the launcher's own child reads could be left out of `hides_status`.
+
+**Test.** `tests/bugs/cases/substituted-log-ends-a-script-that-heeds`.
