@@ -8,7 +8,7 @@ A process is *ahead* if its last write needed more room than the program has mad
 
 So `cat big & sleep 5` is seen to end after 5 s, and `cat big & sleep 5; wait` when its output has been read.
 
-The end is in *doubt* if a forebear stays busy for 3 s, if the command has set a timer, or if its output has gone through a later stage, which may buffer any amount, and that stage is not waited for too. It is withheld all the same, since a late end is one that Linux could give. If that would hang the program, a lone thread is told at once: on Linux it gets that answer or hangs too. Any other program halts after ten minutes.
+The end is in *doubt* if a forebear stays busy for 3 s or a script sleeps again and again, if the command has set a timer, or if its output has gone through a later stage, which may buffer any amount, and that stage is not waited for too. It is withheld all the same, since a late end is one that Linux could give. If that would hang the program, a lone thread is told at once: on Linux it gets that answer or hangs too. Any other program halts after ten minutes.
 
 | Option | Why not |
 |---|---|

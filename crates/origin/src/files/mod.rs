@@ -46,7 +46,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-pub use self::feeds::{CUT_SHORT, Early, Writer, fatal_and_harmless};
+pub use self::feeds::{CUT_SHORT, Early, OWN_SIGNALS, Writer, fatal_and_harmless};
 use anyhow::Context;
 pub(crate) use description::Description;
 pub(crate) use loans::Exclusion;

@@ -14,7 +14,7 @@ use tessellate_tasks::{Due, News, RanAhead, Table};
 use tessellate_types::Tid;
 
 use crate::OriginState;
-use crate::files::{CUT_SHORT, Early, Writer, fatal_and_harmless};
+use crate::files::{CUT_SHORT, Early, OWN_SIGNALS, Writer, fatal_and_harmless};
 
 const LOOK: Duration = Duration::from_millis(10);
 /// A guest that reads nothing for so long may be waiting for the command's end.
@@ -147,13 +147,22 @@ impl OriginState {
     }
 
     pub(super) fn end_command(self: &Arc<Self>, child: Tid, ending: Ending, cpu: CpuTimes) {
-        // A signal would have ended it while it waited, too.
-        let is_early = matches!(ending, Ending::Exited(..=128)) && !self.leads_of(child).is_empty();
+        let is_seen = |it: &RanAhead| it.due.is_none_or(|it| it.reach != u64::MAX);
+        let was_traced =
+            self.table.lock().ran_ahead.get(&child).is_some_and(|all| all.values().all(is_seen));
+        // Another's signal would have ended it while it waited, too.
+        let is_its_own = match ending {
+            Ending::Exited(status) => status <= 128 || was_traced,
+            Ending::Killed(signal) => {
+                was_traced && (OWN_SIGNALS.contains(&signal) || signal == libc::SIGPIPE)
+            }
+        };
+        let is_early = is_its_own && !self.leads_of(child).is_empty();
         self.update(|table| {
             if is_early && table.has_news(child, News::NotYet) {
                 table.set_news(child, News::Withheld);
             }
-            if matches!(ending, Ending::Killed(_)) && !CUT_SHORT.contains(&ending) {
+            if matches!(ending, Ending::Killed(_)) && !CUT_SHORT.contains(&ending) && !is_early {
                 table.abandon_earlier_stages(child);
             }
             table.end_child(child, ending, cpu);
@@ -215,7 +224,8 @@ impl OriginState {
         };
         for (_, it) in feeds.iter().filter(is_abandoned) {
             match it.if_abandoned {
-                _ if CUT_SHORT.contains(ending) || matches!(ending, Ending::Killed(_)) => {}
+                _ if CUT_SHORT.contains(ending)
+                    || matches!(ending, Ending::Killed(it) if !OWN_SIGNALS.contains(it)) => {}
                 Some(known) => *ending = known,
                 None if rollback.host.settings.rerun_children => {}
                 None => {

@@ -33,6 +33,8 @@ pub struct Leaver {
     pub killed_by: Option<i32>,
     /// The command's other processes that do not just wait for each other.
     pub busy: BTreeSet<i32>,
+    /// Those of them that sleep for a time.
+    pub sleepers: BTreeSet<i32>,
     /// Those that pass on what it has written.
     pub downstream: BTreeSet<i32>,
     /// One of the command's has set a timer, which may end such a wait.
@@ -296,6 +298,11 @@ impl Pipework {
             self.threads.iter().filter(|it| it.1.pid != pid && !resting.contains(&it.1.pid));
         leaver.busy.extend(others.filter(|it| !self.waits(*it.0, it.1)).map(|it| it.1.pid));
         leaver.busy.extend(self.unborn.iter().filter(|&&it| is_ours(it)));
+        let sleeps =
+            |it: &&Thread| matches!(it.call, Some((SYS_nanosleep | SYS_clock_nanosleep, _)));
+        leaver
+            .sleepers
+            .extend(self.threads.values().filter(sleeps).map(|it| it.pid).filter(|&it| it != pid));
         leaver.parent = status(pid).map_or(leaver.parent, |it| it.ppid);
         Some(leaver)
     }
@@ -324,7 +331,16 @@ impl Pipework {
             |pipe: &u64| written.iter().any(|it| it.pipe == *pipe || it.leads_to.contains(pipe));
         let downstream = self.members.iter().filter(|it| it.1.inputs.iter().any(carries));
         let (downstream, busy) = (downstream.map(|it| *it.0).collect(), BTreeSet::new());
-        Some(Leaver { pid, parent, written, killed_by: None, busy, downstream, has_timer })
+        Some(Leaver {
+            pid,
+            parent,
+            written,
+            killed_by: None,
+            busy,
+            sleepers: BTreeSet::new(),
+            downstream,
+            has_timer,
+        })
     }
 
     /// Whether only another process of the command can wake it, or a signal.

@@ -6,12 +6,12 @@
 # Cause: Only a pipe's own holders were known to be ahead, and a script's shape told nothing of whom it waits for.
 # Control: No checkpoint and no stop.
 # Limit: 240
-needs /usr/bin/python3 gzip xz zgrep timeout
+needs /usr/bin/python3 gzip xz zgrep timeout perl
 seq 300000 >reads; gzip -k reads; xz -0 -k reads
 touch leave; native=$(timeout 60 /usr/bin/python3 "$here/program.py" / 2>/dev/null) || unsure "it fails natively"
 rm leave writer
 "$ts" run -n 2 --job-dir "$dir/job" --checkpoint-every 1000h -- /usr/bin/python3 "$here/program.py" "$dir/go" >"$dir/out" 2>"$dir/err" & job=$!
-within 90 grep -q waiting "$dir/err" || unsure "it did not start"
+within 90 grep -q waiting "$dir/err" || unsure "it did not start: $(tail -n 2 "$dir/err")"
 if [ -z "${CONTROL:-}" ]; then
   # A script that does not wait is let end only once its writer has written all.
   is_written() { local pid; pid=$(cat writer) && [ "$(awk '/^wchar/ {print $2}' "/proc/$pid/io" || echo 9999999)" -ge "$(wc -c <reads)" ]; }

@@ -8,7 +8,7 @@ from subprocess import PIPE, Popen
 from typing import IO
 
 Command = Popen[bytes]
-LINGER = "until [ -e leave ]; do sleep .05; done"
+LINGER = "perl -e 'select undef, undef, undef, 0.05 until -e q(leave)'"
 
 
 def output(command: Command) -> IO[bytes]:
@@ -52,7 +52,7 @@ TEXTS.append("exec bash -c 'gzip -dc reads.gz > >(cat)'")
 waiting = [start(it) for it in TEXTS]
 background = start(f"cat reads & echo $! >writer; ({LINGER}) >/dev/null")
 behind = start(f"gzip -dc reads.gz | cat & ({LINGER}) >/dev/null")
-TIDY = ["exec sort -S 1M -T . reads", "exec xz -dc reads.xz", "gzip -dc reads.gz | sort"]
+TIDY = ["exec sort --parallel=1 -S 1M -T . reads", "exec xz -dc reads.xz", "gzip -dc reads.gz | sort"]
 closed, ended = [start(it) for it in TIDY], [start(it) for it in TIDY[:2]]
 read, short, passed = pipeline("gzip -dc reads.gz"), pipeline("seq 9"), pipeline("seq 50000")
 cut, kept = pipeline("xz -dc reads.xz"), pipeline("gzip -dc reads.gz", keeps_pipe=True)

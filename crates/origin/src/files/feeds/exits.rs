@@ -4,6 +4,7 @@
 //! ending until the rest of its command can go no further without it. Whoever ends before that would
 //! have on Linux too. Its forebears that are left then are ahead with it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -14,17 +15,24 @@ use tessellate_tasks::Due;
 
 use super::ahead::{Outlet, PATIENCE};
 
-/// A forebear that is busy for so long may be looking out for the very end.
+/// A command that seems to poll for so long may be looking out for the very end.
 const POLLERS_PATIENCE: Duration = Duration::from_secs(3);
 /// A stage that writes no more to the next need not wait for it.
 const PIPE_BYTES: u64 = 64 << 10;
 /// A process brings these on itself. Any other would have ended it while it waited for room, too.
-const OWN_SIGNALS: [i32; 5] =
+pub const OWN_SIGNALS: [i32; 5] =
     [libc::SIGABRT, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGSEGV];
 
-/// The process that is held, since when, and since when a forebear has been busy.
+/// By the processes that are held.
 #[derive(Default)]
-pub struct Exits(std::collections::BTreeMap<i32, (Instant, Option<Instant>)>);
+pub struct Exits(BTreeMap<i32, Hold>);
+
+struct Hold {
+    since: Instant,
+    /// When the command last did not seem to poll.
+    last_calm: Instant,
+    sleepers: BTreeSet<i32>,
+}
 
 /// These started programs end early by that feed, for what the leaver has written.
 pub struct Early<'a> {
@@ -53,6 +61,8 @@ impl Outlet {
         let needed = if written.is_last && self.has_one_command { after } else { before };
         let gauge = self.feed.gauge();
         let is_ahead = match *gauge.lead.lock() {
+            // The stage after it has ended, and may have done so early.
+            Lead::Of(_) if self.is_earlier_stage && leaver.killed_by == Some(libc::SIGPIPE) => true,
             Lead::Of(_) => leaver.killed_by.is_none_or(|it| OWN_SIGNALS.contains(&it)),
             Lead::Abandoned => true,
             Lead::None | Lead::Void => false,
@@ -85,13 +95,16 @@ impl Exits {
         let counts = |it: &i32| is_last_stage || !leaver.downstream.contains(it);
         let must_wait = !above.is_empty() && leaver.busy.iter().any(counts);
         if must_wait && !ahead.iter().all(is_moot) {
-            let (since, polled_since) = held.unwrap_or((Instant::now(), None));
-            let is_polled = forebears.iter().any(|it| leaver.busy.contains(it));
-            let polled_since = is_polled.then(|| polled_since.unwrap_or_else(Instant::now));
-            if since.elapsed() < PATIENCE
-                && polled_since.is_none_or(|it| it.elapsed() < POLLERS_PATIENCE)
-            {
-                self.0.insert(leaver.pid, (since, polled_since));
+            let now = Instant::now();
+            let mut hold =
+                held.unwrap_or(Hold { since: now, last_calm: now, sleepers: BTreeSet::new() });
+            hold.sleepers.extend(&leaver.sleepers);
+            // A script polls by one `sleep` after another.
+            if hold.sleepers.len() < 2 && !forebears.iter().any(|it| leaver.busy.contains(it)) {
+                hold.last_calm = now;
+            }
+            if now - hold.since < PATIENCE && now - hold.last_calm < POLLERS_PATIENCE {
+                self.0.insert(leaver.pid, hold);
                 return None;
             }
         }

@@ -30,7 +30,7 @@ use tessellate_sys::child::Mark;
 
 pub use self::ahead::Command;
 use self::ahead::Outlet;
-pub use self::exits::{Early, Exits};
+pub use self::exits::{Early, Exits, OWN_SIGNALS};
 pub use self::sigpipe::{CUT_SHORT, fatal_and_harmless};
 use super::description::Former;
 use super::{Description, Files, Rollback};
