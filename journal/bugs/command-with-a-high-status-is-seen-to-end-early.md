@@ -8,6 +8,6 @@
 
 **Fix.** A traced command's end is withheld whatever its status, and also if it has died of a fault, of `abort` or of a SIGPIPE that was not the program's doing.
 
-**Cost.** None. Of a command that is not traced, such a status is still told at once.
+**Cost.** Of a command that is not traced, such a status is still told at once. So it may be if the command's first process is the only writer and dies of a signal, since the launcher can hear of that before the tracer has told of it.
 
 **Test.** `tests/bugs/cases/command-with-a-high-status-is-seen-to-end-early`.

@@ -6,7 +6,7 @@
 
 **Cause.** origin/src/process/ran_ahead.rs:151 withholds no death by a signal, and files/feeds/exits.rs does not count SIGPIPE as one that running ahead brings on. But `head` left only because it was let finish. Only read.
 
-**Fix.** An earlier stage that dies of SIGPIPE while the feed is ahead counts as ahead too.
+**Fix.** An earlier stage that dies of SIGPIPE while the feed is ahead counts as ahead too. That is noted where the launcher hears of the end: the tracer's word of a death by a signal may come later, and a first fix that relied on it failed in 3 runs of 8.
 
 **Cost.** None beyond [that of any earlier stage](../linux/commands-that-run-ahead.md).
 

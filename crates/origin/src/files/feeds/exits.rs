@@ -61,8 +61,6 @@ impl Outlet {
         let needed = if written.is_last && self.has_one_command { after } else { before };
         let gauge = self.feed.gauge();
         let is_ahead = match *gauge.lead.lock() {
-            // The stage after it has ended, and may have done so early.
-            Lead::Of(_) if self.is_earlier_stage && leaver.killed_by == Some(libc::SIGPIPE) => true,
             Lead::Of(_) => leaver.killed_by.is_none_or(|it| OWN_SIGNALS.contains(&it)),
             Lead::Abandoned => true,
             Lead::None | Lead::Void => false,
