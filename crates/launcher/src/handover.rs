@@ -8,13 +8,13 @@ use anyhow::{Error, Result, anyhow};
 use tessellate_sys::thread::try_start;
 use tessellate_types::OWN_FAILURE;
 
-use crate::board::Board;
+use crate::board::{Board, SIGNAL_SPREAD};
 use crate::deputy::{self, Commission, Trial, Will};
 use crate::order::Operation;
 use crate::pool::Pool;
-use crate::record::BEAT;
+use crate::record::{BEAT, Holder};
 use crate::signals::STOPPED;
-use crate::{Site, host_name, tell_user, warn_user};
+use crate::{Nodes, Site, host_name, tell_user, warn_user};
 
 /// A call of the program's may be stuck.
 const STOP_PATIENCE: Duration = Duration::from_secs(30);
@@ -78,6 +78,26 @@ pub fn pass_on_if_possible(will: &mut Will, pool: &Pool, why: &Error) {
         tell_user(format_args!("{why:#}"));
         tell_user(format_args!(
             "another node shares that, so {} leaves the job to it",
+            host_name()
+        ));
+        process::exit(OWN_FAILURE.into())
+    }
+}
+
+/// For a launcher whose job has stopped. If it is a deputy, and a standing daemon got the same `SIGTERM`,
+/// that was for its node's service and not for the job. It then ends as if its machine were lost.
+pub fn pass_on_if_shut_down(will: &mut Will, pool: &Pool, board: &Board) {
+    let Some(since) = board.earliest_time_of_signal().map(|it| it.elapsed()) else { return };
+    let came_with_it = |ago: Duration| since.abs_diff(ago) <= 2 * SIGNAL_SPREAD;
+    if deputy::commission().is_some()
+        && matches!(pool.nodes(), Nodes::Hosts { .. })
+        && board.status_after_stop() == Some(STOPPED)
+        && pool.posts().any(|(_, post)| post.warned().is_some_and(came_with_it))
+        && will.leave_standing().is_ok()
+        && board.keeper.update(|record| record.holder = Some(Holder::this())).is_ok()
+    {
+        tell_user(format_args!(
+            "{} is shutting down, so it leaves the job to another",
             host_name()
         ));
         process::exit(OWN_FAILURE.into())

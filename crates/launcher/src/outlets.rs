@@ -99,6 +99,9 @@ impl Outlets {
                 {
                     handover::pass_on_if_possible(will, &driver.course.pool, error);
                 }
+                if let (State::Stopped, Some(will)) = (State::after(Some(error)), &mut will) {
+                    handover::pass_on_if_shut_down(will, &driver.course.pool, &board);
+                }
                 if let Some(former) =
                     former.filter(|_| !driver.course.has_run() && !error.is::<Deposed>())
                     && let Err(error) = commit::give_back(keeper, &mut driver.course.pool, former)
