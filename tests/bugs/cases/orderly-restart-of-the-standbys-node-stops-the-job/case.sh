@@ -18,10 +18,10 @@ members() { for i; do for it in $(pids $i "$ts node") $(pids $i --deputy-of); do
 within 120 grep -q "going on from" "$job_dir/standby.log" || unsure "no node took over"
 find_it() { for i in 0 1 2; do has $i --deputy-of && on $i "$ts" checkpoint "$job_dir" && return; done; }
 within 60 find_it || unsure "the node does not run the job"
-restarted=${RESTARTED:-$i} victims=$(members $restarted) end=$((SECONDS + 15))
+restarted=${RESTARTED:-$i} victims=$(members $restarted) end=$((SECONDS + 90))
 if [ -z "${CONTROL:-}" ]; then
   xargs kill -TERM <<<"$victims"
-  for it in $victims; do within $((end - SECONDS)) gone $it; done
+  for it in $victims; do within $((end - SECONDS)) gone $it || bug "the service did not end at SIGTERM"; done
 fi
 victims=$(members $restarted)
 xargs -r kill -STOP <<<"$victims"; xargs -r kill -9 <<<"$victims"

@@ -34,7 +34,7 @@ else
   within 60 find_it || unsure "the node does not run the job"
   if [ "${HOW:-}" = alone ]; then
     pids $i --deputy-of | xargs kill -"${SIGNAL:-KILL}"
-    [ -z "${SIGNAL:-}" ] || within 60 is_in_state stopped || bug "the job did not stop"
+    [ -z "${SIGNAL:-}" ] || within 60 is_in_state stopped || bug "the job is $(note "s['state']"): $(tail -n 3 "$job_dir/standby.log")"
     is_quiet() { for i in 0 1 2; do ! has $i "tessellate deputy" && ! has $i --deputy-of || return; done; }
     touch go; sleep 3
     within 60 is_quiet && [ "$(xargs <list)" = a ] || bug "a node went on with a job that its user had killed"
