@@ -28,6 +28,6 @@ xargs -r kill -STOP <<<"$victims"; xargs -r kill -9 <<<"$victims"
 for it in $victims; do within 30 gone $it || unsure "$it outlives SIGKILL"; done
 for i in $restarted; do serve $i; done
 touch go
-within 120 is_in_state finished || bug "the job is $(note "s['state']"): $(tail -n 1 "$job_dir/standby.log")"
+within 75 is_in_state finished || bug "the job is $(note "s['state']"): $(tail -n 1 "$job_dir/standby.log")"
 [ "$(note "s['exit_status']") $(xargs <list)" = "0 a b" ] || bug "the list is '$(xargs <list)'"
 holds "a node finished the job"

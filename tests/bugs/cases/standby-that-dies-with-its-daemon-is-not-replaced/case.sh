@@ -43,7 +43,7 @@ else
   if [ -n "${RESTARTED:-}" ]; then restart $RESTARTED; elif [ -z "${CONTROL:-}" ]; then kill_services $i; fi
 fi
 touch go
-within 120 is_in_state finished || bug "no node finished the job: $(tail -n 1 "$job_dir/standby.log")"
+within "${WAIT:-120}" is_in_state finished || bug "no node finished the job: $(tail -n 1 "$job_dir/standby.log")"
 [ "$(note "s['exit_status']") $(xargs <list)" = "0 a b" ] || bug "the list is '$(xargs <list)'"
 has_no_notes() { ! compgen -G "$dir/var-*/store/note-*"; }
 [ -z "${RESTARTED:-}" ] || within 60 has_no_notes || bug "a note outlasts its job"
