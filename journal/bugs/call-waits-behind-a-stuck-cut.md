@@ -6,6 +6,6 @@
 
 **Cause.** The cut holds the ledger across its lookups, and calls are held for as long as it lasts.
 
-**Open.** A fix is left to try: gather all that the cut needs first, under no lock, and change things after.
+**Open.** A fix is left to try: gather all that the cut needs first, under no lock, and change things after. It has not been built, since over ten kinds of lookup lie between the cut's changes. Letting mere looks pass the cut would not do: even a failed `access` is noted in the ledger.
 
 **Test.** `tests/bugs/cases/call-waits-behind-a-stuck-cut`.

@@ -75,4 +75,7 @@ Survivors do not roll back in place. That was not built, so every recovery reads
 `scripts/campaign-commit` holds each call that writes, syncs, renames or removes in a store for 20 ms, and strikes after the n-th. On a loaded host the fault may come a few calls late.
 Its commit has about 195 such calls. With `STRIDE=4` each was struck once, by a killed worker, a lost machine, a dead disk or a power cut, and all 195 jobs gave the right answer. So did 64 more that were struck early in the commit.
 
+It was later run with no stride at 8a215b9f, which is before the last fixes of 0.3.0. The commit then had about 214 calls. A power cut and a dead disk struck at each, and every job gave the right answer.
+A lost machine and a killed worker struck only at the first 160, since time ran out: the whole takes about 50 minutes on four cores. Twelve of those jobs failed while the host's own disk was full, and held when they were run again with room.
+
 Fifteen power cuts after the last call were reported as failures. The case was wrong: it looked for a message that `resume` never prints. It now compares the program's steps, and was run that way four times, once after a confirmed commit.
