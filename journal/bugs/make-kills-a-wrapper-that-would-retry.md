@@ -6,7 +6,7 @@
 
 **Cause.** guard/recipe.rs:43, `is_wrapper`, takes any program whose words end with the run's for one that only passes the status on. Read, and the control fits.
 
-**Fix.** A program is taken to pass the status on only if no word before the run's is a file or a piece of code.
+**Fix.** A program is taken to pass the status on only if no word before the run's is a file.
 
 **Cost.** A compiled wrapper that tries again is still ended. `--script-checks-status` spares it.
 

@@ -5,11 +5,11 @@ use std::iter;
 use std::path::Path;
 
 use libc::{SIGKILL, SIGTERM};
-use procfs::process::Stat;
+use procfs::process::{FDPermissions, Stat};
 use tessellate_sys::child::kill;
 use tessellate_sys::inbox::act_by_default;
 
-use super::family::{is_make, stat, words};
+use super::family::{files, is_make, stat, words};
 use super::heed;
 use crate::Scheduler;
 
@@ -43,8 +43,11 @@ pub fn end_recipe(spares_script: bool) {
 /// Such as `timeout` and `time`. One that is given a script of its own may be trying again.
 fn is_wrapper(pid: i32) -> bool {
     let (own, theirs) = (words(std::process::id() as i32), words(pid));
+    // An interpreter has closed its script. A lock or a report is still open.
+    let open = files(pid, FDPermissions::empty());
     let is_script = |word: &String| {
-        word.contains('(') || Path::new(&format!("/proc/{pid}/cwd")).join(word).is_file()
+        let file = Path::new(&format!("/proc/{pid}/cwd")).join(word).canonicalize();
+        file.is_ok_and(|it| it.is_file() && !open.contains(&it))
     };
     let options = theirs.strip_suffix(&own[..]).and_then(|it| it.get(1..));
     !heed::is_shell(pid) && options.is_some_and(|it| !it.iter().any(is_script))
