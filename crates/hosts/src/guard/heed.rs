@@ -56,6 +56,7 @@ pub fn decides_by_status(pid: i32) -> bool {
 pub fn hands_itself_on(pid: i32) -> bool {
     let names_itself = |it: &&str| {
         ["$0", "${0}"].iter().any(|own| it.contains(own))
+            && ["sbatch", "qsub", "bsub", "sed ", "cat "].iter().any(|part| it.contains(part))
             && !["dirname", "basename"].iter().any(|part| it.contains(part))
     };
     is_shell(pid) && Text::of(pid).after_run().iter().any(names_itself)

@@ -95,11 +95,11 @@ impl Rehearsal<'_> {
         self.reactions.extend(quiet.reactions.iter().cloned());
         self.told = [first.status.unwrap_or(status); 3];
         self.is_plain &= first.status.is_some() && !first.has_asked;
-        // An engine is promised its retry, if its copy cannot be followed or has died of a guess.
+        // An engine is promised its retry, if its copy cannot be followed or has died for lack of a file.
         let is_engine = !heed::is_shell(pid)
             && match first.status {
                 None => first.steps.is_empty() || quiet.differs(),
-                Some(status) => status != 0 && first.has_guessed,
+                Some(status) => status != 0 && first.has_guessed && !first.has_listened,
             };
         if is_engine || quiet.fails(self.has_debts) {
             self.is_plain &= first.steps.is_empty();
@@ -115,10 +115,7 @@ impl Rehearsal<'_> {
         counting.inspect(|it| leave.add(it, &mut self.records));
         leave.add_own(&failing, &mut self.records);
         // The copies have not come to that place, for lack of what a command would have made.
-        if (first.status != Some(0) || !leave.heeds)
-            && first.has_guessed
-            && heed::decides_by_status(pid)
-        {
+        if first.status != Some(0) && first.has_guessed && heed::decides_by_status(pid) {
             return None;
         }
         let traps = heed::traps_for_warnings(pid);
