@@ -146,21 +146,27 @@ impl OriginState {
         feeds.iter().filter_map(lead).collect()
     }
 
-    /// For a command that has died of SIGPIPE. The stage after it may have ended early.
-    fn note_loss_of_next_stage(&self, child: Tid) {
+    /// The tracer's report of a death by a signal can come after our own wait.
+    fn note_death(&self, child: Tid, ending: Ending) {
+        let is_crash = matches!(ending, Ending::Killed(signal) if OWN_SIGNALS.contains(&signal));
+        if !is_crash && !CUT_SHORT.contains(&ending) {
+            return;
+        }
         let progress = self.files.feeds_progress(false);
         let mut table = self.table.lock();
         for (feed, it) in table.ran_ahead.get_mut(&child).into_iter().flatten() {
-            if let (1.., Some(&(Lead::Of(bytes), reach))) = (it.stage, progress.get(feed)) {
+            // The stage after it may have ended early.
+            let has_lost_next_stage = it.stage > 0 && CUT_SHORT.contains(&ending);
+            if let Some(&(Lead::Of(bytes), reach)) = progress.get(feed)
+                && (has_lost_next_stage || is_crash && it.due.is_none())
+            {
                 it.due = it.due.max(Some(Due { reach: reach + bytes, is_sure: false }));
             }
         }
     }
 
     pub(super) fn end_command(self: &Arc<Self>, child: Tid, ending: Ending, cpu: CpuTimes) {
-        if CUT_SHORT.contains(&ending) {
-            self.note_loss_of_next_stage(child);
-        }
+        self.note_death(child, ending);
         let is_seen = |it: &RanAhead| it.due.is_none_or(|it| it.reach != u64::MAX);
         let was_traced =
             self.table.lock().ran_ahead.get(&child).is_some_and(|all| all.values().all(is_seen));
