@@ -1,6 +1,6 @@
 # Class: wrong-answer
 # Needs: a rare fault or timing
-# Limit: 900
+# Limit: 300
 # Promise: `workflow`: outputs that an engine deletes at a stop come back, or the stop takes no checkpoint.
 # Happens: Under `make`, a tool opens its SQLite target for each row. The group gets SIGTERM, and `make` deletes the target. The next `make` goes on from the stop's
 #   checkpoint, and gives 0 with only the later rows, and no warning. It is a race, so the case tries up to 60 stops. A retry that fails is
