@@ -6,6 +6,8 @@
 
 **Cause.** rollback/src/restore/restaged.rs, `leave_restaged_directories`, takes any new directory that is not empty for the whole input. Read, and the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A new directory that lacks one of the old one's names refuses the fresh start.
+
+**Cost.** That refusal. Move it away, or give `resume --keep-new-files` if it is whole.
 
 **Test.** `tests/bugs/cases/fresh-start-drops-inputs-beside-a-restaged-file`.

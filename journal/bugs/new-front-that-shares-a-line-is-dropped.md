@@ -6,6 +6,6 @@
 
 **Cause.** rollback/src/restore/begun.rs, `has_lines_of` (6815a628): a front whose last line is any of the job's passes for an edit of the job's lines. Read, and the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A line that the old front had too is no sign of an edit. A new front that ends in a new line which the job has also written still passes for one, and is set aside with a warning.
 
 **Test.** `tests/bugs/cases/new-front-that-shares-a-line-is-dropped`.

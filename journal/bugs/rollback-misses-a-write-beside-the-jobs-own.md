@@ -10,6 +10,8 @@
 
 The count is not kept beyond 256 MiB of overwrites in one file between two checkpoints, for a write of over 16 MiB, for a file that is mapped or was given open, after a child, across a checkpoint that was not committed, or for a launcher on another machine. There the length and time decide, as before. To count without bound would read and hash all that a program rewrites, twice.
 
+The first version left a note standing after a cut that was not committed, and so took the job's later writes for another's. `rollback/model.rs` in the origin's tests found that.
+
 **Cost.** Two reads and two small writes for each such overwrite. A rollback reads the file once more.
 
 **Test.** `tests/bugs/cases/rollback-misses-a-write-beside-the-jobs-own`.

@@ -35,6 +35,8 @@ pub struct Watch {
     /// Whether the job has written over any of its bytes.
     pub is_overwritten: bool,
     pub front: Front,
+    /// The generation whose front the notes may have.
+    pub front_noted_in: Option<Mark>,
     /// A write of the job's may have landed elsewhere than we thought.
     pub has_lost_track: bool,
     /// Its length when the generation began.

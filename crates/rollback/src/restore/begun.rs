@@ -1,8 +1,9 @@
 //! A script that is given again may begin anew a file to which the job appends, with another result
 //! or another banner. The job's lines then go behind that, at each return to the same cut.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -111,7 +112,14 @@ impl Plan<'_> {
 
 /// Whether it is no new beginning, but the job's own lines, which somebody has edited or cut.
 fn has_lines_of(front: &[u8], mut file: &File, from: u64) -> io::Result<bool> {
-    let theirs = Vec::from_iter(front.split(|&byte| byte == b'\n').filter(|it| !it.is_empty()));
+    let mut old = Vec::new();
+    file.rewind()?;
+    file.take(from.min(LONGEST)).read_to_end(&mut old)?;
+    // A line that stood there before, such as a rule, shows nothing.
+    let old = BTreeSet::from_iter(old.split(|&byte| byte == b'\n'));
+    let theirs =
+        front.split(|&byte| byte == b'\n').filter(|it| !it.is_empty() && !old.contains(it));
+    let theirs = Vec::from_iter(theirs);
     file.seek(SeekFrom::Start(from))?;
     let mut is_first = true;
     for line in BufReader::new(file).split(b'\n') {
@@ -119,7 +127,7 @@ fn has_lines_of(front: &[u8], mut file: &File, from: u64) -> io::Result<bool> {
         if theirs.last() == Some(&&line[..]) || is_first && theirs.contains(&&line[..]) {
             return Ok(true);
         }
-        is_first &= line.is_empty();
+        is_first &= line.is_empty() || old.contains(&line[..]);
     }
     Ok(false)
 }

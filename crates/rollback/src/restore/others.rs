@@ -189,7 +189,7 @@ impl Plan<'_> {
     }
 
     /// Whether the files go back for a job that is over, and not for a command that begins it anew.
-    fn is_only_tidying(&self) -> bool {
+    pub(super) fn is_only_tidying(&self) -> bool {
         self.is_final && !self.follows_script()
     }
 

@@ -131,6 +131,19 @@ impl Plan<'_> {
             {
                 continue;
             }
+            let lacks = |it: &(&Location, &Entry)| {
+                *it.1 != Entry::Absent && it.0.symlink_metadata().is_err()
+            };
+            if let Some((name, _)) = self.names.range(top.below()).find(lacks) {
+                ensure!(
+                    self.is_only_tidying() || self.is_vouched_for(),
+                    "the job had moved {0} away, and the new one lacks {1}; move {0} away to begin with \
+                     what the job first found there, or add --keep-new-files to `tessellate resume` if \
+                     it is whole",
+                    top.display(),
+                    name.display()
+                );
+            }
             let within = self.names.range(top.below()).map(|it| it.0.clone()).chain([top.clone()]);
             for name in Vec::from_iter(within) {
                 if let Some(Entry::File(key)) = self.names.remove(&name) {

@@ -107,7 +107,15 @@ impl Tracker {
         bytes: &Range<u64>,
         change: impl FnOnce(&mut State) -> T,
     ) -> T {
-        let part = bytes.start..bytes.end.min(state.watch.front.len);
+        let front = state.watch.front;
+        let part = bytes.start..bytes.end.min(front.len);
+        // A write beyond this front may be within an earlier one.
+        if state.watch.front_noted_in.take_if(|it| *it != front.generation).is_some() {
+            self.fronts.note(file.key, Default::default());
+        }
+        if !part.is_empty() {
+            state.watch.front_noted_in = Some(front.generation);
+        }
         let Some(so_far) = state.watch.front.change.take_if(|_| !part.is_empty()) else {
             let outcome = change(state);
             if std::mem::take(&mut state.watch.has_lost_track) {
