@@ -8,7 +8,7 @@
 # Control: The two rules differ.
 # Repeats: 2 of 2 runs; the control 0 of 1. 1d8bfa9f holds.
 . "$here/turns.sh"
-rule=----; [ -z "${CONTROL:-}" ] || rule=====
+rule=----; [ -z "${CONTROL:-}" ] || rule='===='
 earlier_step() { printf '%s\n' "$1" $rule >report; }
 earlier_step 11
 begin "open report a" "put 1" "put ----" "meet a" "put 2" close
