@@ -82,3 +82,36 @@ Another model that wrote none of these changes read them all, and ran none.
 | `open.txt`, `limits.txt` | Stricter | Fixed cases must now hold. No case that had to hold is now expected to fail |
 
 Another model found the two rewritten tests of `baselines.rs`, and those of the slow link, as strict as before.
+
+## From d247868e to b3bad6d2
+
+These were read by a model that wrote none of them, as were the cases that differ from their finders' copies. Only the runs named here were made. No test was deleted, and no case that had to hold at d247868e is now expected to fail.
+
+| Test | Verdict | Change |
+|---|---|---|
+| `commands-end-when-they-would-on-linux` | Looser, and a narrower promise | Two scripts linger in one `perl`, and not in a loop of `sleep`s. Such a loop now counts as polling, and its end is in doubt. Its `sort` has one thread. The old workload was not run again |
+| `tools/promises/slurm.py` | Looser, and a narrower promise | Its script unsets the array's bounds, to avoid a real refusal. The expected failure `array-task-submitted-alone-is-refused` keeps the old demand |
+| `record-fills-etcd-in-the-end`, `record-fills-a-shared-etcd` | Looser in time | The 200 checkpoints have 900 s in all, and not 100, but only 30 s each. Quota and verdict are the same. The first case took 21 s here, and 92 s in its author's runs on shared cores |
+| `vsyscall-without-seccomp-gives-the-nodes-core` | A narrower promise | It accepts a named halt, and holds only so. A static program that does not use that page must run |
+| `rdpid-gives-pinned-thread-another-cpu` | A narrower promise | An unpinned job may halt on a core whose number it lacks, where a run of the older build gave a wrong answer. At first that halt hid the case's own bug, as a run showed. It now pins on core 0 too, if it may use that core |
+| `standby-dies-with-every-daemon` | As strict | Its 50 s had become 120, and are back. It held in one run with 50. It waits for the nodes' notes before the kill, and demands that they go |
+| `orderly-restart-of-the-standbys-node-stops-the-job` | As strict | Its 15 s had become 90, and are back |
+| `stop-under-make-loses-a-databases-rows` | As strict | Its 300 s had become 900, and are back |
+| `write-during-a-torn-save-halts-for-good` | As strict | It holds the commit, and no longer races it |
+| `warned.c`, in conformance | As strict | `RLIMIT_AS` is now enforced, so the warning is tested with `RLIMIT_NPROC` |
+| `rerun-misses-an-attribute`, `scripts-front-goes-back-to-an-earlier-one` | As strict | Each is part of its finder's case. The other rows are the open `rerun-misses-the-end-of-a-file-opened-to-append` and `scripts-empty-front-goes-back-to-an-earlier-one` |
+| `drives.sh`, `script-table.sh`, unit tests in `linux`, `hostfs` and `origin`, and ten finders' cases | As strict | Clean-up, new options or signatures, and lint |
+| The rest of `tools/promises` | Stricter | `kill-all` spares no standby, and there are three new faults of drives. A standby no longer sees another machine's launcher in `/proc`, which was the rig's error |
+| `tools/night/hour.py` | Stricter | Its 80% is of the better of two main phases again |
+| `blocking-wait-sees-a-script-end-early`, `tidy-command-is-taken-to-die-of-sigpipe`, `first-stage-of-an-abandoned-pipeline-gives-0` | Stricter | A halt no longer passes |
+| `adoption-keeps-a-scratch-directory-from-going`, `childrens-time-counts-against-the-parents-limit`, `script-that-enters-a-new-directory-cannot-resubmit` | Stricter | Each has one more demand |
+
+These changed between 10ef0cda and d247868e, and no section above names them:
+
+| Test | Verdict | Change |
+|---|---|---|
+| `store-in-memory-confirms-checkpoints` | Stricter | A warning no longer passes. The store must be refused, or the checkpoint must outlast the restart. It held in one run |
+| `tests/bugs/lib.sh`, `cli/support.rs`, `small-stores-are-not-reported` | As strict | They set `TESSELLATE_TRUST_STORE`, so that a tmpfs can still stand for a disk. The case above turns that off |
+| `is_timed`, `scripts/campaign-policy` | Stricter | The limits that only that campaign applied now always apply |
+| `line-appended-to-inherited-output-is-lost`, `check` in `cli/adopt.rs` | As strict | A rollback blanks old lines of standard error, so they wait for the new line, and not for a second copy |
+| `tools/sim` | Stricter | Six more scenarios, one more run for each seed, and four more seeded bugs. The older budgets are the same |
