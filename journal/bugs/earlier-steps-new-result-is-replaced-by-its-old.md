@@ -8,6 +8,6 @@
 
 **Fix.** A checkpoint knows how many bytes stood before the job's first line. If the same command finds the file begun anew, that is kept in the undo directory, and the job's lines are put behind it at each return to that checkpoint (`restore/begun.rs`). A file that has the job's first line, or ends in any of its lines, has only been edited, and goes back as before.
 
-**Cost.** A new beginning of over 64 MiB refuses the command. An offset that the program remembers in that file may be off by the difference in length.
+**Cost.** A new beginning of another length, or of over 64 MiB, refuses the command.
 
 **Test.** `tests/bugs/cases/earlier-steps-new-result-is-replaced-by-its-old`.

@@ -6,6 +6,6 @@
 
 **Cause.** rollback/src/restore/restaged.rs `regard_new_fronts`: `ensure!(now == len)`. Read; the control fits.
 
-**Fix.** [The job's lines go behind the new front](earlier-steps-new-result-is-replaced-by-its-old.md), whatever its length.
+**Open.** To put the job's lines behind a front of any length was built, and [doubled lines that somebody had edited](edited-lines-pass-for-a-new-front.md). So the refusal is back. `resume` goes on.
 
 **Test.** `tests/bugs/cases/longer-banner-in-a-log-refuses-the-command`.

@@ -43,8 +43,9 @@ impl Plan<'_> {
             if self.has_other_front(name, key, wanted)?
                 && !has_only_messages(&*self.open_named(name)?, 0)?
             {
+                // With another length it may as well be the job's own lines, edited.
                 ensure!(
-                    status.stx_size <= LONGEST,
+                    status.stx_size <= LONGEST && Some(status.stx_size) == old_front(wanted),
                     "what stands in {} in front of the job's lines has changed; `tessellate resume` \
                      goes on with what stood there at first",
                     name.display()

@@ -123,7 +123,12 @@ impl Plan<'_> {
             let is_old = |it: &Location| {
                 it.examine().ok().flatten().is_some_and(|it| old.are_of(&it, false))
             };
-            if born.unwrap_or(time(now.stx_ctime)) <= self.last_logged
+            // One that was moved there is older, and is not the job's if that has made or moved no other.
+            let is_it = |it: &Entry| matches!(it, Entry::Directory(it) if it.are_of(&now, false));
+            let may_be_the_jobs = self.child_ran
+                || !self.turns.made_directories.is_empty()
+                || self.names.values().any(is_it);
+            if born.unwrap_or(time(now.stx_ctime)) <= self.last_logged && may_be_the_jobs
                 || self.turns.made_directories.contains(&top)
                 || self.changed_by_children.contains(&top)
                 || !fs::read_dir(&*top).is_ok_and(|mut it| it.next().is_some())
