@@ -15,6 +15,9 @@ const WARNINGS: [(&str, i32); 6] = [
     ("hup", SIGHUP),
 ];
 
+/// A word with one of these may reach its program as another.
+const EXPANDS: [char; 5] = ['$', '*', '`', '~', '{'];
+
 pub struct Trap {
     pub signal: i32,
     /// Its action, and the functions that that calls.
@@ -52,15 +55,30 @@ impl Trap {
 
     pub fn may_exit(&self) -> bool {
         self.is_elsewhere
-            || self.has_word("exit")
+            || self.commands().any(|it| it == "exit")
             || self.has_word("exec")
             || self.has_word("kill") && self.text.contains(" $$")
     }
 
     pub fn may_run(&self, program: &str, arguments: &[String]) -> bool {
         let is_spelt = |word: &String| self.text.contains(&word.to_lowercase());
-        self.has_word(program)
-            && (self.text.contains(['$', '*', '`']) || arguments.iter().all(is_spelt))
+        let may_be_expanded = |word: &String| {
+            let parts = self.text.split(|it: char| it.is_whitespace() || it == ';');
+            parts.filter(|it| it.contains(EXPANDS) && *it != "{").any(|part| {
+                // Whatever is expanded in a path's directories, its last name stays.
+                let name = part.rsplit('/').next().unwrap_or(part).trim_matches(['\'', '"']);
+                let is_fixed = name.chars().all(|it| it.is_alphanumeric() || "._-".contains(it));
+                !is_fixed || word.to_lowercase().ends_with(name)
+            })
+        };
+        self.has_word(program) && arguments.iter().all(|it| is_spelt(it) || may_be_expanded(it))
+    }
+
+    /// The first word of each.
+    fn commands(&self) -> impl Iterator<Item = &str> {
+        let leads_in = ["then", "else", "do", "builtin", "command", "eval"];
+        let all = self.text.split([';', '\n', '&', '|', '{', '(', ')']);
+        all.filter_map(move |it| words(it).find(|word| !leads_in.contains(word)))
     }
 
     fn has_word(&self, word: &str) -> bool {
