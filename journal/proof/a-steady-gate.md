@@ -112,3 +112,15 @@ A second engineer, who wrote none of them, read each change.
 
 `.ci/run` was run on two cores with stand-ins for its commands, failing each of eleven in turn. It gave 1 every time. When `scripts/build-released` says that there is no history,
 that is listed as skipped. `scripts/test-bugs` was only read, and no run was made without root.
+
+## Beside a load, for 0.3.0
+
+Three runs of the gate were begun on a host whose load was 100 to 150. None was completed.
+
+| Run | What failed | What is known |
+|---|---|---|
+| At 03a3a16b, ended by hand in the conformance suite | `more_files_than_descriptors_keep_their_content_and_identity` waited its minute. Eight guests failed, under `churn` and `translated`; their messages were lost | The first takes 29 s on four cores. A quarter of that is ext4 passing over recently deleted inodes. Seven of the guests were run alone, and passed in 2 to 9 s. That they met their minute is a guess |
+| At b668e0ee, until another process filled the disk | Three tests of upgrades. `wtdbg2_gives_its_native_answer` waited its minute | The three were a regression, which was mended. The last is unexplained |
+| At 660ccda9, ended by hand | Ten tests of stops, with `wtdbg2`. Their messages were lost | That commit had a deadlock at a stop, which b9dcd47e mends. All 224 of the command's tests passed at 8595aa54 |
+
+`sqlite_keeps_its_databases`, which had once failed for no known reason, passed 581 times at 03a3a16b, six at a time on four busy cores.
