@@ -23,4 +23,4 @@ Two known issues did not show, and are not counted as broken: `marker-before-a-k
 
 Trial 77410-013 reported `finishes` and `right-answer` broken, and is not counted. The check made its stop file while the array's other task was still starting again, and that task was refused, as the changelog says for a name that has come since the job looked. A small trial without Slurm did the same: 125 if the file came before the rerun, and then 0 from `resume`; 0 if it came after.
 
-About a dozen small fixes came after that commit, mostly in the guard of batch scripts and in fresh starts. The check was not repeated on them.
+Eight commits changed the code after that one, mostly in the guard of batch scripts and in fresh starts. The check was not repeated on them.
