@@ -8,6 +8,16 @@
 
 **Fix.** When several returns from a handler in a row lead straight to a timer's handler, that timer's signal waits until the thread has run its own code for 10 ms, or makes a call (`linux/src/signal/flood.rs`).
 
+**Open.** That fix keeps the thread from stopping, but it can still crawl. In a run of the gate at db234475, one try did not end in its minute. On a quiet host, 4 of 8 single runs took over 30 s, and the fastest took 5.
+At d247868e 1 of 6 did, so it is not new. With no timer, 22 of 22 took 3 to 6 s. The handler runs only 30 to 60 times, so each signal costs up to half a second. Where that goes was not found.
+
+| Built, and taken out again | Runs |
+|---|---|
+| A respite of up to 100 ms, by the time lost since the last | 18 took from 3 s to over 30 |
+| That, also after any delivery of over 50 ms, and kept through later pokes | 14 took from 4 s to over 25 |
+
+Left to try: do not let stays hold up the node's own threads at every call. The case is unchanged, and mostly holds.
+
 **Test.** `tests/bugs/cases/timer-stops-a-thread-among-stays`.
 
 **Cost.** Such a timer has more overruns.

@@ -124,3 +124,5 @@ Three runs of the gate were begun on a host whose load was 100 to 150. None was 
 | At 660ccda9, ended by hand | Ten tests of stops, with `wtdbg2`. Their messages were lost | That commit had a deadlock at a stop, which b9dcd47e mends. All 224 of the command's tests passed at 8595aa54 |
 
 `sqlite_keeps_its_databases`, which had once failed for no known reason, passed 581 times at 03a3a16b, six at a time on four busy cores.
+
+On a quiet host, the gate at db234475 passed 4,429 tests and failed one. That showed [an older bug to be only partly fixed](../bugs/timer-stops-a-thread-among-stays.md), and it is open again.
