@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `tests/bugs/cases/own-left-segment-halts-a-recovery`.
+
+Its first form watched for the segment, and raced the copy with its kill. It now holds the copy after the first piece, with a preloaded library, until the worker has gone. Its demands are the same. It showed the bug in 3 of 3 runs with the fix taken out.

@@ -11,3 +11,5 @@
 **Cost.** Such a stop loses the work since the last checkpoint.
 
 **Test.** `tests/bugs/cases/stop-saves-a-program-that-saw-its-target-gone`.
+
+Its first form gave no verdict if the program took 0.7 s to find the name gone. Such a trial is now judged too, and another follows, since one must still be that quick. The program also reads the file before it says that it is waiting, where the case had slept. It shows the bug in 0.2.0.

@@ -1,9 +1,10 @@
 # A job of turns.c, whose steps "meet X" let a case act between the others.
 build turns
 mkdir ../signs
-run() { "$ts" run --nodes 2 --job-dir "$dir/job" --checkpoint-every 1000h ${options:-} -- "$dir/turns" "${steps[@]}" >"$dir/out" 2>"$dir/err" & job=$!; }
+# The log is emptied here: the shell that `&` forks may be late to, and `at` would then read the last run's.
+run() { : >"$dir/err"; "$ts" run --nodes 2 --job-dir "$dir/job" --checkpoint-every 1000h ${options:-} -- "$dir/turns" "${steps[@]}" >"$dir/out" 2>"$dir/err" & job=$!; }
 begin() { steps=("$@"); run; }
-resume() { "$ts" resume "$dir/job" "$@" >>"$dir/out" 2>"$dir/err" & job=$!; }
+resume() { : >"$dir/err"; "$ts" resume "$dir/job" "$@" >>"$dir/out" 2>"$dir/err" & job=$!; }
 has_said() { [ "$(grep -cx "$1" "$dir/err")" -ge "${2:-1}" ]; }
 at() { within 40 has_said "$1" || unsure "the program did not get to $1: $(cat "$dir/err")"; }
 pass() { for sign; do touch "../signs/$sign"; done; }

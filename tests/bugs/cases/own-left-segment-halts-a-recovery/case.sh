@@ -10,8 +10,8 @@
 # Repeats: 4 of 4 runs, and 2 of 2 with FAIL=1, where 0.2.0 holds; the control 0 of 3
 needs_root; needs unshare
 [ -n "${IS_APART:-}" ] || IS_APART=1 exec unshare -i bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
-build job
-"$ts" run --nodes 2 --placement spread --job-dir "$dir/job.d" -- "$dir/job" 2> >(tee "$dir/err" >&2) & job=$!
+build job; build hold -shared -fPIC
+HOLD=$dir/copy LD_PRELOAD=$dir/hold "$ts" run --nodes 2 --placement spread --job-dir "$dir/job.d" -- "$dir/job" 2> >(tee "$dir/err" >&2) & job=$!
 within 60 grep -q filled "$dir/err" && "$ts" checkpoint "$dir/job.d" || unsure "no checkpoint"
 victim=$("$ts" status "$dir/job.d" --json | python3 -c "import json,sys; print(json.load(sys.stdin)['nodes'][1]['pids'][-1])")
 if [ -n "${FAIL:-}" ]; then
@@ -20,12 +20,13 @@ if [ -n "${FAIL:-}" ]; then
 elif [ -n "${CONTROL:-}" ]; then
   kill -9 $victim; touch ../go
 else
-  touch ../go; end=$((SECONDS + 30))
-  until [[ $(</proc/sysvipc/shm) == *' 67108864 '* ]]; do [ $SECONDS -lt $end ] || unsure "no segment came"; done
-  kill -9 $victim
+  mkdir ../copy; touch ../go
+  within 30 test -e ../copy/held && grep -q ' 67108864 ' /proc/sysvipc/shm || unsure "no segment came"
+  kill -9 $victim; within 30 gone $victim || unsure "the worker outlives SIGKILL"
+  mv ../copy ../let-go
 fi
 ends 60 $job || unsure "it does not end"
-grep -q "lost node" "$dir/err" || [ -n "${FAIL:-}" ] || unsure "the fault came too late"
+[ -n "${FAIL:-}" ] || within 10 grep -q "lost node" "$dir/err" || unsure "the fault came too late"
 [ $status = 0 ] && holds "it finished"
 within 2 grep -q 'has already' "$dir/err" && bug "status $status: $(tail -n 1 "$dir/err")"
 unsure "status $status"

@@ -14,6 +14,7 @@ mkdir "$dir/tools" "$dir/signs"
 cat >"$dir/tools/p.py" <<'END'
 import os, sys, time
 out = open("result", "w"); print(500, file=out, flush=True)
+earlier = int(open("result").read())
 os.write(2, b"waiting\n")
 while not os.path.exists(sys.argv[2]):
     try: earlier = int(open("result").read())
@@ -24,16 +25,20 @@ while not os.path.exists(sys.argv[2]):
 print(earlier + 1, file=out)
 END
 run() { exec "$ts" run -n 2 --job-dir "$dir/job" --checkpoint-every 1000h -- /usr/bin/python3 "$dir/tools/p.py" result "$dir/signs/go"; }
-run 2>"$dir/err" & job=$!
-within 60 grep -q waiting "$dir/err" && sleep .2 && within 30 checkpoint || unsure "no checkpoint"
-if [ -z "${CONTROL:-}" ]; then
-  rm result; began=${EPOCHREALTIME/[.,]/}
-  until grep -q missed "$dir/err"; do ((${EPOCHREALTIME/[.,]/} - began < 700000)) || unsure "the program was too slow to look"; done
-fi
-kill $job; ends 40 $job && [ $status = 143 ] || unsure "it did not stop"
-run 2>"$dir/err2" & job=$!
-within 60 eval 'checkpoint || gone $job' || unsure "it did not go on"; touch "$dir/signs/go"
-ends 60 $job || unsure "it did not end"
-[ $status != 125 ] || holds "it is refused: $(tail -n 1 "$dir/err2")"
-[ "$status $(xargs <result)" = "0 500 501" ] || bug "status $status with $(xargs <result), and natively 500 501"
-holds "the native answer"
+trial() {
+  [ ! -e "$dir/job" ] || "$ts" remove "$dir/job"
+  rm -f result "$dir"/{err,signs/go}
+  run 2>"$dir/err" & job=$!
+  within 60 grep -q waiting "$dir/err" && within 30 checkpoint || unsure "no checkpoint"
+  began=${EPOCHREALTIME/[.,]/}
+  if [ -z "${CONTROL:-}" ]; then rm result; within 30 grep -q missed "$dir/err" || unsure "the program did not look"; fi
+  took=$((${EPOCHREALTIME/[.,]/} - began))
+  kill $job; ends 40 $job && [ $status = 143 ] || unsure "it did not stop"
+  run 2>"$dir/err2" & job=$!
+  within 60 eval 'checkpoint || gone $job' || unsure "it did not go on"; touch "$dir/signs/go"
+  ends 60 $job || unsure "it did not end"
+  [[ $status = 125 || "$status $(xargs <result)" = "0 500 501" ]] || bug "status $status with $(xargs <result), and natively 500 501"
+}
+# Every trial must be right. But a stop counts as the reason for a deletion only for a second, so one must be quick too.
+for _ in {1..10}; do trial; ((took >= 700000)) || holds "the native answer, or a refusal"; done
+unsure "the program was too slow to look"
