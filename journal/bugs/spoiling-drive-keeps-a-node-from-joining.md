@@ -6,6 +6,8 @@
 
 **Cause.** A node joins at a checkpoint. The bad drive is one of the last two, so it cannot be left out, and each attempt fails when its copy is read back. Before that fix, the checkpoint would have been confirmed with a spoiled copy, which is worse.
 
-**Open.** No fix has been built. The newcomer's store could be borrowed first, as it is beside a full disk, and the bad one then left out.
+**Fix.** If a disk has failed and had to be kept, the newcomer's store is borrowed, as it is beside a full disk. The bad one can then be left out, and the attempt is made again.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/spoiling-drive-keeps-a-node-from-joining`.

@@ -1,4 +1,4 @@
-//! Lets a job that is down to one machine, or one disk with room, take the checkpoint at which another joins.
+//! Lets a job that is down to one machine, or one good disk, take the checkpoint at which another joins.
 //!
 //! The newcomer's store is taken into use before its node is, just as a mended one would be.
 
@@ -10,9 +10,9 @@ use crate::commit::roll_call::mend_ledger;
 use crate::pool::{Joiner, Member, mirror_of};
 
 impl Coordinator {
-    /// Whether checkpoints are failing for lack of room, and a newcomer's store might have it.
-    pub fn wants_more_room(&self) -> bool {
-        self.has_met_full_disk && self.mirrors.is_none()
+    /// Whether checkpoints are failing for lack of a sound disk with room, which a newcomer might have.
+    pub fn wants_another_disk(&self) -> bool {
+        self.has_met_bad_disk && self.mirrors.is_none()
     }
 
     /// Says whether there are now two machines. That lasts until the stores are next checked.

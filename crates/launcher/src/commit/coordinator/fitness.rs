@@ -141,7 +141,7 @@ impl Coordinator {
             return true;
         }
         let Some(error @ store::Error::At { store, cause }) = of_store(error) else { return false };
-        self.has_met_full_disk |= *cause == Cause::Full;
+        self.has_met_bad_disk |= *cause == Cause::Full;
         // A mirror may show room and yet take nothing, and no node needs its own.
         let is_mirrors = self.store_at(store).is_some_and(|it| is_mirror(&it.name));
         match is_mirrors && !error.is_fenced() || error.is_of_disk() {
@@ -213,6 +213,7 @@ impl Coordinator {
         // A successor can no longer tell from the stores that every worker has ended.
         let has_member = names.iter().any(|name| !is_mirror(name));
         if !self.can_spare(&names) || has_member && self.warn_successors().is_err() {
+            self.has_met_bad_disk = true;
             return false;
         }
         failures.iter().for_each(warn_of_left_out);

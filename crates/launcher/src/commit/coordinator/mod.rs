@@ -1,10 +1,11 @@
 //! One epoch's dealings with the stores. Every call blocks, for as long as a store may be silent.
 //!
 //! This file knows which stores there are, and `fitness` and `borrowing` change that. `striping`
-//! chooses among them, and `steps` opens and commits at them.
+//! chooses among them by their `room`, and `steps` opens and commits at them.
 
 mod borrowing;
 mod fitness;
+mod room;
 mod steps;
 mod striping;
 
@@ -41,8 +42,10 @@ pub struct Coordinator {
     mirrors: Option<Mirrors>,
     /// That of a node which is about to join a job that lacks a second disk. It counts as a member's.
     borrowed: Option<Member>,
-    /// A disk has been too full for a task since the last commit.
-    has_met_full_disk: bool,
+    /// Since the last commit, a disk has been too full for a task, or has failed and had to be kept.
+    has_met_bad_disk: bool,
+    /// Those that count as full for now, whatever room they show.
+    passed_over: BTreeSet<Identity>,
     /// Some former member has been told in this epoch to delete all that it has.
     has_dismissed: bool,
     /// Other stores that can be reached, and may hold something.
@@ -100,7 +103,8 @@ impl Coordinator {
             members,
             mirrors: None,
             borrowed: None,
-            has_met_full_disk: false,
+            has_met_bad_disk: false,
+            passed_over: BTreeSet::new(),
             has_dismissed: false,
             formers,
             left_behind: Vec::new(),

@@ -72,7 +72,7 @@ impl Coordinator {
         let block = self.write(checkpoint, Author::Manifest, &record::encode(stage))?;
         let step = self.leader.commit(Saved { checkpoint, manifest: block }, stage.needs(&block));
         self.follow(step, matches!(stage, Stage::Running(_)).into())?;
-        self.has_met_full_disk = false;
+        self.has_met_bad_disk = false;
         if self.in_use().eq(&self.members) && self.keeper.record().may_lack_store {
             // If this fails, a successor only waits longer.
             let _ = self.keeper.update(|record| record.may_lack_store = false);
@@ -193,7 +193,7 @@ impl Coordinator {
         self.join_leavers(&mut inventories);
         let (mut machines, mut domains, ring) = (BTreeMap::new(), BTreeMap::new(), self.ring());
         let shelf = |(name, inventory): (Identity, Inventory)| {
-            let (next, room_bytes) = (machines.len(), inventory.room_bytes());
+            let (next, room_bytes) = (machines.len(), self.room_at(&name).unwrap_or(0));
             let machine = *machines.entry(inventory.machine).or_insert(next);
             let domain =
                 inventory.domain.map_or(machine, |it| *domains.entry(it).or_insert(machine));

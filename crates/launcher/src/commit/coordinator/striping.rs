@@ -26,13 +26,19 @@ const AMPLE_BYTES: u64 = 2 << 30;
 pub struct Berth {
     domain: Option<String>,
     disk: Option<Disk>,
-    room_bytes: u64,
+    pub room_bytes: u64,
 }
 
 impl Berth {
     pub fn of(store: &Inventory) -> Berth {
         let (domain, disk) = (store.domain.clone(), store.disk.clone());
         Berth { domain, disk, room_bytes: store.room_bytes() }
+    }
+
+    /// Whether it is on the other's disk.
+    pub fn is_on(&self, other: &Berth) -> bool {
+        let both = self.disk.as_ref().zip(other.disk.as_ref());
+        both.is_some_and(|(a, b)| a.bytes == b.bytes && a.may_share_room(b))
     }
 }
 
@@ -50,7 +56,7 @@ impl Coordinator {
     /// room, or half as much as the best.
     pub(super) fn roomy_place(&self) -> usize {
         let (count, replica) = (self.members.len(), self.replicas());
-        let room_at = |it: &Member| self.berths.get(&it.store).map_or(0, |it| it.room_bytes);
+        let room_at = |it: &Member| self.room_at(&it.store).unwrap_or(0);
         let room = |place| {
             let second = replica(place).map_or(u64::MAX, |it| room_at(it.1));
             (place, room_at(&self.members[self.first_for(place)]).min(second))
@@ -69,7 +75,7 @@ impl Coordinator {
         spoken_for: &mut BTreeMap<String, u64>,
     ) -> Result<(Writer, u64)> {
         let room_at = |it: &&Member| {
-            let room = self.berths.get(&it.store).map_or(u64::MAX, |it| it.room_bytes);
+            let room = self.room_at(&it.store).unwrap_or(u64::MAX);
             room.saturating_sub(spoken_for.get(&it.address).copied().unwrap_or(0))
         };
         let room = |&place: &usize| self.pair(place).iter().map(room_at).min().unwrap_or(0);
@@ -112,7 +118,7 @@ impl Coordinator {
             let borrowed = self.borrowed.as_ref().filter(is_elsewhere);
             let partner = ring
                 .partner(first, others)
-                .filter(|_| borrowed.is_none() || !self.wants_more_room());
+                .filter(|_| borrowed.is_none() || !self.wants_another_disk());
             let other = match partner {
                 Some(other) => (places[other], &self.members[places[other]]),
                 None if self.mirrors.is_some() && self.has_one_host() => {
@@ -179,12 +185,8 @@ impl Coordinator {
         let mut disks = Vec::<Berth>::new();
         let place = |store: &&Member| {
             let berth = self.berths.get(&store.store).cloned().unwrap_or_default();
-            let is_same = |other: &Berth| {
-                let both = berth.disk.as_ref().zip(other.disk.as_ref());
-                both.is_some_and(|(a, b)| a.bytes == b.bytes && a.may_share_room(b))
-            };
-            disks.iter().position(is_same).unwrap_or_else(|| {
-                disks.push(berth);
+            disks.iter().position(|other| berth.is_on(other)).unwrap_or_else(|| {
+                disks.push(Berth { room_bytes: self.room_at(&store.store).unwrap_or(0), ..berth });
                 disks.len() - 1
             })
         };

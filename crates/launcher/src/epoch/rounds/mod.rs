@@ -186,10 +186,11 @@ impl Rounds {
             }
             for _ in 0..RETRIES {
                 let may_pass = |error| {
-                    is_dropped_connection(error)
+                    self.coordinator.pass_over_full_disk(error)
+                        || is_dropped_connection(error)
                         || self.coordinator.has_changed
                         || matches!(operation, Operation::Join(_))
-                            && self.coordinator.wants_more_room()
+                            && self.coordinator.wants_another_disk()
                 };
                 if !outcome.as_ref().is_err_and(may_pass) || self.is_answered(order.as_ref()) {
                     break;
@@ -206,6 +207,7 @@ impl Rounds {
                 self.inspect_if_due();
                 outcome = self.take(order.as_ref());
             }
+            self.coordinator.believe_all_disks();
             if outcome.as_ref().is_err_and(Error::is::<LetGo>) {
                 // The disk was only slow. The order is taken up again, unless it has been answered.
                 self.patience *= 4;

@@ -43,7 +43,7 @@ impl Rounds {
         }
         let mut has_two_machines = self.coordinator.check_machines()?;
         if let Operation::Join(joiner) = operation
-            && (!has_two_machines || self.coordinator.wants_more_room())
+            && (!has_two_machines || self.coordinator.wants_another_disk())
         {
             has_two_machines |= self.coordinator.borrow_store_of(joiner)?;
         }
