@@ -17,9 +17,6 @@ use crate::files::request::Outcome;
 const PAGES_PER_GROUP: usize = 64;
 const GROUP: u64 = PAGES_PER_GROUP as u64 * PAGE_SIZE;
 
-/// So many can be compared in a millisecond or two.
-const FEW_GROUPS: usize = 32;
-
 type Hashes = [Option<NonZeroU64>; PAGES_PER_GROUP];
 
 #[derive(Default)]
@@ -47,10 +44,6 @@ impl ReadPages {
 
     pub fn has_any(&self, id: FileId) -> bool {
         self.first_group(id, 0..u64::MAX).is_some()
-    }
-
-    pub fn are_few(&self, id: FileId) -> bool {
-        self.groups.lock().range((id, 0)..(id, u64::MAX)).nth(FEW_GROUPS).is_none()
     }
 
     /// The offset of a page among these bytes that the file no longer has as it was read.

@@ -13,7 +13,7 @@ use std::sync::Weak;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use rustix::fs::{Stat, fstat};
+use rustix::fs::{Mode, Stat, fstat};
 use rustix::process::geteuid;
 use tessellate_hostfs::is_settled;
 use tessellate_linux::calls::{
@@ -37,6 +37,8 @@ const RESPITE_PER_ERRAND: u32 = 3;
 const LONGEST_RESPITE: Duration = Duration::from_secs(2);
 /// For a store that another process may be polling for.
 const LONGEST_UNSAVED: Duration = Duration::from_secs(2);
+/// Once calls have waited so long for looks at one file, a warning names it.
+const COSTLY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Watch {
@@ -77,6 +79,8 @@ struct Watched {
     may_be_private: bool,
     /// Its private mappings are.
     is_behind: bool,
+    /// How long calls have waited for looks at it.
+    cost: Duration,
 }
 
 /// How hard a look tries.
@@ -84,7 +88,7 @@ struct Watched {
 enum Depth {
     Times,
     /// If those may not tell, and somebody has the file open to write, it compares what was only read.
-    /// The other pages are compared when they are saved. A few of another user's file always are.
+    /// The other pages are compared when they are saved. All are, if another user can store to it.
     ReadPages,
     AllPages,
 }
@@ -99,6 +103,14 @@ fn stamp_of(status: Stat) -> Stamp {
 fn is_worth_watching(file: &Description) -> bool {
     let path = file.path().unwrap_or_default();
     !path.starts_with(b"/usr/lib") && !path.starts_with(b"/memfd:tessellate") && !is_code(file)
+}
+
+/// If so, `/proc` may not show who can store to it. Nor does a lease, unless the job only reads a file
+/// of its own. An access list shows in the group's rights.
+fn is_open_to_other_users(file: &Description, status: &Stat) -> bool {
+    status.st_uid != geteuid().as_raw()
+        || Mode::from_raw_mode(status.st_mode).intersects(Mode::WGRP | Mode::WOTH)
+            && !is_memory_file(file)
 }
 
 impl Watch {
@@ -191,6 +203,7 @@ impl MappedFiles {
                 is_changed: false,
                 may_be_private: false,
                 is_behind: false,
+                cost: Duration::ZERO,
             };
             self.watch.lock().files.entry(id).or_insert(new);
         }
@@ -317,6 +330,11 @@ impl MappedFiles {
         files.into_iter().map(|(id, _)| id).collect()
     }
 
+    fn has_many_baselines(&self, id: FileId) -> bool {
+        let baselines = self.baselines.lock();
+        !baselines.are_few() && baselines.first_page(id, 0).is_some()
+    }
+
     fn look(&self, id: FileId, depth: Depth) {
         self.look_and_time(id, depth, |_| false);
     }
@@ -336,16 +354,14 @@ impl MappedFiles {
         if is_copied && !is_changed && !was_timed && depth != Depth::Times {
             let has_read = self.read_pages.has_any(id);
             let has_left_read = || self.read_pages.find_changed(id, &file, WHOLE_FILE).is_some();
-            is_timed = has_read && is_settled(&status) && make_timed(&file);
+            let is_open = is_open_to_other_users(&file, &status);
+            let is_worth_timing = has_read || is_open && self.has_many_baselines(id);
+            is_timed = is_worth_timing && is_settled(&status) && make_timed(&file);
             is_changed = match depth {
                 Depth::AllPages => has_left_read() || self.has_left_baselines(id, &file),
                 _ => {
-                    // Neither a lease nor `/proc` may show that its owner can store to it.
-                    let is_foreign = status.st_uid != geteuid().as_raw();
-                    let is_unknown = || is_foreign && self.read_pages.are_few(id);
-                    let few_are_unknown = is_foreign && self.baselines.lock().are_few();
-                    has_read && has_writer(&file).unwrap_or_else(is_unknown) && has_left_read()
-                        || few_are_unknown && self.has_left_baselines(id, &file)
+                    has_read && has_writer(&file).unwrap_or(is_open) && has_left_read()
+                        || is_open && self.has_left_baselines(id, &file)
                 }
             };
         }
@@ -414,7 +430,9 @@ impl OriginState {
             for id in mapped.files_to_look_at(self) {
                 // Its change may have been undone by the next periodic look.
                 let is_in_doubt = mapped.watch.lock().stored_by_others.contains(&id);
+                let began = Instant::now();
                 mapped.look(id, if is_in_doubt { Depth::AllPages } else { depth });
+                self.note_cost(id, began.elapsed());
             }
         }
         let mut watch = mapped.watch.lock();
@@ -439,6 +457,22 @@ impl OriginState {
                 self.ask_to_read_files(thread);
             }
             _ => {}
+        }
+    }
+
+    /// Without a warning the job would only seem to hang.
+    fn note_cost(&self, id: FileId, took: Duration) {
+        let mapped = &self.files.mapped;
+        let has_become_costly = mapped.watch.lock().files.get_mut(&id).is_some_and(|it| {
+            it.cost += took;
+            (COSTLY..COSTLY + took).contains(&it.cost)
+        });
+        if has_become_costly && let Some(file) = mapped.reader(id) {
+            self.events.warn(&format!(
+                "calls are slow, since each compares the mapped file {} in case another process \
+                 has stored to it. If none does, use a copy that is yours and that only you can write",
+                file.path().unwrap_or_default().escape_ascii()
+            ));
         }
     }
 
