@@ -8,16 +8,21 @@
 
 **Fix.** When several returns from a handler in a row lead straight to a timer's handler, that timer's signal waits until the thread has run its own code for 10 ms, or makes a call (`linux/src/signal/flood.rs`).
 
-**Open.** That fix keeps the thread from stopping, but it can still crawl. In a run of the gate at db234475, one try did not end in its minute. On a quiet host, 4 of 8 single runs took over 30 s, and the fastest took 5.
-At d247868e 1 of 6 did, so it is not new. With no timer, 22 of 22 took 3 to 6 s. The handler runs only 30 to 60 times, so each signal costs up to half a second. Where that goes was not found.
+That kept the thread from stopping, but it could still crawl: 4 of 8 runs took over 30 s. A trace of each of its turns on the core showed two more causes.
 
-| Built, and taken out again | Runs |
+- A thread on a stay keeps its core for up to 5 ms. One of node 0's own had to give way to the next of them after 0.1 to 0.3 ms, so it had under 1% of the time. Now a quarter of the time that stays run while threads wait is owed to the node's own threads. The next that is told to give way may keep its core for that long, up to 20 ms (`policy/src/visits/amends.rs`).
+- A signal's kick stayed pending while the thread queued. It then found the thread where it had been let go, so that was taken for a spinner, and went behind all others for up to 0.6 s. A poke now counts as a wait (`worker/src/guest/mod.rs`).
+
+With no timer the case was quick only because the stays had died down by the time that the main thread began.
+
+| Built | Runs, of which 3 s are a sleep |
 |---|---|
-| A respite of up to 100 ms, by the time lost since the last | 18 took from 3 s to over 30 |
-| That, also after any delivery of over 50 ms, and kept through later pokes | 14 took from 4 s to over 25 |
-
-Left to try: do not let stays hold up the node's own threads at every call. The case is unchanged, and mostly holds.
+| A respite of up to 100 ms, by the time lost since the last. Taken out again | 18 took from 3 s to over 30 |
+| That, also after any delivery of over 50 ms, and kept through later pokes. Taken out again | 14 took from 4 s to over 25 |
+| Amends, but asked for before the interrupt that makes a thread give way, so seldom taken | 6 took from 5 to 20 s |
+| Only the poke as a wait | 5 of 10 took over 30 s |
+| Amends, and the poke as a wait | 16 took from 3.5 to 7.7 s |
 
 **Test.** `tests/bugs/cases/timer-stops-a-thread-among-stays`.
 
-**Cost.** Such a timer has more overruns.
+**Cost.** Such a timer has more overruns. While node 0's own threads compute on all of its cores, stays may lose a fifth of its time to them.

@@ -6,6 +6,7 @@
 //! With several threads away for each core, only a core's share of `v` counts. A busy host lengthens `v` for all.
 //! The host counts the nodes, in [`Crowds`]. A node's [`Habits`] say which pages are worth a try.
 
+mod amends;
 mod crowds;
 mod needs;
 mod strays;
@@ -13,6 +14,7 @@ mod summons;
 
 use std::time::Duration;
 
+pub use amends::Amends;
 pub use crowds::{Crowds, SweptPages};
 pub use needs::{Needs, Pointers};
 use rustc_hash::FxHashMap;

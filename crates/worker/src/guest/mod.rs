@@ -188,9 +188,9 @@ impl Guest {
         self.traveller.on_arrival(&mut self.faults, &thread);
         loop {
             let holds = || faults.sections.is_any_held_by(self.tid, thread.registers.fs_base);
-            match self.traveller.stay.as_mut().is_some_and(|stay| stay.keeps_core()) {
-                true => self.mailbox.admission().take_interrupt(),
-                false => self.mailbox.admission().pause(holds),
+            self.mailbox.admission().take_interrupt();
+            if !self.traveller.keeps_core() {
+                self.mailbox.admission().pause(holds);
             }
             if std::mem::take(&mut self.origin.has_read_in_bulk) {
                 self.let_links_drain();
@@ -221,7 +221,11 @@ impl Guest {
                     Flow::Resume
                 }
                 Some(id) => child::advance(self, id, &mut thread, is_poked),
-                None if is_poked => thread.on_poke(self),
+                None if is_poked => {
+                    // If its kick is yet to come, that will find the thread where it was.
+                    self.spin.on_wait();
+                    thread.on_poke(self)
+                }
                 None if !thread.knows_cores() => {
                     let core = thread.only_core(self);
                     self.confine(core);

@@ -28,7 +28,7 @@ use errand::{Errand, Errands};
 use host::Host;
 use rustc_hash::FxHashMap;
 use stay::Places;
-use tessellate_policy::visits::{AFTER_SUMMONS, Habits, MEETING_PLACE, SweptPages};
+use tessellate_policy::visits::{AFTER_SUMMONS, Amends, Habits, MEETING_PLACE, SweptPages};
 use tessellate_protocol::futex::{Answer, Op};
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Access, Addr, JobTime, NodeId, Page, Region, Sharing, Tid};
@@ -58,6 +58,7 @@ pub struct Visits {
     summoned_until: AtomicU64,
     /// How many of this node's threads are on visits.
     away: AtomicU32,
+    amends: Amends,
     /// Its lock comes before all others.
     host: Mutex<Host>,
     /// For whoever has the host's lock, so that no handler waits for it.
@@ -82,7 +83,7 @@ impl Visits {
         lease: Arc<Lease>,
     ) -> Visits {
         let (habits, swept, away, host, inbox, errands, relief) = Default::default();
-        let (places, expected, absent, summoned_until) = Default::default();
+        let (places, expected, absent, summoned_until, amends) = Default::default();
         Visits {
             parts,
             mailboxes,
@@ -95,6 +96,7 @@ impl Visits {
             absent,
             summoned_until,
             away,
+            amends,
             host,
             inbox,
             errands,

@@ -10,7 +10,7 @@ use antidote::Mutex;
 use rustc_hash::FxHashMap;
 use tessellate_figures::Doing;
 use tessellate_policy::sections::names_holder;
-use tessellate_policy::visits::{Needs, Pointers};
+use tessellate_policy::visits::{Amends, Needs, Pointers};
 use tessellate_sys::{PageFault, Trap};
 use tessellate_types::{Access, Addr, JobTime, Page, Registers, Tid};
 
@@ -51,6 +51,7 @@ struct Place {
 pub struct Stay {
     pub pass: Pass,
     parts: &'static Parts,
+    amends: &'static Amends,
     thread: Tid,
     place: SharedPlace,
     pointers: Pointers,
@@ -81,6 +82,7 @@ impl Stay {
         Stay {
             pass,
             parts: &visits.parts,
+            amends: &visits.amends,
             thread,
             place: visits.places.lock().get([pass.lock.0, depth, registers.rip], now),
             pointers: Pointers::new(thread, registers),
@@ -166,7 +168,11 @@ impl Stay {
 
     /// The registers are those that the thread was let go with, and those that it was found with.
     pub fn on_trap(&mut self, faults: &mut Faults, [let_go, found]: [&Registers; 2], trap: &Trap) {
-        self.has_run += self.parts.link.now().since(self.let_go_at);
+        let ran = self.parts.link.now().since(self.let_go_at);
+        self.has_run += ran;
+        if self.parts.link.cores.is_crowded() {
+            self.amends.on_stay(ran);
+        }
         match trap {
             // A wait on a condition variable ends with the lock, too.
             Trap::Syscall if found.rax == libc::SYS_futex as u64 => {

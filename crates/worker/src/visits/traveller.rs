@@ -11,7 +11,7 @@ use tessellate_policy::splitting::LOCK_APPROACH;
 use tessellate_policy::visits::{Budget, MEETING_PLACE, approaches_lock};
 use tessellate_sys::{Addition, Cause, PageFault, Vcpu};
 use tessellate_trace::{self as trace, Event};
-use tessellate_types::{Access, Addr, NodeId, PAGE_SIZE, Page, Registers, Span};
+use tessellate_types::{Access, Addr, JobTime, NodeId, PAGE_SIZE, Page, Registers, Span};
 use tessellate_visit::{Patch, Sweep, Terms, Visitor};
 use tessellate_wire::{ThreadImage, Visiting};
 
@@ -55,6 +55,8 @@ pub struct Traveller {
     unfinished: Option<Journey>,
     /// From its last visit, until its next fault.
     sweep: Sweep,
+    /// It has taken amends, and need not give way before this.
+    keeps_core_until: JobTime,
 }
 
 /// What a thread has learnt. That waits on its node while it is away in person.
@@ -99,7 +101,22 @@ impl Traveller {
             was_interrupted,
             sweep,
             unfinished,
+            keeps_core_until: JobTime(0),
         }
+    }
+
+    /// Whether it goes on even if it has been told to give way.
+    pub fn keeps_core(&mut self) -> bool {
+        if let Some(stay) = &mut self.stay {
+            return stay.keeps_core();
+        } else if !self.mailbox.admission().must_give_way() {
+            return false;
+        }
+        let now = self.visits.parts.link.now();
+        if self.keeps_core_until <= now {
+            self.keeps_core_until = now + self.visits.amends.take();
+        }
+        now < self.keeps_core_until
     }
 
     /// Serves a fault of the thread's own code, by a visit or else by fetching the page.
