@@ -23,6 +23,8 @@ With no timer the case was quick only because the stays had died down by the tim
 | Only the poke as a wait | 5 of 10 took over 30 s |
 | Amends, and the poke as a wait | 16 took from 3.5 to 7.7 s |
 
+The case then held in 24 of 24 runs on a busy host. Its three tries took 11 to 24 s together, and each may take 60.
+
 **Test.** `tests/bugs/cases/timer-stops-a-thread-among-stays`.
 
 **Cost.** Such a timer has more overruns. While node 0's own threads compute on all of its cores, stays may lose a fifth of its time to them.

@@ -31,6 +31,11 @@ fn taken(key: i32) -> String {
     )
 }
 
+fn in_job(segment: &SharedSegment) -> Option<Span> {
+    let span = Span::at(segment.kept_at, segment.bytes.len()).page_aligned();
+    (segment.kept_at != Addr::NULL).then_some(span)
+}
+
 impl Segments {
     /// Reserves the keys of these segments and the `new` one, and no others.
     pub fn reserve_keys(&self, new: Option<i32>) -> anyhow::Result<()> {
@@ -129,11 +134,22 @@ impl Segments {
         Ok(answer)
     }
 
-    /// The addresses in the job's own process of those that a later program could find.
-    pub fn kept(&self) -> impl Iterator<Item = Range<Addr>> {
-        let keyed = self.all.values().filter(|it| it.key != libc::IPC_PRIVATE);
-        let spans = keyed.map(|it| Span::at(it.kept_at, it.bytes.len()).page_aligned());
-        spans.filter(|it| it.start != Addr::NULL).map(|it| it.start..it.end)
+    /// The addresses in the job's own process of those that it may attach again, or a later program find.
+    pub fn kept(&self, job: Tid) -> impl Iterator<Item = Range<Addr>> {
+        let is_kept = move |it: &&SharedSegment| {
+            it.key != libc::IPC_PRIVATE || !it.is_removed && it.holders.contains_key(&job)
+        };
+        self.all.values().filter(is_kept).filter_map(in_job).map(|it| it.start..it.end)
+    }
+
+    /// To unmap all of a segment detaches it.
+    pub fn note_unmapped(&mut self, job: Tid, span: Span) {
+        for segment in
+            self.all.values_mut().filter(|it| in_job(it).is_some_and(|it| span.covers(it)))
+        {
+            segment.holders.entry(job).and_modify(|count| *count = count.saturating_sub(1));
+        }
+        self.all.retain(|_, it| !it.is_gone());
     }
 
     pub fn inherit(&mut self, parent: Tid, child: Tid) {

@@ -15,8 +15,9 @@ use crate::table::{Fate, Notice, Table};
 pub trait RealProcesses {
     /// The pid of a forked child's placeholder.
     fn placeholder(&self, child: Tid) -> Option<i32>;
-    /// Those of the commands and all their descendants that are in the program's group.
-    fn commands_in_own_group(&self) -> Vec<i32>;
+    /// Those of the commands and all their descendants that are in `group`, which is the program's or
+    /// the one that it has left.
+    fn commands_in_own_group(&self, table: &Table, group: Tid) -> Vec<i32>;
 }
 
 /// Returns whether it was for the sender's own process as a whole.
@@ -113,7 +114,7 @@ fn send_to_group(
     members.iter().for_each(|&it| table.signal_as_if_running(it, message.signal()));
     if is_launchers(table, group) {
         // The kernel would also reach the launcher and its nodes.
-        for pid in real.commands_in_own_group() {
+        for pid in real.commands_in_own_group(table, group) {
             let _ = send_real(pid, message);
         }
         table.warn("kill: a signal for the program's own group reaches only the job's processes");

@@ -135,7 +135,7 @@ impl Table {
     /// The job's memory that separate children use as it is.
     /// By a child, or by a segment.
     fn needed(&self) -> RangeSet<Addr> {
-        self.shared().into_iter().chain(self.segments.kept()).collect()
+        self.shared().into_iter().chain(self.segments.kept(self.job)).collect()
     }
 
     fn shared(&self) -> RangeSet<Addr> {
@@ -155,6 +155,7 @@ impl Table {
 
     /// Returns whether the span must stay mapped. If not, the caller unmaps it.
     pub fn abandon(&mut self, span: Span) -> bool {
+        self.segments.note_unmapped(self.job, span);
         let is_needed = self.needed().overlaps(&(span.start..span.end));
         let mut abandoned = RangeSet::from_iter(self.abandoned.drain(..));
         match is_needed {

@@ -81,6 +81,8 @@ impl Marks {
     pub const HIDDEN: Marks = Marks(16);
     /// Linux would not have it mapped: it is a detached segment, or is kept only for another's sake.
     pub const UNCOUNTED: Marks = Marks(32);
+    /// System V shared memory that the process may attach.
+    pub const SEGMENT: Marks = Marks(64);
 
     pub fn has_any(self, other: Marks) -> bool {
         self.0 & other.0 != 0

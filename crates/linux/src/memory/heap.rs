@@ -4,8 +4,8 @@ use tessellate_types::{Addr, Mapping, Prot, Span, USER_SPACE};
 
 use super::layout::STACK_AREA;
 use super::{Contents, commit, limits, map};
+use crate::Place;
 use crate::context::{Context, SysResult};
-use crate::{Errno, Place};
 
 /// It reports failure by returning the old break.
 pub fn brk(cx: &mut Context, wanted: Addr) -> SysResult {
@@ -20,14 +20,15 @@ pub fn brk(cx: &mut Context, wanted: Addr) -> SysResult {
     Ok(wanted.0)
 }
 
-fn resize(cx: &mut Context, old_end: Addr, new_end: Addr) -> Result<(), Errno> {
+fn resize(cx: &mut Context, old_end: Addr, new_end: Addr) -> SysResult<()> {
     if new_end > old_end {
         let len = new_end - old_end;
         commit(cx, len)?;
         let marks = limits::current_terms(cx).future_lock;
         let mapping = Mapping { marks, ..Mapping::anonymous(Prot::READ_WRITE) };
-        limits::admit(cx, limits::sizes(mapping, len), &[])?;
-        cx.machine.map(Place::Vacant(old_end), len, mapping)?;
+        limits::admit(cx, (limits::sizes(mapping, len), &[]), |cx| {
+            Ok(cx.machine.map(Place::Vacant(old_end), len, mapping)?)
+        })?;
     } else {
         let freed = Contents::of(cx.machine, Span { start: new_end, end: old_end });
         map::unmap(cx, &freed);

@@ -69,20 +69,21 @@ fn make(
     let start = if has(MAP_FIXED) && !has(MAP_FIXED_NOREPLACE) {
         let span = fixed_span(cx, addr, len)?;
         let old = Contents::of(cx.machine, span);
-        limits::admit(cx, limits::sizes(mapping, len), &old.regions)?;
         alone_if(cx, old.mappings().any(Mapping::stores_to_file), |cx| {
-            shared_files::in_turn(cx, [mapping], |cx| {
-                shared_files::refuse_alias(cx, mapping, len, Some(span))?;
-                map_over(cx, &old, mapping)
+            limits::admit(cx, (limits::sizes(mapping, len), &old.regions), |cx| {
+                shared_files::in_turn(cx, [mapping], |cx| {
+                    shared_files::refuse_alias(cx, mapping, len, Some(span))?;
+                    map_over(cx, &old, mapping)
+                })
             })
         })?;
         *replaced = old.regions;
         addr.0
     } else {
-        if !tessellate_allocator::is_for_heaps(addr.0, len) {
-            limits::admit(cx, limits::sizes(mapping, len), &[])?;
-        }
-        shared_files::in_turn(cx, [mapping], |cx| place(cx, addr, len, flags, mapping))?
+        let counted = if tessellate_allocator::is_for_heaps(addr.0, len) { 0 } else { len };
+        limits::admit(cx, (limits::sizes(mapping, counted), &[]), |cx| {
+            shared_files::in_turn(cx, [mapping], |cx| place(cx, addr, len, flags, mapping))
+        })?
     };
     // The kernel ignores this flag, and only the dynamic linker still gives it.
     let is_library = has(libc::MAP_DENYWRITE) && mapping.sharing == Sharing::Private;

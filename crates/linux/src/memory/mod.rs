@@ -44,8 +44,8 @@ crate::table::syscall_table! {
     declined pkey_free => EINVAL, "As on a CPU without protection keys.";
     declined mseal => ENOSYS, "As before Linux 6.10.";
     partial shmget => segments::shmget, "The segments belong to the job. Other programs cannot see them, which is named if a key is used. The key is reserved on the launching machine, and the job halts if that has it already. When the program ends, a segment that still has its key is left there as a real one, and any other goes.";
-    partial shmat => segments::shmat, "A segment has one address, and is always writable. Only the process that made it, and children that it has forked since, can attach it.";
-    partial shmdt => segments::shmdt, "The memory stays mapped until the segment is removed.";
+    partial shmat => segments::shmat, "A segment has one address, and is always writable. Only the process that made it, and children that it has forked since, can attach it. The job halts if that process has moved or replaced its memory, or is a child and has unmapped it.";
+    partial shmdt => segments::shmdt, "The memory stays mapped until the segment is removed, as it does after `munmap`.";
     partial shmctl => segments::shmctl, "Not the commands that list the machine's segments.";
     full brk => heap::brk;
     partial madvise => advice::madvise, "`MADV_FREE` discards at once, and hints other than `MADV_HUGEPAGE` are ignored. `MADV_WIPEONFORK` and guard advice fail as on an older kernel. `MADV_DONTFORK` is refused, and so is `MADV_REMOVE` for files.";

@@ -53,7 +53,17 @@ fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
         generated::check_code(cx, changing);
     }
     let changed = |it: &Region| Region { mapping: Mapping { prot, ..it.mapping }, ..*it };
-    limits::admit(cx, limits::total(changing.iter().map(changed)), changing)?;
+    limits::admit(cx, (limits::total(changing.iter().map(changed)), changing), |cx| {
+        apply(cx, contents.span, changing, prot)
+    })?;
+    for region in changing.iter().filter(|region| gains_writes(region.mapping, prot)) {
+        copy_if_locked(cx.machine, changed(region));
+    }
+    forbidden.map_or(contents.verdict(), |_| Err(Errno::EACCES.into()))
+}
+
+/// These regions lie at the start of `span`.
+fn apply(cx: &mut Context, span: Span, changing: &[Region], prot: Prot) -> SysResult<()> {
     if prot.covers(Prot::WRITE) {
         changing.iter().try_for_each(|&region| check_writable(cx, region))?;
         for &region in changing.iter().filter(|region| gains_writes(region.mapping, prot)) {
@@ -70,12 +80,9 @@ fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
     if let Some(last) = changing.last()
         && changing.iter().any(|region| region.mapping.prot != prot)
     {
-        cx.machine.protect(Span { end: last.span.end, ..contents.span }, prot)?;
+        cx.machine.protect(Span { end: last.span.end, ..span }, prot)?;
     }
-    for region in changing.iter().filter(|region| gains_writes(region.mapping, prot)) {
-        copy_if_locked(cx.machine, changed(region));
-    }
-    forbidden.map_or(contents.verdict(), |_| Err(Errno::EACCES.into()))
+    Ok(())
 }
 
 fn gains_writes(old: Mapping, prot: Prot) -> bool {

@@ -46,13 +46,16 @@ pub fn mremap(
         let has_file = source.mapping.backing != Backing::Zeroes;
         let change = |cx: &mut Context| {
             check_growth(cx, source, new_len - kept.len(), target)?;
-            match () {
+            let more = new_len - if has(MREMAP_DONTUNMAP) { 0 } else { kept.len() };
+            let replaced =
+                target.map(|it| Contents::of(cx.machine, it).regions).unwrap_or_default();
+            limits::admit(cx, (limits::sizes(source.mapping, more), &replaced), |cx| match () {
                 () if !must_move && grow_in_place(cx, source, new_len) => Ok(start),
                 () if has(MREMAP_MAYMOVE) => {
                     relocate(cx, source, new_len, target, has(MREMAP_DONTUNMAP))
                 }
                 () => Err(Errno::ENOMEM.into()),
-            }
+            })
         };
         // Only then may other threads be using the addresses on either side.
         alone_if(cx, must_move, |cx| shared_files::in_turn_if(cx, has_file, change))?
@@ -98,8 +101,6 @@ fn check_growth(
     if backing == Backing::Zeroes && prot.covers(Prot::WRITE) && !marks.has_any(Marks::UNRESERVED) {
         commit(cx, more)?;
     }
-    let replaced = target.map(|span| Contents::of(cx.machine, span).regions).unwrap_or_default();
-    limits::admit(cx, limits::sizes(source.mapping, more), &replaced)?;
     shared_files::refuse_alias(cx, source.mapping.advanced(source.span.len()), more, target)
 }
 

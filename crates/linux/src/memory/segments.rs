@@ -4,11 +4,12 @@
 //! one address, however often it is attached.
 
 use libc::{IPC_CREAT, IPC_EXCL, IPC_PRIVATE};
-use tessellate_types::{Addr, JobTime, Marks, Prot, Sharing, Span};
+use tessellate_types::{Addr, JobTime, Mapping, Marks, Prot, Sharing, Span};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::map::{mmap, munmap};
-use super::{limits, own_regions};
+use super::protect::mprotect;
+use super::{Contents, limits, own_regions};
 use crate::Errno;
 use crate::calls::{CHUNK, Description, Permissions, ProcessCall, SegmentCall, SharedSegment};
 use crate::context::{Context, SysResult};
@@ -58,7 +59,8 @@ pub fn shmget(cx: &mut Context, key: i32, len: u64, flags: i32) -> SysResult {
     how |= if flags & libc::SHM_NORESERVE != 0 { libc::MAP_NORESERVE } else { 0 };
     how |= if flags & libc::SHM_HUGETLB != 0 { libc::MAP_HUGETLB } else { 0 };
     let prot = (libc::PROT_READ | libc::PROT_WRITE) as u32;
-    let start = mmap(cx, (Addr::NULL, len), prot, how, (-1, 0), Marks::UNCOUNTED)?.span.start;
+    let marks = Marks::SEGMENT.changed(Marks::NONE, Marks::UNCOUNTED);
+    let start = mmap(cx, (Addr::NULL, len), prot, how, (-1, 0), marks)?.span.start;
     let (bytes, kept_at) = (Span::at(start, len), cx.machine.address_in_job(start));
     match ask(cx, SegmentCall::Add { key, bytes, kept_at, mode: flags as u32 & 0o777 }) {
         Ok(made) => Ok(made.id as u64),
@@ -68,21 +70,43 @@ pub fn shmget(cx: &mut Context, key: i32, len: u64, flags: i32) -> SysResult {
 }
 
 pub fn shmat(cx: &mut Context, id: i32, at: Addr, flags: i32) -> SysResult {
-    if at != Addr::NULL && ask(cx, SegmentCall::Describe(id))?.bytes.start != at {
+    let segment = ask(cx, SegmentCall::Describe(id))?;
+    if at != Addr::NULL && segment.bytes.start != at {
         return cx.refuse("choosing a segment's address", Errno::EINVAL);
     } else if flags & libc::SHM_EXEC != 0 {
         return cx.refuse("code in a segment", Errno::EACCES);
     }
-    if cx.machine.may_have_terms() {
-        let len = ask(cx, SegmentCall::Describe(id))?.bytes.page_aligned().len();
-        limits::admit(cx, [len, 0], &[])?;
+    let pages = segment.bytes.page_aligned();
+    if let Some(&count) = segment.holders.get(&cx.caller().process) {
+        let contents = Contents::of(cx.machine, pages);
+        let is_intact = contents.verdict().is_ok() && contents.mappings().all(may_be_segment);
+        let lacks_rights = contents.mappings().any(|it| !it.prot.covers(Prot::READ_WRITE));
+        // The mappings of a child that is being played are its parent's.
+        let is_only_view = count == 0 && cx.thread.child.is_none();
+        if !is_intact {
+            // Another thread may just have removed it.
+            ask(cx, SegmentCall::Describe(id))?;
+            cx.machine.halt(
+                "shmat: the program attaches a segment whose memory it has moved, replaced or \
+                 unmapped: have it let go of the segment by `shmdt`",
+            );
+        } else if lacks_rights && !is_only_view && flags & libc::SHM_RDONLY == 0 {
+            return cx.refuse("a second view of a segment, with other rights", Errno::EINVAL);
+        } else if lacks_rights && is_only_view {
+            mprotect(cx, pages.start, pages.len(), Prot::READ_WRITE.0.into())?;
+        }
     }
-    match ask(cx, SegmentCall::Attach(id)) {
+    limits::admit(cx, ([pages.len(), 0], &[]), |cx| match ask(cx, SegmentCall::Attach(id)) {
         Err(Errno::EACCES) => {
             cx.refuse("a segment that this process neither made nor inherited", Errno::EACCES)
         }
         attached => Ok(attached.inspect(|it| note_attachments(cx, it))?.bytes.start.0),
-    }
+    })
+}
+
+/// One from an older checkpoint has no mark.
+fn may_be_segment(mapping: Mapping) -> bool {
+    mapping.sharing == Sharing::Shared && mapping.file().is_none()
 }
 
 /// It counts against a limit only while it is attached.
@@ -92,6 +116,7 @@ fn note_attachments(cx: &mut Context, segment: &SharedSegment) {
         && cx.thread.child.is_none()
     {
         let gained = if count == 0 { Marks::UNCOUNTED } else { Marks::NONE };
+        let gained = Marks::SEGMENT.changed(Marks::NONE, gained);
         cx.machine.mark(segment.bytes.page_aligned(), Marks::UNCOUNTED, gained);
     }
 }
@@ -149,8 +174,7 @@ fn leave(cx: &mut Context, segment: &SharedSegment) -> Result<(), Errno> {
     let pages = Span::at(start, len).page_aligned();
     let regions = own_regions(cx.machine, pages);
     // The program may have mapped something else there.
-    if regions.iter().any(|it| it.mapping.sharing != Sharing::Shared || it.mapping.file().is_some())
-    {
+    if !regions.iter().all(|it| may_be_segment(it.mapping)) {
         return Err(Errno::EFAULT);
     }
     for region in regions.iter().filter(|it| it.mapping.prot == Prot::NONE) {

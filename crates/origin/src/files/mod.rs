@@ -293,8 +293,10 @@ impl Files {
     }
 
     fn close_for_child(&self, table: &Mutex<Table>) {
-        let closed = table.lock().remove_range(Fd(0)..=Fd(i32::MAX));
-        closed.into_iter().for_each(|slot| drop(self.spare_locks(slot.file)));
+        for numbers in [Fd(0)..=Fd(i32::MAX), table::FOR_MAPPINGS] {
+            let closed = table.lock().remove_range(numbers);
+            closed.into_iter().for_each(|slot| drop(self.spare_locks(slot.file)));
+        }
     }
 
     /// Gives back a file that a child has closed, unless to close it would release a record lock of

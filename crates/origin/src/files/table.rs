@@ -15,7 +15,7 @@ use super::Description;
 use super::named_pipes::WaitingReaders;
 
 /// The hidden numbers below those of any thread's call.
-const FOR_MAPPINGS: RangeInclusive<Fd> = Fd(i32::MIN)..=Fd(i32::MIN / 2);
+pub const FOR_MAPPINGS: RangeInclusive<Fd> = Fd(i32::MIN)..=Fd(i32::MIN / 2);
 
 const STANDARD: [Fd; 3] = [Fd(0), Fd(1), Fd(2)];
 

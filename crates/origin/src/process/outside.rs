@@ -9,7 +9,7 @@ use tessellate_rollback::LoggedSignal;
 use tessellate_sys::child::{Sent, kill};
 use tessellate_sys::process::{Stat, status};
 use tessellate_tasks::{
-    RealProcesses, Repeat, Stance, Welcome, is_ending, is_known, process_group,
+    RealProcesses, Repeat, Stance, Table, Welcome, is_ending, is_known, process_group,
 };
 use tessellate_types::Tid;
 
@@ -183,18 +183,20 @@ impl OriginState {
 
     /// The program's group, if that command is in it. To the kernel it is then in another.
     fn programs_group_of(&self, thread: i32) -> Option<Tid> {
-        let launchers = process_group();
         let real = Stat::of(thread)?.relatives()[1];
         if self.own_group() == Some(real) {
             return Some(self.pid);
         }
-        (real == launchers.0).then_some(())?;
-        let mut line = std::iter::successors(status(thread).ok(), |it| status(it.ppid).ok());
-        let started = line.find_map(|it| self.running_sender(it.tgid));
+        (real == process_group().0).then_some(())?;
+        let command = self.command_of(thread);
         let table = self.table.lock();
-        // One that was started before the program left stays where it was.
-        let is_left = started.is_some_and(|it| table.group_and_session(it)[0] == launchers);
-        (!is_left).then_some(table.group)
+        (!is_left_behind(&table, command)).then_some(table.group)
+    }
+
+    /// The running command that this is, or descends from.
+    fn command_of(&self, thread: i32) -> Option<Tid> {
+        let mut line = std::iter::successors(status(thread).ok(), |it| status(it.ppid).ok());
+        line.find_map(|it| self.running_sender(it.tgid))
     }
 
     /// Those by which the job knows a process, but which the kernel is free to give out.
@@ -293,6 +295,11 @@ impl OriginState {
     }
 }
 
+/// A command that was started before the program left the launcher's group stays where it was.
+fn is_left_behind(table: &Table, command: Option<Tid>) -> bool {
+    command.is_some_and(|it| table.group_and_session(it)[0] == process_group())
+}
+
 /// One is traced once it has tried a program. It ends itself and its children by `kill`.
 fn is_placeholder(thread: i32) -> bool {
     let program = |of: &str| std::fs::read_link(format!("/proc/{of}/exe")).map_err(|it| it.kind());
@@ -329,10 +336,14 @@ impl RealProcesses for OriginState {
         self.reserved.lock().get(&child).map(|it| it.pid)
     }
 
-    fn commands_in_own_group(&self) -> Vec<i32> {
-        let groups = [Some(process_group().0), self.own_group()];
-        let is_in =
-            |&pid: &i32| Stat::of(pid).is_some_and(|it| groups.contains(&Some(it.relatives()[1])));
+    fn commands_in_own_group(&self, table: &Table, group: Tid) -> Vec<i32> {
+        let (launchers, own) = (process_group(), self.own_group());
+        let is_in = |&pid: &i32| match Stat::of(pid).map(|it| it.relatives()[1]) {
+            Some(real) if real == launchers.0 => {
+                group == launchers || !is_left_behind(table, self.command_of(pid))
+            }
+            real => real.is_some() && real == own,
+        };
         self.family.mark.living().into_iter().flatten().filter(is_in).collect()
     }
 }

@@ -139,7 +139,11 @@ pub(super) fn snapshot_of_job(guest: &mut Guest, left_out: &[Span]) -> Layout {
         );
     }
     let mut areas = Areas::default();
-    let is_childs = |it: Mapping| it.sharing != Sharing::Forked && !it.marks.has_any(Marks::HIDDEN);
+    // The job has those only for other children's sake, and they must go when those have let go.
+    let is_others = |it: Marks| it.has_any(Marks::UNCOUNTED) && !it.has_any(Marks::SEGMENT);
+    let is_childs = |it: Mapping| {
+        it.sharing != Sharing::Forked && !it.marks.has_any(Marks::HIDDEN) && !is_others(it.marks)
+    };
     for region in guest.regions(USER_SPACE).into_iter().filter(|it| is_childs(it.mapping)) {
         areas.insert(Area { region, kept_at: region.span.start });
     }

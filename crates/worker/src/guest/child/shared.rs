@@ -12,7 +12,7 @@ use tessellate_linux::calls::Area;
 use tessellate_linux::{Errno, Machine, Place};
 use tessellate_sys::Detached;
 use tessellate_types::{
-    Addr, Mapping, PAGE_SIZE, Prot, Region, Registers, Sharing, Span, USER_SPACE,
+    Addr, Mapping, Marks, PAGE_SIZE, Prot, Region, Registers, Sharing, Span, USER_SPACE,
 };
 
 use super::runner::{Order, Runner};
@@ -269,7 +269,9 @@ pub fn find_in_job(guest: &mut Guest, wanted: Region) -> Result<(Addr, bool), Er
             }
         }
     }
-    Ok((guest.map(Place::Anywhere, wanted.span.len(), Mapping { prot, ..wanted.mapping })?, true))
+    let marks = wanted.mapping.marks.changed(Marks::SEGMENT, Marks::UNCOUNTED);
+    let mapping = Mapping { prot, marks, ..wanted.mapping };
+    Ok((guest.map(Place::Anywhere, wanted.span.len(), mapping)?, true))
 }
 
 /// Whether a child can do all that its own protection allows, through a mapping of the job's.
