@@ -126,3 +126,13 @@ Three runs of the gate were begun on a host whose load was 100 to 150. None was 
 `sqlite_keeps_its_databases`, which had once failed for no known reason, passed 581 times at 03a3a16b, six at a time on four busy cores.
 
 On a quiet host, the gate at db234475 passed 4,429 tests and failed one. That showed [an older bug to be only partly fixed](../bugs/timer-stops-a-thread-among-stays.md), and it is open again.
+
+## A status that the shell forgets
+
+Where `pid_max` is 32,768, pids come round in about 20 s of the gate. Bash drops an ended child's status when it forks another with that pid, and `wait` then gives 127.
+`rollback-misses-unusual-names` once failed with that status. Forcing the pid, through `ns_last_pid` in a namespace of its own, gave it every time.
+
+So each fork between an old job's end and the `wait` is one chance in 32,768. `ends` made two, and now fetches the status first. Three other cases polled on for 5 to 20 s after their jobs
+had ended, and now stop. A pid namespace for every case would close the rest, but changes what each of them sees, and was not tried.
+
+Two other suspicions were tested with a copy of Bash, on about 960 cases: a forked shell that is late to empty a log, and a signal to a pid that has ended. Neither made a case fail.

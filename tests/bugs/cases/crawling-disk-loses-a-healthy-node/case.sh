@@ -14,7 +14,7 @@ checkpoint &
 is_saving() { [ -n "$(find "$dir/job" -path '*drafts*' -size +100k)" ]; }
 within 60 is_saving || unsure "the checkpoint did not begin"
 touch go
-within 12 grep -q "lost node" "$dir/err"
+within 12 eval 'grep -q "lost node" "$dir/err" || gone $job'
 rm "$dir/crawl"
 ends 60 $job || bug "the program had not freed its heap after 60 s"
 grep -q "lost node" "$dir/err" && bug "with no failure: $(grep -m1 -o 'lost node.*' "$dir/err")"

@@ -18,7 +18,7 @@ begin 'select * from t' 'meet one' close 'meet two' 'insert into t values (1)' c
 save_at one; pass one; at two
 "${client[@]}" 'select * from t' 'meet connected' 'insert into t values (2)' 'meet leave' close 2>../other & other=$!
 within 20 grep -q connected ../other || unsure "no connection"
-[ -n "${CONTROL:-}" ] || { kill_worker; within 5 has_said two 2; }
+[ -n "${CONTROL:-}" ] || { kill_worker; within 5 eval 'has_said two 2 || gone $job'; }
 pass connected; within 20 grep -q leave ../other
 pass two; finish
 pass leave; wait $other || unsure "the other client failed: $(cat ../other)"
