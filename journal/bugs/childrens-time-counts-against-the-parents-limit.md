@@ -8,6 +8,6 @@
 
 **Fix.** A thread's clock for the program stands still from a `fork` until it has stopped playing the child, and the threads of a separate child do not count at all. That time goes to the child, and so to its parent's `RUSAGE_CHILDREN`.
 
-**Cost.** A child of `vfork` still counts as its parent until its `execve`, and `/proc/self/stat` still counts all threads. What a forked child has used before an `execve` counts for nobody.
+**Cost.** A child of `vfork` still counts as its parent until its `execve`, and `/proc/self/stat` still counts all threads.
 
 **Test.** `tests/bugs/cases/childrens-time-counts-against-the-parents-limit`.

@@ -186,7 +186,7 @@ pub trait Machine {
     fn yield_now(&mut self);
     /// This thread's, on all the nodes where it has run.
     fn thread_cpu_time(&self) -> Duration;
-    /// What this thread has used since [`Machine::begin_fork`], unless it was a child before that.
+    /// What this thread has used for the forked child that it is playing, if any.
     fn played_cpu_time(&self) -> Option<Duration> {
         None
     }

@@ -34,6 +34,7 @@ pub struct Child {
     pub session: Tid,
     /// What its parent has yet to wait for.
     pub(crate) event: Option<ChildEvent>,
+    /// Until a command ends, only what the kernel will not report of it.
     cpu: CpuTimes,
 }
 
@@ -161,12 +162,20 @@ impl Table {
         Ok(())
     }
 
-    /// A separate child's threads and memory outlast this by a moment.
-    pub fn make_real(&mut self, caller: Caller, pid: i32) {
+    pub fn note_time_before_exec(&mut self, id: Tid, user: Duration) {
+        if let Some(child) = self.children.get_mut(&id).filter(|it| it.real_pid.is_none()) {
+            child.cpu.user = user;
+        }
+    }
+
+    /// A separate child's threads and memory outlast this by a moment. `of_children` is the CPU time of
+    /// those that it has waited for, as far as the kernel does not know it.
+    pub fn make_real(&mut self, caller: Caller, pid: i32, of_children: Duration) {
         let id = caller.process;
         let death_signal = self.process(id).death_signal;
         let child = self.children.get_mut(&id).expect("the caller is a child");
         (child.real_pid, child.death_signal) = (Some(pid), death_signal);
+        child.cpu.user += of_children;
         self.hand_signals_over(caller, SigSet::ALL, pid);
         let own = self.children.values_mut().filter(|child| child.parent == Some(id));
         own.for_each(|child| child.real_parent = Some(id));
@@ -242,7 +251,9 @@ impl Table {
     }
 
     pub fn end_child(&mut self, id: Tid, ending: Ending, cpu: CpuTimes) {
-        self.children.get_mut(&id).expect("a child ends once").cpu = cpu;
+        let child = self.children.get_mut(&id).expect("a child ends once");
+        let before_exec = child.real_pid.map_or(Duration::ZERO, |_| child.cpu.user);
+        child.cpu = CpuTimes { user: before_exec + cpu.user, ..cpu };
         self.semaphores.undo(id);
         self.segments.leave(id);
         self.send_death_signals(id, None);

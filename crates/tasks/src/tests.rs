@@ -159,7 +159,7 @@ fn a_child_is_waited_for_once_under_the_id_that_its_parent_was_given() {
     let (mut table, other) = two_threads();
     let id = Tid(555);
     assert!(table.fork((other, SigSet::EMPTY), id, false, None));
-    table.make_real(Caller { process: id, ..other }, id.0);
+    table.make_real(Caller { process: id, ..other }, id.0, Duration::ZERO);
     assert!(!table.fork((other, SigSet::EMPTY), id, false, None));
     assert!(table.try_wait(MAIN, Children::One(id), libc::WEXITED).unwrap().is_none());
     table.end_child(id, Ending::Exited(3), CpuTimes::default());

@@ -145,6 +145,8 @@ pub enum ProcessCall {
     Spawn {
         command: Command,
         blocked: SigSet,
+        /// What it has used so far.
+        cpu_time: Duration,
     },
     /// Answers whether the launcher will run this natively. If so the job's process must exit, with
     /// [`HANDED_BACK`].

@@ -3,6 +3,7 @@
 use tessellate_types::{Addr, VectorState};
 
 use super::exit;
+use super::stand_in::is_forked;
 use crate::calls::{Command, HANDED_BACK, ProcessCall};
 use crate::context::{Context, Stop, SysResult};
 use crate::loader::Executable;
@@ -48,7 +49,12 @@ pub fn execveat(
     }
     memory::share_small_files(cx)?;
     memory::save_shared_files(cx);
-    let spawn = ProcessCall::Spawn { command, blocked: cx.thread.signals.mask };
+    let cpu_time = match cx.thread.child {
+        Some(_) => cx.machine.played_cpu_time().filter(|_| is_forked(cx.thread)),
+        None => Some(cx.machine.usage().cpu),
+    };
+    let (blocked, cpu_time) = (cx.thread.signals.mask, cpu_time.unwrap_or_default());
+    let spawn = ProcessCall::Spawn { command, blocked, cpu_time };
     if cx.thread.child.is_some() {
         cx.query::<()>(spawn)?;
         // A child that is being played never gets to `leave`.

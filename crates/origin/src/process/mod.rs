@@ -100,7 +100,8 @@ pub(crate) fn serve(
         ProcessCall::Fork { clear_handlers, stops_job, blocked } => {
             reply(exec::fork(job, (caller, blocked), clear_handlers, stops_job))
         }
-        ProcessCall::Spawn { command, blocked } => {
+        ProcessCall::Spawn { command, blocked, cpu_time } => {
+            job.table.lock().note_time_before_exec(own, cpu_time);
             if let Some(tracker) = job.files.tracker() {
                 tracker.await_save(|| cancel.check())?;
             }

@@ -36,10 +36,15 @@ pub struct ThreadHandle {
 /// The CPU time that a thread has spent as a forked child.
 #[derive(Default)]
 struct Lent {
-    /// For how many it stands now, each the child of the one before, and its clock when the first began.
-    depth: u32,
-    since: Duration,
+    /// Those for which it stands now, each the child of the one before.
+    parts: Vec<Part>,
     earlier: Duration,
+}
+
+struct Part {
+    /// The thread's clock when this child began.
+    since: Duration,
+    of_children: Duration,
 }
 
 impl ThreadHandle {
@@ -69,32 +74,29 @@ impl ThreadHandle {
 
     pub fn begin_child(&self) {
         let mut lent = self.lent.lock();
-        if lent.depth == 0 {
-            lent.since = self.cpu_time();
-        }
-        lent.depth += 1;
+        lent.parts.push(Part { since: self.cpu_time(), of_children: Duration::ZERO });
     }
 
     pub fn end_child(&self) {
         let mut lent = self.lent.lock();
-        lent.depth -= 1;
-        if lent.depth == 0 {
-            lent.earlier = lent.earlier + self.cpu_time() - lent.since;
+        let used = self.cpu_time() - lent.parts.pop().expect("it has begun").since;
+        match lent.parts.last_mut() {
+            Some(parent) => parent.of_children += used,
+            None => lent.earlier += used,
         }
     }
 
-    /// That of the outermost child, which includes the others'.
+    /// That of the innermost child, without its children's.
     pub fn played_cpu_time(&self) -> Option<Duration> {
-        let is_outermost = self.lent.lock().depth == 1;
-        self.split_cpu_time().1.filter(|_| is_outermost)
+        self.lent.lock().parts.last().map(|it| self.cpu_time() - it.since - it.of_children)
     }
 
     /// Its own, which stands still while it is a child, and what it has used as that.
     pub fn split_cpu_time(&self) -> (Duration, Option<Duration>) {
         let (lent, now) = (self.lent.lock(), self.cpu_time());
-        match lent.depth {
-            0 => (now - lent.earlier, None),
-            _ => (lent.since - lent.earlier, Some(now - lent.since)),
+        match lent.parts.first() {
+            None => (now - lent.earlier, None),
+            Some(&Part { since, .. }) => (since - lent.earlier, Some(now - since)),
         }
     }
 

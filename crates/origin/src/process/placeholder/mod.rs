@@ -14,6 +14,7 @@ use tessellate_linux::calls::{Caller, ChildEvent, CpuTimes, Ending, SigSet};
 use tessellate_sys::child::{
     Bell, Event, Exit, Failure, News, Observer, Recipe, Reserved, Sent, Started,
 };
+use tessellate_sys::process::Stat;
 use tessellate_tasks::Role;
 use tessellate_types::Tid;
 
@@ -214,6 +215,7 @@ fn exec(
     if is_forked && Observer::began_with(pid) {
         job.newborns.add(pid, caller);
     }
+    let of_children = childrens_time_unknown_to_kernel(job, id, pid);
     let started = process.exec(&recipe).inspect_err(|_| job.note_silent(pid))?;
     drop(recipe);
     job.warn_of_lost_children(id);
@@ -224,8 +226,16 @@ fn exec(
         // Its threads have yet to save its mappings, and its program may end before that.
         job.files.close_childs_descriptors(id);
     }
-    job.update(|table| table.make_real(caller, pid));
+    job.update(|table| table.make_real(caller, pid, of_children));
     Ok(started)
+}
+
+/// The placeholder has reaped the child's commands, so the kernel will report their share itself.
+fn childrens_time_unknown_to_kernel(job: &OriginState, id: Tid, pid: i32) -> Duration {
+    let CpuTimes { user, system } = job.table.lock().process(id).children_cpu;
+    let all = user + system;
+    let stat = (!all.is_zero()).then(|| Stat::of(pid)).flatten();
+    stat.map_or(Duration::ZERO, |it| all.saturating_sub(it.cpu_times()[1]))
 }
 
 fn child_event(event: &Event) -> ChildEvent {

@@ -11,7 +11,8 @@ fn spawn(job: &Job, script: &str) -> Tid {
     let played = Tid::try_from(job.process_call(job.origin.pid(), fork)).unwrap();
     let args = ["sh", "-c", script].map(|arg| arg.as_bytes().to_vec()).into();
     let command = Command { path: b"/bin/sh".into(), args, env: vec![b"PATH=/bin".into()] };
-    let spawn = ProcessCall::Spawn { command, blocked: SigSet::EMPTY };
+    let spawn =
+        ProcessCall::Spawn { command, blocked: SigSet::EMPTY, cpu_time: Default::default() };
     <()>::try_from(job.process_call(played, spawn)).unwrap();
     played
 }
