@@ -147,6 +147,10 @@ pub(crate) fn dispatch(cx: &mut Context) -> SysResult {
         Sysno::mmap if has(libc::MAP_SHARED) || has(libc::MAP_FIXED) && !is_own => {
             separate::and_call_again(cx)
         }
+        // The locks that it would see or leave are its parent's.
+        Sysno::mmap if has(libc::MAP_LOCKED) => separate::and_call_again(cx),
+        Sysno::mlockall if start as i32 & libc::MCL_FUTURE != 0 => separate::and_call_again(cx),
+        Sysno::msync if third as i32 & libc::MS_INVALIDATE != 0 => separate::and_call_again(cx),
         Sysno::mremap if !is_own || has(libc::MREMAP_FIXED) => separate::and_call_again(cx),
         Sysno::mmap | Sysno::mremap => {
             let start = table::dispatch(cx)?;

@@ -110,7 +110,7 @@ impl Machine for Guest {
     }
 
     fn announce_terms(&mut self) {
-        super::telltales::on_new_code(self, false);
+        super::telltales::on_new_terms(self);
     }
 
     fn discard(&mut self, span: Span) {

@@ -35,10 +35,22 @@ impl KnownTelltales {
 pub(super) fn on_new_code(guest: &mut Guest, generates_code: bool) {
     let found = find_telltales(guest, generates_code);
     if found.0 & !guest.services.telltales.get().0 != 0 {
-        let asker = guest.mailbox.asker();
-        guest.link.all().for_each(|node| guest.link.tell(node, Peer::Telltales(asker, found)));
-        guest.link.all().for_each(|_| unpack!(guest.mailbox.peer_reply(), PeerReply::Ack => ()));
+        tell_all(guest, found);
     }
+}
+
+/// Terms come and go, so a node that first asked at another time may know less than this one.
+pub(super) fn on_new_terms(guest: &mut Guest) {
+    let found = find_telltales(guest, false);
+    if found.has(Telltales::MEMORY_TERMS) {
+        tell_all(guest, found);
+    }
+}
+
+fn tell_all(guest: &mut Guest, found: Telltales) {
+    let asker = guest.mailbox.asker();
+    guest.link.all().for_each(|node| guest.link.tell(node, Peer::Telltales(asker, found)));
+    guest.link.all().for_each(|_| unpack!(guest.mailbox.peer_reply(), PeerReply::Ack => ()));
 }
 
 pub(super) fn on_generated_code(guest: &mut Guest) {
