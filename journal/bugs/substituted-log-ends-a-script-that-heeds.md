@@ -6,6 +6,6 @@
 
 **Cause.** guard/family.rs, `hides_status`, counts the substitution's pipe as a pipeline's, and guard/heed.rs, `may_be_heeded`, then wants that word. Only read.
 
-**Open.** No fix has been tried. 0.2.0 documents the same, and `set -o pipefail` avoids it. A pipe on standard error that the launcher's own child reads could be left out of `hides_status`.
+**Open.** Sparing the word `pipefail` if only standard error is piped was built, and this case then held. But the script of [marker-in-a-variable-before-a-kept-status](marker-in-a-variable-before-a-kept-status.md) with such a log, which is now ended in time, then gave a wrong answer. So it was not kept. 0.2.0 documents the same, and `set -o pipefail` avoids it.
 
 **Test.** `tests/bugs/cases/substituted-log-ends-a-script-that-heeds`.

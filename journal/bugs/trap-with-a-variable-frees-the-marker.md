@@ -6,7 +6,7 @@
 
 **Cause.** guard/trap.rs: `may_run` grants every use of a program if the trap has a `$`, and a quoted or echoed "exit" counts as the command. Read, and the control fits.
 
-**Fix.** A word with an expansion grants only an argument that ends in its last name, if that is spelt out. `exit` counts only as a command's first word. A trap that has `touch $name` still grants any `touch`.
+**Fix.** A word with an expansion grants only an argument that ends in its last name, if that is spelt out. `exit` counts only as a command's first word. `touch $name` has [its own page](trap-on-a-variable-frees-the-same-command.md).
 
 **Cost.** None is known.
 

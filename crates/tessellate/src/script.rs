@@ -15,7 +15,7 @@ pub fn guard(stopping: &Stopping, launching: &mut Launching, is_standby: bool) -
     let spares_script = stopping.script_checks_status;
     tessellate_overseer::if_abandoned(move || guard::end_recipe(spares_script));
     if launching.agent.is_none() && !stopping.script_checks_status {
-        launching.guard = guard::start_guard(is_standby)?;
+        launching.guard = guard::start_guard(is_standby, stopping.stdout_is_log)?;
     }
     match &launching.guard {
         Some(inbox) => submit_to(inbox)?,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 use std::{env, fs, iter};
@@ -113,11 +114,27 @@ pub fn is_pipe(file: impl AsFd) -> bool {
     matches!(kind, Ok(FileType::Fifo | FileType::Socket))
 }
 
+/// Whether a child of this process may read an output of its own that is no log, as for `> >(...)`.
+pub fn feeds_a_child(own: i32, output_is_log: bool) -> bool {
+    let mut outputs = &files(own, FDPermissions::WRITE) - &common_outputs(None);
+    let log = file(own, STDOUT_FILENO).filter(|_| output_is_log);
+    outputs.retain(|it| Some(it) != log.as_ref());
+    children(own).into_iter().any(|child| {
+        let read = files(child, FDPermissions::READ);
+        outputs.iter().any(|it| match is_nameless(it) {
+            true => read.contains(it),
+            // Its `open` may not have returned yet.
+            false => it.metadata().is_ok_and(|it| it.file_type().is_fifo()),
+        })
+    })
+}
+
 /// Seen from one run.
 pub struct Family {
     pub launcher: i32,
     /// Those that are left, from its parent to the script.
     pub ancestors: Vec<i32>,
+    /// The launcher, if that has no ancestor in the job.
     pub script: i32,
     /// The children that the launcher began with, as for `> >(...)`.
     kin: Vec<i32>,
@@ -133,12 +150,12 @@ impl Family {
         pipes: &BTreeMap<i32, OwnedFd>,
     ) -> Option<Family> {
         let lives = |&&(pid, born): &&(i32, Option<u64>)| born.is_some() && birth(pid) == born;
-        ancestors.last().filter(lives)?;
+        ancestors.last().is_none_or(|it| lives(&it)).then_some(())?;
         let own = std::process::id() as i32;
         let name = |(&number, pipe): (&i32, &OwnedFd)| Some((number, file(own, pipe.as_raw_fd())?));
         let [ancestors, kin] =
             [ancestors, kin].map(|all| all.iter().filter(lives).map(|it| it.0).collect());
-        Family::with(launcher, ancestors, kin, pipes.iter().filter_map(name))
+        Some(Family::with(launcher, ancestors, kin, pipes.iter().filter_map(name)))
     }
 
     /// Seen from a run's ancestor, which has some of its pipes too.
@@ -148,7 +165,7 @@ impl Family {
         let descriptors = Process::new(pid).ok()?.fd().ok()?.flatten();
         let written = descriptors.filter(|it| it.mode().contains(FDPermissions::WRITE));
         let pipes = written.filter_map(|it| Some((it.fd, file(pid, it.fd).filter(&is_runs)?)));
-        Family::with(pid, ancestors, children(pid), pipes).filter(|it| !it.pipes.is_empty())
+        Some(Family::with(pid, ancestors, children(pid), pipes)).filter(|it| !it.pipes.is_empty())
     }
 
     fn with(
@@ -156,11 +173,11 @@ impl Family {
         ancestors: Vec<i32>,
         kin: Vec<i32>,
         pipes: impl Iterator<Item = (i32, Pipe)>,
-    ) -> Option<Family> {
-        let script = *ancestors.last()?;
-        let common = standard_outputs(script);
+    ) -> Family {
+        let script = *ancestors.last().unwrap_or(&launcher);
+        let common = common_outputs(ancestors.last());
         let pipes = pipes.filter(|it| !common.contains(&it.1)).collect();
-        Some(Family { launcher, ancestors, script, kin, pipes })
+        Family { launcher, ancestors, script, kin, pipes }
     }
 
     pub fn pipes(&self) -> impl Iterator<Item = &Pipe> {
@@ -196,7 +213,8 @@ impl Family {
     pub fn everyone(&self) -> (Vec<i32>, Vec<i32>) {
         let all = all_processes().into_iter().flatten().flatten().flat_map(|it| it.stat());
         let all = Vec::from_iter(all.filter(|it| it.state != 'Z' && it.pid != self.launcher));
-        let (mut found, mut ours, mut next) = (vec![self.script], Vec::new(), 0);
+        let mut found = Vec::from_iter(self.ancestors.last().copied());
+        let (mut ours, mut next) = (Vec::new(), 0);
         for &child in &self.kin {
             if is_tessellate(child) { &mut ours } else { &mut found }.push(child);
         }
@@ -220,7 +238,7 @@ impl Family {
         pipes: impl IntoIterator<Item = Pipe>,
         only_own: bool,
     ) -> (Vec<i32>, BTreeSet<i32>) {
-        let mut common = standard_outputs(self.script);
+        let mut common = common_outputs(self.ancestors.last());
         if only_own {
             let goes_on = |&&it: &&i32| !super::heed::only_passes_on(it);
             let others = self.ancestors.iter().filter(goes_on);
@@ -268,6 +286,14 @@ fn file_for(pid: i32, number: i32, access: FDPermissions) -> Option<PathBuf> {
 
 fn standard_outputs(pid: i32) -> BTreeSet<PathBuf> {
     [STDOUT_FILENO, STDERR_FILENO].into_iter().filter_map(|it| file(pid, it)).collect()
+}
+
+/// What all of a script's output goes through. If it has become the run, that is only standard error.
+fn common_outputs(script: Option<&i32>) -> BTreeSet<PathBuf> {
+    match script {
+        Some(&script) => standard_outputs(script),
+        None => file(std::process::id() as i32, STDERR_FILENO).into_iter().collect(),
+    }
 }
 
 /// Its standard input, and what its command names, as for `<(...)`.

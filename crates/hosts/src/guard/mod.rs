@@ -9,6 +9,8 @@
 //! - a script whose text takes no `heed` of a status is brought to an `end` at once;
 //! - so is any other, before it changes anything, unless a `rehearsal` shows that it does so for the
 //!   run's sake, or fails by itself. A rehearsal excuses no script from the rules above.
+//!
+//! A script that has become its run by `exec` has no steps left, but may have started readers.
 
 mod end;
 mod family;
@@ -53,10 +55,15 @@ const STOPPED: u8 = 128 + SIGTERM as u8;
 const KILLED: u8 = 128 + SIGKILL as u8;
 
 /// Starts a guard if this command is a step of a batch script, and returns the name of its inbox.
-pub fn start_guard(is_standby: bool) -> Result<Option<String>> {
+pub fn start_guard(is_standby: bool, output_is_log: bool) -> Result<Option<String>> {
     let Some(line) = line_to_script() else { return Ok(None) };
-    // Whoever has a terminal in the job sees what becomes of a command.
-    if !matches!(&line[..], [own, .., script] if own.session == script.session || own.tty_nr == 0) {
+    let is_needed = match &line[..] {
+        // Whoever has a terminal in the job sees what becomes of a command.
+        [own, .., script] => own.session == script.session || own.tty_nr == 0,
+        [own] => family::feeds_a_child(own.pid, output_is_log),
+        [] => false,
+    };
+    if !is_needed {
         return Ok(None);
     }
     let name = Inbox::new_name();
@@ -105,12 +112,16 @@ pub fn serve_guard(line: &[i32], is_standby: bool, detaches: bool) -> Result<()>
     let kin = std::env::var(KIN).unwrap_or_default();
     let kin = Vec::from_iter(kin.split(' ').flat_map(str::parse).map(with_birth));
     let births = [&Vec::from_iter(ancestors.iter().copied().map(with_birth))[..], &kin];
-    let Some(watcher) = ancestors.last().and_then(|&it| watch::inbox(it)) else { return Ok(()) };
+    let Some(watcher) = line.last().and_then(|&it| watch::inbox(it)) else { return Ok(()) };
     let inbox = Inbox(io::stdin().as_fd().try_clone_to_owned()?.into());
     let is_piped =
         |pipes: &_| Family::of(launcher, births, pipes).is_none_or(|it| it.hides_status());
     let Some(mut run) = await_end(&inbox, launcher, &watcher, is_piped) else { return Ok(()) };
     let Some(family) = Family::of(launcher, births, &run.pipes) else { return Ok(()) };
+    if ancestors.is_empty() {
+        end::end_consumers(&family, &run.pipes, run.status);
+        return Ok(());
+    }
 
     let (is_hidden, is_nested) = (
         run.has_left_pipeline || family.hides_status(),

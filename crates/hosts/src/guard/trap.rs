@@ -18,12 +18,16 @@ const WARNINGS: [(&str, i32); 6] = [
 /// A word with one of these may reach its program as another.
 const EXPANDS: [char; 5] = ['$', '*', '`', '~', '{'];
 
+const LOOPS: [&str; 5] = ["for", "foreach", "while", "until", "repeat"];
+
 pub struct Trap {
     pub signal: i32,
     /// Its action, and the functions that that calls.
     text: String,
     /// The script reads in a file, which may have the function.
     is_elsewhere: bool,
+    /// It has a loop, or calls a function twice. So one place in its text may give many steps.
+    repeats: bool,
 }
 
 impl Trap {
@@ -37,6 +41,11 @@ impl Trap {
             let Some((action, rest)) = first_word(rest) else { continue };
             let text = with_functions(action, script);
             let is_elsewhere = reads_in && text == action && !action.contains(['=', '>', ' ']);
+            let is_called_twice = |name| {
+                function(name, script).is_some()
+                    && words(&text).filter(|it| *it == name).count() > 1
+            };
+            let repeats = words(&text).any(|it| LOOPS.contains(&it) || is_called_twice(it));
             let names = Vec::from_iter(words(rest.split(['\n', ';']).next().unwrap_or_default()));
             let is_named = |(name, number): &(&str, i32)| {
                 let is_it = |it: &str| it == *name || it.parse() == Ok(*number);
@@ -48,6 +57,7 @@ impl Trap {
                 signal,
                 text: text.clone(),
                 is_elsewhere,
+                repeats,
             }));
         }
         traps
@@ -60,7 +70,8 @@ impl Trap {
             || self.has_word("kill") && self.text.contains(" $$")
     }
 
-    pub fn may_run(&self, program: &str, arguments: &[String]) -> bool {
+    /// `earlier` is how many other commands with that program it has been taken to run.
+    pub fn may_run(&self, program: &str, arguments: &[String], earlier: usize) -> bool {
         let is_spelt = |word: &String| self.text.contains(&word.to_lowercase());
         let may_be_expanded = |word: &String| {
             let parts = self.text.split(|it: char| it.is_whitespace() || it == ';');
@@ -71,7 +82,14 @@ impl Trap {
                 !is_fixed || word.to_lowercase().ends_with(name)
             })
         };
-        self.has_word(program) && arguments.iter().all(|it| is_spelt(it) || may_be_expanded(it))
+        let places = words(&self.text).filter(|it| it.eq_ignore_ascii_case(program)).count();
+        self.has_place_left(places, earlier)
+            && arguments.iter().all(|it| is_spelt(it) || may_be_expanded(it))
+    }
+
+    /// A variable may be any word, but gives only one step.
+    fn has_place_left(&self, places: usize, earlier: usize) -> bool {
+        places > if self.repeats { 0 } else { earlier }
     }
 
     /// The first word of each.
@@ -85,11 +103,13 @@ impl Trap {
         words(&self.text).any(|it| it.eq_ignore_ascii_case(word))
     }
 
-    pub fn may_write(&self, file: &Path) -> bool {
+    /// `earlier` is how many other files it has been taken to write.
+    pub fn may_write(&self, file: &Path, earlier: usize) -> bool {
         let name = file.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
-        let mut targets =
-            self.text.split('>').skip(1).filter_map(|it| it.split_whitespace().next());
-        targets.any(|it| it.contains('$') || it.contains(&name))
+        let targets = self.text.split('>').skip(1).filter_map(|it| it.split_whitespace().next());
+        let files = targets.clone().filter(|it| !it.starts_with('&') || it.contains('$'));
+        self.has_place_left(files.count(), earlier)
+            && targets.into_iter().any(|it| it.contains('$') || it.contains(&name))
     }
 }
 
@@ -151,7 +171,21 @@ fn a_trap_has_its_own_signals_and_the_text_of_its_functions() {
                   trap \"date >termed\" sigterm; trap 'kill $p;\n end' 10\ntouch done";
     let [term, usr1] = &Trap::all_in(script)[..] else { panic!() };
     assert!(term.signal == SIGTERM && term.has_word("date") && !term.may_exit());
-    assert!(term.may_write("/a/termed".as_ref()) && !term.may_write("/a/done".as_ref()));
+    assert!(term.may_write("/a/termed".as_ref(), 0) && !term.may_write("/a/done".as_ref(), 0));
     assert!(usr1.signal == SIGUSR1 && usr1.has_word("cp") && usr1.may_exit());
     assert!(!usr1.has_word("touch"));
+}
+
+#[test]
+fn a_place_in_a_trap_gives_one_step_unless_that_may_repeat() {
+    let most = |action: &str| {
+        let script = format!("save() {{ cp $1 x; }}\ntrap '{action}' usr1\n");
+        let trap = Trap::all_in(&script).remove(0);
+        let commands = (0..9).take_while(|&it| trap.may_run("cp", &["a".into()], it)).count();
+        (commands, (0..9).take_while(|&it| trap.may_write("a".as_ref(), it)).count())
+    };
+    assert_eq!(most("cp $a x >>$log 2>&1"), (1, 1));
+    assert_eq!(most("save $a; cp $b y"), (2, 0));
+    assert_eq!(most("save $a; save $b"), (9, 0));
+    assert_eq!(most("for f in $a; do cp $f x >$f.log; done"), (9, 9));
 }

@@ -141,12 +141,19 @@ fn parting<'a>(course: &'a Course, usual: &Course, trap: Option<&Trap>) -> &'a [
     if has_ended && trap.is_none() || trap.is_some_and(Trap::may_exit) {
         return &course.steps;
     }
-    let is_named = |step: &&Step| match step {
-        Step::Command(words) => {
-            trap.is_some_and(|it| it.may_run(step.program(), words.get(1..).unwrap_or_default()))
+    let is_named = |&(at, step): &(usize, &Step)| {
+        // A trap that was due already may run twice.
+        let others = course.steps[..at].iter().take_while(|it| *it != step);
+        let earlier = BTreeSet::from_iter(others.filter(|it| it.is_like(step))).len();
+        match step {
+            Step::Command(words) => trap.is_some_and(|it| {
+                it.may_run(step.program(), words.get(1..).unwrap_or_default(), earlier)
+            }),
+            Step::Change(name) | Step::Move(name) => {
+                trap.is_some_and(|it| it.may_write(name, earlier))
+            }
+            Step::Write(..) => true,
         }
-        Step::Change(name) | Step::Move(name) => trap.is_some_and(|it| it.may_write(name)),
-        Step::Write(..) => true,
     };
-    &course.steps[..course.steps.iter().take_while(is_named).count()]
+    &course.steps[..course.steps.iter().enumerate().take_while(is_named).count()]
 }
