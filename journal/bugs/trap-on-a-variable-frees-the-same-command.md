@@ -2,7 +2,7 @@
 
 **Found by** a model that read the code. It was among the known issues, with no case.
 
-**Showed.** A script has `trap 'touch $name' USR1`, and its next step after the run is `touch $s.done`. The run stops, and the marker is made. The next submission skips the run, and gives 0 with 30 of 60 lines. So it is with `>$name` and `>$s.done`.
+**Showed.** A script has `trap 'touch $name' USR1`, and its next step after the run is `touch $marker`. The run stops, and the marker is made. The next submission skips the run, and gives 0 with 30 of 60 lines. So it is with `>$name` and `>$marker`.
 
 **Cause.** guard/trap.rs: a variable may be any word, so every `touch` at the head of a rehearsal is taken for the trap's.
 

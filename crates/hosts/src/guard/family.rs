@@ -15,29 +15,9 @@ use rustix::fs::{FileType, fstat};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::sockets::End;
-use crate::{Scheduler, slurm};
 
 /// As `/proc` names it. To ask for a file's inode could wait for a server.
 type Pipe = PathBuf;
-
-/// This process and its ancestors, up to the batch script. `None` if that is not among them.
-pub fn line_to_script() -> Option<Vec<Stat>> {
-    let own = Process::myself().ok()?.stat().ok()?;
-    let (session, has_terminal) = (own.session, own.tty_nr != 0);
-    let mut line = Vec::from_iter(iter::successors(Some(own), |it| stat(it.ppid)));
-    if slurm::is_in_allocation() {
-        // With `hidepid`, root's processes cannot be seen.
-        let hidden = (line.last()?.ppid != 0).then_some(line.len());
-        line.truncate(line.iter().position(|it| it.comm == "slurmstepd").or(hidden)?);
-        return (first_value(line.last()?.pid, "ENVIRONMENT")? == "BATCH").then_some(line);
-    }
-    // The others' daemons have no one name. But they start the script with the job's variables.
-    let name = Scheduler::current().filter(|_| !has_terminal)?.variable_for_job();
-    let is_in_job =
-        |it: &&Stat| it.session == session && first_value(it.pid, name) == env::var_os(name);
-    line.truncate(line.iter().take_while(is_in_job).count());
-    Some(line)
-}
 
 /// As the process was started with it.
 pub fn first_value(pid: i32, variable: &str) -> Option<OsString> {
@@ -74,6 +54,14 @@ pub fn line_between(pid: i32, script: i32) -> impl Iterator<Item = i32> {
 pub fn logs(script: i32) -> Vec<PathBuf> {
     let own = file(std::process::id() as i32, STDERR_FILENO);
     standard_outputs(script).into_iter().chain(own).collect()
+}
+
+/// The files that these have open to write, but for their standard outputs and ours.
+pub fn ledgers(processes: &[i32]) -> BTreeSet<PathBuf> {
+    let own = std::process::id() as i32;
+    let logs = processes.iter().chain([&own]).flat_map(|&it| standard_outputs(it)).collect();
+    let open = processes.iter().flat_map(|&it| files(it, FDPermissions::WRITE));
+    &open.filter(|it| it.is_absolute() && it.is_file()).collect::<BTreeSet<_>>() - &logs
 }
 
 /// Tells a process from a later one with its id.
@@ -120,7 +108,8 @@ pub fn feeds_a_child(own: i32, output_is_log: bool) -> bool {
     let log = file(own, STDOUT_FILENO).filter(|_| output_is_log);
     outputs.retain(|it| Some(it) != log.as_ref());
     children(own).into_iter().any(|child| {
-        let read = files(child, FDPermissions::READ);
+        // It may be moving the pipe to another number, which one look could miss.
+        let read = &files(child, FDPermissions::READ) | &files(child, FDPermissions::READ);
         outputs.iter().any(|it| match is_nameless(it) {
             true => read.contains(it),
             // Its `open` may not have returned yet.
@@ -268,7 +257,7 @@ pub fn is_nameless(pipe: &Pipe) -> bool {
     [&b"pipe:"[..], b"socket:"].iter().any(|it| pipe.as_os_str().as_bytes().starts_with(it))
 }
 
-fn file(pid: i32, number: i32) -> Option<PathBuf> {
+pub fn file(pid: i32, number: i32) -> Option<PathBuf> {
     file_for(pid, number, FDPermissions::empty())
 }
 

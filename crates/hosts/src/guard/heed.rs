@@ -62,6 +62,15 @@ pub fn hands_itself_on(pid: i32) -> bool {
     is_shell(pid) && Text::of(pid).after_run().iter().any(names_itself)
 }
 
+/// Whether it is a shell that may be inside a trap while its run goes on.
+pub fn starts_in_background(pid: i32) -> bool {
+    let has_operator = |command: &str| {
+        let others = ["&&", ">&", "<&", "&>", "|&"];
+        others.iter().fold(command.to_owned(), |text, it| text.replace(it, "")).contains('&')
+    };
+    is_shell(pid) && Text::of(pid).commands().any(has_operator)
+}
+
 pub fn markers(pid: i32) -> Vec<String> {
     super::marker::all_in(&Vec::from_iter(Text::of(pid).commands().filter(|_| is_shell(pid))))
 }

@@ -3,36 +3,43 @@
 //! A command that it has no [leave](super::rehearsal::Leave) for may be a question, as `grep` is, or
 //! a helper that submits the job again. So it runs, until it would change a file or call a server.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tessellate_sys::child::{Sighting, Use};
 use tessellate_sys::process::status;
 use tessellate_sys::trace::Call;
 
-use super::heed;
-use super::rehearsal::{Forecast, Step};
+use super::rehearsal::{Forecast, Leave, Step};
+use super::{family, heed, marker};
 
 #[derive(Default)]
 pub struct Hold {
     pub forecast: Forecast,
     /// The commands that are running, each with whether it may touch anything.
     commands: BTreeMap<i32, bool>,
-    /// The names of the run's [markers](super::marker), until another run may have earned one.
+    /// The names of the run's [markers](marker), until another run may have earned one.
     pub markers: Vec<String>,
+    /// The files that it had open already, and can change with no [`Step`].
+    ledgers: BTreeSet<PathBuf>,
 }
 
 impl Hold {
     pub fn new(forecast: Forecast) -> Hold {
-        let markers = forecast.leaves.keys().flat_map(|&it| heed::markers(it)).collect();
-        Hold { forecast, commands: BTreeMap::new(), markers }
+        // One that tells a failure from a success may be marking another sample, which has finished.
+        let is_blind =
+            forecast.leaves.values().all(|it| it.as_ref().is_some_and(|it| !it.sees_status));
+        let markers = forecast.leaves.keys().flat_map(|&it| heed::markers(it));
+        let markers = markers.filter(|it| is_blind || !it.contains('$')).collect();
+        let ledgers = family::ledgers(&Vec::from_iter(forecast.leaves.keys().copied()));
+        Hold { forecast, commands: BTreeMap::new(), markers, ledgers }
     }
 
     pub fn is_marker_made_by(&self, seen: &Sighting) -> bool {
         let path = Path::new(&seen.path);
         let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
-        self.markers.contains(&name)
+        self.markers.iter().any(|it| marker::may_be(it, &name))
             && matches!(seen.usage, Use::Write | Use::Make)
             && !path.exists()
     }
@@ -54,12 +61,23 @@ impl Hold {
         !self.allows(thread, None)
     }
 
+    /// No rehearsal notes a write to a ledger, so only one that has no leave at all is held to that.
+    pub fn forbids_write(&self, thread: i32, call: Call) -> bool {
+        let has_none = |it: &Leave| !it.heeds && it.grants_nothing();
+        let verdict = |pid| match self.commands.get(&pid) {
+            Some(true) => Some(false),
+            _ => Some(self.forecast.leaves.get(&pid)?.as_ref().is_some_and(has_none)),
+        };
+        let file = descriptor_written(call).and_then(|it| family::file(thread, it));
+        file.is_some_and(|it| self.ledgers.contains(&it))
+            && lineage(thread).find_map(verdict).unwrap_or(false)
+    }
+
     pub fn forget(&mut self, pid: i32) {
         self.commands.remove(&pid);
     }
 
     fn allows(&self, thread: i32, step: Option<&Step>) -> bool {
-        let line = iter::successors(status(thread).ok(), |it| status(it.ppid).ok());
         let verdict = |pid| {
             let of_script = || {
                 let leave = self.forecast.leaves.get(&pid)?.as_ref();
@@ -67,7 +85,25 @@ impl Hold {
             };
             self.commands.get(&pid).copied().or_else(of_script)
         };
-        line.map(|it| it.tgid).find_map(verdict).unwrap_or(true)
+        lineage(thread).find_map(verdict).unwrap_or(true)
+    }
+}
+
+/// Its process, and that one's ancestors.
+fn lineage(thread: i32) -> impl Iterator<Item = i32> {
+    iter::successors(status(thread).ok(), |it| status(it.ppid).ok()).map(|it| it.tgid)
+}
+
+#[expect(non_upper_case_globals)]
+fn descriptor_written(call: Call) -> Option<i32> {
+    use libc::*;
+    let Call::Native(number, [first, _, third, ..]) = call else { return None };
+    match number {
+        SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_sendfile => {
+            Some(first as i32)
+        }
+        SYS_copy_file_range | SYS_splice => Some(third as i32),
+        _ => None,
     }
 }
 

@@ -16,6 +16,7 @@ mod end;
 mod family;
 mod heed;
 mod hold;
+mod line;
 mod marker;
 mod recipe;
 mod rehearsal;
@@ -42,8 +43,8 @@ use tessellate_overseer::{Attempt, Call, Inbox, Notice};
 use tessellate_sys::process::Handle;
 use tessellate_sys::{descriptor, ours, outsiders};
 
-pub(crate) use self::family::line_to_script;
 use self::family::{Family, is_tessellate};
+pub(crate) use self::line::line_to_script;
 pub use self::recipe::end_recipe;
 use self::watch::Watch;
 

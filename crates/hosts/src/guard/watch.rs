@@ -131,6 +131,7 @@ impl Watch {
             let mut is_past = false;
             for hold in debts.iter_mut().map(|it| &mut it.hold) {
                 is_past |= is_unseen && hold.forbids_the_unseen(tracee.0);
+                is_past |= call.is_some_and(|it| hold.forbids_write(tracee.0, it));
                 if let Some((step, call)) = step.as_ref().zip(call) {
                     is_past |= hold.forbids(tracee.0, step, call, is_anys_reaction);
                 }

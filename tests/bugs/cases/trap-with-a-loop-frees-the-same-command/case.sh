@@ -8,7 +8,7 @@
 wrong=
 for action in 'for name in x y; do touch $name; done' '[ -z "$name" ] || touch $name'; do
   [ -z "${CONTROL:-}" ] || action='name=x; touch $name'
-  first "cd . || exit\ntrap '$action' USR1"'\ns=a; [ -e $s.done ] && exit 0\nRUN >out\ntouch $s.done'
+  first "cd . || exit\ntrap '$action' USR1"'\nmarker=made; [ -e $marker ] && exit 0\nRUN >out\ntouch $marker'
   again; ! is_half out || wrong+=" [$action]: $(wc -l <out)"
 done
 [ -z "$wrong" ] || bug "status 0, and of 60 lines:$wrong"

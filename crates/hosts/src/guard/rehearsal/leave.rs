@@ -76,6 +76,8 @@ pub struct Leave {
     fixed: Option<BTreeSet<Step>>,
     /// Some copy has acted on the run.
     pub heeds: bool,
+    /// Some copy has done otherwise than after a success. One that only submits itself need not have.
+    pub sees_status: bool,
 }
 
 impl Leave {
@@ -86,7 +88,8 @@ impl Leave {
 
     pub(super) fn add_own(&mut self, contrast: &Contrast, records: &mut BTreeSet<PathBuf>) {
         let own = &contrast.failed.steps[..contrast.own_steps(records)];
-        self.heeds |= contrast.differs() || !own.is_empty();
+        self.sees_status |= contrast.differs();
+        self.heeds |= self.sees_status || !own.is_empty();
         self.grant(own);
         let taken = set(&contrast.failed.steps);
         self.fixed = Some(self.fixed.as_ref().map_or(taken.clone(), |it| it & &taken));
@@ -97,7 +100,7 @@ impl Leave {
         self.later.retain(|it| !self.own.contains(it));
     }
 
-    pub(super) fn grants_nothing(&self) -> bool {
+    pub fn grants_nothing(&self) -> bool {
         self.own.is_empty()
     }
 

@@ -112,7 +112,7 @@ impl Rehearsal<'_> {
         self.told[2] = failing.failed.status.unwrap_or(status);
         let mut leave = Leave::default();
         leave.add(&quiet, &mut self.records);
-        counting.inspect(|it| leave.add(it, &mut self.records));
+        counting.as_ref().inspect(|it| leave.add(it, &mut self.records));
         leave.add_own(&failing, &mut self.records);
         // The copies have not come to that place, for lack of what a command would have made.
         if first.status != Some(0) && first.has_guessed && heed::decides_by_status(pid) {
@@ -129,16 +129,24 @@ impl Rehearsal<'_> {
         for signal in signals {
             let course = play(World::Counting, told[0], Some(signal));
             let trap = traps.iter().rfind(|it| it.signal == signal);
-            leave.grant(parting(&course, first, trap));
+            let unwarned = counting.as_ref().map_or(first, |it| &it.failed);
+            let unwarned = Some(unwarned).filter(|_| !heed::starts_in_background(pid));
+            leave.grant(parting(&course, first, unwarned, trap));
         }
         Some(leave)
     }
 }
 
-/// The steps that a signal has led to, in a course that began with it.
-fn parting<'a>(course: &'a Course, usual: &Course, trap: Option<&Trap>) -> &'a [Step] {
+/// The steps that a signal has led to, in a course that began with it. `unwarned` is that of the same
+/// [`World`] without it, unless that may have begun half way through the trap.
+fn parting<'a>(
+    course: &'a Course,
+    usual: &Course,
+    unwarned: Option<&Course>,
+    trap: Option<&Trap>,
+) -> &'a [Step] {
     let has_ended = course.status.is_some_and(|it| it > 128 || it != 0 && Some(it) != usual.status);
-    if has_ended && trap.is_none() || trap.is_some_and(Trap::may_exit) {
+    if has_ended && trap.is_none() {
         return &course.steps;
     }
     let is_named = |&(at, step): &(usize, &Step)| {
@@ -155,5 +163,10 @@ fn parting<'a>(course: &'a Course, usual: &Course, trap: Option<&Trap>) -> &'a [
             Step::Write(..) => true,
         }
     };
-    &course.steps[..course.steps.iter().enumerate().take_while(is_named).count()]
+    let named = course.steps.iter().enumerate().take_while(is_named).count();
+    // A trap that could have ended the script has not, if all of its usual way to 0 follows.
+    let unwarned = unwarned.filter(|it| [course.status, it.status] == [Some(0); 2]);
+    let front = unwarned.and_then(|it| course.steps.strip_suffix(&it.steps[..]));
+    let own = front.filter(|it| !it.is_empty()).unwrap_or(&course.steps).len();
+    &course.steps[..if trap.is_some_and(Trap::may_exit) { own.max(named) } else { named }]
 }

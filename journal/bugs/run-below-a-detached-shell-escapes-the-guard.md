@@ -1,0 +1,11 @@
+# `run-below-a-detached-shell-escapes-the-guard`
+
+**Found by** the model that fixed [own-session-escapes-the-guard-under-pbs](own-session-escapes-the-guard-under-pbs.md).
+
+**Showed.** Under PBS a script has `setsid -w sh -c 'RUN >draft; exit $?'`. The run is stopped. The script uses half an output, and ends with 0.
+
+**Cause.** guard/line.rs takes the leader of the run's session for the script, unless that is the run.
+
+**Open.** Following the job's variable across all sessions was built, and this case then held. But a mock of a scheduler's daemon that has that variable itself was taken for the script, and was ended before it could report. Only the session tells the two apart.
+
+**Test.** `tests/bugs/cases/run-below-a-detached-shell-escapes-the-guard`.
