@@ -176,6 +176,7 @@ impl Table {
         let child = self.children.get_mut(&id).expect("the caller is a child");
         (child.real_pid, child.death_signal) = (Some(pid), death_signal);
         child.cpu.user += of_children;
+        self.segments.leave(id);
         self.hand_signals_over(caller, SigSet::ALL, pid);
         let own = self.children.values_mut().filter(|child| child.parent == Some(id));
         own.for_each(|child| child.real_parent = Some(id));

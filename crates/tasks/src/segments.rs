@@ -31,7 +31,7 @@ fn taken(key: i32) -> String {
     )
 }
 
-fn in_job(segment: &SharedSegment) -> Option<Span> {
+pub(crate) fn in_job(segment: &SharedSegment) -> Option<Span> {
     let span = Span::at(segment.kept_at, segment.bytes.len()).page_aligned();
     (segment.kept_at != Addr::NULL).then_some(span)
 }
@@ -136,9 +136,8 @@ impl Segments {
 
     /// The addresses in the job's own process of those that it may attach again, or a later program find.
     pub fn kept(&self, job: Tid) -> impl Iterator<Item = Range<Addr>> {
-        let is_kept = move |it: &&SharedSegment| {
-            it.key != libc::IPC_PRIVATE || !it.is_removed && it.holders.contains_key(&job)
-        };
+        let is_kept =
+            move |it: &&SharedSegment| it.key != libc::IPC_PRIVATE || it.holders.contains_key(&job);
         self.all.values().filter(is_kept).filter_map(in_job).map(|it| it.start..it.end)
     }
 

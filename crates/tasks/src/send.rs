@@ -118,7 +118,7 @@ fn send_to_group(
             let _ = send_real(pid, message);
         }
         table.warn("kill: a signal for the program's own group reaches only the job's processes");
-        let program = table.grace.is_none().then_some(table.job);
+        let program = (table.grace.is_none() && !table.has_left(group)).then_some(table.job);
         return post_to_forked(table, from, members.into_iter().chain(program), message, real);
     }
     let pid_of = |id| table.children.get(&id)?.real_pid.or_else(|| real.placeholder(id));
@@ -187,6 +187,14 @@ fn send_real(pid: i32, message: Message) -> Result<(), Errno> {
 }
 
 impl Table {
+    /// Whether the program has left that group, which is its own or the launcher's. After a resume the
+    /// launcher's otherwise stands for its own.
+    pub fn has_left(&self, group: Tid) -> bool {
+        let is_first_launcher = self.job.0 as u32 == std::process::id();
+        group != self.group
+            && (is_first_launcher || self.children.values().any(|it| it.group == group))
+    }
+
     /// Whether its signals are kept here, and not by the kernel.
     pub fn is_guest(&self, id: Tid) -> bool {
         self.processes.get(&id).is_some_and(|it| !matches!(it.fate, Some(Fate::Replaced)))

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use tessellate_linux::calls::{Caller, Errand, Layout, NewThread, SigInfo, SigSet};
+use tessellate_linux::calls::{Caller, Errand, Layout, NewThread, SharedSegment, SigInfo, SigSet};
 use tessellate_types::{Addr, JobTime, Span, Tid};
 
+use crate::segments::in_job;
 use crate::signals::Pending;
 use crate::table::{Notice, Process, Role, Table};
 
@@ -164,6 +165,22 @@ impl Table {
         }
         self.abandoned.extend(abandoned);
         is_needed
+    }
+
+    /// For after a call that may have changed who has `segment` attached. While the job's process has
+    /// not, its mapping is abandoned, so that it goes with the segment, whoever ends that.
+    pub fn note_attachments(&mut self, caller: Tid, segment: &SharedSegment) {
+        let (Some(span), Some(&count)) = (in_job(segment), segment.holders.get(&self.job)) else {
+            return;
+        };
+        let is_callers_to_unmap =
+            segment.is_gone() && segment.holders.contains_key(&caller) && !self.is_separate(caller);
+        let mut abandoned = RangeSet::from_iter(self.abandoned.drain(..));
+        match count == 0 && !is_callers_to_unmap {
+            true => abandoned.insert(span.start..span.end),
+            false => abandoned.remove(span.start..span.end),
+        }
+        self.abandoned.extend(abandoned);
     }
 
     pub fn take_abandoned(&mut self) -> Vec<Span> {

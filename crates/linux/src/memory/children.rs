@@ -48,15 +48,17 @@ pub fn must_stay(cx: &mut Context, region: Region) -> bool {
     stays
 }
 
-/// A separate child has just stopped sharing something.
+/// A separate child has just stopped sharing something, or a segment may have gone.
 pub fn unmap_abandoned(cx: &mut Context) {
     let caller = cx.caller();
     files::turn(cx.machine.job(), caller, |machine| {
         let mut cx = Context { thread: cx.thread, machine, progress: Default::default() };
         for span in cx.query::<Vec<Span>>(ProcessCall::TakeAbandoned).expect("it cannot fail") {
-            let regions = own_regions(cx.machine, span);
+            let mut regions = own_regions(cx.machine, span);
+            // The program may have mapped something else over a segment that it had detached.
+            regions.retain(|it| it.mapping.marks.has_any(Marks::UNCOUNTED));
             super::shared_files::retire_from(&mut cx, &regions, true);
-            cx.machine.unmap(span);
+            regions.iter().for_each(|it| cx.machine.unmap(it.span));
         }
     });
 }

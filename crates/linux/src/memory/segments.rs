@@ -55,6 +55,10 @@ pub fn shmget(cx: &mut Context, key: i32, len: u64, flags: i32) -> SysResult {
             found => return Ok(found?.id as u64),
         }
     }
+    // One may have gone with a child that was being played.
+    if !cx.thread.is_in_child() {
+        super::unmap_abandoned(cx);
+    }
     let mut how = libc::MAP_SHARED | libc::MAP_ANONYMOUS;
     how |= if flags & libc::SHM_NORESERVE != 0 { libc::MAP_NORESERVE } else { 0 };
     how |= if flags & libc::SHM_HUGETLB != 0 { libc::MAP_HUGETLB } else { 0 };

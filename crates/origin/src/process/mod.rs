@@ -136,8 +136,11 @@ pub(crate) fn serve(
         ProcessCall::Send(target, message) => reply(outside::send(job, caller, target, message)),
         ProcessCall::Segments(call) => {
             let (ids, now) = (tessellate_tasks::effective_ids(), job.events.now());
-            job.table.lock().saves_at_end |= matches!(call, SegmentCall::Find { .. });
-            let served = job.table.lock().segments.serve(call, caller.process, ids, now);
+            let mut table = job.table.lock();
+            table.saves_at_end |= matches!(call, SegmentCall::Find { .. });
+            let served = table.segments.serve(call, own, ids, now);
+            served.iter().flatten().for_each(|segment| table.note_attachments(own, segment));
+            drop(table);
             reply(served.inspect_err(|why| job.events.halt(&why.to_string())).or(Err(Interrupted))?)
         }
         ProcessCall::LeaveSegment { segment, offset, bytes } => {
@@ -188,7 +191,14 @@ fn serve_from_table(
             table.process(own).children_cpu.user += time;
             DONE
         }
-        ThreadGone => table.end_exit(own).into(),
+        ThreadGone => {
+            let was_last = table.end_exit(own);
+            // It is about to unmap what nobody needs any more.
+            if was_last && own != table.job {
+                table.segments.leave(own);
+            }
+            was_last.into()
+        }
         LeaveLocks(locks) => {
             table.left_locks.push(locks);
             DONE

@@ -139,7 +139,8 @@ impl OriginState {
                 .is_some_and(|it| self.signal_group(Tid(-it.0), sent));
         }
         if pid < 0 {
-            return self.signal_group(id, sent);
+            let group = self.group_in_table(pid.saturating_neg(), sent.sender);
+            return self.signal_group(Tid(-group.0), sent);
         }
         if self.table.lock().ran_ahead.contains_key(&id) {
             self.update(|table| table.signal_as_if_running(id, sent.signal));
@@ -191,6 +192,20 @@ impl OriginState {
         let command = self.command_of(thread);
         let table = self.table.lock();
         (!is_left_behind(&table, command)).then_some(table.group)
+    }
+
+    /// After a resume, a command finds other numbers for the program's group: `$PPID`, and its own group's.
+    fn group_in_table(&self, named: i32, sender: i32) -> Tid {
+        let launcher = std::process::id() as i32;
+        if self.pid.0 == launcher {
+            return Tid(named);
+        }
+        let leads = self.table.lock().group == self.pid;
+        if leads && (named == launcher || self.own_group() == Some(named)) {
+            return self.pid;
+        }
+        let is_its_own = Stat::of(sender).is_some_and(|it| it.relatives()[1] == named);
+        is_its_own.then(|| self.programs_group_of(sender)).flatten().unwrap_or(Tid(named))
     }
 
     /// The running command that this is, or descends from.
@@ -338,7 +353,12 @@ impl RealProcesses for OriginState {
 
     fn commands_in_own_group(&self, table: &Table, group: Tid) -> Vec<i32> {
         let (launchers, own) = (process_group(), self.own_group());
+        let is_old = table.has_left(group);
         let is_in = |&pid: &i32| match Stat::of(pid).map(|it| it.relatives()[1]) {
+            real if is_old => {
+                let is_in_new = |it| table.group_and_session(it)[0] == table.group;
+                real == Some(group.0) && !self.command_of(pid).is_some_and(is_in_new)
+            }
             Some(real) if real == launchers.0 => {
                 group == launchers || !is_left_behind(table, self.command_of(pid))
             }

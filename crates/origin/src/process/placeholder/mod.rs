@@ -15,7 +15,7 @@ use tessellate_sys::child::{
     Bell, Event, Exit, Failure, News, Observer, Recipe, Reserved, Sent, Started,
 };
 use tessellate_sys::process::Stat;
-use tessellate_tasks::Role;
+use tessellate_tasks::{Role, Table};
 use tessellate_types::Tid;
 
 pub(super) use self::own_group::OwnGroup;
@@ -38,6 +38,8 @@ type Owner = Arc<Mutex<Option<Weak<OriginState>>>>;
 
 const PARKED_PAUSE: Duration = Duration::from_millis(20);
 const PARENT_PAUSE: Duration = Duration::from_millis(250);
+/// A child's old threads may have been stopped by something that waits for its command's end.
+const BURIAL_PATIENCE: Duration = Duration::from_secs(10);
 
 struct Start {
     caller: Caller,
@@ -250,6 +252,12 @@ fn ending(exit: &Exit) -> Ending {
     if exit.was_killed { Ending::Killed(exit.status) } else { Ending::Exited(exit.status as u8) }
 }
 
+/// On Linux, a child's old memory has gone before its new program runs. Until then it counts as shared.
+fn await_burial(job: &OriginState, id: Tid) {
+    let lingers = |table: &mut Table| table.processes.contains_key(&id) && !table.is_finished;
+    job.table_changed.wait_while_for(&mut job.table.lock(), lingers, BURIAL_PATIENCE);
+}
+
 fn watch(job: &Arc<OriginState>, id: Tid, pid: i32, started: Started) {
     let exit = loop {
         match started.await_event().expect("nothing else in the launcher reaps children") {
@@ -269,6 +277,7 @@ fn watch(job: &Arc<OriginState>, id: Tid, pid: i32, started: Started) {
     if exit.was_killed || exit.status > 128 {
         job.files.note_break(tessellate_streams::Break::Child);
     }
+    await_burial(job, id);
     job.end_command(id, ending(&exit), cpu);
     if job.files.tracker().is_some() {
         job.watch_descendants();
