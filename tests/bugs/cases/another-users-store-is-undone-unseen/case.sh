@@ -9,7 +9,7 @@ trap 'rm -r "$place"' EXIT
 cp "$ts" "$dir/tessellate"; chmod 777 . "$dir" "$dir/state"
 for way in ${ways:-read write read write read write}; do
   rm -f data news set ready
-  truncate -s "${size:-1M}" data; mkfifo news; chmod 666 data news; chown "${owner:-0}" data
+  truncate -s "${size:-1M}" data; ${make_news:-mkfifo} news; chmod 666 data news; chown "${owner:-0}" data
   "$dir/unseen-storer" other & other=$!
   within 30 test -e set || unsure "the other process did not start"
   said=$(setpriv --reuid=65534 --regid=65534 --clear-groups "$dir/tessellate" run --nodes 1 -- "$dir/unseen-storer" $way 2>&1); status=$?

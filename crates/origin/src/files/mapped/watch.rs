@@ -15,7 +15,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{Mode, Stat, fstat};
 use rustix::process::geteuid;
-use tessellate_hostfs::is_settled;
+use tessellate_hostfs::{is_settled, is_settled_at};
 use tessellate_linux::calls::{
     Call, Caller, Errand, FileCall, ProcessCall, ProcessReply, Reply, SigSet,
 };
@@ -87,6 +87,8 @@ struct Watched {
 #[derive(Clone, Copy, PartialEq)]
 enum Depth {
     Times,
+    /// As `ReadPages` if another user can store to the file, and otherwise as `Times`.
+    IfOpenToOthers,
     /// If those may not tell, and somebody has the file open to write, it compares what was only read.
     /// The other pages are compared when they are saved. All are, if another user can store to it.
     ReadPages,
@@ -351,10 +353,12 @@ impl MappedFiles {
         let (Some(file), began) = (self.reader(id), Instant::now()) else { return };
         let Ok(status) = fstat(&file) else { return };
         let (mut is_changed, mut is_timed) = (stamp != Some(stamp_of(status)), was_timed);
-        if is_copied && !is_changed && !was_timed && depth != Depth::Times {
+        let is_open = || is_open_to_other_users(&file, &status);
+        let compares = || depth != Depth::Times && (depth != Depth::IfOpenToOthers || is_open());
+        if is_copied && !is_changed && !was_timed && compares() {
             let has_read = self.read_pages.has_any(id);
             let has_left_read = || self.read_pages.find_changed(id, &file, WHOLE_FILE).is_some();
-            let is_open = is_open_to_other_users(&file, &status);
+            let is_open = is_open();
             let is_worth_timing = has_read || is_open && self.has_many_baselines(id);
             is_timed = is_worth_timing && is_settled(&status) && make_timed(&file);
             is_changed = match depth {
@@ -422,7 +426,7 @@ impl OriginState {
             _ => None,
         };
         let depth = match relevance {
-            Relevance::Tells(News::Found { .. }) => Some(Depth::Times),
+            Relevance::Tells(News::Found { .. }) => Some(Depth::IfOpenToOthers),
             Relevance::Tells(News::Told) => Some(Depth::ReadPages),
             _ => taken.as_ref().is_some_and(|it| it.signal.is_some()).then_some(Depth::ReadPages),
         };
@@ -430,6 +434,7 @@ impl OriginState {
             for id in mapped.files_to_look_at(self) {
                 // Its change may have been undone by the next periodic look.
                 let is_in_doubt = mapped.watch.lock().stored_by_others.contains(&id);
+                let depth = if self.is_old_news(relevance, id) { Depth::Times } else { depth };
                 let began = Instant::now();
                 mapped.look(id, if is_in_doubt { Depth::AllPages } else { depth });
                 self.note_cost(id, began.elapsed());
@@ -458,6 +463,17 @@ impl OriginState {
             }
             _ => {}
         }
+    }
+
+    /// Whether the call has read a file that is as it was when the pages of `id` were last right.
+    fn is_old_news(&self, relevance: Relevance, id: FileId) -> bool {
+        let Relevance::Tells(News::Found { read: Some((process, fd)) }) = relevance else {
+            return false;
+        };
+        let age = self.files.mapped.watch.lock().files.get(&id).map(|it| it.right_at.elapsed());
+        let file = self.files.table(process).ok().and_then(|it| it.lock().get(fd).ok());
+        let status = file.and_then(|it| fstat(&it).ok());
+        status.zip(age).is_some_and(|(it, age)| is_settled_at(&it, SystemTime::now() - age))
     }
 
     /// Without a warning the job would only seem to hang.
