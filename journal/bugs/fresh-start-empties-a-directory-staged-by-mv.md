@@ -6,6 +6,6 @@
 
 **Cause.** rollback/src/restore/restaged.rs, `leave_restaged_directories`, passes over a directory that was born before the last record. Read, and the control fits.
 
-**Fix.** An older directory stays whole too, if the job has not moved it, has made no directory and has run no command. Otherwise this can still happen.
+**Fix.** An older directory stays whole too, if the job has not moved it, has made no directory and has run no command. For the rest, see [the later fix](fresh-start-empties-a-staged-directory-after-a-mkdir-or-a-command.md).
 
 **Test.** `tests/bugs/cases/fresh-start-empties-a-directory-staged-by-mv`.

@@ -6,6 +6,6 @@
 
 **Cause.** rollback/src/restore/begun.rs, `find_new_fronts`, accepts a new front without asking whether the job has read the old one. Only read.
 
-**Fix.** A new front of another length is refused again. One of the same length is still accepted, and no fix for that has been tried: a checkpoint would have to say that the job has read a file which it has written.
+**Fix.** A new front of another length is refused again. So is [one of the same length](read-front-of-the-same-length-goes-unnoticed.md).
 
 **Test.** `tests/bugs/cases/new-front-that-the-job-has-read-goes-unnoticed`.

@@ -2,10 +2,10 @@
 
 **Found by** a model that tried to break these fixes, and wrote none of them.
 
-**Showed.** A script's step begins a file to which the job appends. After a stop the step writes nothing, and its old result comes back. So it does over any new result, if the job first appended after its checkpoint and was killed.
+**Showed.** A script's step begins a file to which the job appends. After a stop the step writes nothing, and its old result comes back. So it does over a new result that begins with the old one, if the job first appended after its checkpoint and was killed.
 
-**Cause.** An emptied file is promised to come back. And with none of the job's lines in a checkpoint, nothing tells a new beginning from an edit that still has the lines which are being undone.
+**Cause.** An emptied file is promised to come back. And with none of the job's lines in a checkpoint, nothing tells a longer beginning from lines that others have appended.
 
-**Open.** [The other three ways](scripts-front-goes-back-to-an-earlier-one.md) are fixed. An empty result is the very file that an engine's or a shell's emptying leaves, so no rule can serve both. For the second, the job's undone lines could be recognised by a hash of each, which is not kept.
+**Open.** [The other ways](scripts-front-goes-back-to-an-earlier-one.md) are fixed. An empty result is the very file that an engine's or a shell's emptying leaves, so no rule can serve both. For the second, the job's undone lines could be recognised by a hash of each, which is not kept.
 
 **Test.** `tests/bugs/cases/scripts-empty-front-goes-back-to-an-earlier-one`.

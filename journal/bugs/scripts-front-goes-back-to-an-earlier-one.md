@@ -6,6 +6,6 @@
 
 **Cause.** rollback/src/restore/restaged.rs `regard_new_fronts`: it skips a file whose checksum is `first_found`, which is not updated when a new front is kept; one whose first length is 0, or that has no `first_found` or `content` in the image; and an empty one. `new_fronts` is only in the launcher's memory. Only read.
 
-**Fix.** [The new front is kept](earlier-steps-new-result-is-replaced-by-its-old.md) in the undo directory, and one of another length is refused. The last two ways are [`scripts-empty-front-goes-back-to-an-earlier-one`](scripts-empty-front-goes-back-to-an-earlier-one.md).
+**Fix.** [The new front is kept](earlier-steps-new-result-is-replaced-by-its-old.md) in the undo directory, and one of another length is refused. The fifth way is [refused](late-log-that-is-rewritten-refuses-the-command.md). What is left is [`scripts-empty-front-goes-back-to-an-earlier-one`](scripts-empty-front-goes-back-to-an-earlier-one.md).
 
 **Test.** `tests/bugs/cases/scripts-front-goes-back-to-an-earlier-one`.

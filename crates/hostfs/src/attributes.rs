@@ -119,6 +119,11 @@ impl Attributes {
             && (is_as_old && has_birth || looks_alike)
     }
 
+    /// Without that, a new inode may pass for the deleted one whose number it has got.
+    pub fn has_birth_of(&self, now: &Statx) -> bool {
+        self.real.born != Time::default() && self.real.born == FileIdentity::of(now).born
+    }
+
     /// Before old content returns: the job may since have opened the file to others.
     pub fn close_up(&self, file: impl AsFd) {
         let (gained, now) = (0o077 & !self.mode, fs::fstat(&file).map_or(0, |it| it.st_mode));

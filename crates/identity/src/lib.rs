@@ -30,7 +30,7 @@ use std::path::Path;
 
 pub use check::{Circumstances, Occasion, PUT_BACK};
 pub use file::{Comparer, Input, Usage};
-pub use link::links_along;
+pub use link::{Link, links_along};
 use rustix::fs::{Stat, stat};
 pub use searches::{Finding, Look};
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,6 @@ pub use words::{possible_names, values_used};
 use crate::attributes::Asked;
 use crate::children::Children;
 use crate::file::Version;
-use crate::link::Link;
 use crate::searches::Searches;
 use crate::turns::Turns;
 
@@ -59,6 +58,8 @@ pub struct Inputs {
     former_links: BTreeMap<Location, Link>,
     /// As it first read those that it has itself rewritten, removed or moved away.
     used_up: BTreeMap<Location, Version>,
+    /// As it first found the links that it has moved, or has followed and then removed or replaced.
+    used_links: BTreeMap<Location, Link>,
     /// Where it found the files that it has linked or moved to these names.
     first_names: BTreeMap<Location, Location>,
     /// Others' directories and short files that it has removed. Its script may make them each time.
@@ -275,11 +276,28 @@ impl Inputs {
         }
         let former = self.links.remove(location).expect("it was just found");
         let now = Link::at(location, former.usage);
+        let has_gone = now.is_none();
         self.links.extend(now.map(|link| (location.clone(), link)));
         if !doings.touched.contains(location) && !self.may_be_childs(location, former.usage, doings)
         {
             self.former_links.entry(location.clone()).or_insert(former);
+        } else if has_gone && former.usage.is_reading() {
+            self.use_up_link(location.clone(), former);
         }
+    }
+
+    /// The job has taken it from that name.
+    pub fn use_up_link(&mut self, location: Location, link: Link) {
+        if !self.is_childs(&location) && !describes_machine(&location) {
+            self.used_links.entry(location).or_insert(link);
+        }
+    }
+
+    /// The names from which it has taken a link, and that have one now. Each with whether that leads
+    /// to the same place.
+    pub fn relinked(&self) -> impl Iterator<Item = (&Location, bool)> {
+        let all = self.used_links.iter().filter(|it| it.0.is_symlink() && !self.has(it.0));
+        all.map(|(name, link)| (name, link.complaint(name).is_none()))
     }
 
     /// For a cut. It looks only at what the job may have changed, since all threads wait.
@@ -321,6 +339,10 @@ impl Inputs {
         let within = self.used_up.range(top.below()).chain(self.used_up.get_key_value(top));
         for name in Vec::from_iter(within.map(|it| it.0).filter(|it| it.exists()).cloned()) {
             self.used_up.remove(&name);
+        }
+        let within = self.used_links.range(top.below()).chain(self.used_links.get_key_value(top));
+        for name in Vec::from_iter(within.map(|it| it.0).filter(|it| it.is_symlink()).cloned()) {
+            self.used_links.remove(&name);
         }
     }
 

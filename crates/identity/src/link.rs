@@ -22,7 +22,7 @@ impl Link {
         Some(Link { text, end: end_of(location), usage })
     }
 
-    pub fn complaint(&self, location: &Location) -> Option<Complaint> {
+    pub(crate) fn complaint(&self, location: &Location) -> Option<Complaint> {
         if fs::read_link(&**location).is_ok_and(|text| text == *self.text) {
             return None;
         }

@@ -20,7 +20,7 @@ impl Inputs {
         self.first_names.remove(name);
     }
 
-    pub(crate) fn source_of(&self, name: &Location) -> Option<Location> {
+    pub fn source_of(&self, name: &Location) -> Option<Location> {
         self.first_names.get(name).cloned()
     }
 

@@ -21,6 +21,7 @@ pub const STEPS: &[Step] = &[
         }
     }),
     Zeroes("Inputs", &["waits", "first_names", "cleared", "turns", "attributes"]),
+    Zeroes("Inputs", &["used_links"]),
     Zeroes("Input", &["was_read_by_child"]),
     Zeroes("Thread", &["polls_until"]),
     // The job's files.

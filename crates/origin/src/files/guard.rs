@@ -147,10 +147,17 @@ impl Files {
         tracker.or_halt(|| tracker.will_use_mapping(file.hold(tracker)?, file.as_fd()))
     }
 
-    /// A file that the job was given open to write may be its input too.
+    /// A file that the job writes, or was given open to write, may be its input too.
     pub fn will_use_content(&self, file: &Description) -> Result<(), Errno> {
-        let Some((number, Rollback { host, tracker })) = file.given.zip(self.rollback.as_ref())
-        else {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
+        let Some(number) = file.given else {
+            // A child may be handed one that is only for writing.
+            if file.file_type.is_file()
+                && file.is_read.set(()).is_ok()
+                && !fs::fcntl_getfl(file).is_ok_and(|it| it.contains(OFlags::WRONLY))
+            {
+                tracker.will_read_output(file.inode);
+            }
             return Ok(());
         };
         if host.given.get(number).is_ok_and(|it| it.role == Role::Written) {

@@ -57,7 +57,7 @@ pub struct State {
     pub is_own: bool,
     /// See [`SavedFile::first_found`].
     pub first_found: Option<Box<(u64, [u8; 32])>>,
-    /// Whether the job has read it, mapped it or passed it on, by a descriptor that it was given.
+    /// See [`SavedFile::was_read`].
     pub was_read: bool,
     /// It was open at a cut by a name that had gone, so only an image can bring it back.
     pub is_orphan: bool,

@@ -25,7 +25,7 @@ pub use frame::{frame, unframe};
 use rustix::fs::{AtFlags, CWD, Statx};
 use serde::{Deserialize, Serialize};
 use tessellate_formats::{self as formats, Kind};
-use tessellate_hostfs::{FileIdentity, Location, Time, boot_id, examine_at, time};
+use tessellate_hostfs::{Attributes, FileIdentity, Location, Time, boot_id, examine_at, time};
 pub use upgrade::upgrade;
 
 use self::imprint::Imprint;
@@ -86,6 +86,8 @@ pub enum Record {
     TurnsUndone,
     /// All children have ended, and files of these lengths and times have older files' names.
     ChildrenLeft(Vec<(u64, Time)>),
+    /// The job has made this directory by that name, or was about to move it there.
+    PlacedDirectory(Location, Attributes),
 }
 
 /// What the job has removed. A loss of power may bring it back.

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::OFlags;
-use tessellate_hostfs::disk;
+use tessellate_hostfs::{disk, inode_of};
 
 use super::removal::has_only_messages;
 use super::survey::regular;
@@ -22,8 +22,16 @@ const LONGEST: u64 = 64 << 20;
 
 /// How many bytes stand in front of the job's, if it has only appended to an older file.
 fn old_front(file: &Wanted) -> Option<u64> {
-    let is_log = file.is_appended && file.saved.given.is_none() && file.saved.content.is_some();
-    file.saved.first_found.as_deref().filter(|_| is_log && !file.names.is_empty()).map(|it| it.0)
+    let is_log = file.is_appended && file.saved.content.is_some() && !file.names.is_empty();
+    let unwritten =
+        (file.saved.given.is_some() && !file.saved.is_written).then_some(file.saved.len);
+    file.saved.first_found.as_deref().map(|it| it.0).or(unwritten).filter(|_| is_log)
+}
+
+/// Whether the job first appended to an older file after the cut, so that no image has its lines.
+fn is_late_log(file: &Wanted) -> bool {
+    let is_log = file.is_appended && !file.names.is_empty() && !file.stays;
+    is_log && file.saved.content.is_none() && file.has_copy()
 }
 
 impl Plan<'_> {
@@ -31,11 +39,28 @@ impl Plan<'_> {
         self.fence.own(format!("{BEGUN}{}-{key}{ending}", self.mark()))
     }
 
+    /// Whether it is given again by a `>>` of the job's own, and is no log of ours or of the script's.
+    fn is_own_redirection(&self, file: &Wanted, number: i32) -> bool {
+        let name = &file.names[0];
+        let is_given =
+            |number| self.launch.given.get(number).is_ok_and(|it| name.leads_to(it.inode));
+        is_given(number)
+            && !inode_of(io::stderr()).is_some_and(|it| name.leads_to(it))
+            && !self.is_unwritten(file)
+            && !self.launch.settings.scheduler_logs.iter().any(|it| **it == **name)
+            && !self.is_written_by_parent(name)
+    }
+
     /// Returns the files that the script may have begun anew.
     pub(super) fn find_new_fronts(&self) -> Result<Vec<Key>> {
         let mut new = Vec::new();
-        let logs =
-            self.files.iter().filter(|it| self.follows_script() && old_front(it.1).is_some());
+        let is_log = |it: &Wanted| match it.saved.given {
+            None => old_front(it).is_some() || self.image.is_some() && is_late_log(it),
+            Some(number) => {
+                (old_front(it) > Some(0) || is_late_log(it)) && self.is_own_redirection(it, number)
+            }
+        };
+        let logs = self.files.iter().filter(|it| self.follows_script() && is_log(it.1));
         for (&key, wanted) in logs {
             let name = &wanted.names[0];
             let Some(status) = regular(name)? else { continue };
@@ -43,9 +68,21 @@ impl Plan<'_> {
             if self.has_other_front(name, key, wanted)?
                 && !has_only_messages(&*self.open_named(name)?, 0)?
             {
+                if self.image.is_none() && status.stx_size == wanted.saved.len {
+                    wanted.new_front.set(wanted.saved.len);
+                    continue;
+                }
+                ensure!(
+                    !is_late_log(wanted),
+                    "{} has been rewritten, and may have lines of the job's that must be undone; \
+                     `tessellate resume --keep-new-files` goes on with what stood there at first",
+                    name.display()
+                );
                 // With another length it may as well be the job's own lines, edited.
                 ensure!(
-                    status.stx_size <= LONGEST && Some(status.stx_size) == old_front(wanted),
+                    status.stx_size <= LONGEST
+                        && Some(status.stx_size) == old_front(wanted)
+                        && (!wanted.saved.was_read || self.has_first_bytes(name, key)?),
                     "what stands in {} in front of the job's lines has changed; `tessellate resume` \
                      goes on with what stood there at first",
                     name.display()

@@ -164,8 +164,12 @@ impl Plan<'_> {
         }
         for (home, attributes) in wanted {
             let mut alike = strays.get(&attributes.real.inode.number).into_iter().flatten();
+            // In a tree that has been unpacked again, another may have got its number.
+            let may_have_moved = self.touched.contains(home) || !self.knows_every_change();
             let stray = alike.find(|(name, status)| {
-                !found.belongs.contains_key(name) && attributes.are_of(status, false)
+                !found.belongs.contains_key(name)
+                    && attributes.are_of(status, false)
+                    && (may_have_moved || attributes.has_birth_of(status))
             });
             if let Some((name, _)) = stray.filter(|_| !found.is_at.contains_key(home)) {
                 found.insert((*name).clone(), home.clone());

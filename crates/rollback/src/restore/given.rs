@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -109,7 +110,7 @@ impl Plan<'_> {
     fn regard_front(&self, (key, wanted): (Key, &Wanted), number: i32, slot: &Slot) -> Result<()> {
         let front = self.launch.given.front_len(number).min(wanted.saved.len);
         if front == 0
-            || self.image.is_none()
+            || self.image.is_none() && self.is_only_tidying()
             || !self.launch.settings.is_rerun
             || !is_same(slot, wanted)?
         {
@@ -117,9 +118,14 @@ impl Plan<'_> {
         }
         let file = self.launch.locks.reopen(&slot.file, OFlags::RDONLY)?;
         let len = file.metadata()?.len();
+        // A message begins with a newline only after the program's output.
+        let mut next = [0];
+        let is_longer = file.read_exact_at(&mut next, front).is_ok() && next == *b"\n";
         if has_only_messages(&file, 0)? {
             return Ok(());
-        } else if len >= front && (slot.key.is_some() || has_only_messages(&file, front)?) {
+        } else if len >= front
+            && (slot.key.is_some() || !is_longer && has_only_messages(&file, front)?)
+        {
             wanted.new_front.set(front);
             return Ok(());
         }

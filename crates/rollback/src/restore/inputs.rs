@@ -157,6 +157,20 @@ let as_read = image.inputs.used_up_at(name);
                 if is_it(&self.files[key]) && self.survivors.get(key).is_some_and(|it| name.leads_to(it.inode)));
             Ok(!was_put_back && self.is_as_left(name, &owners)?)
         })?;
+        let relinked = image.inputs.relinked().filter(|it| !it.1).map(|it| it.0);
+        let taken_since = self.names.iter().filter(|(name, entry)| {
+            matches!(entry, Entry::Symlink(..))
+                && !image.names.contains_key(name)
+                && name.is_symlink()
+        });
+        for name in relinked.chain(taken_since.map(|it| it.0)) {
+            ensure!(
+                self.is_as_left(name, &owners)?,
+                "the job's inputs are not as they were: {} has been pointed elsewhere since the job \
+                 found it; move it away, and the job goes on with what it first found there",
+                name.display()
+            );
+        }
         // Nothing shows whether it has read those that it first changed after the cut.
         for (name, entry) in &self.names {
             let Entry::File(key) = *entry else { continue };
@@ -183,6 +197,9 @@ let as_read = image.inputs.used_up_at(name);
         Ok(match file.has_copy() {
             _ if name.metadata()?.len() != file.saved.len => false,
             true => self.compare(&*self.open_named(name)?, key, file)?.is_empty(),
+            false if self.survivors.get(&key).is_some_and(|it| it.name.is_some()) => {
+                self.has_first_bytes(name, key)?
+            }
             false => {
                 self.kept_link(key)?.is_some()
                     && have_same_content(name, &kept::path(self.fence, key, Form::Link).into())?

@@ -283,6 +283,7 @@ impl<'a> Plan<'a> {
         self.begun_anew = self.find_new_fronts()?;
         self.refuse_new_input()?;
         self.regard_restaged_inputs()?;
+        self.refuse_dropped_inputs()?;
         self.refuse_taken_outputs(comparer)?;
         let sight = self.foresee()?;
         self.check_inputs(comparer, |it| sight.may_change(it))?;

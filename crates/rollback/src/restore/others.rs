@@ -355,7 +355,10 @@ impl Plan<'_> {
         if others_wrote_last && self.begins_anew() && is_older && !takes_turns && is_replaced()? {
             let is_only_touched =
                 wanted.has_own_front == Some(true) && status.stx_size <= wanted.saved.len;
-            if is_only_touched {
+            // Another's write would have dated it later than the job's last, which its disk has lost.
+            let has_lost_writes = !self.retimed.contains(key)
+                && matches!(left, Imprint::Dated(_, at) if time(status.stx_ctime) < at);
+            if is_only_touched || has_lost_writes {
                 return Ok(Verdict::IsSpared);
             } else if !wanted.is_appended && wanted.has_own_front != Some(false) {
                 self.refuse_doubtful_input(file, left)?;
@@ -578,6 +581,14 @@ impl Plan<'_> {
                      goes on without it",
                     name.display()
                 );
+                if let Some(first) = wanted.and_then(|it| self.back_at_first_name(&name, it.1)) {
+                    bail!(
+                        "the job had moved {} to {}, and it is back, as if from a backup; move it there \
+                         again, or add --keep-new-files to `tessellate resume` to go on without it",
+                        first.display(),
+                        name.display()
+                    );
+                }
                 observer
                     .warn(&format!("{} has gone, and the job goes on without it", name.display()));
             } else if is_untouched
@@ -603,6 +614,18 @@ impl Plan<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Where the job found a file that it had moved by the cut, if one of its length and time is there.
+    fn back_at_first_name(&self, name: &Location, file: &Wanted) -> Option<Location> {
+        let image = self.image.filter(|_| !self.is_recovery && !self.is_vouched_for())?;
+        let first = image.inputs.source_of(name)?;
+        let now = regular(&first).ok()??;
+        // An archive may keep no more of the time.
+        let is_it = (now.stx_size, now.stx_mtime.tv_sec)
+            == (file.saved.len, file.saved.attributes.modified.0);
+        let is_freed = first.ancestors().any(|it| image.inputs.has_freed(&it.into()));
+        (is_it && is_freed && !self.names.contains_key(&first)).then_some(first)
     }
 
     /// For a fresh start: whether what has that name is the work of a child or of an older release,

@@ -121,6 +121,7 @@ impl<'a> Plan<'a> {
                 Record::Locked { .. }
                 | Record::Released(..)
                 | Record::MadeDirectory(_)
+                | Record::PlacedDirectory(..)
                 | Record::TookLink { .. }
                 | Record::TurnsUndone => {}
                 Record::Attribute(name) => drop(changed_attributes.insert(name)),

@@ -12,7 +12,7 @@ use super::Plan;
 use super::inputs::have_same_content;
 use super::survey::regular;
 use crate::given::Trust;
-use crate::log::kept;
+use crate::log::{Deed, kept};
 use crate::saved::{Entry, Key};
 
 /// Each file that the job has moved away, by the name under which it found that.
@@ -37,7 +37,8 @@ impl Plan<'_> {
             let Some(Entry::File(now)) = image.names.get(name) else { continue };
             ensure!(
                 self.files.get(now).is_none_or(|it| it.is_appended || it.saved.given.is_some())
-                    || regular(name)?.is_none_or(|it| it.stx_size == 0)
+                    // An output that was emptied comes back.
+                    || regular(name)?.is_none_or(|it| it.stx_size == 0 && *now != key)
                     || self.is_as_left(name, &owners)?
                     || self.has_first_bytes(name, key)?,
                 "the job's inputs are not as they were: {} has changed since the job found it; move it \
@@ -65,8 +66,63 @@ impl Plan<'_> {
                 restaged.insert(top);
             }
         }
+        let relinked = image.inputs.relinked().filter(|it| it.1 && !is_the_jobs(it.0));
+        let is_childs = |name: &Location| {
+            name.ancestors().any(|it| self.changed_by_children.contains(&it.into()))
+        };
+        let is_apart = |name: &Location| !name.ancestors().any(|it| restaged.contains(&it.into()));
+        let relinked = relinked.map(|it| it.0).filter(|it| !is_childs(it) && is_apart(it));
+        let relinked = Vec::from_iter(relinked.cloned());
+        restaged.extend(relinked);
         self.restaged = restaged;
         Ok(())
+    }
+
+    /// For a fresh start. An input that the job had changed or taken away would come back, where the
+    /// script has staged an empty one or a new directory without it.
+    pub(super) fn refuse_dropped_inputs(&self) -> Result<()> {
+        if self.image.is_some() || !self.follows_script() {
+            return Ok(());
+        }
+        let owners = self.owners();
+        for (name, entry) in &self.names {
+            let Entry::File(key) = entry else { continue };
+            let file = &self.files[key];
+            let is_edited = file.last_writer.is_some() && file.is_common();
+            if file.saved.given.is_some()
+                || file.is_appended
+                || !(is_edited || file.deeds.contains(&Deed::Moved))
+            {
+                continue;
+            }
+            let is_dropped = match name.examine()? {
+                Some(_) => {
+                    regular(name)?.is_some_and(|it| it.stx_size == 0 && file.saved.len > 0)
+                        && !self.is_as_left(name, &owners)?
+                }
+                None => name.parent().is_some_and(|it| self.is_filled_anew(&it.into())),
+            };
+            ensure!(
+                !is_dropped,
+                "the job had changed or removed {}, which now seems to have been staged empty or left \
+                 out; `tessellate resume` begins with what the job first found there",
+                name.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether others have made that directory since the job's last record, and put something in it.
+    fn is_filled_anew(&self, directory: &Location) -> bool {
+        let is_the_jobs =
+            |it: &Location| self.touched.contains(it) || self.changed_by_children.contains(it);
+        !directory.ancestors().any(|it| is_the_jobs(&it.into()))
+            && directory
+                .examine()
+                .ok()
+                .flatten()
+                .is_some_and(|it| time(it.stx_btime) > self.last_logged)
+            && fs::read_dir(&**directory).is_ok_and(|mut it| it.next().is_some())
     }
 
     /// Whether it has nothing but what the job once found there.
@@ -123,17 +179,29 @@ impl Plan<'_> {
             let is_old = |it: &Location| {
                 it.examine().ok().flatten().is_some_and(|it| old.are_of(&it, false))
             };
-            // One that was moved there is older, and is not the job's if that has made or moved no other.
+            let is_older = born.unwrap_or(time(now.stx_ctime)) <= self.last_logged;
             let is_it = |it: &Entry| matches!(it, Entry::Directory(it) if it.are_of(&now, false));
-            let may_be_the_jobs = self.child_ran
-                || !self.turns.made_directories.is_empty()
-                || self.names.values().any(is_it);
-            if born.unwrap_or(time(now.stx_ctime)) <= self.last_logged && may_be_the_jobs
-                || self.turns.made_directories.contains(&top)
+            let mut placed = self.turns.placed_directories.get(&top).into_iter().flatten();
+            let is_placed = placed.any(|it| it.are_of(&now, true));
+            let is_childs = top.ancestors().any(|it| self.changed_by_children.contains(&it.into()));
+            if is_older && (is_placed || is_childs || self.names.values().any(is_it))
+                || is_placed && self.turns.made_directories.contains(&top)
+                || self.turns.unknown_directories.contains(&top)
                 || self.changed_by_children.contains(&top)
                 || !fs::read_dir(&*top).is_ok_and(|mut it| it.next().is_some())
                 || !self.names.keys().any(is_old)
             {
+                continue;
+            }
+            // A child that is not traced may have put it there.
+            if is_older && self.child_ran && !self.is_vouched_for() {
+                ensure!(
+                    self.is_only_tidying(),
+                    "nothing shows whether {} is the work of the job's commands or a new input; move it \
+                     away to begin with what the job first found there, or add --keep-new-files to \
+                     `tessellate resume` if it is new",
+                    top.display()
+                );
                 continue;
             }
             let lacks = |it: &(&Location, &Entry)| {

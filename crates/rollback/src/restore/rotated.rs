@@ -4,9 +4,9 @@
 use std::fs;
 use std::os::unix::fs::DirEntryExt;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rustix::fs::Statx;
-use tessellate_hostfs::{Location, is_left_by_restore};
+use tessellate_hostfs::{Location, is_left_by_restore, time};
 
 use super::survey::regular;
 use super::{Plan, Wanted};
@@ -70,6 +70,21 @@ impl Plan<'_> {
                     && is_at(&place)?
                     && (wanted.is_only_copy() || !self.has_other_front(&place, key, wanted)?)
                 {
+                    // With no time of birth, it may be a new file that has got a deleted one's number.
+                    let is_proven = |now: Statx| {
+                        time(now.stx_mtime) == wanted.saved.attributes.modified
+                            || wanted.sightings().any(|it| it.has_birth_of(&now))
+                    };
+                    ensure!(
+                        self.is_vouched_for()
+                            || self.is_recovery && self.open.contains(&key)
+                            || regular(&place)?.is_some_and(is_proven),
+                        "nothing shows whether {0} has been renamed to {1}, or deleted; add \
+                         --keep-new-files to `tessellate resume` if it was renamed, or else move {1} \
+                         to another directory for now",
+                        old.display(),
+                        place.display()
+                    );
                     return Ok(Some(place));
                 }
             }

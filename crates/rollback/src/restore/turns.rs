@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
-use tessellate_hostfs::{Inode, Location, time};
+use tessellate_hostfs::{Attributes, Inode, Location, time};
 use tessellate_sys::descriptor::lock_range;
 
 use super::others::MOVE_IT;
@@ -41,6 +41,10 @@ pub struct Turns {
     /// Those of them that are still the job's, since their removal never reached the disk.
     revived: BTreeSet<Location>,
     pub made_directories: BTreeSet<Location>,
+    /// Those of them of which the log does not say what was made.
+    pub unknown_directories: BTreeSet<Location>,
+    /// What it has made at each name, or moved there.
+    pub placed_directories: BTreeMap<Location, Vec<Attributes>>,
     /// The names and targets of the links that it has removed, and had not made.
     pub taken_links: Vec<(Location, Location)>,
 }
@@ -63,6 +67,10 @@ impl Turns {
             self.released.remove(name);
         } else if let Record::MadeDirectory(name) = record {
             self.made_directories.insert(name.clone());
+            self.unknown_directories.insert(name.clone());
+        } else if let Record::PlacedDirectory(name, attributes) = record {
+            self.unknown_directories.remove(name);
+            self.placed_directories.entry(name.clone()).or_default().push(attributes.clone());
         } else if let Record::TookLink { name, target } = record {
             self.taken_links.push((name.clone(), target.clone()));
         } else if let Record::NotMade(name) = record {

@@ -287,8 +287,13 @@ impl Ledger {
             self.touch_file(&file);
             self.remade.note_left(location, true);
         }
-        if !matches!(entry, Entry::Absent | Entry::Directory(_)) {
-            self.log.add(Record::Name(location.clone(), entry));
+        match entry {
+            // It costs a sync, and only a fresh start asks.
+            Entry::Directory(it) if self.displaced.is_some() => {
+                self.log.add(Record::PlacedDirectory(location.clone(), it));
+            }
+            Entry::Absent | Entry::Directory(_) => {}
+            entry => self.log.add(Record::Name(location.clone(), entry)),
         }
         self.log.flush()
     }

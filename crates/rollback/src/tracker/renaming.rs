@@ -10,7 +10,10 @@ use std::time::Instant;
 
 use anyhow::Result;
 use rustix::fs::{Access, AtFlags, CWD, FileType, Statx, accessat, fstatfs};
-use tessellate_hostfs::{Inode, Kind, Location, disk, examine, examine_at, is_silly_name, time};
+use tessellate_hostfs::{
+    Attributes, Inode, Kind, Location, disk, examine, examine_at, is_silly_name, time,
+};
+use tessellate_identity::{Link, Usage};
 
 use super::Tracker;
 use super::ledger::{Found, Ledger};
@@ -27,6 +30,8 @@ pub struct Renaming {
     gained: Vec<(Arc<Tracked>, Location)>,
     /// The old and new names of files, and whether the job has yet to write them.
     carried: Vec<(Location, Location, bool)>,
+    /// Others' symbolic links that it moves.
+    links: Vec<(Location, Link)>,
     /// The file that it moves by its own name.
     moved: Option<Found>,
     /// The file that it unlinks.
@@ -305,6 +310,13 @@ impl Ledger {
                 }
             }
         }
+        if let Some(status) = is_directory.then(|| from.examine()).transpose()?.flatten() {
+            let attributes = Attributes::of(&status, &self.translation);
+            self.log.add(Record::PlacedDirectory(to.clone(), attributes));
+        }
+        if !self.touched.contains(from) && !self.names.contains_key(from) {
+            renaming.links.extend(Link::at(from, Usage::Named).map(|it| (from.clone(), it)));
+        }
         self.note_if_stranger(to, renaming);
         self.touch(to)?;
         let found = self.will_lose(from, renaming)?;
@@ -346,7 +358,8 @@ impl Ledger {
 
     pub fn has_renamed(&mut self, mut renaming: Renaming) -> Result<()> {
         self.note_outputs(&mut renaming);
-        let Renaming { gained, loser, subject, old_name, carried, cleared, .. } = renaming;
+        let Renaming { gained, loser, subject, old_name, carried, cleared, links, .. } = renaming;
+        links.into_iter().for_each(|(name, link)| self.inputs.use_up_link(name, link));
         self.inputs.cleared.extend(cleared);
         for (from, to, is_unwritten) in carried {
             let is_anothers = is_unwritten && !self.inputs.is_childs(&from);

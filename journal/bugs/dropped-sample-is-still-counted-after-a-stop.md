@@ -1,0 +1,11 @@
+# `dropped-sample-is-still-counted-after-a-stop`
+
+**Found by** a model that tested reruns of scripts and wrote none of them.
+
+**Showed.** A script does `rm -rf work; mkdir work`, and copies its samples there. The program removes each that it has read, and is stopped. The script is given again without that sample. The job goes on, and still counts it.
+
+**Cause.** A name that is absent is as the job left it, whichever directory it is absent from.
+
+**Open.** [A fresh start](dropped-sample-comes-back-in-a-new-directory.md) is refused for a new directory. With a checkpoint, a copy of the job's tree looks the same, and must go on.
+
+**Test.** `tests/bugs/cases/dropped-sample-is-still-counted-after-a-stop`.

@@ -1,0 +1,11 @@
+# `old-front-comes-back-in-a-log-with-standard-error`
+
+**Found by** a model that tested reruns of scripts and wrote none of them.
+
+**Showed.** The script is `step >report; tessellate run -- tool >>report 2>&1`. After a stop the step gives another result. The old one comes back, and the new one is set aside.
+
+**Cause.** [The rule for a new front](old-front-comes-back-before-appended-output.md) leaves out a file that is standard error too, or that the launcher's parent or the scheduler writes.
+
+**Open.** Such a file is most often a log. Our own messages lengthen its front, and its banner differs at each submission.
+
+**Test.** `tests/bugs/cases/old-front-comes-back-in-a-log-with-standard-error`.
