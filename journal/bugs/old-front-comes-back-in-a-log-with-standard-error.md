@@ -6,6 +6,6 @@
 
 **Cause.** [The rule for a new front](old-front-comes-back-before-appended-output.md) leaves out a file that is standard error too, or that the launcher's parent or the scheduler writes.
 
-**Open.** Such a file is most often a log. Our own messages lengthen its front, and its banner differs at each submission.
+**Open.** Such a file is most often a log. Our own messages lengthen its front, and its banner differs at each submission. The rule was built for standard error too. The same command was then refused in this case, though the new result has the old length, and so it was for an ordinary banner.
 
 **Test.** `tests/bugs/cases/old-front-comes-back-in-a-log-with-standard-error`.

@@ -6,6 +6,6 @@
 
 **Cause.** The copy is the only sign that [another job's rollback](anothers-rollback-of-older-lines-is-undone.md) has cut the file.
 
-**Open.** Without it, the file is the very one that an engine's emptying leaves, and that is promised to come back. A file that is not empty is refused.
+**Open.** Without it, the file is the very one that an engine's emptying leaves, and that is promised to come back. A file that is not empty is refused. To refuse every emptied file that had others' bytes in front was built. This case then held, but a log with a header that was emptied during a stop no longer came back. A mark on the file itself, where it can have extended attributes, is left to try.
 
 **Test.** `tests/bugs/cases/removed-set-aside-lets-a-job-revive-anothers-lines`.

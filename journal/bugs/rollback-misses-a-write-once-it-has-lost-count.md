@@ -6,6 +6,6 @@
 
 **Cause.** Beyond 256 MiB the job's own changes are no longer summed, and a server's times do not tell them from another's.
 
-**Open.** A higher limit only moves the bug, and no sum can follow a mapping or a child.
+**Open.** A higher limit only moves the bug, and no sum can follow a mapping or a child. To set aside the blocks of every overwritten file on a server that has no count was built. This case then held. But a job that nobody else touched got a warning and a copy too, which can be as large as its output, at each rollback. That was not kept, since its need for room had not been tested. It is the fix left to try.
 
 **Test.** `tests/bugs/cases/rollback-misses-a-write-once-it-has-lost-count`.

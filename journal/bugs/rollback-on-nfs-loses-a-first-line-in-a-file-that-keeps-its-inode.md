@@ -6,6 +6,6 @@
 
 **Cause.** The file is cut once it has stood still for 200 ms, and a line can come between that look and the cut.
 
-**Open.** No call cuts a file only if it has not grown, and NFS has no lease and takes out no range. A new inode would part the file from its other links, or from whoever holds it.
+**Open.** No call cuts a file only if it has not grown, and NFS has no lease and takes out no range. A new inode would part the file from its other links, or from whoever holds it. To halt in place of the cut was built. This case then held, but an ordinary recovery was lost, in [`linked-appended-file-halts-a-recovery-on-nfs`](linked-appended-file-halts-a-recovery-on-nfs.md). A new inode for a `>` that only the job holds is left to try.
 
 **Test.** `tests/bugs/cases/rollback-on-nfs-loses-a-first-line-in-a-file-that-keeps-its-inode`.
