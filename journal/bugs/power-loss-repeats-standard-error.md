@@ -6,6 +6,8 @@
 
 **Cause.** crates/streams/src/errors.rs notes each write first, but without a sync.
 
-**Open.** A sync of the note before each write was built, and this case then held. But 10,000 lines took 7.2 s in place of 1.0 s, on a local virtual disk, and each write would wait for as long as the job's disk is busy with a checkpoint. That was not kept, and it remains the cure. A note of whole stretches, synced ahead, would not show which of their bytes are the job's.
+**Fix.** The note is synced before each write. A note of whole stretches, synced ahead, would not show which of their bytes are the job's.
+
+**Cost.** Each write to a file on standard error waits for the job's disk, also while that is busy with a checkpoint. On a local virtual disk, 10,000 lines took 7.2 s in place of 1.0 s. A pipe has no such cost, and nor has `2>&1` into standard output's file.
 
 **Test.** `tests/bugs/cases/power-loss-repeats-standard-error`.

@@ -1,7 +1,7 @@
 //! Takes back what the guest has written to a file that is its standard error.
 //!
 //! That file is also ours, the script's and the scheduler's, so it is neither cut nor replaced. Each
-//! write is noted first, without a sync, and a rollback overwrites those very bytes with spaces.
+//! write is noted first, on disk, and a rollback overwrites those very bytes with spaces.
 //! What came before the cut is given again from a [`copy`], if the file has lost it.
 
 mod commands;
@@ -168,14 +168,20 @@ impl ErrorFile {
 impl Notes {
     /// A full disk must not keep the program from saying so.
     fn save(&mut self, written: impl AsFd, next: &Stretch) {
-        if self.file.is_none() {
+        let is_new = self.file.is_none();
+        if is_new {
             self.head = head(&written);
             let file = File::create(self.fence.own(&self.name)).ok();
             self.file = file.filter(|it| it.write_all_at(&self.head, 0).is_ok());
             self.place = self.head.len() as u64;
         }
         let both = [self.last.entry(), next.entry()].concat();
-        let _ = self.file.as_ref().map(|it| it.write_all_at(&both, self.place));
+        let Some(file) = &self.file else { return };
+        // The bytes may reach their own disk at any time after this.
+        let _ = file.write_all_at(&both, self.place).and_then(|()| self.fence.sync(file));
+        if is_new {
+            let _ = self.fence.sync_directory();
+        }
     }
 
     fn add(&mut self, at: u64, bytes: &[u8]) {

@@ -24,4 +24,5 @@ pass reads=100
 "$ts" resume "$dir/disk/job" 2>>"$dir/err" & job=$!
 finish
 ! has_said reads=100 2 || bug "status 0, and the file has the count twice"
+has_said reads=100 || bug "status 0, and the count is missing"
 holds "the file has the count once"
