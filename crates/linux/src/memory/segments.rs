@@ -4,7 +4,7 @@
 //! one address, however often it is attached.
 
 use libc::{IPC_CREAT, IPC_EXCL, IPC_PRIVATE};
-use tessellate_types::{Addr, JobTime, Mapping, Marks, Prot, Sharing, Span};
+use tessellate_types::{Addr, JobTime, Mapping, Marks, Prot, Region, Sharing, Span};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::map::{mmap, munmap};
@@ -121,7 +121,10 @@ fn note_attachments(cx: &mut Context, segment: &SharedSegment) {
     {
         let gained = if count == 0 { Marks::UNCOUNTED } else { Marks::NONE };
         let gained = Marks::SEGMENT.changed(Marks::NONE, gained);
-        cx.machine.mark(segment.bytes.page_aligned(), Marks::UNCOUNTED, gained);
+        let regions = own_regions(cx.machine, segment.bytes.page_aligned());
+        for region in regions.iter().filter(|it| may_be_segment(it.mapping)) {
+            cx.machine.mark(region.span, Marks::UNCOUNTED, gained);
+        }
     }
 }
 
@@ -203,10 +206,15 @@ fn change(cx: &mut Context, call: SegmentCall) -> SysResult {
     if detaches {
         note_attachments(cx, &segment);
     }
-    match segment.is_gone() && segment.holders.contains_key(&cx.caller().process) {
-        true => munmap(cx, segment.bytes.start, segment.bytes.len()),
-        false => Ok(0),
+    if segment.is_gone() && segment.holders.contains_key(&cx.caller().process) {
+        // The program may have mapped something else there.
+        for Region { span, mapping } in own_regions(cx.machine, segment.bytes.page_aligned()) {
+            if mapping.marks.has_any(Marks::SEGMENT) {
+                munmap(cx, span.start, span.len())?;
+            }
+        }
     }
+    Ok(0)
 }
 
 fn record(cx: &mut Context, segment: &SharedSegment) -> SysResult<Record> {
