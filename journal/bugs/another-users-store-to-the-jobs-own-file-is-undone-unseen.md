@@ -9,5 +9,6 @@
 **Fix.** They also are if its group or others may write it.
 
 **Cost.** [The same](another-users-store-to-a-large-mapping-is-undone-unseen.md), for such a file on tmpfs. On a disk it is synced once after each save, if the job then holds over 8 MiB. `umask 002` makes such files.
+With 128 MiB on tmpfs, a tester's calls of `stat` fell from over 10,000 a second to 20. On ext4 they were about six times slower if the program wrote the file now and then (one run each).
 
 **Test.** `tests/bugs/cases/another-users-store-to-the-jobs-own-file-is-undone-unseen`.

@@ -6,9 +6,10 @@
 
 **Cause.** `check` (linux/src/memory/limits.rs:59) counts the mappings, and the caller maps later, with nothing held between. So each thread counts without the others' requests. `SetHeadroom` can also write an old count over a newer one. Read, and it fits the control.
 
-**Fix.** Under a limit, `admit` counts and maps in one turn, for all five calls. `MREMAP_DONTUNMAP` is counted too.
-To reserve the bytes instead would count a mapping twice for a moment, and refuse what Linux grants. To stop the other threads would cost far more.
+**Open.** A fix was built: under a limit, each call counted and mapped in one turn. The case then held in 8 of 8 runs.
+It was taken out again, since [1,024 threads under a limit of 240 GB took 62 s in place of 0.7](threads-crawl-under-a-memory-limit.md), and assemblers set such limits. Being granted too much is the lesser harm.
+A turn only for the recount would miss what others have spent and not yet mapped. To reserve those bytes would count a mapping twice for a moment, and refuse what Linux grants.
 
-**Cost.** In a program that has lowered one of these limits, calls that add memory take turns, and each makes up to three more round trips.
+Left to try: have a recount wait until all that was spent has been mapped, and hand its turn to one waiter at a time.
 
 **Test.** `tests/bugs/cases/threads-pass-the-memory-limit-together`.

@@ -6,7 +6,6 @@
 use tessellate_types::{Mapping, Marks, Prot, Region, Sharing, USER_SPACE};
 
 use super::layout::STACK_AREA;
-use super::shared_files::in_turn_if;
 use super::{heaps, own_regions};
 use crate::Errno;
 use crate::calls::{MemoryTerms, ProcessCall, TermsCall};
@@ -39,21 +38,15 @@ pub fn total(regions: impl IntoIterator<Item = Region>) -> Sizes {
 }
 
 /// Has `make` make mappings of these sizes in place of these regions, if the program may have them.
-/// Under a limit both are done in one turn, so that no other thread counts in between.
+/// Another thread may count in between: see `threads-pass-the-memory-limit-together` in the journal.
 pub fn admit<T>(
     cx: &mut Context,
     (new, replaced): (Sizes, &[Region]),
     make: impl FnOnce(&mut Context) -> SysResult<T>,
 ) -> SysResult<T> {
     let gone = total(replaced.iter().copied());
-    let more = [0, 1].map(|it| new[it].saturating_sub(gone[it]));
-    if more == [0; 2] || !current_terms(cx).has_limit() {
-        return make(cx);
-    }
-    in_turn_if(cx, true, |cx| {
-        check(cx, more, 0)?;
-        make(cx)
-    })
+    check(cx, [0, 1].map(|it| new[it].saturating_sub(gone[it])), 0)?;
+    make(cx)
 }
 
 /// See [`tessellate_allocator::PR_NOTE_GROWTH`].
@@ -77,10 +70,6 @@ fn check(cx: &mut Context, more: Sizes, more_in_heaps: u64) -> Result<(), Errno>
     if cx.query(ProcessCall::Terms(TermsCall::Spend(most))) == Ok(true) {
         return Ok(());
     }
-    in_turn_if(cx, true, |cx| count(cx, more, more_in_heaps))
-}
-
-fn count(cx: &mut Context, more: Sizes, more_in_heaps: u64) -> Result<(), Errno> {
     let limits = terms(cx, TermsCall::Look).limits;
     let in_heaps = heaps::count_bytes(cx.machine);
     let mut regions = own_regions(cx.machine, USER_SPACE);
