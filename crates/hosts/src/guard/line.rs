@@ -21,7 +21,9 @@ pub fn line_to_script() -> Option<Vec<Stat>> {
             (Some(in_session(line, is_in_job)), stat(own.session).filter(is_in_job))
         }
     };
-    let is_alone = line.as_ref().is_none_or(|it| it.len() == 1) && own.tty_nr == 0;
+    // A parent that is itself an orphan may try again, and the script shows nothing of that.
+    let is_orphan = stat(own.ppid).is_none_or(|it| it.session != own.session);
+    let is_alone = line.as_ref().map_or(is_orphan, |it| it.len() == 1) && own.tty_nr == 0;
     let has_left_us =
         |it: &Stat| it.pid != own.pid && it.session == own.session && !is_tessellate(it.pid);
     script.filter(|it| is_alone && has_left_us(it)).map(|it| vec![own, it]).or(line)

@@ -1,0 +1,13 @@
+# `file-with-a-markers-end-stops-a-resubmission`
+
+**Found by** a model that tested these fixes and wrote none of them.
+
+**Showed.** A script skips its run if `$s.txt` is there. If the job's directory is left after the run, it submits itself by `qsub $0 >jobid.txt`, and leaves. It is ended at the redirection, and nothing is queued. A regression of c57f5305.
+
+**Cause.** `may_be` in guard/marker.rs takes each new file that ends in `.txt` for the marker, even one that the script has leave for. Read, and confirmed by the control.
+
+**Fix.** A name that the text spells out is not taken for a marker with a variable. Nor is any, if that end follows other variables too.
+
+**Cost.** A script of the second kind can make its marker, as before that rule.
+
+**Test.** `tests/bugs/cases/file-with-a-markers-end-stops-a-resubmission`.
