@@ -8,6 +8,6 @@
 
 **Fix.** The second now covers a `>>` of the job's own (`restore/begun.rs`). One that is standard error too, the script's or the scheduler's log is [left as it was](old-front-comes-back-in-a-log-with-standard-error.md).
 
-**Cost.** A new front of another length is refused. `resume` goes on.
+**Cost.** A new front of another length is refused, and [so is any](trimmed-log-repeats-a-killed-runs-line.md) if the job has no checkpoint.
 
 **Test.** `tests/bugs/cases/old-front-comes-back-before-appended-output`.

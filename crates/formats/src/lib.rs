@@ -83,6 +83,11 @@ pub fn is_labelled(bytes: &[u8]) -> bool {
     bytes.starts_with(&LABEL)
 }
 
+/// Whether it is in this release's format.
+pub fn is_current(bytes: &[u8]) -> bool {
+    bytes.starts_with(&encode(&()))
+}
+
 /// Whether this release can read that format.
 pub fn is_known(format: u32) -> bool {
     (1..=CHECKPOINT_FORMAT).contains(&format)

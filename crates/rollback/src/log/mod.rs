@@ -26,7 +26,7 @@ use rustix::fs::{AtFlags, CWD, Statx};
 use serde::{Deserialize, Serialize};
 use tessellate_formats::{self as formats, Kind};
 use tessellate_hostfs::{Attributes, FileIdentity, Location, Time, boot_id, examine_at, time};
-pub use upgrade::upgrade;
+pub use upgrade::{has_older_log, upgrade};
 
 use self::imprint::Imprint;
 use crate::saved::{Entry, Key, Mark, SavedFile};

@@ -40,6 +40,16 @@ pub fn upgrade(fence: &Fence) -> Result<()> {
     Ok(())
 }
 
+/// Whether an older release has written any of the logs, which then lack some kinds of record.
+pub fn has_older_log(fence: &Fence) -> Result<bool> {
+    for name in log::names(fence)? {
+        if split(&fs::read(fence.own(name))?).is_some_and(|it| !formats::is_current(it.0)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 fn old_floor(fence: &Fence) -> Result<Option<Mark>> {
     let bytes = match fs::read(fence.own(log::FLOOR)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),

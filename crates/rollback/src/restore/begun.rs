@@ -68,10 +68,6 @@ impl Plan<'_> {
             if self.has_other_front(name, key, wanted)?
                 && !has_only_messages(&*self.open_named(name)?, 0)?
             {
-                if self.image.is_none() && status.stx_size == wanted.saved.len {
-                    wanted.new_front.set(wanted.saved.len);
-                    continue;
-                }
                 ensure!(
                     !is_late_log(wanted),
                     "{} has been rewritten, and may have lines of the job's that must be undone; \

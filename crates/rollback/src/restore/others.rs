@@ -636,6 +636,21 @@ impl Plan<'_> {
         old: Option<(Key, &Wanted)>,
         owners: &Owners,
     ) -> Result<bool> {
+        let is_old_work = self.is_of_older_release && self.touched.contains(name);
+        if name.is_symlink()
+            && (is_old_work || self.changed_by_children.contains(name))
+            && !self.is_vouched_for()
+            && self.has_anothers_file(name, owners)?
+        {
+            ensure!(
+                !self.follows_script(),
+                "nothing shows whether the link {} is the job's own work or a new input; move it away \
+                 to begin with what the job first found there, or add --keep-new-files to \
+                 `tessellate resume` if it is new",
+                name.display()
+            );
+            return Ok(true);
+        }
         let (Some(now), Some((key, _))) = (regular(name)?, old) else { return Ok(false) };
         let inode = Inode::of_statx(&now);
         let has_met = self.made.contains_key(&inode) || owners.contains_key(&inode);

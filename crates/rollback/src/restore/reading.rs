@@ -185,7 +185,8 @@ impl<'a> Plan<'a> {
             launch,
             fence,
             image,
-            is_of_older_release: files.values().any(|it| !it.saved.is_watched),
+            is_of_older_release: files.values().any(|it| !it.saved.is_watched)
+                || image.is_none() && log::has_older_log(fence)?,
             stamps,
             have_children_ended,
             last_logged: log::last_written(fence)?,

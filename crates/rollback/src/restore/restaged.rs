@@ -193,11 +193,12 @@ impl Plan<'_> {
             {
                 continue;
             }
-            // A child that is not traced may have put it there.
-            if is_older && self.child_ran && !self.is_vouched_for() {
+            // A child that is not traced may have put it there, and an older release logged none.
+            let may_be_old_work = self.is_of_older_release;
+            if (is_older && self.child_ran || may_be_old_work) && !self.is_vouched_for() {
                 ensure!(
-                    self.is_only_tidying(),
-                    "nothing shows whether {} is the work of the job's commands or a new input; move it \
+                    self.is_only_tidying() || may_be_old_work && !self.follows_script(),
+                    "nothing shows whether {} is the job's own work or a new input; move it \
                      away to begin with what the job first found there, or add --keep-new-files to \
                      `tessellate resume` if it is new",
                     top.display()
