@@ -6,6 +6,10 @@
 
 **Cause.** Beyond 256 MiB the job's own changes are no longer summed, and a server's times do not tell them from another's.
 
-**Open.** A higher limit only moves the bug, and no sum can follow a mapping or a child. To set aside the blocks of every overwritten file on a server that has no count was built. This case then held. But a job that nobody else touched got a warning and a copy too, which can be as large as its output, at each rollback. That was not kept, since its need for room had not been tested. It is the fix left to try.
+**Fix.** A higher limit only moves the bug, and no sum can follow a mapping or a child. So where the job has written over a file on a server and has no count, the blocks that go back are first set aside, whoever wrote them. That is all that the doubt does: it is not noted as another's write, which would bring halts of its own.
 
-**Test.** `tests/bugs/cases/rollback-misses-a-write-once-it-has-lost-count`.
+It covers the bytes that the file had at the checkpoint, as the count does. A write that keeps the length can still go unseen in bytes that the job has added since, and on a local disk in the same tick as one of the job's.
+
+**Cost.** A job that nobody else touched gets a warning and a copy too, at each such rollback. The copy can be as large as its output. With no room for it the job halts, until there is.
+
+**Test.** `tests/bugs/cases/rollback-misses-a-write-once-it-has-lost-count`, and `rollback-without-a-count-halts-for-want-of-room` for the halt.

@@ -343,7 +343,7 @@ impl Plan<'_> {
         let survivor = self.survivors.get(&key).and_then(|it| it.name.as_ref());
         let has_others = self.may_end_in_others_bytes(key, wanted)
             || wanted.may_hold_others_writes() && !wanted.is_only_copy();
-        let is_front_doubted = self.has_left_front_alone(wanted);
+        let is_front_doubted = self.is_front_doubted(wanted);
         let Some(name) = survivor.filter(|_| has_others || is_front_doubted) else {
             return Ok(());
         };

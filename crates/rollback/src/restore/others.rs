@@ -12,6 +12,7 @@ use std::fs::{self, File};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{OFlags, Statx};
+use tessellate_hostfs::disk::may_be_remote;
 use tessellate_hostfs::{Attributes, FileIdentity, Inode, Location, Translation, examine, time};
 
 use super::removal::Owners;
@@ -85,6 +86,7 @@ impl Plan<'_> {
             let verdict = self
                 .judge(&file, &imprints)
                 .with_context(|| format!("restoring {}", name.display()))?;
+            let is_remote = may_be_remote(&found);
             let now = Attributes::of(&file.status, &Translation::default()).with_acls(found)?;
             let is_altered = wanted.deeds.contains(&Deed::Altered)
                 || wanted.is_logged && !wanted.saved.is_watched
@@ -96,6 +98,7 @@ impl Plan<'_> {
             let wanted = wanted.expect("it has just been found");
             wanted.saved.attributes.follow(now, is_altered);
             wanted.has_live_sharer = has_live_sharer;
+            wanted.is_remote = is_remote;
             match verdict {
                 Verdict::GoesBack => {}
                 Verdict::IsSpared => wanted.note(Deed::OthersWrote),

@@ -85,8 +85,24 @@ impl Plan<'_> {
         wanted.is_appended && !has_appended && self.knows_every_write(wanted)
     }
 
+    /// Whether what differs in the bytes that it had at the cut may be another's write that nothing has shown.
+    pub(super) fn is_front_doubted(&self, wanted: &Wanted) -> bool {
+        self.has_left_front_alone(wanted) || self.has_lost_count(wanted)
+    }
+
+    /// On a server, only the [count](super::fronts) tells others' writes from the job's, unless they take turns.
+    fn has_lost_count(&self, wanted: &Wanted) -> bool {
+        let saved = &wanted.saved;
+        wanted.is_remote
+            && wanted.has_own_front.is_none()
+            && saved.content.is_some()
+            && !(saved.takes_turns || wanted.is_appended)
+            && wanted.last_writer == Some(Writer::Job)
+            && (wanted.deeds.contains(&Deed::Overwrote) || self.child_ran && saved.given.is_none())
+    }
+
     /// Then whatever differs there is another's write, even if no length or time has shown it.
-    pub(super) fn has_left_front_alone(&self, wanted: &Wanted) -> bool {
+    fn has_left_front_alone(&self, wanted: &Wanted) -> bool {
         let saved = &wanted.saved;
         saved.is_watched
             && saved.content.is_some()
@@ -301,7 +317,7 @@ impl Plan<'_> {
             blocks.extend(patch.len / BLOCK..len.div_ceil(BLOCK));
         }
         blocks.retain(|index| index * BLOCK < len);
-        let is_needed = (wanted.may_hold_others_writes() || self.has_left_front_alone(wanted))
+        let is_needed = (wanted.may_hold_others_writes() || self.is_front_doubted(wanted))
             && !blocks.is_empty()
             && !has_only_messages(file, wanted.new_front.get())?;
         let Some(name) = Location::of(file).filter(|_| is_needed) else { return Ok(()) };
@@ -313,7 +329,10 @@ impl Plan<'_> {
             copy.set_len(len)
         };
         let (aside, _) = (self.copy_aside(&name, format!("{key}-blocks"), true, copy_blocks))
-            .context("others may have written to it, and that cannot be set aside")?;
+            .context(
+                "others may have written to it, and that cannot be set aside; make room beside it or \
+                 in the job's directory, and go on with `tessellate resume`",
+            )?;
         let warning = format!(
             "others may have written to {}, so the blocks that go back are kept, at the same offsets, in {}",
             name.display(),

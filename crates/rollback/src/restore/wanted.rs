@@ -39,6 +39,8 @@ pub struct Wanted {
     pub left: Imprint,
     /// Whether only the job has changed the bytes that it had at the cut, if its [front](super::fronts) tells.
     pub has_own_front: Option<bool>,
+    /// Whether it may be on a server, whose times do not tell the job's writes from others'.
+    pub is_remote: bool,
     /// Whether its content stays as it is, since only others can have changed that since the cut.
     pub stays: bool,
     /// Whether the job's lines follow [another front](super::begun) than at the cut.
@@ -66,6 +68,7 @@ impl Wanted {
             last_writer: None,
             left: Imprint::Unknown,
             has_own_front: None,
+            is_remote: false,
             stays: false,
             is_begun_anew: false,
             new_front: Cell::new(0),
