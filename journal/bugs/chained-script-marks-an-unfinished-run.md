@@ -6,7 +6,7 @@
 
 **Cause.** `own_steps` in guard/rehearsal/leave.rs grants every step up to `back_at_job`, though a success takes the very same. Read, and confirmed by the control.
 
-**Fix.** `RUN; date >>log; [ -e out ] || qsub $0` takes like steps, and is promised to go on, so the leave stays. But a marker such as `$sample.done` is now known by its end, if no copy of the script tells a failure from a success. One that does may be marking another sample. A name that is all variable is still not known, nor [one whose end other variables share](file-with-a-markers-end-stops-a-resubmission.md).
+**Fix.** `RUN; date >>log; [ -e out ] || qsub $0` takes like steps, and is promised to go on, so the leave stays. But a marker such as `$sample.done` is now known by its end, if no copy of the script tells a failure from a success. One that does may be marking another sample. A name that is all variable is still not known.
 
 **Cost.** A script that ignores the status is ended before it makes any file with that end.
 

@@ -6,8 +6,6 @@
 
 **Cause.** `forbids_write` in guard/hold.rs forbids each write to a ledger if the leave is empty, and no rehearsal notes such a write, so one that only the failure leads to earns none. dash keeps its own output at descriptor 10 during `RUN >out`, so the job's log is a ledger too. Read, and confirmed by the control.
 
-**Fix.** The copies note such writes. Only one that both have made, with the same bytes, is forbidden, and only if the script goes on to 0 without reading a command's answer. What a shell keeps at numbers from 10 is a log.
-
-**Cost.** A line with the time in it, a command's write and a database's are [not held](script-with-a-trap-notes-an-unfinished-run.md), as before the first fix.
+**Open.** A fix was built in f06edb97: to forbid only a write that both rehearsals had made with the same bytes, and to take what a shell keeps at numbers from 10 for a log. This case held. But it gave [`dated-entry-in-an-open-ledger-notes-a-stopped-run`](dated-entry-in-an-open-ledger-notes-a-stopped-run.md) and [`ledger-at-a-high-number-notes-a-stopped-run`](ledger-at-a-high-number-notes-a-stopped-run.md). A wrong answer is worse than this bug, so that fix was undone. Left to try: compare writes by file and order, and know a saved descriptor by `FD_CLOEXEC`.
 
 **Test.** `tests/bugs/cases/failure-noted-in-an-open-log-is-lost`.

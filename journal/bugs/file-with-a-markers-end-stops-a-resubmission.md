@@ -6,8 +6,6 @@
 
 **Cause.** `may_be` in guard/marker.rs takes each new file that ends in `.txt` for the marker, even one that the script has leave for. Read, and confirmed by the control.
 
-**Fix.** A name that the text spells out is not taken for a marker with a variable. Nor is any, if that end follows other variables too.
-
-**Cost.** A script of the second kind can make its marker, as before that rule.
+**Open.** A fix was built in f06edb97: a name that the text spells out was no marker, nor was any whose end follows other variables too. This case held. But it gave [`second-spelling-frees-a-scripts-marker`](second-spelling-frees-a-scripts-marker.md). A wrong answer is worse than this bug, so that fix was undone.
 
 **Test.** `tests/bugs/cases/file-with-a-markers-end-stops-a-resubmission`.

@@ -6,7 +6,7 @@
 
 **Cause.** The watch sees only calls that name a file: `Step::of` in guard/rehearsal/step.rs makes no `Write` ("Only a copy's are noted"). The script is not ended at once, since a later step looks at a file, so `passes` is false. Read, and confirmed by the control.
 
-**Fix.** The guard notes which files the script has open to write, other than standard outputs. A script with no leave for any step is ended before it writes there just what a rehearsal shows it to write after a success. To forbid every write [lost the notes of a failure](failure-noted-in-an-open-log-is-lost.md). [What is left](script-with-a-trap-notes-an-unfinished-run.md): a script that has some leave, and a write that no copy repeats, such as a command's or a database's.
+**Fix.** The guard notes which files the script has open to write, other than standard outputs. A script with no leave for any step is ended before it writes to one. [One that has some leave](script-with-a-trap-notes-an-unfinished-run.md) is not held to that, and a store through a mapping is not seen.
 
 **Cost.** Such a script is ended at a line for a log that it keeps open, as it already was for one that it opens anew.
 

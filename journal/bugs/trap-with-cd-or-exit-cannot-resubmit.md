@@ -6,8 +6,6 @@
 
 **Cause.** guard/trap.rs `commands` drops what follows `cd ||`, so `may_exit` is false, and `parting` grants only steps that the text names. Read, and confirmed by the control.
 
-**Fix.** The rule for `cd DIR ||` is undone, so any `exit` counts again.
-
-**Cost.** If such a script is warned itself, it [can make its marker](script-with-a-trap-notes-an-unfinished-run.md), as before that rule.
+**Open.** A fix was built in f06edb97: any `exit` counted again. This case held. But it gave [`trap-with-cd-or-exit-frees-the-steps-after-a-wait`](trap-with-cd-or-exit-frees-the-steps-after-a-wait.md). A wrong answer is worse than this bug, so that fix was undone. Left to try: grant a trap's steps only once its signal has been seen.
 
 **Test.** `tests/bugs/cases/trap-with-cd-or-exit-cannot-resubmit`.

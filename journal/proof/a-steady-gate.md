@@ -136,3 +136,11 @@ So each fork between an old job's end and the `wait` is one chance in 32,768. `e
 had ended, and now stop. A pid namespace for every case would close the rest, but changes what each of them sees, and was not tried.
 
 Two other suspicions were tested with a copy of Bash, on about 960 cases: a forked shell that is late to empty a log, and a signal to a pid that has ended. Neither made a case fail.
+
+At 874a1f7a the gate failed once in `full-disk-keeps-a-node-from-joining`, through [a real race](../bugs/disk-that-fills-during-a-checkpoint-fails-it.md). The 118 newest cases were then run 2,508 times, and no other failed. Three more causes of chance failures were mended in the tests, and a model that had not written the changes found each as strict as before.
+
+| Cause | How it was known | Cure |
+|---|---|---|
+| A shell forgets a child's status once it forks another with that pid, and `wait` gives 127 | Seen once, and then forced | `ends` fetches the status first. A case that polls for long after its job has ended keeps a small risk |
+| Three set-ups raced for their state | By reading | They hold it |
+| In `rollback-misses-unusual-names`, a job that is halting can still print "ready". The case then found no worker to kill | Once in eight runs; 5 of 300 under load | It takes that halt as it takes an earlier one |

@@ -59,14 +59,7 @@ pub fn logs(script: i32) -> Vec<PathBuf> {
 /// The files that these have open to write, but for their standard outputs and ours.
 pub fn ledgers(processes: &[i32]) -> BTreeSet<PathBuf> {
     let own = std::process::id() as i32;
-    let mut logs =
-        BTreeSet::from_iter(processes.iter().chain([&own]).flat_map(|&it| standard_outputs(it)));
-    // A shell keeps its own at numbers from 10 while it has redirected them.
-    for &shell in processes.iter().filter(|&&it| super::heed::is_shell(it)) {
-        let descriptors =
-            Process::new(shell).and_then(|it| it.fd()).into_iter().flatten().flatten();
-        logs.extend(descriptors.filter(|it| it.fd >= 10).filter_map(|it| file(shell, it.fd)));
-    }
+    let logs = processes.iter().chain([&own]).flat_map(|&it| standard_outputs(it)).collect();
     let open = processes.iter().flat_map(|&it| files(it, FDPermissions::WRITE));
     &open.filter(|it| it.is_absolute() && it.is_file()).collect::<BTreeSet<_>>() - &logs
 }
@@ -264,7 +257,7 @@ pub fn is_nameless(pipe: &Pipe) -> bool {
     [&b"pipe:"[..], b"socket:"].iter().any(|it| pipe.as_os_str().as_bytes().starts_with(it))
 }
 
-fn file(pid: i32, number: i32) -> Option<PathBuf> {
+pub fn file(pid: i32, number: i32) -> Option<PathBuf> {
     file_for(pid, number, FDPermissions::empty())
 }
 

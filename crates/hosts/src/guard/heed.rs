@@ -71,12 +71,6 @@ pub fn starts_in_background(pid: i32) -> bool {
     is_shell(pid) && Text::of(pid).commands().any(has_operator)
 }
 
-/// Whether its text has that file's name in full, which is in lower case.
-pub fn spells_out(pid: i32, name: &str) -> bool {
-    let is_apart = |it: char| it.is_whitespace() || "/<>\"'=()|&".contains(it);
-    Text::of(pid).commands().any(|it| it.split(is_apart).any(|word| word == name))
-}
-
 pub fn markers(pid: i32) -> Vec<String> {
     super::marker::all_in(&Vec::from_iter(Text::of(pid).commands().filter(|_| is_shell(pid))))
 }

@@ -11,7 +11,7 @@ use tessellate_sys::child::{Sighting, Use};
 use tessellate_sys::process::status;
 use tessellate_sys::trace::Call;
 
-use super::rehearsal::{Entry, Forecast, Step};
+use super::rehearsal::{Forecast, Leave, Step};
 use super::{family, heed, marker};
 
 #[derive(Default)]
@@ -39,8 +39,7 @@ impl Hold {
     pub fn is_marker_made_by(&self, seen: &Sighting) -> bool {
         let path = Path::new(&seen.path);
         let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
-        let is_another = || self.forecast.leaves.keys().any(|&it| heed::spells_out(it, &name));
-        self.markers.iter().any(|it| *it == name || marker::may_be(it, &name) && !is_another())
+        self.markers.iter().any(|it| marker::may_be(it, &name))
             && matches!(seen.usage, Use::Write | Use::Make)
             && !path.exists()
     }
@@ -62,17 +61,16 @@ impl Hold {
         !self.allows(thread, None)
     }
 
-    /// Whether it would write to a ledger just what it would after a success.
+    /// No rehearsal notes a write to a ledger, so only one that has no leave at all is held to that.
     pub fn forbids_write(&self, thread: i32, call: Call) -> bool {
-        let entry = (!self.ledgers.is_empty()).then(|| Entry::of(thread, call)).flatten();
-        let Some(entry) = entry.filter(|it| self.ledgers.contains(&it.file)) else { return false };
+        let has_none = |it: &Leave| !it.heeds && it.grants_nothing();
         let verdict = |pid| match self.commands.get(&pid) {
-            Some(_) => Some(false),
-            None => Some(
-                self.forecast.leaves.get(&pid)?.as_ref().is_some_and(|it| it.forbids_entry(&entry)),
-            ),
+            Some(true) => Some(false),
+            _ => Some(self.forecast.leaves.get(&pid)?.as_ref().is_some_and(has_none)),
         };
-        lineage(thread).find_map(verdict).unwrap_or(false)
+        let file = descriptor_written(call).and_then(|it| family::file(thread, it));
+        file.is_some_and(|it| self.ledgers.contains(&it))
+            && lineage(thread).find_map(verdict).unwrap_or(false)
     }
 
     pub fn forget(&mut self, pid: i32) {
@@ -94,6 +92,19 @@ impl Hold {
 /// Its process, and that one's ancestors.
 fn lineage(thread: i32) -> impl Iterator<Item = i32> {
     iter::successors(status(thread).ok(), |it| status(it.ppid).ok()).map(|it| it.tgid)
+}
+
+#[expect(non_upper_case_globals)]
+fn descriptor_written(call: Call) -> Option<i32> {
+    use libc::*;
+    let Call::Native(number, [first, _, third, ..]) = call else { return None };
+    match number {
+        SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_sendfile => {
+            Some(first as i32)
+        }
+        SYS_copy_file_range | SYS_splice => Some(third as i32),
+        _ => None,
+    }
 }
 
 /// The C library asks local ones for the names of users.

@@ -24,26 +24,18 @@ pub fn all_in(commands: &[&str]) -> Vec<String> {
         let mut runs = skipped.iter().filter(|it| is_run(it)).peekable();
         (runs.peek().is_some() && runs.all(|it| !it.contains(name))).then(|| name.into())
     };
-    // An end that follows other variables too shows nothing.
-    let words = commands.iter().flat_map(|it| it.split_whitespace()).filter(|it| it.contains('$'));
-    let count = |part: &str| words.clone().filter(|it| it.contains(part)).count();
-    let is_clear = |name: &String| end_of(name).is_none_or(|end| count(end) == count(name));
-    commands.iter().enumerate().filter_map(marker).filter(is_clear).collect()
+    commands.iter().enumerate().filter_map(marker).collect()
 }
 
 /// One with a variable stands for each name that ends as it does, if that end is spelt out.
 pub fn may_be(marker: &str, name: &str) -> bool {
-    end_of(marker).map_or(marker == name, |end| !end.is_empty() && name.ends_with(end))
-}
-
-/// What follows its last variable.
-fn end_of(marker: &str) -> Option<&str> {
-    let rest = marker.rsplit_once('$')?.1;
+    let Some((_, rest)) = marker.rsplit_once('$') else { return marker == name };
     let end = match rest.rsplit_once(['}', ')']) {
         Some((_, end)) => end,
         None => rest.trim_start_matches(|it: char| it.is_alphanumeric() || it == '_'),
     };
-    Some(end.trim_start_matches('"'))
+    let end = end.trim_start_matches('"');
+    !end.is_empty() && name.ends_with(end)
 }
 
 /// The name, whether it is asked to be absent, and what follows the test.
@@ -105,7 +97,6 @@ fn a_marker_is_a_file_by_which_a_run_is_skipped() {
         "[ -f tries ] && n=$(cat tries); RUN",
         "if [ ! -d logs ]; then mkdir logs; fi; RUN",
         "[ -e in ] || exit; RUN",
-        "[ -e $s.txt ] || RUN; qsub $0 >id.$n.txt",
         "[ -e $s/out ] || RUN >$s/out",
         "if [ ! -e job ]; then a; else RUN; fi",
         "if [ -e begun ]; then $t resume job; else RUN; fi",

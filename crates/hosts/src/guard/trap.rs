@@ -95,7 +95,14 @@ impl Trap {
     /// The first word of each.
     fn commands(&self) -> impl Iterator<Item = &str> {
         let leads_in = ["then", "else", "do", "builtin", "command", "eval"];
-        let all = self.text.split([';', '\n', '&', '|', '{', '(', ')']);
+        // What follows `cd DIR ||` is not expected to run.
+        let lines = self.text.split([';', '\n']).map(|line| match line.split_once("||") {
+            Some((before, _)) if words(before).next() == Some("cd") && !line.contains("&&") => {
+                before
+            }
+            _ => line,
+        });
+        let all = lines.flat_map(|it| it.split(['&', '|', '{', '(', ')']));
         all.filter_map(move |it| words(it).find(|word| !leads_in.contains(word)))
     }
 

@@ -3,7 +3,7 @@
 # Promise: docs/launching.md: a trap for a warning may take its own steps, and the script is ended before any other changes a file.
 # Happens: A script ignores its run's status, and has a tidying trap. Either it keeps its list of finished samples open, or the trap is from a sourced
 #   file and the script is warned too. It notes the stopped run as done, and the next submission gives 0 with 30 of 60 lines.
-# Cause: A script that has any leave may write to a file that was open already. Nor does a rehearsal show where a trap ends that
+# Cause: No rehearsal notes a write to a file that was open already, so the trap's cannot be told from the rest. Nor does one show where a trap ends that
 #   is due already, and whose text is elsewhere.
 # Control: No trap.
 . "$here/stopped.sh"

@@ -12,7 +12,7 @@ use tessellate_sys::trace::{Call, Tracee};
 
 use super::origin::Origin;
 use super::stage::{Course, Premise, World};
-use super::step::{Entry, Step, memory, text};
+use super::step::{Step, memory, text};
 use crate::guard::family::stat;
 
 /// That `memfd_create` takes.
@@ -147,10 +147,6 @@ impl<'a> Stage<'a> {
                     .get(&file())
                     .filter(|it| !self.scratch.contains(*it) && !self.logs.contains(*it));
                 self.course.steps.push(Step::Write(name.cloned().unwrap_or_default(), bytes));
-                Real
-            }
-            SYS_write => {
-                self.course.entries.extend(Entry::of(tracee.0, call));
                 Real
             }
             // It has no other thread to wait for.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use super::stage::Course;
-use super::step::{Entry, Step};
+use super::step::Step;
 
 /// A copy that was told the truth, beside one that was told 0.
 pub struct Contrast {
@@ -36,14 +36,6 @@ impl Contrast {
 
     pub fn differs(&self) -> bool {
         !self.reactions.is_empty() || !self.omissions.is_empty() || self.fails_for_the_run()
-    }
-
-    /// Those of a success that it makes too, on a way to 0 that no command's answer could change.
-    pub fn usual_entries(&self) -> BTreeSet<Entry> {
-        match self.failed.status == Some(0) && !self.failed.has_listened {
-            true => &self.failed.entries & &self.succeeded.entries,
-            false => BTreeSet::new(),
-        }
     }
 
     fn fails_for_the_run(&self) -> bool {
@@ -86,7 +78,6 @@ pub struct Leave {
     pub heeds: bool,
     /// Some copy has done otherwise than after a success. One that only submits itself need not have.
     pub sees_status: bool,
-    pub(super) usual_entries: BTreeSet<Entry>,
 }
 
 impl Leave {
@@ -109,12 +100,7 @@ impl Leave {
         self.later.retain(|it| !self.own.contains(it));
     }
 
-    /// One that has any leave may be making it for the run's sake, or in a trap.
-    pub fn forbids_entry(&self, entry: &Entry) -> bool {
-        !self.heeds && self.grants_nothing() && self.usual_entries.contains(entry)
-    }
-
-    pub(super) fn grants_nothing(&self) -> bool {
+    pub fn grants_nothing(&self) -> bool {
         self.own.is_empty()
     }
 

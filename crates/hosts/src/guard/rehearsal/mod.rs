@@ -24,7 +24,7 @@ pub use self::leave::Leave;
 use self::leave::{Contrast, set};
 pub use self::origin::Origin;
 use self::stage::{Course, Premise, World};
-pub use self::step::{Entry, Step};
+pub use self::step::Step;
 use super::heed;
 use super::trap::Trap;
 
@@ -111,7 +111,6 @@ impl Rehearsal<'_> {
         self.told[1] = counting.as_ref().and_then(|it| it.failed.status).unwrap_or(self.told[0]);
         self.told[2] = failing.failed.status.unwrap_or(status);
         let mut leave = Leave::default();
-        leave.usual_entries = quiet.usual_entries();
         leave.add(&quiet, &mut self.records);
         counting.as_ref().inspect(|it| leave.add(it, &mut self.records));
         leave.add_own(&failing, &mut self.records);

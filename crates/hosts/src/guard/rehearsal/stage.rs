@@ -1,6 +1,6 @@
 //! Runs a copy of one process to its end, in a process group of its own and with descriptors of its own.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
@@ -17,7 +17,7 @@ use tessellate_sys::trace::{self, Stop};
 
 use super::calls::{LONGEST_NAME, Stage};
 use super::origin::Origin;
-use super::step::{Entry, Step, memory};
+use super::step::{Step, memory};
 
 /// Past the red zone, with room for a name.
 const BELOW_STACK: u64 = 384;
@@ -52,8 +52,6 @@ impl World {
 #[derive(Clone, Default)]
 pub struct Course {
     pub steps: Vec<Step>,
-    /// Its writes to what it had open already, which are no steps.
-    pub entries: BTreeSet<Entry>,
     /// How many it had taken when it last tried the job again, or had it submitted again.
     pub back_at_job: usize,
     /// It has read a command's output, or looked at a file.

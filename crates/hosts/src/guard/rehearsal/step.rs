@@ -91,24 +91,3 @@ pub fn text(mut memory: &File, address: u64) -> Option<Vec<u8>> {
     memory.seek(SeekFrom::Start(address)).ok().filter(|&it| it != 0)?;
     BufReader::new(memory).split(0).next()?.ok()
 }
-
-/// What a `write` is about to put in a file, which has the name that `/proc` gives it.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Entry {
-    pub file: PathBuf,
-    bytes: Vec<u8>,
-}
-
-impl Entry {
-    pub fn of(pid: i32, call: Call) -> Option<Entry> {
-        const MOST_BYTES: u64 = 4096;
-        let Call::Native(libc::SYS_write, [number, place, len, ..]) = call else { return None };
-        let name = std::fs::read_link(format!("/proc/{pid}/fd/{number}")).ok()?;
-        // A copy has this in place of the file.
-        let meant =
-            name.to_str().and_then(|it| it.strip_prefix("/memfd:")?.strip_suffix(" (deleted)"));
-        let mut bytes = vec![0; len.min(MOST_BYTES) as usize];
-        memory(pid).ok()?.read_exact_at(&mut bytes, place).ok()?;
-        Some(Entry { file: meant.map_or(name.clone(), PathBuf::from), bytes })
-    }
-}
