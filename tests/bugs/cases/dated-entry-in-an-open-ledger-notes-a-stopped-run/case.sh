@@ -9,7 +9,7 @@
 # Repeats: 6 of 6 runs; the control 0 of 2
 . "$here/stopped.sh"
 date='$(date)' count='n=$(wc -l <draft);' time='time.time(),' wrong=
-[ -z "${CONTROL:-}" ] || date= count= time=
+[ -z "${CONTROL:-}" ] || date='' count='' time=''
 try() { first "$2"; again; ! is_half out || wrong+=" [$1]"; }
 start='exec 3>>finished\nif ! grep -q ^a finished; then RUN >draft; echo a'
 try date "$start $date >&3; fi\n[ -e draft ] && cp draft out"

@@ -3,7 +3,7 @@
 # Promise: docs/launching.md: until the job has finished, a script is ended before any other step changes a file.
 # Happens: A Python driver keeps its list of finished samples open, and ignores the run's status. The run is stopped. The driver should be ended
 #   before it adds the sample. It is ended only at its next `open`. The next submission skips the run, and gives 0 with 30 of 60 lines.
-#   So it is with a shell's `exec 3>>list`, with SQLite in WAL mode, and with `with open("out", "w") as f: f.write(os.popen(RUN).read())`.
+#   So it is with a shell's `exec 3>>list`.
 # Cause: The watch sees only calls that name a file: `Step::of` in guard/rehearsal/step.rs makes no `Write` ("Only a copy's are noted"). The script is
 #   not ended at once, since a later step looks at a file, so `passes` is false. Read, and confirmed by the control.
 # Fix: In `Watch::keep`, judge a write to a regular file that is no log as a `Change` of it.
