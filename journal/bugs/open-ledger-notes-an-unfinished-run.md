@@ -2,7 +2,7 @@
 
 **Found by** a model that tested batch scripts and wrote none of the guard.
 
-**Showed.** A Python driver keeps its list of finished samples open, and ignores the run's status. The run is stopped. The driver should be ended before it adds the sample. It is ended only at its next `open`. The next submission skips the run, and gives 0 with 30 of 60 lines. So it is with a shell's `exec 3>>list`, with SQLite in WAL mode, and with `with open("out", "w") as f: f.write(os.popen(RUN).read())`.
+**Showed.** A Python driver keeps its list of finished samples open, and ignores the run's status. The run is stopped. The driver should be ended before it adds the sample. It is ended only at its next `open`. The next submission skips the run, and gives 0 with 30 of 60 lines. So it is with a shell's `exec 3>>list`. It is also so with SQLite in WAL mode, and with `with open("out", "w") as f: f.write(os.popen(RUN).read())`: those two are not mended, and the case does not try them.
 
 **Cause.** The watch sees only calls that name a file: `Step::of` in guard/rehearsal/step.rs makes no `Write` ("Only a copy's are noted"). The script is not ended at once, since a later step looks at a file, so `passes` is false. Read, and confirmed by the control.
 
