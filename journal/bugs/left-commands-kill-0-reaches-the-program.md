@@ -6,6 +6,8 @@
 
 **Cause.** The kernel sends it to the launcher, which is still in the old group, and takes any command's signal for the program.
 
-**Open.** No fix has been built. The launcher gets the same record for a signal to its group as for one to its pid. For a traced command, `signal_by_old_pid` could send it to the other members itself. An untraced one would need another process in the old group, to tell the two apart.
+**Fix.** A traced command's `kill` of the group that the program has left is skipped, and the launcher sends the signal to each other member: to the job's as for a forked child's `kill`, and to strangers, such as the script that started the job, as `/proc` lists them. [`untraced-left-commands-kill-0-reaches-the-program`](untraced-left-commands-kill-0-reaches-the-program.md) has what remains.
+
+**Cost.** Two passes over `/proc` for such a signal. Real processes see the launcher as its sender, and one that is forked during the passes may miss it.
 
 **Test.** `tests/bugs/cases/left-commands-kill-0-reaches-the-program`.

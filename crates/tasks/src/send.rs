@@ -117,7 +117,12 @@ fn send_to_group(
         for pid in real.commands_in_own_group(table, group) {
             let _ = send_real(pid, message);
         }
-        table.warn("kill: a signal for the program's own group reaches only the job's processes");
+        // A command's signal for the old group has been given to the others.
+        if table.is_guest(from.process) || !table.has_left(group) {
+            table.warn(
+                "kill: a signal for the program's own group reaches only the job's processes",
+            );
+        }
         let program = (table.grace.is_none() && !table.has_left(group)).then_some(table.job);
         return post_to_forked(table, from, members.into_iter().chain(program), message, real);
     }

@@ -1,5 +1,7 @@
 //! Signals between the job and real processes: who has sent one, and which cannot be unsent.
 
+mod old_group;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -134,13 +136,18 @@ impl OriginState {
             return false;
         }
         if pid == 0 {
-            return self
-                .programs_group_of(sent.sender)
-                .is_some_and(|it| self.signal_group(Tid(-it.0), sent));
+            return match self.programs_group_of(sent.sender) {
+                Some(group) => self.signal_group(Tid(-group.0), sent),
+                None => {
+                    Stat::of(sent.sender).is_some_and(|it| it.relatives()[1] == process_group().0)
+                        && self.signal_old_group(sent)
+                }
+            };
         }
         if pid < 0 {
             let group = self.group_in_table(pid.saturating_neg(), sent.sender);
-            return self.signal_group(Tid(-group.0), sent);
+            return self.signal_group(Tid(-group.0), sent)
+                || group == process_group() && self.signal_old_group(sent);
         }
         if self.table.lock().ran_ahead.contains_key(&id) {
             self.update(|table| table.signal_as_if_running(id, sent.signal));

@@ -5,10 +5,13 @@
 # Cause: The kernel sends it to the launcher, which is still in the old group, and takes any command's signal for the program.
 # Control: the command sends nothing.
 build job
-word=loud; [ -z "${CONTROL:-}" ] || word=quiet
-# Each run has a new group, which a shell leads.
-grouped() { timeout 60 setsid -w bash -c 'trap : USR1; "$@"; exit' bash "$@"; }
-[ "$(grouped "$dir/job" $word)" = spared ] || unsure "it fails on Linux"
-found=$(grouped "$ts" run --nodes 2 -- "$dir/job" $word) || unsure "status $?"
-[ "$found" = spared ] || bug "the program was $found"
-holds "the program was spared"
+# Each run has a new group, which a shell leads. Its pid is the group's.
+grouped() { timeout 60 setsid -w bash -c 'trap "echo script" USR1; GROUP=$$ "$@"; echo "status $?"' bash "$@" | xargs; }
+for line in 'kill -USR1 0' 'kill -USR1 -$GROUP'; do
+  wanted="command spared script status 0"
+  [ -z "${CONTROL:-}" ] || line=: wanted="spared status 0"
+  [ "$(grouped "$dir/job" "$line")" = "$wanted" ] || unsure "it fails on Linux"
+  found=$(grouped "$ts" run --nodes 2 -- "$dir/job" "$line")
+  [ "$found" = "$wanted" ] || bug "after $line: $found"
+done
+holds "the command and the script had the signal, and the program was spared"
