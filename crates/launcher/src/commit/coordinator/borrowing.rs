@@ -30,7 +30,7 @@ impl Coordinator {
         let needs_its_disk = self.mirrors.is_none() || self.lacks_mirrors();
         // A dismissal may arrive late, and one store must not count twice under two names.
         if needs_its_disk
-            && (self.has_dismissed || self.members.iter().any(|it| it.store == store.store))
+            && (self.may_be_dismissed(&store) || self.members.iter().any(|it| it.store == store.store))
         {
             return Ok(false);
         }
@@ -50,6 +50,15 @@ impl Coordinator {
         self.borrowed = Some(store);
         self.on_change();
         Ok(self.replica_for(0).is_some())
+    }
+
+    /// With mirrors it is the node's mirror that would be used, and that goes by another name.
+    fn may_be_dismissed(&self, store: &Member) -> bool {
+        let is_it = |it: &Member| {
+            it.store == store.store || it.address == store.address || it.name == store.name
+        };
+        self.has_swept_unserved
+            || self.dismissed.iter().any(|it| self.mirrors.is_some() || is_it(it))
     }
 
     pub(super) fn return_borrowed_store(&mut self) {

@@ -46,8 +46,10 @@ pub struct Coordinator {
     has_met_bad_disk: bool,
     /// Those that count as full for now, whatever room they show.
     passed_over: BTreeSet<Identity>,
-    /// Some former member has been told in this epoch to delete all that it has.
-    has_dismissed: bool,
+    /// The former members that have been told in this epoch to delete all that they have.
+    dismissed: Vec<Member>,
+    /// The same was done to those that are left behind.
+    has_swept_unserved: bool,
     /// Other stores that can be reached, and may hold something.
     formers: Vec<Member>,
     /// The stores in the job's directory that are no member's. A lost node's has no daemon.
@@ -105,7 +107,8 @@ impl Coordinator {
             borrowed: None,
             has_met_bad_disk: false,
             passed_over: BTreeSet::new(),
-            has_dismissed: false,
+            dismissed: Vec::new(),
+            has_swept_unserved: false,
             formers,
             left_behind: Vec::new(),
             keeper,

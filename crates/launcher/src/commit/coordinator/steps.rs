@@ -101,7 +101,8 @@ impl Coordinator {
         );
         if let Some(all) = self.leader.dismissal() {
             let formers = mem::take(&mut self.formers);
-            self.has_dismissed |= !formers.is_empty() || !self.left_behind.is_empty();
+            self.dismissed.extend(formers.iter().cloned());
+            self.has_swept_unserved |= !self.left_behind.is_empty();
             self.ask::<()>(formers, Routine::Collect(all.clone()));
             self.left_behind.iter().for_each(|it| Store::sweep_unserved(it, self.client.job, &all));
         }
