@@ -180,7 +180,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [reading-as-a-newcomer](proof/reading-as-a-newcomer.md): what was dead, repeated or untrue after much had been built side by side
 - [promise-check](proof/promise-check.md): each run of the check from outside, with its seeds
 - [promise-check-of-the-core](proof/promise-check-of-the-core.md): 319 faults at 10ef0cda, and which of 138 promises they tried
-- [promise-check-for-0.3.0](proof/promise-check-for-0.3.0.md): all 138 promises, of which 25 are broken by known issues
+- [promise-check-for-0.3.0](proof/promise-check-for-0.3.0.md): all 138 promises, three times
 - [promise-check-of-the-operators-tools](proof/promise-check-of-the-operators-tools.md): 1,613 faults and moves at 9886dfa4
 - [a-steady-gate](proof/a-steady-gate.md): forcing states in place of waiting for a policy, three flaky tests, and where the time went
 - [without-root-on-two-cores](proof/without-root-on-two-cores.md): the tests on a small machine

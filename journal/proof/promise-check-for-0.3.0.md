@@ -24,3 +24,12 @@ Two known issues did not show, and are not counted as broken: `marker-before-a-k
 Trial 77410-013 reported `finishes` and `right-answer` broken, and is not counted. The check made its stop file while the array's other task was still starting again, and that task was refused, as the changelog says for a name that has come since the job looked. A small trial without Slurm did the same: 125 if the file came before the rerun, and then 0 from `resume`; 0 if it came after.
 
 Eight commits changed the code after that one, mostly in the guard of batch scripts and in fresh starts. The check was not repeated on them.
+
+## Twice more
+
+| At | By | Outcome |
+|---|---|---|
+| 874a1f7a | Another model that wrote none of the code | 32 of 138 broken, by known issues and by five new bugs in restores and under disk faults, which are mended but for `failed-job-disk-makes-the-jobs-rewrite-its-input`. Two were not exercised. All 139 trials of node faults held, with 892 faults, as did 140 upgrades, of which two halted as documented. 1,549 trials of the operator's commands under disk faults gave no wrong answer |
+| 695c7fda | Its scripts, for ten minutes, from seed 66101 | Its table had 27 broken, and four not exercised. That counts only the known issues that the scripts map to a promise, so it is too low. No trial of node faults gave a wrong answer or lost confirmed work. Three showed [a bug in joining](../bugs/failed-join-keeps-the-next-node-out.md). One mended case showed again, since the binary was not named `tessellate`, by which the guard knows a run in a script's text |
+
+Five commits changed the code after that, and the check was not repeated on them.

@@ -11,6 +11,7 @@ use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, fstat, statx};
 use tessellate_hostfs::{Inode, Location, disk, inode_of};
 
 use super::removal::has_only_messages;
+use super::scratch::with_dot;
 use super::shorten::{shorten_beside_step, shorten_output, shorten_shared};
 use super::wanted::Writer;
 use super::{Plan, Wanted};
@@ -284,11 +285,12 @@ impl Plan<'_> {
         let Some(name) = Location::of(file) else { return Ok(None) };
         let label = format!("{key}{}", self.label_of_end(&name));
         let are_likely_ours = !self.has_log || self.child_ran && wanted.is_shared();
+        let whose = if are_likely_ours { Whose::LikelyOurs } else { Whose::Others };
         let copy_end = |mut copy: &File| {
             (&*file).seek(SeekFrom::Start(start))?;
             io::copy(&mut &*file, &mut copy).map(drop)
         };
-        let (aside, open) = (self.copy_aside(&name, label, are_likely_ours, copy_end))
+        let (aside, open) = (self.copy_aside(&name, label, whose, copy_end))
             .context("others have appended to it, and that cannot be set aside")?;
         let warning = format!(
             "others may have appended to {}, so the end that it loses is kept in {}",
@@ -328,7 +330,10 @@ impl Plan<'_> {
             })?;
             copy.set_len(len)
         };
-        let (aside, _) = (self.copy_aside(&name, format!("{key}-blocks"), true, copy_blocks))
+        let is_only_uncounted =
+            !wanted.may_hold_others_writes() && !self.has_left_front_alone(wanted);
+        let whose = if is_only_uncounted { Whose::Uncounted } else { Whose::LikelyOurs };
+        let (aside, _) = (self.copy_aside(&name, format!("{key}-blocks"), whose, copy_blocks))
             .context(
                 "others may have written to it, and that cannot be set aside; make room beside it or \
                  in the job's directory, and go on with `tessellate resume`",
@@ -354,15 +359,16 @@ impl Plan<'_> {
         &self,
         name: &Location,
         label: impl Display,
-        are_likely_ours: bool,
+        whose: Whose,
         write: impl Fn(&File) -> io::Result<()>,
     ) -> io::Result<(Location, File)> {
         let beside = self.scratch.aside(name, &label);
+        let beside = if whose == Whose::Uncounted { with_dot(&beside) } else { beside };
         // A temporary directory would take it along when it goes.
         let in_job_dir = (self.fence.is_durable)
             .then(|| self.scratch.aside(&self.fence.directory().into(), &label));
         let (first, second) = match in_job_dir {
-            Some(it) if are_likely_ours => (it, Some(beside)),
+            Some(it) if whose != Whose::Others => (it, Some(beside)),
             other => (beside, other),
         };
         let keep = |aside: Location| {
@@ -376,6 +382,15 @@ impl Plan<'_> {
         };
         keep(first).or_else(|error| second.map_or(Err(error), keep))
     }
+}
+
+/// Who has written the bytes that are set aside.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Whose {
+    Others,
+    LikelyOurs,
+    /// Nobody but the job is known to have.
+    Uncounted,
 }
 
 /// A write may be refused only now. It stays in the cache, where the next attempt must not find it.

@@ -11,6 +11,7 @@ use rustix::fs::{FileType, Statx};
 use rustix::io::Errno;
 use tessellate_hostfs::{DRAFT, Inode, Location, is_silly_name, time};
 
+use super::patch::Whose;
 use super::{Plan, Wanted};
 use crate::given::Trust;
 use crate::log::appends::Tail;
@@ -199,8 +200,9 @@ impl Plan<'_> {
                     Ok,
                 )?;
                 let copy = |mut to: &File| io::copy(&mut File::open(&path)?, &mut to).map(drop);
-                let (aside, _) = (self.copy_aside(&home, self.scratch.next_label(), false, copy))
-                    .context("setting aside what the job has taken from others")?;
+                let (aside, _) =
+                    (self.copy_aside(&home, self.scratch.next_label(), Whose::Others, copy))
+                        .context("setting aside what the job has taken from others")?;
                 observer.warn(&format!(
                     "others had written to {} before the job cut it or deleted it, and what went is kept in {}",
                     home.display(),

@@ -68,3 +68,9 @@ impl Scratch {
         log.flush()
     }
 }
+
+/// The same name, hidden from a pattern such as `out/*`.
+pub fn with_dot(aside: &Location) -> Location {
+    let last = aside.file_name().expect("it has a label");
+    aside.with_file_name(format!(".{}", last.display())).into()
+}

@@ -13,6 +13,7 @@ use rustix::fs::{Statx, StatxAttributes};
 use rustix::process::{Pid, Signal, geteuid, pidfd_send_signal};
 use tessellate_hostfs::{Inode, Location, is_left_by_restore};
 
+use super::scratch::with_dot;
 use super::survey::regular;
 use super::{Plan, Wanted};
 pub(super) use crate::file::descriptors::Descriptors;
@@ -231,8 +232,8 @@ impl Plan<'_> {
             // A child or a later step would take it for one of the job's results.
             let in_job_dir =
                 self.fence.is_durable.then(|| self.fence.directory().with_file_name(last));
-            let hidden = name.with_file_name(format!(".{}", last.display()));
-            places = in_job_dir.into_iter().chain([hidden]).map(Location::from).collect();
+            places =
+                in_job_dir.into_iter().map(Location::from).chain([with_dot(&beside)]).collect();
         }
         let link = |to: &&Location| {
             fs::hard_link(self.fence.through(name), self.fence.through(to)).is_ok()

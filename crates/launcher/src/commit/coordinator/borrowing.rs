@@ -30,7 +30,8 @@ impl Coordinator {
         let needs_its_disk = self.mirrors.is_none() || self.lacks_mirrors();
         // A dismissal may arrive late, and one store must not count twice under two names.
         if needs_its_disk
-            && (self.may_be_dismissed(&store) || self.members.iter().any(|it| it.store == store.store))
+            && (self.may_be_dismissed(&store)
+                || self.members.iter().any(|it| it.store == store.store))
         {
             return Ok(false);
         }
