@@ -9,6 +9,7 @@
 needs_root; needs unshare mountpoint pkg-config python3
 [ -n "${IS_PRIVATE:-}" ] || IS_PRIVATE=1 exec unshare -m bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
 . "$here/turns.sh"
+# shellcheck disable=SC2046
 build netfs $(pkg-config --cflags --libs fuse3)
 mkdir ../real ../served
 "$dir/netfs" "$dir/real" "$dir/served" & server=$!

@@ -9,6 +9,7 @@
 needs_root; needs unshare mountpoint pkg-config python3
 [ -n "${IS_PRIVATE:-}" ] || IS_PRIVATE=1 exec unshare -m bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
 . "$here/turns.sh"
+# shellcheck disable=SC2046
 build netfs $(pkg-config --cflags --libs fuse3)
 mkdir ../real ../served
 "$dir/netfs" "$dir/real" "$dir/served" & server=$!
@@ -26,5 +27,5 @@ if [ -z "${CONTROL:-}" ]; then
   kill -9 "$(pgrep -P $job -f local-node | tail -n 1)" && within 30 grep -q 'lost node' "$dir/err" || unsure "no node was lost"
 fi
 pass two; finish
-[ "$(cat "$dir/out")" = $((20 << 20)) ] || bug "the results have $(cat "$dir/out") bytes, not $((20 << 20)):" $(ls ../served)
+[ "$(cat "$dir/out")" = $((20 << 20)) ] || bug "the results have $(cat "$dir/out") bytes, not $((20 << 20)): $(ls -m ../served)"
 holds "the results are as they are natively"
