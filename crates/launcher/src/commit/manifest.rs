@@ -98,7 +98,7 @@ impl Manifest {
 
 #[test]
 fn the_record_and_manifest_of_every_released_format_are_read() {
-    for format in 1..=3 {
+    for format in 1..=4 {
         let samples = tessellate_harness::repository().join(format!("tests/samples/{format}"));
         let record: record::JobRecord =
             record::decode(&std::fs::read(samples.join("record")).unwrap()).unwrap();

@@ -1,0 +1,14 @@
+//! From format 4 to format 5.
+
+use super::Step::{self, Edit};
+use crate::value::Value::Bool;
+
+pub const STEPS: &[Step] = &[
+    // The record and the stores.
+    Edit("JobRecord", |it| *it.at("lacks_facts") = Bool(true)),
+    // What a repeated command is held to.
+    // The job's files.
+    // Standard error.
+    // Memory.
+    // Processes and signals.
+];
