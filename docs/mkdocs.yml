@@ -41,6 +41,7 @@ nav:
       - docs/sockets.md
       - docs/children.md
       - docs/troubleshooting.md
+      - docs/known-issues.md
   - Reference:
       - docs/commands.md
       - docs/promises.md
