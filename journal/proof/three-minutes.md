@@ -1,0 +1,39 @@
+# An answer in three minutes
+
+## The problem
+
+`.ci/run` takes about 25 minutes on 32 cores. It was the only command that said whether a change was sound, so each developer chose tests by hand from the table in `CONTRIBUTING.md`.
+
+## The options
+
+| Option | Why, or why not |
+|---|---|
+| Pack the whole gate more tightly | At [the measured rates](a-steady-gate.md#where-the-time-went), the 1,450 cases need over 4,000 processor-seconds. That is two minutes of 32 full cores before any build, and starved cases neither race nor keep time |
+| Shorten or merge cases | The 99 longest take 2,997 s, but a shorter wait for a fault or for one of the product's timers tests something else, and saves little processor time |
+| Record which files each case runs | It needs an instrumented build and a full run, and nearly every case runs the launcher, the origin and a worker. Not tried |
+| **Choose by path and by harm, within a budget** | Chosen. The table of groups in `tests/bugs/README.md` was such a map already, and `tools/check` reads that very table |
+
+Code that no group names takes every group. So a stale table costs time, or leaves a case to CI, and never gives a new crate no cases at all.
+
+## What status 0 means
+
+All that ran has passed, and nothing that failed before is still failing. CI still runs everything.
+
+- **Nothing is cut short at the deadline.** Ending what still runs would keep the time exactly, but a hang would then pass for a test that was left. A test starts only if its seconds fit, and then runs to its end, or fails after 15 minutes.
+- **Last failures run whatever the budget and the paths.** Otherwise a second run could pass by leaving out what the first had found. A skip clears no failure.
+- **The tests get a third of the budget at least,** or a cold build would give 0 with no test run.
+- **Open cases are left out.** No result of theirs is a failure, and some spin or fill the memory. One that has just left `open.txt` counts as changed.
+- `scripts/test-bugs --only` judges each case, so the rule for a skip is written once.
+
+## Cores and seconds
+
+Each test gets the cores that the gate gives it: four for a test of the command or a busy case, and four for every three of the other cases. A guest on one node gets one.
+So a smaller machine runs fewer, and none more slowly. Tests start strictly in order, since filling gaps with small ones would starve those that need four cores.
+
+A case's seconds are in `index.txt`. What a machine has measured itself is in `target/check`, and wins. With no figure, 10 s are assumed.
+
+The build is the gate's own, of the whole workspace with its tests. Building only the changed crates would compile less, but cargo then unifies features differently for each choice of crates, and compiles their dependencies again.
+
+## The slow lane
+
+The index had two columns of groups, and `@memory` matched either. So 198 cases were given four cores each, where 130 were meant. Nothing else read the first column, and it is gone.
