@@ -103,6 +103,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [gathered-jobs](several-nodes/gathered-jobs.md): custody of the directory, and scouts
 - [one-rule-for-placement](several-nodes/one-rule-for-placement.md): what replaced scouts and credit, judged by replaying real programs
 - [scorecard](several-nodes/scorecard.md): the figures against the targets, most of which were missed
+- [earlier speeds](several-nodes/earlier-speeds.md): runs of a minute on four nodes and on one, before 0.3.0
 - [the whole table](several-nodes/the-whole-table.md): all 24 programs on four nodes, most of which lose, and the directory's rate
 - [programs-that-gain](several-nodes/programs-that-gain.md): what stops real programs from gaining
 - [flye-is-slow-not-stuck](several-nodes/flye-is-slow-not-stuck.md): telling slowness from a livelock, in a program full of spin locks
@@ -183,6 +184,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [promise-check-for-0.3.0](proof/promise-check-for-0.3.0.md): all 138 promises, three times
 - [promise-check-of-the-operators-tools](proof/promise-check-of-the-operators-tools.md): 1,613 faults and moves at 9886dfa4
 - [a-steady-gate](proof/a-steady-gate.md): forcing states in place of waiting for a policy, three flaky tests, and where the time went
+- [three-minutes](proof/three-minutes.md): choosing the tests that a change needs, and what status 0 then means
 - [without-root-on-two-cores](proof/without-root-on-two-cores.md): the tests on a small machine
 
 ## Reviews and bugs

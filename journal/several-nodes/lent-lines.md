@@ -91,7 +91,8 @@ It did not recur in the same trial, or in 2,000 rounds of that ledger with check
 
 `scatter count` with 64 GiB, 1,024 threads and default options made 10.3 million updates a second over 30 s, in one run of `1aa21817`. The first 12 s went on moving each node's 2 GB to its homes,
 which is what the links allow. So it then made about 17 million. Each page was kept once and closed once, and a miss brought 480 lines.
-Only 33 of 256 cores were computing. An update costs about 155 bytes, so a node sent 80 MB/s of a possible 130 to 190. We do not know what else limits it.
+A run of 103 s at `bafc5c4a` made 9.3 million a second and gave the right answer, through five checkpoints and a destroyed machine.
+In the run of 30 s, only 33 of 256 cores were computing. An update costs about 155 bytes, so a node sent 80 MB/s of a possible 130 to 190. We do not know what else limits it.
 
 ## Lines in place of the parts of split pages
 

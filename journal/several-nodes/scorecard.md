@@ -1,7 +1,7 @@
 # The scorecard: our figures against our targets
 
 We set targets for the new pager and for real programs. This page says which were met, on one host of 32 cores and then on separate machines. Most were
-not. [results/speed.tsv](../../results/speed.tsv) has the runs, and [Speed](../../docs/speed.md) says how they were made.
+not. [results/speed.tsv](../../results/speed.tsv) has the runs, and [earlier speeds](earlier-speeds.md) says how they were made.
 
 We planned three alternated runs of each program, on inputs that take a minute natively. **No program had both.** racon and minimap2 had three runs of 41 and 42 s,
 SKESA two of 77 s, wtpoa-cns two of 54 s, and bwa one of 54 s. The other workloads had one run each, mostly of about ten seconds. The figures come from three commits, which are marked
@@ -42,7 +42,7 @@ So minimap2 and the tasks have improved, and **wtpoa-cns has lost its gain on lo
 | One mutex, either link | D | under 1,000 transfers a second; no wait over 1 s | at most 1,867 in 2 s; 0.42 s | met |
 | One node | B | 1.05x the native time on average | 1.00x over four programs, side by side on cores of their own; SKESA 1.08x | met for those |
 | One node, with 32 threads; one run each | C | the same | Flye 0.90x; Shasta 0.70x | met for those |
-| [Sixteen other workloads](../../docs/speed.md) on four nodes, against 32 threads on 8 cores; **one run each** | C | none over 1.15x the native time | Loopback and slow link: minimap2's overlaps 1.17x and 1.26x; SOAPdenovo2 1.29 and 1.36; KMC 1.34 and 1.43; wtdbg2 1.43 and 1.51; MEGAHIT's `read2sdbg` 1.49 and 1.42; ABySS 1.57 and 1.51; BCALM 1.58 and 1.54; pigz 1.76 on both; Minia 1.85 and 2.57 | **missed by nine**; met by seven, with Flye, Shasta and bowtie2 |
+| Sixteen other workloads on four nodes, against 32 threads on 8 cores; **one run each** | C | none over 1.15x the native time | Loopback and slow link: minimap2's overlaps 1.17x and 1.26x; SOAPdenovo2 1.29 and 1.36; KMC 1.34 and 1.43; wtdbg2 1.43 and 1.51; MEGAHIT's `read2sdbg` 1.49 and 1.42; ABySS 1.57 and 1.51; BCALM 1.58 and 1.54; pigz 1.76 on both; Minia 1.85 and 2.57 | **missed by nine**; met by seven, with Flye, Shasta and bowtie2 |
 | A miss in racon, loopback: median; 99th percentile | D | 200 us; 2 ms | 419 us; 3.0 ms | missed |
 | The same in minimap2 | D | 200 us; 2 ms | 401 us; 5.4 ms | missed |
 | The report's estimate for racon: loopback; slow link | D | within 25% | 2.17x for 1.81x; 1.51x for 1.33x | met |
