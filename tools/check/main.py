@@ -31,6 +31,8 @@ ROOT = Path(__file__).resolve().parents[2]
 # The tests get this much of the budget, however long the build has taken.
 LEAST_SHARE = 1 / 3
 SHOWN_LINES = 60
+# It needs the binary, for the page of commands. CI does not run it, so it is never left.
+SITE = Task("links in the documents", "lints", ("scripts/site",), seconds=30, is_required=True)
 
 
 def arguments() -> argparse.Namespace:
@@ -77,6 +79,8 @@ def check(options: argparse.Namespace, state: Path) -> int:
     needs.update(choose.tests_for(changed, built.tests).items())
     needs.update(choose.cases_for(changed, every_case, cases.places(ROOT)).items())
     chosen = tasks.in_order(built.tests, every_case, needs, history, cores)
+    if any(path.endswith(".md") or choose.is_in(path, "docs") for path in changed.paths):
+        chosen.insert(0, (Need.CHANGED, SITE))
     if options.list:
         for need, task in chosen:
             print(f"{need.name.lower():11} {task.seconds:4.0f} s  {task.name}")
@@ -94,7 +98,7 @@ def check(options: argparse.Namespace, state: Path) -> int:
 
     left = [it.task.name for it in results if it.verdict is Verdict.LEFT]
     (state / "left.txt").write_text("".join(f"{name}\n" for name in left))
-    others = len(built.tests) + sum(not it.is_open for it in every_case) - len(chosen)
+    others = len(built.tests) + sum(not it.is_open for it in every_case) - sum(it is not SITE for _, it in chosen)
     close = {task.name for need, task in chosen if need is Need.CHANGED}
     print("", *summary.lines(results, close, f"{others} other tests and cases"), sep="\n")
     print(summary.total(results, time.monotonic() - began))
