@@ -101,7 +101,11 @@ impl Store {
 
     /// Removes a stand-in's store, once its daemon has ended. What cannot be removed is left.
     pub fn demolish(path: &Path) {
-        Directory(path.into()).demolish();
+        let _ = Store::try_demolish(path);
+    }
+
+    pub fn try_demolish(path: &Path) -> io::Result<()> {
+        Directory(path.into()).demolish()
     }
 
     /// Sweeps a stand-in's store without its daemon, which may be lost. What cannot be deleted is left.

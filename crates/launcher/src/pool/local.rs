@@ -33,7 +33,8 @@ pub fn name_of(number: usize) -> Name {
 }
 
 pub fn stores_in(job_dir: &Path) -> Result<Vec<Name>> {
-    let names = fs::read_dir(job_dir)?.flatten().filter_map(|it| it.file_name().into_string().ok());
+    let entries = fs::read_dir(job_dir)?.collect::<Result<Vec<_>, _>>()?;
+    let names = entries.iter().filter_map(|it| it.file_name().into_string().ok());
     Ok(names.filter(|name| is_local(name)).collect())
 }
 
