@@ -6,6 +6,6 @@
 
 **Cause.** rollback/src/restore/nameless.rs `keep_deleted_files`: the `bail!` does not excuse `is_appended`. Only read.
 
-**Fix.** A deleted file that the job only appends to halts nothing. If others have written it too, it goes on in a copy, as it used to, and their lines stay in the old inode.
+**Fix.** The job first went on in a copy, which [parted the file from its readers](recovery-parts-a-closed-deleted-file-from-its-reader.md). So it halts again, with the file unchanged, and `resume --keep-new-files` goes on.
 
 **Test.** `tests/bugs/cases/deleted-shared-log-halts-a-recovery`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/rollback/src/restore/shorten.rs:63. With no lease the file counts as in use, and `replace_file_in_use` cannot give a linked file a new inode. Confirmed by the message.
 
-**Fix.** On a server, a file that must keep its inode is cut in place once it has stood still for 200 ms.
+**Fix.** The file was first cut in place once it had stood still for 200 ms, which [could lose another's line](rollback-on-a-server-cuts-a-file-that-others-append-to.md). Now the job halts with the file unchanged, and `resume --keep-new-files` makes that cut.
 
 **Test.** `tests/bugs/cases/linked-appended-file-halts-a-recovery-on-nfs`.

@@ -8,7 +8,7 @@
 
 **Fix.** A higher limit only moves the bug, and no sum can follow a mapping or a child. So where the job has written over a file on a server and has no count, the blocks that go back are first set aside, whoever wrote them. That is all that the doubt does: it is not noted as another's write, which would bring halts of its own.
 
-It covers the bytes that the file had at the checkpoint, as the count does. A write that keeps the length can still go unseen in bytes that the job has added since, and on a local disk in the same tick as one of the job's.
+It covers the bytes that the file had at the checkpoint, as the count does. For those that the job has added since, and for local disks, see [the decision](../failures/files-on-servers.md).
 
 **Cost.** A job that nobody else touched gets a warning and a copy too, at each such rollback. The copy can be as large as its output. With no room for it the job halts, until there is.
 

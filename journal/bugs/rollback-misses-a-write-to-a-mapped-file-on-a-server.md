@@ -6,6 +6,8 @@
 
 **Cause.** restore/patch.rs: `has_lost_count` wants `Deed::Overwrote`, which tracker/others.rs notes for calls alone. Only read.
 
-**Open.** One fix was built: to set the blocks aside whether or not a call has overwritten the file. The case still showed the loss, so that is not the only cause. The other was not found.
+**Fix.** There was a second cause, so a first fix did nothing: a mapped file counts as one whose users take turns, and those were exempt too. Now the blocks that go back are copied whenever no count proves them the job's. See [the decision](../failures/files-on-servers.md).
+
+**Cost.** A copy and a warning at each rollback of a mapped output.
 
 **Test.** `tests/bugs/cases/rollback-misses-a-write-to-a-mapped-file-on-a-server`.

@@ -6,6 +6,9 @@
 
 **Cause.** The file is cut once it has stood still for 200 ms, and a line can come between that look and the cut.
 
-**Open.** No call cuts a file only if it has not grown, and NFS has no lease and takes out no range. A new inode would part the file from its other links, or from whoever holds it. To halt in place of the cut was built. This case then held, but an ordinary recovery was lost, in [`linked-appended-file-halts-a-recovery-on-nfs`](linked-appended-file-halts-a-recovery-on-nfs.md). A new inode for a `>` that only the job holds is left to try.
+**Fix.** No call cuts a file only if it has not grown, so it is not cut. A `>` that only the job holds gets a new inode, and a `>>` with other links is held until a checkpoint. See [the decision](../failures/files-on-servers.md).
+The other ways in are [`rollback-on-a-server-cuts-a-file-that-others-append-to`](rollback-on-a-server-cuts-a-file-that-others-append-to.md), and [a `>` that the script holds too](rollback-on-a-server-cuts-a-redirection-that-the-script-holds.md).
+
+**Cost.** Each such rollback writes the output again as the checkpoint has it, and keeps the old file.
 
 **Test.** `tests/bugs/cases/rollback-on-nfs-loses-a-first-line-in-a-file-that-keeps-its-inode`.

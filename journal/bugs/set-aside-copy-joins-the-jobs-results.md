@@ -8,6 +8,6 @@
 
 **Fix.** If only the lack of a count asks for the copy, its name beside the file begins with a dot.
 
-**Cost.** None. A command that lists such names too still sees it, and the copy for a file that is older than the job has no dot.
+**Cost.** None. A command that lists such names too still sees it.
 
 **Test.** `tests/bugs/cases/set-aside-copy-joins-the-jobs-results`.

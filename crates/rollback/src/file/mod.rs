@@ -5,6 +5,7 @@
 
 pub mod descriptors;
 pub mod feeders;
+pub mod remnant;
 mod saving;
 mod watch;
 
@@ -23,6 +24,7 @@ use tessellate_hostfs::disk::may_be_remote;
 use tessellate_hostfs::{Attributes, Inode, Location, reopen_as_owner};
 use tessellate_types::Segment;
 
+use self::remnant::Remnant;
 use self::saving::Saving;
 use self::watch::Watch;
 use crate::blocks::blocks_of;
@@ -63,6 +65,8 @@ pub struct State {
     pub is_orphan: bool,
     /// It has no name, and no other process has it open to write.
     pub has_no_feeder: bool,
+    /// If a cut has found it deleted, and others may have opened it before that.
+    pub remnant: Option<Remnant>,
     /// The last committed image had to do without it, so it must be copied before the next write.
     pub is_left_out: bool,
     /// The same, for an image that has yet to be committed.

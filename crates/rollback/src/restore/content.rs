@@ -113,7 +113,7 @@ impl Plan<'_> {
             self.files.iter().try_for_each(|(key, wanted)| {
                 match self.complete(*key, staged.get(key), source.as_deref_mut(), observer) {
                     Err(error) if error.is::<InUse>() => self
-                        .replace_file_in_use(*key, &staged[key], source.as_deref_mut(), observer)
+                        .replace_file_in_use(*key, source.as_deref_mut(), observer)
                         .map(|new| drop(staged.insert(*key, new))),
                     done => done,
                 }
@@ -138,8 +138,16 @@ impl Plan<'_> {
         if !wanted.is_only_copy() || !wanted.names.iter().any(is_needed) {
             return Ok(());
         }
-        let survivor =
-            self.survivors.get(&key).with_context(|| format!("it is missing; {PUT_BACK}"))?;
+        let Some(survivor) = self.survivors.get(&key) else {
+            let has_twin =
+                |name| regular(name).is_ok_and(|it| it.is_some_and(|it| wanted.looks_like(&it)));
+            ensure!(
+                !wanted.names.iter().any(has_twin),
+                "the job has moved several files of its length and time, and nothing tells them apart; \
+                 put each back at its old name, and add --keep-new-files to `tessellate resume`"
+            );
+            bail!("it is missing; {PUT_BACK}");
+        };
         let FileIdentity { inode, born, .. } = wanted.saved.attributes.real;
         // If others have moved it, the job may have met it anew, and written it.
         let is_others_doing = || {
@@ -343,24 +351,21 @@ impl Plan<'_> {
         let survivor = self.survivors.get(&key).and_then(|it| it.name.as_ref());
         let has_others = self.may_end_in_others_bytes(key, wanted)
             || wanted.may_hold_others_writes() && !wanted.is_only_copy();
-        let is_front_doubted = self.is_front_doubted(wanted);
-        let Some(name) = survivor.filter(|_| has_others || is_front_doubted) else {
-            return Ok(());
-        };
+        let is_doubted = self.is_doubted(wanted);
+        let Some(name) = survivor.filter(|_| has_others || is_doubted) else { return Ok(()) };
         let Some(old) = regular(name)?.as_ref().map(Inode::of_statx) else { return Ok(()) };
         if staged.is_none_or(|it| it.twin.as_deref().unwrap_or(it).inode != old) {
             let old = self.open_named(name)?;
             let may_be_rewritten =
                 wanted.is_appended && !wanted.is_new() || wanted.may_hold_others_writes();
-            let patch = match (may_be_rewritten || is_front_doubted)
-                .then(|| self.compare(&old, key, wanted))
-            {
-                Some(Err(_)) if !may_be_rewritten => None,
-                Some(Err(error)) if errno(&error) == Some(libc::EIO) => {
-                    return self.keep_unreadable(name, key, observer).context(error);
-                }
-                patch => patch.transpose()?,
-            };
+            let patch =
+                match (may_be_rewritten || is_doubted).then(|| self.compare(&old, key, wanted)) {
+                    Some(Err(_)) if !may_be_rewritten => None,
+                    Some(Err(error)) if errno(&error) == Some(libc::EIO) => {
+                        return self.keep_unreadable(name, key, observer).context(error);
+                    }
+                    patch => patch.transpose()?,
+                };
             if let Some(patch) = &patch {
                 self.spare_doubtful_bytes(&old, patch, (key, wanted), observer)?;
             }
@@ -392,16 +397,16 @@ impl Plan<'_> {
     pub(super) fn replace_file_in_use(
         &self,
         key: Key,
-        old: &Staged,
         source: Option<&mut (dyn Source + '_)>,
         observer: &dyn Observer,
     ) -> Result<Staged> {
-        let new = self.build(key, &self.files[&key], source, observer).context(InUse)?;
+        let new = self.build(key, &self.files[&key], source, observer).map_err(|error| {
+            let advice = "make room for a second copy of it, and go on with `tessellate resume`";
+            if errno(&error).is_some_and(disk::is_full) { error.context(advice) } else { error }
+        });
+        let new = new.context(InUse)?;
         if let Some(name) = self.survivors.get(&key).and_then(|it| it.name.as_ref()) {
-            let links = || anyhow::Ok(fstat(old.way.open()?)?.st_nlink);
-            let before = links()?;
-            self.keep_for_others(name, key, observer)?;
-            ensure!(links()? > before, InUse);
+            ensure!(self.keep_for_others(name, key, observer)?, InUse);
         }
         Ok(new)
     }

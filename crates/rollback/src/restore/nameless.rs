@@ -4,17 +4,19 @@
 //! writing, nor give another link what the job does.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::mem::take;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use rustix::fs::OFlags;
-use tessellate_hostfs::{FileIdentity, examine, unnoticed};
+use tessellate_hostfs::{FileIdentity, examine, inode_of, unnoticed};
 
 use super::content::{Staged, Way};
 use super::sharers::Descriptors;
 use super::{Plan, Wanted};
+use crate::file::descriptors::Descriptor;
 use crate::locks::Unclosed;
 use crate::log::imprint::Imprint;
 use crate::log::kept::{self, Form};
@@ -48,13 +50,17 @@ impl Plan<'_> {
     /// inode, if that can be reached.
     pub(super) fn keep_deleted_files(&mut self, last: Option<&Tracker>) -> Result<()> {
         let mut held = last.map(|it| take(&mut it.ledger.lock().deleted)).unwrap_or_default();
-        let deleted = self.files.iter().filter(|(_, it)| may_have_other_users(&it.saved));
+        let remnants = last.map(|it| take(&mut it.ledger.lock().remnants)).unwrap_or_default();
+        let deleted =
+            self.files.iter().filter(|(_, it)| it.saved.is_deleted() && it.saved.content.is_some());
         let deleted = Vec::from_iter(deleted.map(|it| *it.0));
         let imprints =
             if deleted.is_empty() { BTreeMap::new() } else { Imprint::read(self.fence)? };
         for key in deleted {
             let wanted = &self.files[&key];
-            let file = held.remove(&key).or_else(|| self.find_in_others(wanted));
+            let closed =
+                || Some(Arc::new(remnants.get(&key)?.get()?.try_clone().ok()?) as Unclosed);
+            let file = held.remove(&key).or_else(closed).or_else(|| self.find_in_others(wanted));
             let open =
                 file.as_ref().and_then(|it| self.launch.locks.reopen(it, OFlags::RDONLY).ok());
             let is_unwritten = wanted.last_writer.is_none() && self.knows_every_write(wanted);
@@ -73,10 +79,7 @@ impl Plan<'_> {
             let wanted = self.files.get_mut(&key).expect("it has just been listed");
             has_news.then(|| wanted.note(Deed::OthersWrote));
             wanted.stays = stays;
-            if !stays && wanted.others_wrote() && wanted.is_appended {
-                // Their lines stay in the old inode, and the job's log goes on in a copy.
-                continue;
-            } else if !stays && wanted.others_wrote() && !self.launch.settings.keep_new_files {
+            if !stays && wanted.others_wrote() && !self.launch.settings.keep_new_files {
                 // The next launcher may not find it.
                 self.scratch.log_deeds([(key, Deed::OthersWrote)])?;
                 bail!(
@@ -102,6 +105,12 @@ impl Plan<'_> {
         Some(Arc::new(users.iter().filter_map(|it| it.find()).find(is_it)?))
     }
 
+    pub(super) fn has_other_writer_of_deleted(&self, wanted: &Wanted, file: &File) -> bool {
+        let all = &self.descriptors.get_or_init(Descriptors::list).0;
+        let users = wanted.saved.last_name.iter().filter_map(|it| all.get(&**it)).flatten();
+        users.filter_map(Descriptor::written).any(|it| Some(it) == inode_of(file))
+    }
+
     /// Opens its kept link by a name that goes at once. Or the next image would take ours for the job's.
     pub(super) fn stage_without_name(&self, key: Key) -> Result<Staged> {
         let link = kept::path(self.fence, key, Form::Link);
@@ -119,13 +128,14 @@ impl Plan<'_> {
     }
 }
 
-/// Whether it has lost its last name. A memfd and a file from `O_TMPFILE` never had one.
-fn may_have_other_users(file: &SavedFile) -> bool {
-    let last =
-        file.last_name.as_ref().and_then(|it| it.file_name()).map(|it| it.as_encoded_bytes());
-    last.is_some_and(|it| !it.starts_with(b"memfd:") && !it.starts_with(b"#"))
-        && file.links == 0
-        && file.content.is_some()
-        && file.given.is_none()
-        && !file.is_fed
+impl SavedFile {
+    /// Whether it has lost its last name. A memfd and a file from `O_TMPFILE` never had one.
+    pub(crate) fn is_deleted(&self) -> bool {
+        let last = self.last_name.as_ref().and_then(|it| it.file_name());
+        let last = last.map(|it| it.as_encoded_bytes());
+        last.is_some_and(|it| !it.starts_with(b"memfd:") && !it.starts_with(b"#"))
+            && self.links == 0
+            && self.given.is_none()
+            && !self.is_fed
+    }
 }

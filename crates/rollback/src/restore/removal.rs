@@ -12,6 +12,8 @@ use rustix::io::Errno;
 use tessellate_hostfs::{DRAFT, Inode, Location, is_silly_name, time};
 
 use super::patch::Whose;
+use super::scratch::with_dot;
+use super::survey::regular;
 use super::{Plan, Wanted};
 use crate::given::Trust;
 use crate::log::appends::Tail;
@@ -100,7 +102,7 @@ impl Plan<'_> {
     /// From then on the name can be removed or replaced, unless it is a directory's.
     pub(super) fn spare(&self, name: &Location, observer: &dyn Observer) -> Result<()> {
         if !self.has_anothers_file(name, &self.owners)? {
-            return Ok(());
+            return self.spare_if_unproven(name, observer);
         }
         // The job or its child may have made it unseen, and then it does not belong among the results.
         // An older release did not log which files the job made.
@@ -108,6 +110,45 @@ impl Plan<'_> {
             self.set_aside(name, self.child_ran || !self.has_log || self.is_of_older_release)?;
         let (name, aside) = (name.display(), aside.display());
         observer.warn(&format!("{name} was not as the job had left it, and is now {aside}"));
+        Ok(())
+    }
+
+    /// On a server, nothing shows another's write that has kept the length of a file that the job has made.
+    fn spare_if_unproven(&self, name: &Location, observer: &dyn Observer) -> Result<()> {
+        let made = regular(name)?
+            .filter(|it| it.stx_size > 0)
+            .and_then(|it| self.made.get(&Inode::of_statx(&it)));
+        let wanted = made.and_then(|(key, _)| self.files.get(key).or(self.new_files.get(key)));
+        if !wanted.is_some_and(|it| it.is_remote) {
+            return Ok(());
+        }
+        let last: String =
+            name.file_name().unwrap_or_default().to_string_lossy().chars().take(40).collect();
+        let label = format!("new-{last}-{}", self.scratch.next_label());
+        // It must keep no directory from going.
+        let goes = |it: &&Path| {
+            it.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(DRAFT.as_bytes()))
+                || self
+                    .names
+                    .get(&(*it).into())
+                    .is_some_and(|it| !matches!(it, Entry::Directory(_)))
+        };
+        let top = name.ancestors().filter(goes).last().map_or(name.clone(), Location::from);
+        let move_to = |aside: Location| {
+            fs::rename(self.fence.through(name), self.fence.through(&aside)).map(|()| aside)
+        };
+        let in_job_dir = (self.fence.is_durable)
+            .then(|| move_to(self.scratch.aside(&self.fence.directory().into(), &label)).ok());
+        let aside = (in_job_dir.flatten())
+            .map_or_else(|| move_to(with_dot(&self.scratch.aside(&top, &label))), Ok)?;
+        if self.scratch.is_first_in_its_directory(&aside) {
+            let start = aside.to_string_lossy();
+            observer.warn(&format!(
+                "others may have written to files that the job has made on a server, so those that go \
+                 are kept as {}new-*",
+                start.strip_suffix(&label).expect("it ends in its label")
+            ));
+        }
         Ok(())
     }
 

@@ -18,6 +18,7 @@ use crate::saved::{Entry, Key, Mark};
 pub struct Scratch {
     tag: u64,
     labels: Cell<u64>,
+    homes: Mutex<BTreeSet<Location>>,
     log: Mutex<(Log, BTreeSet<Location>)>,
 }
 
@@ -26,7 +27,8 @@ impl Scratch {
     pub fn new(fence: &Arc<Fence>) -> Scratch {
         let mark = Mark { epoch: fence.epoch.0.saturating_sub(1), cut: u32::MAX };
         let log = (Log::new(fence.clone(), mark), BTreeSet::new()).into();
-        Scratch { tag: RandomState::new().hash_one(fence.epoch.0), labels: Cell::new(0), log }
+        let tag = RandomState::new().hash_one(fence.epoch.0);
+        Scratch { tag, labels: Cell::new(0), homes: Mutex::default(), log }
     }
 
     pub fn draft(&self, beside: &Location, label: impl std::fmt::Display) -> Location {
@@ -41,6 +43,11 @@ impl Scratch {
     /// One that nothing else has.
     pub fn next_label(&self) -> String {
         self.labels.replace(self.labels.get() + 1).to_string()
+    }
+
+    /// For what may be set aside in thousands, and is worth one warning.
+    pub fn is_first_in_its_directory(&self, aside: &Location) -> bool {
+        aside.parent().is_some_and(|it| self.homes.lock().insert(it.into()))
     }
 
     pub fn log_deeds(&self, deeds: impl IntoIterator<Item = (Key, Deed)>) -> Result<()> {

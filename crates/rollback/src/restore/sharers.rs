@@ -178,6 +178,14 @@ impl Plan<'_> {
         parent.is_none() || writers.any(|it| Some(it.process) == parent)
     }
 
+    /// The same, for any process above us. Of another user's, such as `su`, that cannot be ruled out.
+    pub(super) fn may_be_written_from_above(&self, name: &Location) -> bool {
+        let above = Vec::from_iter(std::iter::successors(own_number(), |&it| parent_of(it)));
+        let is_hidden = |parent: &Pid| fs::read_dir(format!("/proc/{parent}/fd")).is_err();
+        let mut writers = self.descriptors.get_or_init(Descriptors::list).writers(name);
+        above.get(1).is_none_or(is_hidden) || writers.any(|it| above.contains(&it.process))
+    }
+
     /// Each by the descriptor that locks its sign of life.
     fn earlier_launchers(&self) -> impl Iterator<Item = (&Descriptor, Location)> {
         let all = self.descriptors.get_or_init(Descriptors::list);
@@ -216,12 +224,13 @@ impl Plan<'_> {
     }
 
     /// The file at the name is about to lose it. Whoever has it open will go on appending to it.
+    /// Returns whether it has got another.
     pub(super) fn keep_for_others(
         &self,
         name: &Location,
         key: Key,
         observer: &dyn Observer,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let beside = self.scratch.aside(name, format!("{key}-old"));
         let mut places = vec![beside.clone()];
         let is_shared = |len| self.tails.get(&key).is_some_and(|it| it.is_shared(len));
@@ -238,13 +247,17 @@ impl Plan<'_> {
         let link = |to: &&Location| {
             fs::hard_link(self.fence.through(name), self.fence.through(to)).is_ok()
         };
-        if let Some(aside) = places.iter().find(link) {
+        // Not every server has hard links.
+        let rename =
+            |to: &&Location| fs::rename(self.fence.through(name), self.fence.through(to)).is_ok();
+        let aside = places.iter().find(link).or_else(|| places.iter().find(rename));
+        if let Some(aside) = aside {
             observer.warn(&format!(
                 "what others append to {} without opening it again will be in {}",
                 name.display(),
                 aside.display()
             ));
         }
-        self.fence.check()
+        self.fence.check().map(|()| aside.is_some())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! No call cuts a file only if it has not grown. So we keep others out with a lease, or, if one has
 //! the file open, take out a range of known bytes, which leaves whatever follows in the file.
-//! If neither can be done, the file is not cut.
+//! If neither can be done, the file is not cut. On a server neither holds for other machines.
 
 use std::fmt;
 use std::fs::File;
@@ -15,8 +15,10 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl, fcntl_setfl, fstatvfs, seek};
 use tessellate_hostfs::terminal::SIGNATURE;
-use tessellate_hostfs::{disk, inode_of, reopen_as_owner};
+use tessellate_hostfs::{Inode, disk, inode_of, reopen_as_owner};
 use tessellate_sys::lease::Lease;
+
+use super::{Plan, Wanted};
 
 const MOST_TRIES_FOR_LEASE: usize = 20;
 const MOST_TRIES_FOR_PADDING: usize = 100;
@@ -33,14 +35,65 @@ impl fmt::Display for InUse {
     }
 }
 
+impl Plan<'_> {
+    /// For a file that the job appends to or was given. It fails with [`InUse`] if a new inode will do.
+    pub(super) fn allow_cut_on_server(
+        &self,
+        wanted: &Wanted,
+        inode: Inode,
+        is_given: bool,
+    ) -> Result<()> {
+        // Nobody can open one that is deleted.
+        let Some(name) = wanted.names.first() else { return Ok(()) };
+        // A new inode would be lost on whoever shares our description of this one.
+        let is_shared = match wanted.is_appended {
+            true => is_given && self.is_written_by_parent(name),
+            false => inode_of(io::stderr()) == Some(inode) || self.may_be_written_from_above(name),
+        };
+        ensure!(is_shared || wanted.needs_own_inode(), InUse);
+        // After `>`, the job is about to write over whatever others append, as it would natively.
+        ensure!(
+            !wanted.is_appended || self.launch.settings.keep_new_files,
+            "it is on a server, and {}, so it could lose a line that another machine appends as its \
+             end is taken off; if nobody is appending to it, add --keep-new-files to `tessellate resume`",
+            if is_shared { "the script has it open" } else { "has other hard links" }
+        );
+        Ok(())
+    }
+
+    /// For a file that the job only appends to. The rest is as for [`shorten_shared`].
+    pub(super) fn shorten_log(
+        &self,
+        wanted: &Wanted,
+        file: &mut File,
+        given: Option<&OwnedFd>,
+        len: u64,
+        mut spare: impl FnMut(&File) -> Result<()>,
+    ) -> Result<()> {
+        if disk::may_be_remote(&*file) {
+            return shorten_if_quiet(file, len, spare);
+        }
+        match shorten_shared(file, given, len, &mut spare) {
+            // Nobody would find the copy of a deleted file.
+            Err(error) if error.is::<InUse>() && given.is_none() && wanted.names.is_empty() => {
+                ensure!(
+                    !self.has_other_writer_of_deleted(wanted, file),
+                    "{error}; go on once they have closed it"
+                );
+                spare(file)?;
+                Ok(file.set_len(len)?)
+            }
+            cut => cut,
+        }
+    }
+}
+
 /// `spare` keeps what is worth keeping, up to the file's present end. `given` is the description
-/// that the launcher was started with, if it has one. It may fail with [`InUse`], but on a server
-/// not if the file `must_stay` in its inode.
-pub fn shorten_shared(
+/// that the launcher was started with, if it has one. It may fail with [`InUse`].
+fn shorten_shared(
     file: &mut File,
     given: Option<&OwnedFd>,
     len: u64,
-    must_stay: impl Fn() -> bool,
     mut spare: impl FnMut(&File) -> Result<()>,
 ) -> Result<()> {
     if let Some(_lease) = given.is_none().then(|| have_alone(file)).flatten() {
@@ -51,8 +104,6 @@ pub fn shorten_shared(
         return Ok(());
     }
     match given {
-        // Nothing keeps other machines out.
-        _ if disk::may_be_remote(&*file) && must_stay() => shorten_if_quiet(file, len, spare),
         Some(given) => shorten_given(file, given, len, &mut spare).or_else(|error| {
             // Something must stay, and a message of ours is in its place there.
             let is_our_log = len == 0 && inode_of(&*file) == inode_of(io::stderr());
@@ -229,7 +280,7 @@ fn only_the_end_goes_whatever_the_lengths() {
             let mut other = tempfile::NamedTempFile::new().unwrap();
             other.write_all(&text[..end]).unwrap();
             let mut file = other.reopen().unwrap();
-            let left = match shorten_shared(&mut file, None, len as u64, || false, |_| Ok(())) {
+            let left = match shorten_shared(&mut file, None, len as u64, |_| Ok(())) {
                 Err(error) if error.is::<InUse>() && !disk::can_collapse(&file) => end,
                 cut => cut.map(|()| len).unwrap(),
             };

@@ -87,6 +87,9 @@ impl Tracker {
                     true => SavedFile { links: 1, ..state.describe() },
                     false => SavedFile { last_name, seals, is_fed, ..state.describe() },
                 };
+                if saved.is_deleted() {
+                    ledger.remnants.insert(file.key, state.remnant.get_or_insert_default().clone());
+                }
                 described.insert(file.key, saved);
                 let needs_link = state.is_written
                     && state.links > 0
@@ -239,6 +242,7 @@ impl Tracker {
         }
         let in_use = BTreeSet::from_iter(parents(&ledger.touched));
         ledger.fed.retain(|key, _| image.files.get(key).is_some_and(|it| it.is_fed));
+        ledger.remnants.retain(|key, _| image.files.contains_key(key));
         ledger.renamed.retain(|_, mark| *mark >= image.mark);
         ledger.directories.retain(|_, path| in_use.contains(path));
         log::discard_before(&self.fence, image.mark)?;

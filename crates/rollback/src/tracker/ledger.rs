@@ -19,6 +19,7 @@ use super::remade::Remade;
 use super::targets::Target;
 use super::turns::Turns;
 use crate::file::feeders::FedFiles;
+use crate::file::remnant::Remnant;
 use crate::file::{Held, State, Tracked};
 use crate::locks::Unclosed;
 use crate::log::appends::Tail;
@@ -58,6 +59,7 @@ pub struct Ledger {
     pub(crate) fed: FedFiles,
     /// Those without a name that the job still had open when the epoch ended.
     pub deleted: BTreeMap<Key, Unclosed>,
+    pub(crate) remnants: BTreeMap<Key, Remnant>,
     pub inputs: Inputs,
     pub absences: Absences,
     pub translation: Arc<Translation>,
@@ -100,6 +102,7 @@ impl Ledger {
             restored: Vec::new(),
             fed: FedFiles::new(),
             deleted: BTreeMap::new(),
+            remnants: BTreeMap::new(),
             inputs: Inputs::default(),
             absences: Absences::default(),
             translation: Arc::default(),

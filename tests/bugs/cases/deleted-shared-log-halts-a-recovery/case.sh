@@ -15,5 +15,10 @@ at a; [ -n "${CONTROL:-}" ] || rm log
 save_at a; pass a; at b
 echo other >&8
 kill_worker; pass b; ends 40 $job || unsure "it did not end"
+# A copy would part the file from its readers, so it takes the user's word.
+if [ $status = 125 ] && grep -q 'log (deleted): another process has written.*add --keep-new-files' "$dir/err"; then
+  [ "$(xargs </proc/$$/fd/8)" = 'one two other' ] || bug "the halt changed the file"
+  resume --keep-new-files 8>&-; ends 40 $job || unsure "it did not end"
+fi
 [ $status = 0 ] || bug "status $status: $(tail -n 1 "$dir/err" | sed 's/.*cannot recover: //')"
 holds "it went on"

@@ -32,6 +32,11 @@ kill -9 "$(worker 1)" && within 60 grep -q 'lost node' "$dir/said" || unsure "no
 touch "$dir/two"
 ends 100 $job || unsure "the job did not end"
 cat "$dir/said"
+# A cut could lose another machine's line, so it takes the user's word.
+if [ $status = 125 ] && grep -q 'has other hard links.*add --keep-new-files' "$dir/said"; then
+  cmp -s results <(seq 40) || bug "the halt changed the file"
+  "$dir/no-leases" "$ts" resume "$dir/job" --keep-new-files 2>"$dir/said"; status=$?
+fi
 [ $status = 0 ] || bug "status $status: $(tail -n 1 "$dir/said" | tail -c 130)"
 cmp -s results <(seq 60) && { [ -n "${CONTROL:-}" ] || cmp -s "$dir/server/published" results; } || bug "status 0, and a wrong result"
 holds "all 60 lines, once each"
