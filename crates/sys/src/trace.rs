@@ -18,11 +18,10 @@ pub(crate) type Request = c_int;
 pub(crate) type Request = libc::c_uint;
 
 pub(crate) const DIE_WITH_US: c_int = libc::PTRACE_O_EXITKILL;
-pub(crate) const FOLLOW: c_int = libc::PTRACE_O_TRACEFORK
+const FOLLOW: c_int = libc::PTRACE_O_TRACEFORK
     | libc::PTRACE_O_TRACEVFORK
     | libc::PTRACE_O_TRACECLONE
     | libc::PTRACE_O_TRACEEXEC;
-const TO_END: c_int = libc::PTRACE_O_TRACEEXIT | libc::PTRACE_O_TRACESYSGOOD;
 /// `mov eax, SYS_execve; syscall; int3`. The call that is ending would overwrite `rax`.
 const EXECVE: [u8; 8] = [0xb8, 59, 0, 0, 0, 0x0f, 0x05, 0xcc];
 
@@ -32,7 +31,7 @@ pub struct Tracee(pub i32);
 
 pub enum Stop {
     Ended(ExitStatus),
-    /// After [`Tracee::divert`] or [`Tracee::seize_to_end`]: it is about to end, and nobody can tell until it is resumed.
+    /// After [`Tracee::divert`]: it is about to end, and nobody can tell until it is resumed.
     Ending(ExitStatus),
     /// It has loaded a new program, and run none of it.
     Executed,
@@ -56,26 +55,17 @@ pub enum Call {
 /// `None` once there is no tracee. `__WCLONE` takes in every tracee, and leaves out the children
 /// that a shell had before it became us, which may be waiting for our end.
 pub fn next_stop() -> io::Result<Option<(Tracee, Stop)>> {
-    next_stop_of(-1)
-}
-
-/// `which` is as for `waitpid`.
-pub fn next_stop_of(which: i32) -> io::Result<Option<(Tracee, Stop)>> {
-    match await_stop_of(which) {
-        Err(error) if error.kind() == io::ErrorKind::Interrupted => next_stop_of(which),
+    match await_stop() {
+        Err(error) if error.kind() == io::ErrorKind::Interrupted => next_stop(),
         next => next,
     }
 }
 
 /// The same, but a signal's handler makes it fail.
 pub(crate) fn await_stop() -> io::Result<Option<(Tracee, Stop)>> {
-    await_stop_of(-1)
-}
-
-fn await_stop_of(which: i32) -> io::Result<Option<(Tracee, Stop)>> {
     let mut status = 0;
     // SAFETY: the pointer is to a live number.
-    let id = match checked(unsafe { libc::waitpid(which, &mut status, libc::__WCLONE) }) {
+    let id = match checked(unsafe { libc::waitpid(-1, &mut status, libc::__WCLONE) }) {
         Err(error) if error.raw_os_error() == Some(libc::ECHILD) => return Ok(None),
         id => id?,
     };
@@ -125,17 +115,6 @@ impl Tracee {
     pub fn seize(process: u32) -> io::Result<Tracee> {
         let tracee = Tracee(process as i32);
         tracee.request(libc::PTRACE_SEIZE, DIE_WITH_US | FOLLOW).map(|()| tracee)
-    }
-
-    /// As [`Tracee::seize_calls`], and for [`Stop::Ending`].
-    pub fn seize_to_end(thread: i32) -> io::Result<()> {
-        Tracee(thread).request(libc::PTRACE_SEIZE, FOLLOW | TO_END)?;
-        Tracee(thread).interrupt()
-    }
-
-    /// After [`Tracee::seize_to_end`]: what it starts from now on is not traced.
-    pub fn follow_alone(self) -> io::Result<()> {
-        self.request(libc::PTRACE_SETOPTIONS, TO_END)
     }
 
     /// As [`Tracee::seize`], for [`Tracee::resume_until_call`]. It stops first, and it outlives us.
@@ -190,18 +169,6 @@ impl Tracee {
     pub fn skip_call(self, result: i32) -> io::Result<()> {
         self.set_register(libc::ORIG_RAX, -1)?;
         self.set_register(libc::RAX, result.into())
-    }
-
-    /// For one that is about to make a call.
-    pub fn set_first_argument(self, value: i64) -> io::Result<()> {
-        self.set_register(libc::RDI, value)
-    }
-
-    /// For one that is about to make a call, and makes this one instead.
-    pub fn replace_call(self, number: i64, [first, second]: [u64; 2]) -> io::Result<()> {
-        self.set_register(libc::ORIG_RAX, number)?;
-        self.set_register(libc::RDI, first as i64)?;
-        self.set_register(libc::RSI, second as i64)
     }
 
     fn set_register(self, register: c_int, value: i64) -> io::Result<()> {

@@ -46,13 +46,6 @@ const UNREADABLE: &str = "did not let itself be looked at";
 const CWD: u64 = libc::AT_FDCWD as u64;
 const PAGE: u64 = 4096;
 
-impl Sighting {
-    /// `None` if the thread can be followed no further, or must not be.
-    pub fn of_call(thread: i32, call: Call) -> Option<Vec<Sighting>> {
-        sightings(thread, call).ok()
-    }
-}
-
 /// An error says why the thread can be followed no further, or must not be.
 #[expect(non_upper_case_globals)]
 pub fn sightings(thread: i32, call: Call) -> Result<Vec<Sighting>, &'static str> {

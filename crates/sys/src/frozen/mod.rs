@@ -2,8 +2,8 @@
 //!
 //! Every call must come from the one thread. If that ends, the other runs on.
 
-mod copy;
 mod rest;
+mod unprepared;
 
 use std::cell::Cell;
 use std::mem::MaybeUninit;
