@@ -18,6 +18,11 @@ pub fn ignore(signals: &[i32]) {
     }
 }
 
+/// For a process of one thread.
+pub fn leave_pending(signals: &[i32]) {
+    signals.iter().for_each(|&it| crate::signals::set_blocked(crate::signals::bit(it), true));
+}
+
 /// The child ignores [`SIGNALS`], and is killed when the thread that spawns it ends.
 pub fn answer_only_to_parent(command: &mut Command) {
     let parent = process::id();

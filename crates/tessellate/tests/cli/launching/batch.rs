@@ -21,9 +21,9 @@ fn mock(desk: &Desk, name: &str, options: &str) {
 #[test]
 fn each_schedulers_nodes_are_started_by_its_own_launcher() {
     let sites = [
-        ("PBS_JOBID=7.a PBS_NODEFILE=nodes NCPUS=1", "n1\nn2\n", "pbs_tmrsh", ""),
-        ("PBS_JOBID=7.a PBS_NODEFILE=nodes PBS_VERSION=TORQUE-6", "n1\nn2\n", "pbsdsh", "-h"),
-        ("LSB_JOBID=7 LSB_MCPU_HOSTS='n1 1 n2 1 '", "", "blaunch", "-n -no-shell"),
+        ("PBS_JOBID=5.a PBS_NODEFILE=nodes NCPUS=1", "n1\nn2\n", "pbs_tmrsh", ""),
+        ("PBS_JOBID=5.a PBS_NODEFILE=nodes PBS_VERSION=TORQUE-6", "n1\nn2\n", "pbsdsh", "-h"),
+        ("LSB_JOBID=5 LSB_MCPU_HOSTS='n1 1 n2 1 '", "", "blaunch", "-n -no-shell"),
         (
             "JOB_ID=7 SGE_JOB_SPOOL_DIR=. PE_HOSTFILE=nodes",
             "n1 1 q@n1 UNDEFINED\nn2 1 q@n2 UNDEFINED\n",
@@ -76,7 +76,7 @@ fn a_pbs_job_outlives_a_daemon_and_goes_on_in_the_next_submissions_log() {
 fn a_log_that_takes_the_place_of_the_last_gets_its_output() {
     let pbs = |id| (format!("PBS_JOBID={id}.head PBS_JOBNAME=asm"), format!("{id}.head.OU"));
     let lsf = |id| (format!("LSB_JOBID={id} LSB_OUTPUTFILE=out"), "out".to_owned());
-    for [first, second] in [[7, 8].map(pbs), [7, 8].map(lsf)] {
+    for [first, second] in [[17, 18].map(pbs), [17, 18].map(lsf)] {
         let desk = Desk::new();
         let submit = |(variables, log): &(String, String)| {
             desk.write(log, &format!("{variables}\n"));
