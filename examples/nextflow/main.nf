@@ -22,7 +22,8 @@ process ASSEMBLE {
     output:
     path "${sample}.fa"
 
-    // Nextflow pipes a task's output through `tee`, but it does see the status.
+    // Nextflow's wrapper must live to record the status, and it stops at the first command that fails.
+    // It pipes a task's output through `tee`, to a new log each time.
     script:
     """
     mkdir -p '${params.jobs}/${sample}'

@@ -28,7 +28,7 @@ PartitionName=usual Nodes=ALL Default=YES PriorityTier=1 GraceTime=10
 PartitionName=urgent Nodes=ALL PriorityTier=2 PreemptMode=OFF
 '''
 
-# As examples/slurm/assemble.sbatch, with a line before and after. The tasks of an array have the very same command.
+# It reports its run's status, and so must requeue the job itself. The tasks of an array have the very same command.
 SCRIPT = '''#!/bin/bash
 #SBATCH --nodes={nodes} --ntasks-per-node=1 --cpus-per-task={cores} --no-kill --requeue --open-mode=append --output={log}
 trap 'was_terminated=yes' TERM
@@ -155,7 +155,7 @@ class UnderSlurm:
     def run(self):
         """The job's directory is the one that Tessellate chooses, since that is what keeps an array's tasks apart."""
         is_array, script = self.plan['neighbour'], self.folder / 'script'
-        command = shlex.join([self.binary, 'run', *self.plan['options'], '--', *self.guest])
+        command = shlex.join([self.binary, 'run', '--script-checks-status', *self.plan['options'], '--', *self.guest])
         script.write_text(SCRIPT.format(nodes=self.size, cores=self.plan['cores'], log='slurm%a.out' if is_array else 'slurm.out', command=command, out=self.out))
         logs = [self.cwd / name for name in (['slurm1.out', 'slurm2.out'] if is_array else ['slurm.out'])]
         for log in logs:

@@ -1,6 +1,6 @@
 # Class: lost-job
 # Needs: plain use
-# Promise: launching's table: a script that looks at a run's status goes on, and can requeue its job or try again.
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: A regression; 10ef0cda holds. The script is `said=$(tessellate run ...) || retry`, and its program closes standard output. The run stops.
 #   The job is cancelled before the retry, though there is no pipeline.
 # Cause: `has_closed_output` in crates/hosts/src/guard/mod.rs counts any closed pipe as a pipeline's, also one that an ancestor collects. Confirmed by the control.
@@ -9,6 +9,7 @@
 # Found by: a model that tested these fixes and wrote none of them
 # Repeats: 2 of 2 runs; the control holds in 1 of 1
 # Limit: 200
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 if [ $$ != 1 ]; then
   needs_root; needs unshare ip perl sbatch /usr/sbin/{slurmd,slurmctld,munged}
   exec unshare --net --pid --fork --mount-proc --kill-child bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
@@ -21,7 +22,8 @@ submit_and_stop() {
   printf '#!/bin/bash\n#SBATCH --nodes=2 --ntasks-per-node=1 --no-kill --output=%s\n%s\n' "$dir/slurm.out" "$1" >"$dir/script"
   start_slurm 2
   id=$(sbatch --parsable "$dir/script") && within 30 test -d ../waiting || unsure "the job did not run"
-  scancel --signal=USR1 "$id"
+  # Not the warning, after which no run starts.
+  scancel --signal=TERM "$id"
   within 90 has_left "$id" || unsure "the job did not end"
   cat "$dir/slurm.out"
   grep -q 'stopped at' "$dir/slurm.out" || unsure "the run did not stop"

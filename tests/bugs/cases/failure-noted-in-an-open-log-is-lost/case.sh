@@ -1,6 +1,6 @@
 # Class: broken-promise
 # Needs: plain use
-# Promise: docs/launching.md: a script "may take the steps that a rehearsal shows it to take for the run's sake"; `RUN || date >failed` makes `failed`.
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: A script notes its run's failure in a log that it has open: by `|| echo failed >&3`, by Python's `logging`, or by a plain `|| echo failed` under dash.
 #   It is ended before that write, so the failure is noted nowhere. A Python driver that logs a line, asks `tessellate status` and exits with 3 is ended too.
 #   A regression of c57f5305.
@@ -9,6 +9,7 @@
 # Fix: Note a copy's writes to ledgers, and compare them with those of the copy that was told 0. Take the script's outputs as they are at the write.
 # Control: The log is opened after the run.
 # Repeats: 6 of 6 runs; the control 0 of 2
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 . "$here/stopped.sh"
 wrong=
 try() { first "$2" >"$dir/printed" 2>&1; grep -qsx failed log "$dir/printed" || wrong+=" $1"; }

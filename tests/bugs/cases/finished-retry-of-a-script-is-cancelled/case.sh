@@ -1,6 +1,6 @@
 # Class: broken-promise
 # Needs: plain use
-# Promise: `binary`: after a stop, the script starts from its top and the stopped run goes on. `right-answer`: the exit status is the program's.
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: a regression; 10ef0cda holds. A Slurm script has `tessellate run --binary ... || tessellate run --rerun-children --binary ...`. The first stops, and the second
 #   goes on from its checkpoint and finishes. The job should be COMPLETED. It is CANCELLED with 143, so nothing that depends on it runs.
 # Cause: the wrapper never calls `set_job`, so `Attempt::makes_good` in crates/overseer/src/attempt.rs compares whole command lines, options included. Read, and confirmed by the control.
@@ -9,6 +9,7 @@
 # Repeats: 2 of 2 runs; the control holds in 2 of 2
 # Found by: a model that tested these fixes and wrote none of them
 # Limit: 200
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 if [ $$ != 1 ]; then
   needs_root; needs unshare ip perl sbatch /usr/sbin/{slurmd,slurmctld,munged}
   exec unshare --net --pid --fork --mount-proc --kill-child bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
@@ -22,7 +23,8 @@ submit_and_stop() {
   printf '#!/bin/bash\n#SBATCH --nodes=2 --ntasks-per-node=1 --no-kill --output=%s\n%s\n' "$dir/slurm.out" "$1" >"$dir/script"
   start_slurm 2
   id=$(sbatch --parsable "$dir/script") && within 30 test -d ../waiting || unsure "the job did not run"
-  scancel --signal=USR1 "$id"
+  # Not the warning, after which no run starts.
+  scancel --signal=TERM "$id"
   within 90 has_left "$id" || unsure "the job did not end"
   cat "$dir/slurm.out"
   grep -q 'stopped at' "$dir/slurm.out" || unsure "the run did not stop"

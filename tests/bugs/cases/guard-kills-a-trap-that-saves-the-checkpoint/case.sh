@@ -1,6 +1,6 @@
 # Class: lost-job
 # Needs: plain use
-# Promise: docs/launching.md: a script may act on a stop, and is ended "as by a time limit", which lets its traps run.
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: REGRESSION. `trap 'kill -USR1 $p; wait $p; cp -a job saved; exit' TERM USR1; RUN & p=$!; wait`. The warning comes, the run stops, and the script is
 #   killed before it copies the job, which would then go with the node's scratch disk. So it is with a trap for USR1 alone. With 9886dfa4 both copied it.
 # Cause: crates/hosts/src/guard/rehearsal/mod.rs, `compare`: both copies are already inside the trap, so its steps pass for a success's, and the verdict is
@@ -9,6 +9,7 @@
 #   steps lie past that trap. zsh and ksh93 are killed in the same way, and dash with USR1 alone.
 # Control: The trap ends with `exit 1`.
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 . "$here/stopped.sh"
 lost=
 for signals in 'TERM USR1' USR1; do

@@ -1,16 +1,15 @@
 # Class: broken-promise
 # Needs: plain use
-# Promise: `workflow`: an engine's retry goes on, and outputs that it deleted come back.
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: In a batch job, `snakemake --retries 1` has a rule with a directory() output, whose run reads a file in there. The run stops.
 #   The guard kills Snakemake as it removes the directory, so there is no retry.
 # Cause: As for guard-kills-snakemake-as-it-removes-half-an-output: crates/hosts/src/guard/steps.rs:36. The guard's message confirms it.
 # Fix: As there.
-# Control: --script-checks-status, so there is no guard.
 # Found by: a model that wrote none of the code
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 . "$here/batch.sh"; needs snakemake; here=$lib/common build script
 export XDG_CACHE_HOME=$dir/cache
-run="tessellate run --"; [ -z "${CONTROL:-}" ] || run="tessellate run --script-checks-status --"
+run="tessellate run --script-checks-status --"
 cat >Snakefile <<END
 rule assemble:
     output: directory("assembly")

@@ -2,7 +2,7 @@
 # Needs: plain use
 # Promise: docs/launching.md: no step of a batch script uses the output of a run that has not finished.
 # Happens: A script looks at some status, or is no shell's, but ignores that of its run. The run stops. The next step publishes half
-#   of the output, and the one after it removes the input. The last rows are scripts that try again, and must finish.
+#   of the output, and the one after it removes the input. The last rows are scripts that try again, and must finish if they give --script-checks-status.
 # Cause: crates/hosts/src/guard/heed.rs judged a script only by its text.
 # Control: The run is not stopped.
 # Limit: 400
@@ -38,6 +38,7 @@ for steps in 'RUN >draft; cp draft out' 'RUN draft; sort -n -o out draft' 'RUN d
   [ -e in ] || bug "$steps: it removed the input"
   [ $status != 0 ] || bug "$steps: it succeeded"
 done
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 for steps in 'until RUN >draft; do sleep .1; done; mv draft out' 'RUN draft 2>>log || { tail log; rm draft; RUN draft; }; cp draft out' \
   'set -o pipefail; until RUN | cat >out; do date >>tries; done' 'lines=$(RUN) || lines=$(RUN); echo "$lines" >out' \
   'RUN out || { tail out; cp out ../saved; RUN out; }' "RUN out || { $ts remove $dir/job; RUN out; }" "RUN out || $ts resume $dir/job"; do

@@ -1,6 +1,6 @@
 # Class: lost-job
 # Needs: plain use
-# Promise: docs/launching.md: a script that heeds its run may "try again, `resume`, requeue or submit itself".
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: A Slurm script starts a helper by `(nohup bash helper &)`, and waits for it by `tail --pid`. The helper has `until RUN; do ...; done`.
 #   The run stops once. The helper should try again and finish. The Slurm job is cancelled at once. A regression of c57f5305.
 # Cause: guard/line.rs gives the line [run, script], without the helper, which is the run's living parent. So only the script's text is asked for a word that
@@ -8,6 +8,7 @@
 # Fix: Keep the run's ancestors that are still in the script's session, and put the script after them.
 # Control: The script itself puts the helper in the background.
 # Repeats: 6 of 6 runs; the control 0 of 2
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 . "$here/stopped.sh"; needs slurmctld munged; . "$lib/common/slurm.sh"; start_slurm 1
 start='nohup bash ../helper & echo $! >pid'; [ -n "${CONTROL:-}" ] || start="($start)"
 printf '%s\n' '#!/bin/bash' "$start" 'touch started' 'tail --pid=$(cat pid) -f /dev/null' 'cp draft out' >../script

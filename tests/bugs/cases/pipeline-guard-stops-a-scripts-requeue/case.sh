@@ -1,5 +1,5 @@
 # Class: lost job
-# Promise: docs/launching.md: a script that sees a piped command's status "can requeue its job on 143"
+# Promise: `script-ends`: with --script-checks-status a script can requeue its job on 143, and without it none succeeds past a stop.
 # Shows: in a real Slurm, a script has `set -o pipefail`, and requeues its job or tries again on 143. The job is cancelled before the script can.
 #   A wrapper such as Nextflow's is ended before it has seen the status.
 # Control: such a script that passes over the status still does not end COMPLETED, and another shell's `pipefail` excuses nothing (part of this case).
@@ -15,7 +15,7 @@ stop() {
   printf '#!/bin/bash\n#SBATCH --nodes=2 --ntasks-per-node=1 --open-mode=append --output=%s\n%s\n' "$dir/slurm-%j.out" "$1" >"$dir/script"
   rm -rf "$dir"/{job,go,waiting} finished; id=$(sbatch --parsable "$dir/script") || unsure "no job"
   within 30 test -d ../waiting && within 30 checkpoint || unsure "the job did not run"
-  scancel --signal=USR1 "$id"
+  scancel --signal="${2:-USR1}" "$id"
 }
 must_end() {
   within 60 has_left "$id" || unsure "the job did not end"
@@ -27,16 +27,19 @@ must_end() {
 is_whole() { zcat out.gz | cmp - <(seq 60); }
 run="$ts run --job-dir $dir/job -- perl tool"
 
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 stop "set -o pipefail; $run | gzip >out.gz; [ \$? != 143 ] || { touch ../go; scontrol requeue \$SLURM_JOB_ID; }"
 # Slurm refuses to start a job again within the second in which it was requeued.
 within 40 eval "has_left $id || scontrol update jobid=$id starttime=now+60"
 sleep 2; scontrol update jobid="$id" starttime=now
 must_end "a script that requeues" COMPLETED; is_whole || bug "the requeue gave half an output"
-stop "for _ in 1 2; do $run | gzip >out.gz; [ \${PIPESTATUS[0]} = 0 ] && break; touch ../go; done"
+# Not the warning, after which no run starts.
+stop "for _ in 1 2; do $run | gzip >out.gz; [ \${PIPESTATUS[0]} = 0 ] && break; touch ../go; done" TERM
 must_end "a script that tries again" COMPLETED; is_whole || bug "the second attempt gave half an output"
 echo "(exec $run); touch finished" >task
 stop "(set -o pipefail; (bash -ue task | tee out) 3>&1 1>&2 2>&3 | tee err) & wait \$! || exit \$((\$? - 100))"
 must_end "an engine's wrapper" 'FAILED.*=43'
+unset TESSELLATE_SCRIPT_CHECKS_STATUS
 stop "set -o pipefail; trap : TERM; $run | gzip >out.gz; true"
 must_end "a script that passes over the status" CANCELLED
 echo "$run | gzip >out.gz; touch finished" >task

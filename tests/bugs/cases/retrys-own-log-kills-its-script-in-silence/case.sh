@@ -1,6 +1,6 @@
 # Class: lost-job
 # Needs: plain use
-# Promise: docs/launching.md: a script that looks at its run's status goes on, and can try again. Whatever ends a job says why.
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: `for i in 1 2 3; do x=$(tessellate run ... 2>err.$i) && break; done`, and the run is stopped. The script gets SIGKILL as it opens err.2
 #   for the very retry. So it does with `x=$(/usr/bin/time -o FILE tessellate run ...)`. The new table's "writes any file" admits the end, but no
 #   line on the script's standard error says why. If the run's own is a pipe, there is none anywhere. A regression: both scripts used to finish.
@@ -11,6 +11,7 @@
 # Found by: a model that tried to break these fixes, and wrote none of them
 # Repeats: 3 of 3 runs; the control holds in 3 of 3, and so does the earlier build.
 # shellcheck shell=bash disable=SC2154,SC2016,SC2028
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 if [ $$ != 1 ]; then
   needs_root; needs unshare ip perl
   exec unshare --net --pid --fork --mount-proc --kill-child bash -c '. "$lib/lib.sh"; . "$here/case.sh"'

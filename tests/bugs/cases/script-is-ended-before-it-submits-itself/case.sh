@@ -1,6 +1,6 @@
 # Class: lost-job
 # Needs: plain use
-# Promise: docs/launching.md: a script "may act on the status, try again, resume, requeue or submit itself".
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: REGRESSION. Each of these scripts submitted itself after a stop with 9886dfa4. Now it is ended first, so the chain of jobs breaks: one that
 #   counts its tries with `$(cat tries)`, one that asks `$(tessellate status)`, one that submits through `ssh head "..."`, and one that calls a helper.
 # Cause: crates/hosts/src/guard/rehearsal/calls.rs:123, `command`: a pretended command prints nothing, so the failed copy takes the branch of a success, and
@@ -9,6 +9,7 @@
 #   the same care, since the successful copy lacks that file too. `for i in $(seq 3); do RUN && break; done` after a first RUN is ended likewise.
 # Control: The script is `RUN || qsub $0`.
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 . "$here/stopped.sh"
 printf '#!/bin/sh\ntouch submitted\n' >"$dir/bin/qsub"; printf '#!/bin/sh\nshift; sh -c "$*"\n' >"$dir/bin/ssh"
 printf '#!/bin/sh\nqsub %s\n' "$dir/script" >"$dir/bin/submit-again"; chmod +x "$dir"/bin/{qsub,ssh,submit-again}

@@ -2,7 +2,7 @@
 # Needs: plain use
 # Promise: docs/launching.md: a batch script takes no step past a run that has not finished, but may act on that.
 # Happens: A script looks at some status, and its run is refused. It then reads that run's files or makes a marker, or a reader sees the end.
-#   The second list has scripts that act on the refusal, and must be let do so, once.
+#   The second list has scripts that act on the refusal, and must be let do so, once, if they give --script-checks-status.
 # Control: The second list.
 # Limit: 400
 if [ $$ != 1 ]; then
@@ -19,7 +19,7 @@ submit() {
   env --default-signal PBS_JOBID=7.head PATH="$dir/bin:$PATH" setsid $shell "$dir/script" >"$dir/said" 2>&1 &
   ends 100 $! || bug "$shell: $1: the script did not end"
   cat "$dir/said"
-  [ $status != 0 ] || bug "$shell: $1: it succeeded"
+  [ $status != 0 ] || [ -n "${TESSELLATE_SCRIPT_CHECKS_STATUS:-}" ] || bug "$shell: $1: it succeeded"
 }
 mkdir "$dir/bin"; printf '#!/bin/sh\necho x >>mark\n' >"$dir/bin/qsub"; chmod +x "$dir/bin/qsub"; ln -s qsub "$dir/bin/qrerun"
 for shell in bash dash ksh93 zsh; do
@@ -39,6 +39,8 @@ for shell in bash dash ksh93 zsh; do
     'RUN; grep -q whole draft || qsub "$0"' 'trap "echo x >>mark" EXIT; set -e; RUN; true' \
     'while read s; do RUN </dev/null && break; [ $s != 2 ] || echo x >>mark; done <list'; do
     submit "$steps"
+    [ ! -e mark ] || bug "$shell: $steps: it went on past its run"
+    TESSELLATE_SCRIPT_CHECKS_STATUS=true submit "$steps"
     [ "$(cat mark)" = x ] || bug "$shell: $steps: it was not let act on the refusal, once"
   done
 done

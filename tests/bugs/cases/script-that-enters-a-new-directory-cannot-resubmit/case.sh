@@ -1,6 +1,6 @@
 # Class: lost-job
 # Needs: plain use
-# Promise: docs/launching.md: a script may submit itself again, and is let go on if it ends "with the run's status, as in `s=$?; ...; exit $s`".
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: REGRESSION. A script saves the status, makes a directory and enters it (or reads or tests a file that it has just written), submits itself
 #   again and ends with `exit $s`. It is ended at its first step, and nothing is submitted. The build before these fixes submits it.
 # Cause: In every world `mkdir` and `cp` make nothing, so both copies end early with 1. rehearsal/leave.rs:48 does not count that as failing, and no step
@@ -8,6 +8,7 @@
 # Fix: If the copy that was told 0 fails too, the rehearsal has shown nothing about the rest. Add a world in which what a command names exists, or read `exit $s`.
 # Control: The steps that depend on the new file are left out.
 # Repeats: 3 of 3 runs; the control 0 of 3
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 . "$here/stopped.sh"
 printf '#!/bin/sh\necho x >>%s/cwd/submitted\n' "$dir" >"$dir/bin/qsub"; chmod +x "$dir/bin/qsub"; echo X=1 >"$dir/env.sh"
 wrong=

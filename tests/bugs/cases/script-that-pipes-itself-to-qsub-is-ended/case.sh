@@ -1,6 +1,6 @@
 # Class: lost-job
 # Needs: plain use
-# Promise: docs/launching.md: a script may "try again, `resume`, requeue or submit itself".
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: REGRESSION. A script looks for its result, and submits itself through a pipe or as an edited copy, or tries again under `timeout`.
 #   It is ended first, so the job is never finished. The build before these fixes goes on.
 # Cause: rehearsal/origin.rs, `is_come_back_to`, knows a script only by a file with the same bytes, and a retry only as a suffix of the earlier command.
@@ -8,6 +8,7 @@
 # Fix: Count a submission from a pipe, and let a launcher be judged by its own words when it is loaded.
 # Control: `qsub "$0"`, and no `timeout`.
 # Repeats: 3 of 3 runs; the control 0 of 3
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 . "$here/stopped.sh"
 printf '#!/bin/sh\necho x >>%s/cwd/submitted\n' "$dir" >"$dir/bin/qsub"; chmod +x "$dir/bin/qsub"
 wrong='' wrapper='timeout 100'

@@ -1,6 +1,6 @@
 # Class: broken-promise
 # Needs: plain use
-# Promise: `pipeline-cancels`: with `pipefail`, the job is cancelled only if the script ends with 0 too early. `slurm`: a job survives the time limit.
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: in a real Slurm, a script with `pipefail` runs `tessellate run -- tool | gzip` for two samples at once, and requeues itself on 143. The time limit's warning stops both.
 #   The job should be requeued. It is cancelled at once, and nothing goes on until somebody submits it again.
 # Cause: crates/hosts/src/slurm/pipeline.rs:113. The first guard traces the script. The second is for another command, so it tries too, and takes the failure for a ban on ptrace.
@@ -10,6 +10,7 @@
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
 # Found by: a model that tested pipelines under Slurm and over ssh, and wrote none of the code
 # Limit: 240
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 if [ $$ != 1 ]; then
   needs_root; needs unshare ip perl sbatch /usr/sbin/{slurmd,slurmctld,munged}
   exec unshare --net --pid --fork --mount-proc --kill-child bash -c '. "$lib/lib.sh"; . "$here/case.sh"'

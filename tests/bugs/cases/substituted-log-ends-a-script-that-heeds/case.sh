@@ -1,12 +1,13 @@
 # Class: lost-job
 # Needs: plain use
-# Promise: docs/launching.md: a script that fails by itself goes on, and may try again or submit itself. Only a pipeline needs `pipefail`.
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: The run's standard error goes to `2> >(tee log >&2)`, which hides no status. The script would submit itself and `exit $s`, or try again in
 #   `until`. It is ended at once, unless the word `pipefail` is somewhere in it. The build before these fixes does the same.
 # Cause: guard/family.rs, `hides_status`, counts the substitution's pipe as a pipeline's, and guard/heed.rs, `may_be_heeded`, then wants that word. Only read.
 # Fix: A reader that is the launcher's own child (`kin`) hides nothing.
 # Control: The script has `set -o pipefail`.
 # Repeats: 3 of 3 runs; the control 0 of 3
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 . "$here/stopped.sh"
 printf '#!/bin/sh\necho x >>%s/cwd/submitted\n' "$dir" >"$dir/bin/qsub"; chmod +x "$dir/bin/qsub"
 wrong='' option=${CONTROL:+set -o pipefail; }

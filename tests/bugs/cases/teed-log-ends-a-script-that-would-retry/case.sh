@@ -1,6 +1,6 @@
 # Class: lost-job
 # Needs: plain use
-# Promise: docs/launching.md: a script with pipefail and a condition goes on, and can try again. It may read "a log on standard error".
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: `until tessellate run ... 2>&1 | tee -a run.log; do tail -n 1 run.log; done`, and the run is stopped. The script gets SIGKILL at its
 #   `tail`, so it neither tries again nor requeues. No line says why, in the log or on the script's standard error. A regression: it used to finish.
 # Cause: crates/hosts/src/guard/mod.rs:110 makes an output of each file that a reader writes, and family.rs:59 (logs) knows only standard error
@@ -10,6 +10,7 @@
 # Found by: a model that tried to break these fixes, and wrote none of them
 # Repeats: 3 of 3 runs; the control holds in 3 of 3, and so does the earlier build.
 # shellcheck shell=bash disable=SC2154,SC2016,SC2028
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 if [ $$ != 1 ]; then
   needs_root; needs unshare ip perl
   exec unshare --net --pid --fork --mount-proc --kill-child bash -c '. "$lib/lib.sh"; . "$here/case.sh"'

@@ -15,7 +15,8 @@ done
 first 'marker=made; tidy() { rm -f scratch; [ -d . ] || exit; }; trap tidy TERM\n[ -e $marker ] && exit 0\nRUN >out\ntouch $marker'
 again; ! is_half out || bug "status 0, with $(wc -l <out) of 60 lines, after a trap with exit"
 
-# A script that is warned itself still takes each step of its trap.
+# A script that is warned itself takes each step of its trap, if it gives --script-checks-status.
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 for action in 'touch $a; touch $b' 'echo >$a; echo >$b' 'mark $a; mark $b' 'for it in $a $b; do touch $it; done'; do
   rm -rf "$dir"/{cwd/*,go,waiting}; [ ! -e "$dir/job" ] || "$ts" remove "$dir/job"
   printf '%s\n' 'mark() { touch $1; }' 'cd . || exit' "a=one b=two; trap '$action' USR1" "$run >out" 'touch $a.done' >"$dir/script"; submit

@@ -1,6 +1,6 @@
 # Class: lost-job
 # Needs: plain use
-# Promise: docs/launching.md: "A trap for a warning may take its own steps."
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: REGRESSION. A script reads a function from another file, and has `trap 'echo warned; carry_on' USR1`, or gives the function an argument. The function submits
 #   the continuation and exits. At the warning the script is ended first, so nothing is submitted.
 # Cause: guard/trap.rs:36 (b85d1752): an action with a space no longer counts as defined elsewhere. Read, and the control fits. Since then `may_run` also refuses
@@ -8,6 +8,7 @@
 # Fix: Count it as elsewhere if any of its commands is neither a builtin nor in PATH. Add `~` and `{` to the signs of an expansion.
 # Control: The action is the function's bare name.
 # Repeats: 2 of 2 runs; the control 0 of 1. 1d8bfa9f holds.
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 . "$here/stopped.sh"
 printf '#!/bin/sh\ncp "$1" ../queued\n' >"$dir/bin/qsub"; chmod +x "$dir/bin/qsub"
 echo 'carry_on() { qsub ../resume.sh; exit 0; }' >"$dir/site.sh"; echo 'tessellate resume ../job' >"$dir/resume.sh"

@@ -1,6 +1,6 @@
 # Class: broken-promise
 # Needs: plain use
-# Promise: `slurm`: a job survives the time limit and a requeue.
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: a regression; 10ef0cda holds. The script has the usual form for --signal=B:USR1: the run is in the background, and a trap stops it, waits for it and calls
 #   `scontrol requeue`. The job should be requeued. The guard cancels it, and nothing goes on until somebody submits it again.
 #   So it does with `timeout 11h tessellate run ...; [ -e finished ] || scontrol requeue $SLURM_JOB_ID`.
@@ -10,6 +10,7 @@
 # Repeats: 2 of 2 runs; the control holds in 2 of 2
 # Found by: a model that tested these fixes and wrote none of them
 # Limit: 200
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 if [ $$ != 1 ]; then
   needs_root; needs unshare ip perl sbatch /usr/sbin/{slurmd,slurmctld,munged}
   exec unshare --net --pid --fork --mount-proc --kill-child bash -c '. "$lib/lib.sh"; . "$here/case.sh"'

@@ -1,12 +1,13 @@
 # Class: lost-job
 # Needs: plain use
-# Promise: docs/launching.md: "A trap for a warning may take its own steps."
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: A script's trap for USR1 begins with `cd $dir || exit`, and then saves a log and submits the job again, by a function from another file or by `$QSUB`.
 #   Script and run are warned. The script is ended inside its trap, and nothing is queued. A regression of c57f5305.
 # Cause: guard/trap.rs `commands` drops what follows `cd ||`, so `may_exit` is false, and `parting` grants only steps that the text names. Read, and confirmed by the control.
 # Fix: Grant the steps in front of the unwarned course's to any trap, and not only to one that may exit.
 # Control: The test is `[ -d . ] || exit`.
 # Repeats: 6 of 6 runs; the control 0 of 2
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 . "$here/stopped.sh"
 printf '#!/bin/sh\necho x >>queued\n' >"$dir/bin/qsub"; chmod +x "$dir/bin/qsub"
 echo 'save() { cp log saved; qsub job.sh; }' >"$dir/functions"

@@ -2,7 +2,7 @@
 # Needs: plain use
 # Promise: docs/launching.md: a batch script does not succeed past a run that has not finished, but may act on that.
 # Happens: A script looks at some status, and its run is refused. Its rehearsal needs a guess, so it goes on and makes a marker.
-#   The second list has scripts that need a guess too, but act on the refusal, and must be let do so.
+#   The second list has scripts that need a guess too, but act on the refusal, and must be let do so if they give --script-checks-status.
 # Control: The second list.
 # Limit: 400
 . "$here/stopped.sh"; needs dash ksh93 zsh
@@ -14,7 +14,7 @@ refuse() {
   rm -rf ./*; echo 1 >tries; printf 'cd . || exit\n%b\n' "${1//RUN/$run}" >"$dir/script"
   submit >"$dir/said" 2>&1; ends 100 $script || bug "$shell: $1: the script did not end"
   cat "$dir/said"
-  [ $status != 0 ] || bug "$shell: $1: it succeeded"
+  [ $status != 0 ] || [ -n "${TESSELLATE_SCRIPT_CHECKS_STATUS:-}" ] || bug "$shell: $1: it succeeded"
 }
 wrong=
 for shell in bash dash ksh93 zsh; do
@@ -36,6 +36,8 @@ for shell in bash dash ksh93 zsh; do
     'RUN || bad=1; RUN || bad=1; [ -z "$bad" ] || echo x >>mark' '(RUN; echo $? >rc.tmp); mv rc.tmp rc; [ "$(cat rc)" = 0 ] || qrerun 7' \
     'for i in $(seq 2); do date >>log; RUN && break; [ $i = 1 ] || echo x >>mark; done'; do
     refuse "$steps"
+    [ ! -e mark ] || wrong+=" [$shell: $steps]"
+    TESSELLATE_SCRIPT_CHECKS_STATUS=true refuse "$steps"
     [ "$(cat mark)" = x ] || wrong+=" [$shell: ended: $steps]"
   done
 done

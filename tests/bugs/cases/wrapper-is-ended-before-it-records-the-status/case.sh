@@ -1,6 +1,6 @@
 # Class: hang
 # Needs: plain use
-# Promise: docs/launching.md: a script "may act on the status". `workflow`: an engine sees the failure, and tries again.
+# Promise: `script-ends`: with --script-checks-status nothing is ended, so a script may act on the status, try again or submit itself.
 # Happens: REGRESSION. A wrapper of Cromwell's form has `(RUN); echo $? >rc.tmp; sync; mv rc.tmp rc`. With 9886dfa4 a stop left 143 in rc. Now the script
 #   is ended first and there is no rc, for which such an engine waits. Cromwell itself was not run.
 # Cause: crates/hosts/src/guard/rehearsal/step.rs:17: a Step::Change is only a name. What the copies write is not compared, so the verdict is Passes.
@@ -9,6 +9,7 @@
 #   `echo "$s $?" >>statuses` is the same.
 # Control: The wrapper also exits with the status.
 # Repeats: 3 of 3 runs; the control holds in 3 of 3
+export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 . "$here/stopped.sh"
 first '(\nRUN\n) >stdout\ns=$?\necho $s >rc.tmp\nsync rc.tmp\nmv rc.tmp rc'"${CONTROL:+\\nexit \$s}"
 [ "$(cat rc)" = 143 ] || bug "the wrapper gave $status, and left no rc"

@@ -21,7 +21,7 @@ fn start(slurm: &SlurmCluster, desk: &Desk, words: &str) -> Owned {
 
 /// Returns the job's id. Its script notes each exit status in `statuses`.
 fn submit(slurm: &SlurmCluster, desk: &Desk, options: &str) -> String {
-    let run = format!("tessellate run {ACCOUNTS}");
+    let run = format!("tessellate run --script-checks-status {ACCOUNTS}");
     desk.write(
         "job",
         &format!("#!/bin/bash\ntrap : TERM\necho hello\n{run}\necho $? >> statuses\n"),

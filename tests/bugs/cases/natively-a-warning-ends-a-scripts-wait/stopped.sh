@@ -1,0 +1,1 @@
+../../common/stopped-script.sh
