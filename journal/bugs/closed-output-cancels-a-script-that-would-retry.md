@@ -8,4 +8,6 @@
 
 **Fix.** The guard judges the pipeline when the pipe is closed, while it can still see who reads it.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/closed-output-cancels-a-script-that-would-retry`.

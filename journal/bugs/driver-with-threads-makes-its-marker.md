@@ -6,6 +6,8 @@
 
 **Cause.** A copy has only one thread, so the script cannot be rehearsed. It is taken for an engine.
 
-**Open.** Holding a program that cannot be rehearsed like any other script was built. This case then held, but Snakemake was ended before its retry (`guard-kills-snakemake-before-its-retry`). It too starts the run from a second thread, and writes files of its own before it tries again. A copy with all the threads has not been built.
+**While it was open.** Holding a program that cannot be rehearsed like any other script was built. This case then held, but Snakemake was ended before its retry (`guard-kills-snakemake-before-its-retry`). It too starts the run from a second thread, and writes files of its own before it tries again. A copy with all the threads has not been built.
+
+**Fix.** Now [an unfinished run never returns to its script](../operating/ending-a-script.md), so the script takes no next step.
 
 **Test.** `tests/bugs/cases/driver-with-threads-makes-its-marker`.

@@ -8,4 +8,6 @@
 
 **Fix.** It names its script's identity.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/finished-retry-of-a-script-is-cancelled`.

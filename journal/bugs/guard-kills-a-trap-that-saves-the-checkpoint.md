@@ -10,4 +10,6 @@
 
 **Cost.** [Such a script can make a marker](script-that-asks-a-question-makes-its-marker.md).
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/guard-kills-a-trap-that-saves-the-checkpoint`.

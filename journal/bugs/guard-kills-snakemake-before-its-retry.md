@@ -10,4 +10,6 @@
 
 **Cost.** A file server whose clock is behind can still make such a file seem older.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/guard-kills-snakemake-before-its-retry`.

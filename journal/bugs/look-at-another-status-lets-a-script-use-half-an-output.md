@@ -10,4 +10,6 @@
 
 **Cost.** Until the run is finished, a script is ended if it reads or moves any of its outputs, even to count or keep them, or removes an input. `--script-checks-status` lifts both. Its calls are slower meanwhile.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/look-at-another-status-lets-a-script-use-half-an-output`.

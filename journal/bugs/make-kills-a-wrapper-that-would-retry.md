@@ -10,4 +10,6 @@
 
 **Cost.** A compiled wrapper that tries again is still ended. `--script-checks-status` spares it.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/make-kills-a-wrapper-that-would-retry`.

@@ -6,7 +6,9 @@
 
 **Cause.** The guard lets a script go on that would fail by itself, and its text does not show the name.
 
-**Open.** Reading the name from the text was built, and covers those that are spelt out. To take a variable for any name would end `[ -e $s.done ] || RUN` at its next log.
+**While it was open.** Reading the name from the text was built, and covers those that are spelt out. To take a variable for any name would end `[ -e $s.done ] || RUN` at its next log.
 And no rule can cover every script: the test may be in the script that submits this one, and `kept=$?; date >>log; exit $kept` is promised not to be cancelled. Natively the same script makes its marker whenever the program fails.
+
+**Fix.** Now [an unfinished run never returns to its script](../operating/ending-a-script.md), so the script takes no next step.
 
 **Test.** `tests/bugs/cases/marker-in-a-variable-before-a-kept-status`.

@@ -10,4 +10,6 @@
 
 **Cost.** Under Slurm, a run below an orphaned helper has no guard, as before: compare [run-below-a-detached-shell-escapes-the-guard](run-below-a-detached-shell-escapes-the-guard.md).
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/orphaned-helpers-retry-is-cancelled`.

@@ -6,6 +6,8 @@
 
 **Cause.** A script that fails by itself goes on (guard/rehearsal/mod.rs, `judge`), and a write to an open file is no step. Without `set -e` it is ended in time. Read only.
 
-**Open.** Holding every process to the files that it has open was built. That ended Snakemake before its retry, and a script that gives `parallel --resume-failed` again, and this case still failed. The line in the log is true, since it has the status. It is `--resume` that skips it, as after any failure of the program, and nothing but the program's name shows that it will.
+**While it was open.** Holding every process to the files that it has open was built. That ended Snakemake before its retry, and a script that gives `parallel --resume-failed` again, and this case still failed. The line in the log is true, since it has the status. It is `--resume` that skips it, as after any failure of the program, and nothing but the program's name shows that it will.
+
+**Fix.** Now [an unfinished run never returns to its script](../operating/ending-a-script.md), so the script takes no next step.
 
 **Test.** `tests/bugs/cases/parallels-joblog-skips-a-stopped-run`.

@@ -6,6 +6,8 @@
 
 **Cause.** guard/family.rs takes a pipe that is the script's own standard output for its log, whose reader must outlast the run.
 
-**Open.** No fix is possible that keeps the logs. `exec > >(sort -o out)` and `exec > >(gzip >log)` leave the same processes and pipes. The first reader must not see the end. The second must, or it loses the script's messages, and it must outlast the run if the script tries again. `exec timeout 1h RUN > >(...)` leaves just what `exec > >(...); exec timeout 1h RUN` does.
+**While it was open.** No fix is possible that keeps the logs. `exec > >(sort -o out)` and `exec > >(gzip >log)` leave the same processes and pipes. The first reader must not see the end. The second must, or it loses the script's messages, and it must outlast the run if the script tries again. `exec timeout 1h RUN > >(...)` leaves just what `exec > >(...); exec timeout 1h RUN` does.
+
+**Fix.** Now [an unfinished run never returns to its script](../operating/ending-a-script.md). Every reader has its SIGTERM before any sees an end. The price is that a log through `gzip` loses its buffer.
 
 **Test.** `tests/bugs/cases/reader-of-a-whole-script-keeps-half-an-output`.

@@ -8,6 +8,8 @@
 
 **Fix.** The rule against writing after `$(...)` is gone.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/retrys-own-log-kills-its-script-in-silence`.
 
 **Cost.** A script that ignores that status can write half an output again.

@@ -6,6 +6,8 @@
 
 **Cause.** guard/marker.rs (c461fb89) takes `started` for a marker that skips the run, though the `else` has a `resume`. Read, and the control fits.
 
-**Open.** No fix was built. To undo the change would bring back a wrong answer, [`marker-before-a-kept-status-skips-the-run`](marker-before-a-kept-status-skips-the-run.md).
+**While it was open.** No fix was built. To undo the change would bring back a wrong answer, [`marker-before-a-kept-status-skips-the-run`](marker-before-a-kept-status-skips-the-run.md).
+
+**Fix.** Nothing reads a script any more: [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The case gives it, and the script then takes all of its steps.
 
 **Test.** `tests/bugs/cases/run-or-resume-script-cannot-resubmit`.

@@ -10,4 +10,6 @@
 
 **Cost.** A script that would end with 0 regardless is ended sooner, so a loop does not go on to its next sample.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/script-is-judged-by-what-it-would-do`.

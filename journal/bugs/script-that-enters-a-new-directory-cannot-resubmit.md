@@ -10,4 +10,6 @@
 
 **Cost.** Such a script is held only to the rules on files and on markers that are spelt out.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/script-that-enters-a-new-directory-cannot-resubmit`.

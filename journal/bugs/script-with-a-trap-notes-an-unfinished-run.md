@@ -6,6 +6,8 @@
 
 **Cause.** No rehearsal notes a write to a file that was open already, so the trap's cannot be told from the rest. Nor does one show where a trap ends that is due already, and whose text is elsewhere.
 
-**Open.** Holding every script to the files that it has open was built. That mended the list, but cut short a trap that logs a line and saves the job, and ended Snakemake before its retry. Comparing a warned copy with another was built and is kept, but if the trap is due already, both run it. Left to try: note such writes in the copies too.
+**While it was open.** Holding every script to the files that it has open was built. That mended the list, but cut short a trap that logs a line and saves the job, and ended Snakemake before its retry. Comparing a warned copy with another was built and is kept, but if the trap is due already, both run it. Left to try: note such writes in the copies too.
+
+**Fix.** Now [an unfinished run never returns to its script](../operating/ending-a-script.md), so the script takes no next step.
 
 **Test.** `tests/bugs/cases/script-with-a-trap-notes-an-unfinished-run`.

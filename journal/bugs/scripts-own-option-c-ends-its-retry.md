@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/scripts-own-option-c-ends-its-retry`.

@@ -10,4 +10,6 @@
 
 **Cost.** A batch script that takes no heed of a status is ended after a halt or a refusal too.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/second-piped-run-cancels-a-job-that-would-requeue`.

@@ -6,6 +6,8 @@
 
 **Cause.** guard/family.rs, `hides_status`, counts the substitution's pipe as a pipeline's, and guard/heed.rs, `may_be_heeded`, then wants that word. Only read.
 
-**Open.** Sparing the word `pipefail` if only standard error is piped was built, and this case then held. But the script of [marker-in-a-variable-before-a-kept-status](marker-in-a-variable-before-a-kept-status.md) with such a log, which is now ended in time, then gave a wrong answer. So it was not kept. 0.2.0 documents the same, and `set -o pipefail` avoids it.
+**While it was open.** Sparing the word `pipefail` if only standard error is piped was built, and this case then held. But the script of [marker-in-a-variable-before-a-kept-status](marker-in-a-variable-before-a-kept-status.md) with such a log, which is now ended in time, then gave a wrong answer. So it was not kept. 0.2.0 documents the same, and `set -o pipefail` avoids it.
+
+**Fix.** Nothing reads a script any more: [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The case gives it, and the script then takes all of its steps.
 
 **Test.** `tests/bugs/cases/substituted-log-ends-a-script-that-heeds`.

@@ -8,4 +8,6 @@
 
 **Fix.** If the run's standard error is piped, its readers' files are logs. The guard's later messages go to the script's own log.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/teed-log-ends-a-script-that-would-retry`.

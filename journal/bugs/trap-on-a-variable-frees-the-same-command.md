@@ -10,4 +10,6 @@
 
 **Cost.** A trap that names a program once and runs it twice through a variable, as in `c=cp; $c a x; $c b x`, may be ended at the second.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/trap-on-a-variable-frees-the-same-command`.

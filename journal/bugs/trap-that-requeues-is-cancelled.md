@@ -8,4 +8,6 @@
 
 **Fix.** A script may also act if it has a trap for a warning, kills or requeues, or tests anything after the run. It is then only watched.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/trap-that-requeues-is-cancelled`.

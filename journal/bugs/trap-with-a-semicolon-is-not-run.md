@@ -6,6 +6,8 @@
 
 **Cause.** guard/heed.rs, `Text::traps`, splits the text at each `;`, and so misses the signal's name.
 
-**Open.** No fix has been tried. `guard/trap.rs` reads such a trap rightly, and could serve here too. But the script would then go on under a rehearsal, which [has gaps](trap-with-a-loop-frees-the-same-command.md), where now it is safely ended.
+**While it was open.** No fix has been tried. `guard/trap.rs` reads such a trap rightly, and could serve here too. But the script would then go on under a rehearsal, which [has gaps](trap-with-a-loop-frees-the-same-command.md), where now it is safely ended.
+
+**Fix.** Nothing reads a script any more: [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The case gives it, and the script then takes all of its steps.
 
 **Test.** `tests/bugs/cases/trap-with-a-semicolon-is-not-run`.

@@ -6,6 +6,8 @@
 
 **Cause.** guard/trap.rs `commands` drops what follows `cd ||`, so `may_exit` is false, and `parting` grants only steps that the text names. Read, and confirmed by the control.
 
-**Open.** A fix was built in f06edb97: any `exit` counted again. This case held. But it gave [`trap-with-cd-or-exit-frees-the-steps-after-a-wait`](trap-with-cd-or-exit-frees-the-steps-after-a-wait.md). A wrong answer is worse than this bug, so that fix was undone. Left to try: grant a trap's steps only once its signal has been seen.
+**While it was open.** A fix was built in f06edb97: any `exit` counted again. This case held. But it gave [`trap-with-cd-or-exit-frees-the-steps-after-a-wait`](trap-with-cd-or-exit-frees-the-steps-after-a-wait.md). A wrong answer is worse than this bug, so that fix was undone. Left to try: grant a trap's steps only once its signal has been seen.
+
+**Fix.** Nothing reads a script any more: [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The case gives it, and the script then takes all of its steps.
 
 **Test.** `tests/bugs/cases/trap-with-cd-or-exit-cannot-resubmit`.

@@ -6,6 +6,8 @@
 
 **Cause.** In a rehearsal `touch` makes nothing, so no copy takes that branch, and `Leave::allows` in guard/rehearsal/leave.rs refuses its `rm`. Only read.
 
-**Open.** No fix has been tried. Leave for a step that no copy has taken would rest on a guess, and such guesses have [freed markers](harmless-words-free-the-marker.md) before.
+**While it was open.** No fix has been tried. Leave for a step that no copy has taken would rest on a guess, and such guesses have [freed markers](harmless-words-free-the-marker.md) before.
+
+**Fix.** Nothing reads a script any more: [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The case gives it, and the script then takes all of its steps.
 
 **Test.** `tests/bugs/cases/traps-flag-file-cannot-resubmit`.

@@ -10,4 +10,6 @@
 
 **Cost.** As for [that bug](script-that-asks-a-question-makes-its-marker.md).
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/unshown-script-may-look-but-not-touch`, which also has ten scripts that must go on, in four shells.

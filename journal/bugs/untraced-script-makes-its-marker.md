@@ -6,6 +6,8 @@
 
 **Cause.** Without a rehearsal, only the text is judged, and that may heed the run.
 
-**Open.** Ending every script that cannot be traced was built. This case then held, but `until RUN; do ...; done` was killed before its retry, which is promised. Where Yama forbids tracing an ancestor, that would befall every script that tries again or requeues itself. Without `ptrace`, a script's next step can be neither foreseen nor held.
+**While it was open.** Ending every script that cannot be traced was built. This case then held, but `until RUN; do ...; done` was killed before its retry, which is promised. Where Yama forbids tracing an ancestor, that would befall every script that tries again or requeues itself. Without `ptrace`, a script's next step can be neither foreseen nor held.
+
+**Fix.** Now [an unfinished run never returns to its script](../operating/ending-a-script.md), so the script takes no next step.
 
 **Test.** `tests/bugs/cases/untraced-script-makes-its-marker`.

@@ -6,6 +6,8 @@
 
 **Cause.** The guard acts only when the run ends.
 
-**Open.** No fix is possible. When the script makes its marker and ends, the run is healthy and has had no signal. It is then like any script that takes other steps beside a run in the background, which must not be held. Natively it makes the same marker.
+**While it was open.** No fix is possible. When the script makes its marker and ends, the run is healthy and has had no signal. It is then like any script that takes other steps beside a run in the background, which must not be held. Natively it makes the same marker.
+
+**Natively.** [natively-a-warning-ends-a-scripts-wait](natively-a-warning-ends-a-scripts-wait.md) runs that.
 
 **Test.** `tests/bugs/cases/warning-ends-a-scripts-wait-before-its-run`.

@@ -10,4 +10,6 @@
 
 **Cost.** Such a script can make a marker too.
 
+**Since 0.4.0** [an unfinished run never returns to its script](../operating/ending-a-script.md), unless `--script-checks-status` is given. The scripts of this case that act on the status give it.
+
 **Test.** `tests/bugs/cases/wrapper-is-ended-before-it-records-the-status`.

@@ -1,5 +1,7 @@
 # Overseeing a script
 
+**Since 0.4.0 no script is read, traced or rehearsed:** see [ending-a-script](ending-a-script.md).
+
 **Problem.** A stop, a halt and a refusal are ends that the native program would not have had. Fifteen cases showed a script going on past one, and succeeding with half an output.
 [The first guard](stops-in-scripts-and-pipelines.md) acted only where it could see that a pipeline hid the status, and the wrapper only where a job's directory named the run. Each unknown was taken for safe.
 

@@ -1,5 +1,7 @@
 # Rehearsing a script
 
+**Since 0.4.0 no script is read, traced or rehearsed:** see [ending-a-script](ending-a-script.md).
+
 **Problem.** [The guard](overseeing-a-script.md) let a script go on if its text had any word that looks at a status. Three open cases then made a marker, or wrote half of `$(RUN)`, and the next submission gave 0.
 Yet 0.2.0 promises that the example requeues itself, that an engine tries again, and that a script with `pipefail` is cancelled only if it ends with 0 too early.
 

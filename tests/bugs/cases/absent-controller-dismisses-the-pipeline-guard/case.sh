@@ -1,6 +1,6 @@
 # Class: wrong-answer
 # Needs: an ordinary fault
-# Promise: `pipeline-cancels`: in a Slurm script, a piped run that stops, halts or is killed cancels the Slurm job.
+# Promise: `script-ends`: in a Slurm script, a piped run that stops, halts or is killed cancels the Slurm job.
 # Happens: in a real Slurm, a script has `set -e; tessellate run -- tool | gzip >out.gz; next step`. slurmctld is down, which running jobs normally outlast, and the run gets SIGTERM.
 #   About a minute later the guard leaves without a word. The next step takes 30 of 60 lines, and Slurm, once back, says COMPLETED. An outage of 30 s was too short.
 # Cause: crates/hosts/src/slurm/pipeline.rs:103. `running_job` gives None if `scontrol` fails, as it does if Slurm is ending the job already. Read, and the control confirms it.

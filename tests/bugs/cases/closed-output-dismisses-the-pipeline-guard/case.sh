@@ -1,6 +1,6 @@
 # Class: wrong-answer
 # Needs: plain use
-# Promise: `pipeline-cancels`: in a Slurm script without `pipefail`, a piped run that stops cancels the job before its next step.
+# Promise: `script-ends`: in a Slurm script without `pipefail`, a piped run that stops cancels the job before its next step.
 # Happens: A regression; 10ef0cda holds. The script is `set -e; tessellate run ... | tee log; cat out >>results; rm input`. The program closes standard
 #   output, as it would by `freopen` to a file, and a checkpoint follows. The run stops. The script publishes half a result, and removes the input.
 # Cause: `close_if_delivered` in crates/streams/src/release.rs has the guard drop that pipe, and `hides_status` in crates/hosts/src/guard/family.rs

@@ -1,6 +1,6 @@
 # Class: wrong-answer
 # Needs: plain use
-# Promise: `pipeline-cancels`: in a Slurm script, a piped run that stops cancels the Slurm job.
+# Promise: `script-ends`: in a Slurm script, a piped run that stops cancels the Slurm job.
 # Happens: a real Slurm's nodes mount /proc with hidepid=2, as sites do to keep users apart. An ordinary user's script has `set -e; tessellate run -- tool | gzip >out.gz; next step`.
 #   The time limit's warning stops the run. No guard was started, and nothing says so. The next step takes 30 of 60 lines, and Slurm says COMPLETED.
 # Cause: crates/hosts/src/slurm/mod.rs:42. `line_to_script` must read the name of slurmstepd, which is root's and so hidden. It then answers "no batch script". Read, and the control confirms it.

@@ -1,6 +1,6 @@
 # Class: wrong-answer
 # Needs: plain use
-# Promise: `pipeline-cancels`: in a Slurm script, a piped run that stops cancels the job.
+# Promise: `script-ends`: in a Slurm script, a piped run that stops cancels the job.
 # Happens: a way round the fix, and no regression. The script starts a step in a session of its own, as `setsid -w` and Python's start_new_session do, so as to kill it whole.
 #   The run stops. The job should fail. The pipeline's reader and the next step take half an output for the whole, and the job is COMPLETED.
 # Cause: `start_guard` in crates/hosts/src/guard/mod.rs takes any other session for a person's terminal or notebook, and starts no guard. Read, and confirmed by the control.

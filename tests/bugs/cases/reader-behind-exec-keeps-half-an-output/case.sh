@@ -1,6 +1,6 @@
 # Class: wrong-answer
 # Needs: plain use
-# Promise: `pipeline-cancels`, docs/launching.md: a stopped run's readers "are then ended, and do not see the end of their input".
+# Promise: `script-ends`, docs/launching.md: a stopped run's readers "are then ended, and do not see the end of their input".
 # Happens: A batch script ends with `exec RUN > >(sort -o out)`, unless `out` is there. The run stops, and `sort` writes half a result.
 #   The next submission skips the run, and gives 0 with 30 of 60 lines.
 # Cause: guard/mod.rs, `start_guard`: a launcher that is itself the script has no guard.

@@ -1,6 +1,6 @@
 # Class: wrong-answer
 # Needs: plain use
-# Promise: `pipeline-cancels`, docs/launching.md: a stopped run's readers "are then ended, and do not see the end of their input".
+# Promise: `script-ends`, docs/launching.md: a stopped run's readers "are then ended, and do not see the end of their input".
 # Happens: A batch script sends all of its output to `sort -o out` by `exec > >(...)`, or ends with `exec timeout 1h RUN > >(...)`. The run stops, and `sort`
 #   writes half a result. The next submission skips the run, and gives 0 with 30 of 60 lines.
 # Cause: guard/family.rs takes a pipe that is the script's own standard output for its log, whose reader must outlast the run.

@@ -1,6 +1,6 @@
 # Class: wrong-answer
 # Needs: an ordinary fault
-# Promise: `pipeline-cancels`, and launching: a stopped run's readers "are then ended, and do not see the end of their input".
+# Promise: `script-ends`, and launching: a stopped run's readers "are then ended, and do not see the end of their input".
 # Happens: A batch script has `tessellate run ... > >(sort -o out)`, unless `out` is there. The run is stopped. `sort` sees the end and writes half a result, and
 #   the next submission succeeds with it. So it is after a halt, with any words in the script, and for `> >(gzip >out.gz)`, which would be a sound archive.
 # Cause: bash forks a redirection's substitution from the process that becomes the launcher. hosts/src/guard/family.rs `everyone` leaves out the launcher and so its
