@@ -9,12 +9,13 @@
 apart='setsid -w'; [ -z "${CONTROL:-}" ] || apart=
 first "$apart sh -c 'RUN >draft; exit \$?'\ncp draft out"
 ! is_half out || bug "status 0, with $(wc -l <out) of 60 lines"
-first "setsid -f sh -c 'RUN >draft; touch over'\nuntil [ -e over ]; do sleep .1; done; cp draft out"
+detached="setsid -f sh -c 'echo \$\$ >pid; RUN >draft; touch over'"'\nuntil [ -s pid ]; do sleep .1; done; tail --pid=$(cat pid) -f /dev/null; cp draft out'
+first "$detached"
 [ $status != 0 ] && [ ! -e over ] && [ ! -e out ] || bug "after setsid -f the script went on, and gave $status"
 # The tasks of an array share their job's id, and one's run ends only its own script.
 env LSB_JOBID=7 LSB_JOBINDEX=1 setsid sleep 100 & other=$!
 submit() { env --default-signal LSB_JOBID=7 LSB_JOBINDEX=2 setsid bash "$dir/script" & script=$!; }
-first "setsid -f sh -c 'RUN >draft; touch over'\nuntil [ -e over ]; do sleep .1; done; cp draft out"
+first "$detached"
 [ $status != 0 ] && [ ! -e out ] || bug "a task of an array went on, and gave $status"
 ! gone $other || bug "another task of the array was ended"
 holds "the script gave $status"
