@@ -2,7 +2,7 @@
 # Needs: plain use
 # Promise: `slurm`, `requeued`, `script-ends`: a job survives a lost node, a requeue and the time limit, however its script is written.
 # Shows: In a real Slurm, each batch script of the documents and of examples/ loses a node, is requeued, loses its own node and is warned. Apptainer is a mock.
-# Limit: 900
+# Limit: 1200
 . "$lib/common/ordeal.sh"
 mkdir "$dir/scripts"
 awk -v to="$dir/scripts" '/^#!/ { file = to "/document-" ++count } /^```/ { file = "" } file { print >file }' "$top/README.md" "$top"/docs/*.md

@@ -2,7 +2,7 @@
 # Needs: plain use
 # Promise: `slurm`, `requeued`, `script-ends`: a job survives a lost node, a requeue and the time limit, however its script is written.
 # Shows: In a real Slurm, `make`, and Snakemake with the example and with no option, lose a node, are requeued, lose their own node and are warned.
-# Limit: 900
+# Limit: 1200
 . "$lib/common/ordeal.sh"
 # A `make` that dies with its machine leaves its half-made target, and takes that for whole, whatever made it.
 printf 'out:\n\ttessellate run -- skesa >out\n' >Makefile

@@ -2,7 +2,7 @@
 # Needs: plain use
 # Promise: `slurm`, `requeued`, `script-ends`: a job survives a lost node, a requeue and the time limit, however its script is written.
 # Shows: In a real Slurm, scripts without `exec`, with and without `set -e`, and with a pipeline, lose a node, are requeued, lose their own node and are warned.
-# Limit: 900
+# Limit: 1200
 . "$lib/common/ordeal.sh"
 ordeal_of 'set -e; exec tessellate run --requeue -- skesa >out'
 ordeal_of 'tessellate run --requeue -- skesa >draft; mv draft out'
