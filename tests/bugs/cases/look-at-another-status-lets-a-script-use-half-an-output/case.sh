@@ -15,16 +15,17 @@ run="$ts run --nodes 2 --job-dir $dir/job -- perl ../tool"
 echo 'open STDOUT, ">$ARGV[0]" if @ARGV; $| = 1; open F, "in"; print scalar <F> for 1..30; mkdir "../waiting";
   select undef, undef, undef, 0.01 for 1..(-e "../slow" ? 300 : 0); print <F>' >../tool
 touch ../slow
+log=$dir/7.head.OU # As PBS names its own.
 # submit SCRIPT
 submit() {
   echo "== $1"
   rm -rf ./* "$dir"/{job,waiting}; seq 60 >in
   printf '#!/bin/bash\ntrue && true\n%s\n' "${1//RUN/$run}" >"$dir/script"
-  env --default-signal -u TMPDIR PBS_JOBID=7.head setsid bash "$dir/script" >"$dir/said" 2>&1 & script=$!
+  env --default-signal -u TMPDIR PBS_JOBID=7.head setsid bash "$dir/script" >"$log" 2>&1 & script=$!
   within 30 test -d ../waiting || unsure "the job did not run"
   [ -n "${CONTROL:-}" ] || kill -USR1 "$(status 's["launcher_pid"]')"
   ends 60 $script || bug "$1: the script did not end"
-  cat "$dir/said"
+  cat "$log"
 }
 is_whole() { seq 60 | cmp -s - out; }
 for steps in 'RUN >draft; cp draft out' 'RUN draft; sort -n -o out draft' 'RUN draft; mv draft out' 'RUN draft; echo done' \
@@ -34,7 +35,7 @@ for steps in 'RUN >draft; cp draft out' 'RUN draft; sort -n -o out draft' 'RUN d
   submit "$steps; rm in"
   is_whole && continue
   [ ! -s out ] || bug "$steps: it published $(wc -l <out) of 60 lines"
-  grep -q 'stopped at' "$dir/said" || continue
+  grep -q 'stopped at' "$log" || continue
   [ -e in ] || bug "$steps: it removed the input"
   [ $status != 0 ] || bug "$steps: it succeeded"
 done
