@@ -157,6 +157,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [stops-in-scripts-and-pipelines](operating/stops-in-scripts-and-pipelines.md): keeping a stop from passing for success
 - [overseeing-a-script](operating/overseeing-a-script.md): a run is unfinished unless it says otherwise
 - [rehearsing-a-script](operating/rehearsing-a-script.md): copies of a script show what it would do about a status
+- [ending-a-script](operating/ending-a-script.md): an unfinished run never returns to its script, and a warning holds for the allocation
 
 ## Proof
 
