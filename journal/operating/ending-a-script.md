@@ -50,4 +50,5 @@ A native step is not cut short by the warning, since it may be the last.
 ## In a real Slurm
 
 The three cases `*-outlast-a-night` take one run through a lost node, a requeue, the loss of the script's node and a warning. They cover the documents' and examples' scripts, `exec`, `set -e`, a pipeline into `gzip`, `make` and Snakemake.
-Nextflow was not run.
+All go on but one, which the first trial found: under dash, as in a recipe of `make`, `RUN >FILE` [halts after the loss of the script's node](../bugs/file-that-dash-holds-halts-a-requeued-job.md). With `exec` it goes on.
+A lost node and a requeue each took 9 to 14 s, a warning 4 to 12 s, and the loss of the script's node about 62 s. Nextflow was not run.

@@ -5,16 +5,17 @@ printf '#!/bin/sh\nshift 4; exec "$@"\n' >"$dir/bin/apptainer"; chmod +x "$dir/b
 export PATH=$dir/bin:$PATH XDG_CACHE_HOME=$dir/cache
 top=$lib/../..
 
-status() { "$ts" status .tessellate/*-* --json | python3 -c "import json,sys; s=json.load(sys.stdin); print($1)"; }
+job_dir() { if [ -d job ]; then echo job; else echo .tessellate/*-*; fi; }
+status() { "$ts" status "$(job_dir)" --json | python3 -c "import json,sys; s=json.load(sys.stdin); print($1)"; }
 of_job() { scontrol show job "$id" | sed -n "s/.* $1=\([^ ]*\).*/\1/p"; }
 fail() { cat "$dir/said" logs/*; bug "$name $*: the job is $(of_job JobState)"; }
 submit() {
   id=$(sbatch --parsable --nodes=3 --mem=0 --no-kill --requeue --open-mode=append --output="$dir/said" "$script" "${arguments[@]}") || unsure "no job"
 }
-is_in_new_epoch() { [ "$(status "s['epoch'] > $epoch and s['state'] == 'running'")" = True ] && "$ts" checkpoint .tessellate/*-*; }
+is_in_new_epoch() { [ "$(status "s['epoch'] > $epoch and s['state'] == 'running'")" = True ] && "$ts" checkpoint "$(job_dir)"; }
 # goes_on WHEN
 goes_on() {
-  within 120 is_in_new_epoch || fail "did not go on $1"
+  within 180 eval 'has_left $id || is_in_new_epoch' && ! has_left "$id" || fail "did not go on $1"
   [ "$(status "s['job']")" = "${first:=$(status "s['job']")}" ] || fail "started afresh $1"
   epoch=$(status "s['epoch']"); echo "$name runs $1, at $SECONDS s"
 }
@@ -27,7 +28,7 @@ bring_back() {
 ordeal() {
   name=$1 script=$2 arguments=("${@:3}") epoch=-1 first=
   local node
-  rm -rf out* draft contigs* slurm.xz logs reads .snakemake .tessellate "$dir"/{go,waiting,said}
+  rm -rf job stats.json out* draft contigs* slurm.xz logs reads .snakemake .tessellate "$dir"/{go,waiting,said}
   mkdir reads; touch reads/a_{1,2}.fq; ln -sf ../tool assembler
   submit; within 120 test -d ../waiting || unsure "$name did not run: $(cat "$dir/said")"
   goes_on "at first"

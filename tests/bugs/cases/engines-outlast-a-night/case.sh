@@ -7,7 +7,8 @@
 # A `make` that dies with its machine leaves its half-made target, and takes that for whole, whatever made it.
 printf 'out:\n\ttessellate run -- skesa >out\n' >Makefile
 keeps_first_node=1 ordeal_of make
-printf 'out:\n\ttessellate run -- skesa >draft\n\tmv draft out\n' >Makefile
+# Without the recipe's `exec`, see file-that-dash-holds-halts-a-requeued-job.
+printf 'out:\n\texec tessellate run -- skesa >draft\n\tmv draft out\n' >Makefile
 ordeal_of 'exec make'
 snakemake='snakemake --cores 1 --nolock --rerun-incomplete'
 ordeal_of "$snakemake --retries 3 -s $top/examples/snakemake/Snakefile"
