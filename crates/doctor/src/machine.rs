@@ -14,7 +14,7 @@ use crate::kernel::{self, Verdict};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Machine {
     pub release: String,
-    /// What `uname -v` says.
+    /// What `uname -v` says, or Ubuntu's signature.
     pub build: String,
     /// Nodes with the same one share their memory.
     pub boot_id: String,
@@ -32,7 +32,7 @@ pub struct Machine {
 pub fn measure(store: Option<&Store>) -> Machine {
     Machine {
         release: read("/proc/sys/kernel/osrelease"),
-        build: read("/proc/sys/kernel/version"),
+        build: tessellate_types::kernel::build().unwrap_or_default(),
         boot_id: read("/proc/sys/kernel/random/boot_id"),
         kernel: kernel::verdict(),
         cpu: cpu::detect(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tessellate_sys::cpu;
 use tessellate_sys::memory::guest_share;
+use tessellate_types::kernel::{MENDED_KERNELS, Version};
 
 use crate::chart::{Chart, Row, rate, size};
 use crate::disk::Disk;
@@ -83,11 +84,12 @@ impl Diagnosis {
             Ok(extras) => extras,
             Err(why) => return self.at(name, Fault, format!("{why}: fix that, or leave it out")),
         };
-        let version = tessellate_types::kernel::Version::new(&machine.release, &machine.build);
+        let version = Version::new(&machine.release, &machine.build);
         if version.may_lose_stores() {
             let text =
                 "its kernel may on rare occasions lose a store (CVE-2025-37964), so jobs refuse it";
-            let cure = "use 6.6.145, 6.12.97, 6.18 or later, or ask its vendor for the fix of 2026";
+            let cure =
+                format!("use {MENDED_KERNELS} or later, or ask its vendor for the fix of 2026");
             self.at(name, Warning, format!("{text}: {cure}"));
         }
         if *version.0 < OLDEST_TESTED_KERNEL[..] {

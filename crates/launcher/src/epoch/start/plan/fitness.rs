@@ -2,6 +2,7 @@
 
 use anyhow::{Result, bail};
 use tessellate_types::CpuModel;
+use tessellate_types::kernel::MENDED_KERNELS;
 use tessellate_wire::NodeReport;
 
 use crate::Recipe;
@@ -24,7 +25,7 @@ pub fn check(
         && !is_set(TRUST_KERNELS)
     {
         bail!(
-            "the kernel of {} may lose a store (CVE-2025-37964): use 6.6.145, 6.12.97, 6.18 or \
+            "the kernel of {} may lose a store (CVE-2025-37964): use {MENDED_KERNELS} or \
              later, or set {TRUST_KERNELS}=1 if its vendor has given it the fix of 2026",
             addresses[place]
         );
