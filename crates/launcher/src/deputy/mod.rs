@@ -84,28 +84,6 @@ impl Succession {
         self.job_dir.as_ref()
     }
 
-    fn look(&self) -> Result<Sight> {
-        let job_dir = self.job_dir();
-        let found = record::read(&record::open(job_dir, record::pointer(job_dir)?.as_deref())?)?;
-        let Some((version, record)) = found else { return Ok(Sight::Over) };
-        let status = last_status(job_dir)?;
-        let is_over = record.exit_status.or(status.exit_status).is_some();
-        Ok(match record.holder.filter(|_| !is_over).map(|it| it.token) {
-            None => Sight::Over,
-            Some(token) if token == self.launcher => match Brief::read(job_dir, token)? {
-                None => Sight::Over,
-                Some(_) => Sight::Launcher {
-                    version,
-                    patience: record.recipe.limits.patience,
-                    has_checkpoint: record.standing.saved.is_some(),
-                },
-            },
-            Some(token) if office::is_deputy(job_dir, token) => Sight::Successor,
-            Some(_) if status.slurm_job == tessellate_hosts::job_id() => Sight::Successor,
-            Some(_) => Sight::Over,
-        })
-    }
-
     /// A line from the daemon says that another still hears the launcher. Its input ends if it does itself.
     fn judge(&self) -> Verdict {
         let (signs, input) = mpsc::channel();
@@ -118,7 +96,7 @@ impl Succession {
                 Err(RecvTimeoutError::Disconnected) => return Verdict::Attended,
                 Ok(()) => Ok(Sight::SignOfLife),
                 Err(_) if !self.is_within_sight() => Ok(Sight::Nothing),
-                Err(_) => self.look(),
+                Err(_) => look(self.job_dir(), self.launcher),
             };
             let sight = sight.unwrap_or_else(|error| {
                 if !std::mem::replace(&mut has_complained, true) {
@@ -191,7 +169,7 @@ pub fn serve_deputy(succession: &str, own_key: Option<&Path>) -> Result<()> {
     match succession.judge() {
         Verdict::Attended => {}
         Verdict::Over => end_allocation(),
-        Verdict::Blind => leave_to_others(succession.ranks, steps),
+        Verdict::Blind => leave_to_others(succession.ranks, steps, || Ok(Sight::Nothing)),
         Verdict::Unsaved => {
             succession.tell(DECLINES, &anyhow!("the job has no checkpoint"));
             end_allocation();
@@ -199,21 +177,56 @@ pub fn serve_deputy(succession: &str, own_key: Option<&Path>) -> Result<()> {
         Verdict::Deserted => {
             let why = succession.command(own_key).map_or_else(|it| it, |mut it| it.exec().into());
             succession.tell(DECLINES, &why);
-            leave_to_others(succession.ranks, steps);
+            let look = || look(succession.job_dir(), succession.launcher);
+            leave_to_others(succession.ranks, steps, look);
         }
     }
     Ok(())
 }
 
 /// For a deputy that cannot go on itself. Under Slurm it ends the allocation, once each has had its
-/// turn and there are no steps but the `old` ones.
-fn leave_to_others(ranks: u32, old: Option<Vec<String>>) {
+/// turn, if it is shown that none has taken the job over. Those steps were there before the turns.
+fn leave_to_others(ranks: u32, old: Option<Vec<String>>, look: impl Fn() -> Result<Sight>) {
     let Some(old) = old else { return };
     thread::sleep(TURN * ranks + TIME_TO_TAKE_OVER);
-    while slurm::steps().is_none_or(|now| now.iter().any(|it| !old.contains(it))) {
+    loop {
+        let has_record = match look() {
+            Ok(Sight::Successor) => return,
+            sight => matches!(sight, Ok(Sight::Launcher { .. } | Sight::Over)),
+        };
+        // This deputy runs in a step, so a Slurm that lists none is hiding them. One that lists new
+        // ones counts even beside the record, of which this machine may have only a copy.
+        let is_idle = |now: Vec<String>| match now.is_empty() {
+            true => has_record,
+            false => now.iter().all(|it| old.contains(it)),
+        };
+        if slurm::steps().is_some_and(is_idle) {
+            return end_allocation();
+        }
         thread::sleep(TIME_TO_TAKE_OVER);
     }
-    end_allocation();
+}
+
+/// What has become of the job of that launcher.
+fn look(job_dir: &Path, launcher: u64) -> Result<Sight> {
+    let found = record::read(&record::open(job_dir, record::pointer(job_dir)?.as_deref())?)?;
+    let Some((version, record)) = found else { return Ok(Sight::Over) };
+    let status = last_status(job_dir)?;
+    let is_over = record.exit_status.or(status.exit_status).is_some();
+    Ok(match record.holder.filter(|_| !is_over).map(|it| it.token) {
+        None => Sight::Over,
+        Some(token) if token == launcher => match Brief::read(job_dir, token)? {
+            None => Sight::Over,
+            Some(_) => Sight::Launcher {
+                version,
+                patience: record.recipe.limits.patience,
+                has_checkpoint: record.standing.saved.is_some(),
+            },
+        },
+        Some(token) if office::is_deputy(job_dir, token) => Sight::Successor,
+        Some(_) if status.slurm_job == tessellate_hosts::job_id() => Sight::Successor,
+        Some(_) => Sight::Over,
+    })
 }
 
 /// Under Slurm, nothing else would.

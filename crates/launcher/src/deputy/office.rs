@@ -17,7 +17,7 @@ use tessellate_record::Version;
 use tessellate_sys::{ours, revalidate_paths};
 
 use super::brief::{Brief, own_output, path_of};
-use super::{DECLINES, end_allocation, leave_to_others};
+use super::{DECLINES, end_allocation, leave_to_others, look};
 use crate::job_dir::{DEPUTY_LOG, DEPUTY_NOTES};
 use crate::record::{self, Deposed, Holder, JobRecord, Register};
 use crate::{VERSION, host_name, tell_user};
@@ -125,7 +125,8 @@ impl Commission {
             Some(error) if error.is::<Deposed>() => {}
             Some(error) if !self.is_in_office.load(Ordering::Relaxed) => {
                 tell_user(format_args!("{} {DECLINES}: {error:#}", host_name()));
-                leave_to_others(self.brief.ranks, self.steps.clone());
+                let look = || look(&self.job_dir, self.launcher);
+                leave_to_others(self.brief.ranks, self.steps.clone(), look);
             }
             _ => end_allocation(),
         }
