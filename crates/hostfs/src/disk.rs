@@ -16,17 +16,46 @@ use std::sync::atomic::Ordering::SeqCst;
 
 pub use mounts::{Mount, mounts};
 use parking_lot::Mutex;
-use rustix::fs::{Mode, OFlags, fgetxattr, fstatfs, fsync, syncfs};
+use rustix::fs::{Mode, OFlags, fgetxattr, fstatfs, fsync, statfs, syncfs};
 use rustix::io::Errno;
 
-/// These set room aside before a write returns.
-const PROMPT_FILE_SYSTEMS: [libc::c_long; 5] = [
-    libc::EXT4_SUPER_MAGIC,
-    libc::XFS_SUPER_MAGIC,
-    libc::BTRFS_SUPER_MAGIC,
-    libc::TMPFS_MAGIC,
-    libc::OVERLAYFS_SUPER_MAGIC,
-];
+/// What a file system is known to prove of the writes to it. `journal/reviews/outside-assumptions.md` has the sources.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Proof {
+    /// It sets room aside before a write returns. `syncfs` makes all last, and tells of any failure.
+    Disk,
+    /// `syncfs` does so too, but it tells of other users' quotas as well. `close` may wait for nothing.
+    Nfs,
+    /// overlayfs. Room is as on a disk, but only a file's own sync tells of a failure.
+    Layer,
+    /// Only a file's own sync makes it last. FUSE does not pass `syncfs` on.
+    Unknown,
+}
+
+impl Proof {
+    pub fn of(file: impl AsFd) -> Proof {
+        fstatfs(file).map_or(Proof::Unknown, |it| Proof::by_type(it.f_type))
+    }
+
+    pub fn at(path: &Path) -> io::Result<Proof> {
+        Ok(Proof::by_type(statfs(path)?.f_type))
+    }
+
+    fn by_type(magic: libc::c_long) -> Proof {
+        use libc::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC};
+        match magic {
+            EXT4_SUPER_MAGIC | XFS_SUPER_MAGIC | BTRFS_SUPER_MAGIC | TMPFS_MAGIC => Proof::Disk,
+            libc::NFS_SUPER_MAGIC => Proof::Nfs,
+            libc::OVERLAYFS_SUPER_MAGIC => Proof::Layer,
+            _ => Proof::Unknown,
+        }
+    }
+
+    /// Whether [`sync_file_system`] stands for a sync of each file.
+    pub fn has_whole_sync(self) -> bool {
+        matches!(self, Proof::Disk | Proof::Nfs)
+    }
+}
 
 /// Beyond this many files, it is quicker to sync their whole file systems first.
 pub const MOST_SYNCED_SINGLY: usize = 256;
@@ -41,7 +70,7 @@ pub fn sync(file: impl AsFd) -> io::Result<()> {
 
 /// Whether a server may stand behind the file, as on NFS or FUSE.
 pub fn may_be_remote(file: impl AsFd) -> bool {
-    !fstatfs(file).is_ok_and(|it| PROMPT_FILE_SYSTEMS.contains(&it.f_type))
+    matches!(Proof::of(file), Proof::Nfs | Proof::Unknown)
 }
 
 /// No file system takes out a single byte, but those that know the call say so differently.

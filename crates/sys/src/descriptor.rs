@@ -14,6 +14,13 @@ pub fn take_write_error(file: BorrowedFd) -> io::Result<()> {
     checked(unsafe { libc::sync_file_range(file.as_raw_fd(), far_off, 1, flags) }).map(drop)
 }
 
+/// The same, once the file's dirty pages have been handed to its disk or server, which need not make them last.
+pub fn write_out(file: BorrowedFd) -> io::Result<()> {
+    let flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: it takes no pointers.
+    checked(unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) }).map(drop)
+}
+
 /// A descriptor that cannot be opened again through `/proc`.
 pub(crate) fn blank() -> io::Result<OwnedFd> {
     // SAFETY: the descriptor is new, so it is ours alone.

@@ -58,9 +58,6 @@ impl Gauge {
 impl OriginState {
     /// Watches from before `start` starts a child, until the last descendant has ended.
     pub(crate) fn watching_room<T>(self: &Arc<OriginState>, start: impl FnOnce() -> T) -> T {
-        if self.files.rollback.is_none() {
-            return start();
-        }
         let mut state = self.files.gauges.0.lock();
         (state.is_wanted, state.starting) = (true, state.starting + 1);
         self.files.look(&mut state, None);
@@ -78,6 +75,7 @@ impl OriginState {
         let mut pause = SHORTEST_PAUSE;
         loop {
             thread::sleep(pause);
+            self.files.disks.singly.pin();
             let mut state = self.files.gauges.0.lock();
             if !state.is_wanted {
                 state.has_thread = false;
@@ -114,6 +112,7 @@ impl Files {
     /// For before a checkpoint or the exit counts what they did.
     pub fn children_have_ended(&self) {
         self.look_once_more(&mut self.gauges.0.lock());
+        self.disks.singly.cut();
     }
 
     fn look_once_more(&self, state: &mut State) {

@@ -1,5 +1,7 @@
 //! An open file, which duplicates of a descriptor and copies of a table share.
 
+mod real;
+
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
@@ -8,15 +10,14 @@ use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use rustix::fs::{FileType, OFlags, fcntl_getfl, makedev};
+use rustix::fs::{FileType, makedev};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessellate_hostfs::disk::{is_lost_write, may_be_remote};
 use tessellate_hostfs::{Inode, Kind, Location, MEMORY_DEVICES, magic_link};
-use tessellate_rollback::{Held, OpenFile};
-use tessellate_sys::descriptor::{close, take_write_error};
+use tessellate_rollback::{Disks, Held, OpenFile};
 use tessellate_types::NodeId;
 
+use self::real::Real;
 use super::epoll::Disarmed;
 use super::listing::RestoredListing;
 use super::loans::Habit;
@@ -56,7 +57,7 @@ pub struct Description {
     pub real_pipe: OnceLock<OwnedFd>,
     pub former: OnceLock<Former>,
     /// Last, so that the tracker lets go of the inode before its number is free.
-    real: OwnedFd,
+    real: Real,
 }
 
 /// What the guest saw of a description before a restore, and the kernel cannot be told.
@@ -104,7 +105,7 @@ impl Description {
     fn plain(real: OwnedFd) -> io::Result<Description> {
         let status = rustix::fs::fstat(&real)?;
         Ok(Description {
-            real,
+            real: Real::new(real),
             kind: Kind::of(&status),
             unread: Mutex::default(),
             late_error: LateError::default(),
@@ -158,16 +159,14 @@ impl Description {
         let is_file = self.file_type.is_file();
         let real = match Arc::try_unwrap(self) {
             Ok(last) => Some(last.real),
-            Err(shared) => flushes.then(|| shared.real.try_clone().ok()).flatten(),
+            Err(shared) => flushes.then(|| shared.real.duplicate()).flatten(),
         };
-        let Some(real) = real else { return Ok(()) };
-        // FUSE tells of a lost write only at the first close of the file, which may have been ours.
-        let is_writer = || fcntl_getfl(&real).is_ok_and(|it| it.intersects(OFlags::ACCMODE));
-        let is_in_doubt = is_file && is_writer() && may_be_remote(&real);
-        let witness = is_in_doubt.then(|| real.try_clone().ok()).flatten();
-        let closed = close(real);
-        let lost = witness.and_then(|it| take_write_error(it.as_fd()).err().filter(is_lost_write));
-        closed.and(lost.map_or(Ok(()), Err))
+        real.map_or(Ok(()), |it| it.close(is_file))
+    }
+
+    /// For a regular file that is open to write.
+    pub fn ask_before_closing(&self, disks: &Arc<Disks>) {
+        self.real.ask_before_closing(disks);
     }
 }
 
@@ -190,6 +189,6 @@ impl AsFd for Description {
 
 impl AsRawFd for Description {
     fn as_raw_fd(&self) -> i32 {
-        self.real.as_raw_fd()
+        self.as_fd().as_raw_fd()
     }
 }

@@ -349,6 +349,7 @@ impl Files {
         };
         let mut ledger = tracker.ledger.lock();
         let (places, was_irreversible) = (places(), ledger.is_irreversible);
+        places.iter().flat_map(|it| &it.0).for_each(|it| self.disks.singly.will_change(it));
         let is_too_long = |it: &&Location| {
             tracker.fence.through(it).as_os_str().len() >= libc::PATH_MAX as usize - 1
         };

@@ -55,7 +55,9 @@ impl Files {
         if let Some(name) = is_regular.then(|| Location::of(file)).flatten() {
             let is_synced_whole = self.tracker().is_none_or(|it| it.fence.is_durable);
             self.disks.note_file(file.inode.device, &name, is_synced_whole);
+            file.ask_before_closing(&self.disks);
             if self.rollback.is_none() {
+                self.disks.singly.note(&name);
                 self.disks.names.lock().add(name);
             }
         }
@@ -65,6 +67,13 @@ impl Files {
         if self.rollback.is_none() {
             let directories = places.iter().filter_map(|(name, _)| name.as_ref()?.parent());
             directories.for_each(|it| self.disks.note_path(it));
+            places.iter().flat_map(|it| &it.0).for_each(|it| self.disks.singly.note(it));
+        }
+        if let [(Some(from), _), (Some(to), intent)] = places {
+            self.disks.singly.note_alias(from, to);
+            if *intent == Intent::Exchange {
+                self.disks.singly.note_alias(to, from);
+            }
         }
         let mut names = self.disks.names.lock();
         match places {

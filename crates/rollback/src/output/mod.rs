@@ -6,12 +6,14 @@
 //! - `names` has the files, where they are known, and `listed` what is recorded of them at the end.
 //! - `copies` can put back what the shell empties after that.
 //! - A file system that the job is known to use is synced, and any write that fails there counts.
+//! - Where that proves nothing, the files are synced `singly` too.
 //! - The machine's `other` disks are synced too, but the job may have nothing to do with those.
 
 pub mod copies;
 mod listed;
 mod names;
 mod other;
+mod singly;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,13 +26,14 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 pub use listed::{Output, Outputs};
 pub use names::Names;
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, StatVfsMountFlags, fstat, fstatvfs, syncfs};
 use rustix::time::Timespec;
-use tessellate_hostfs::disk::{self, open_directory};
+pub use singly::Singly;
+use tessellate_hostfs::disk::{self, Proof, open_directory};
 use tessellate_hostfs::{Location, reopen};
 use tessellate_sys::Disk;
 use tessellate_sys::child::ask_at_a_distance;
@@ -39,6 +42,7 @@ use self::other::Outset;
 
 /// How long a program waits, before its first write or child, for what others have written.
 const CLEARING_PATIENCE: Duration = Duration::from_secs(3);
+const TRUST_SYNCS: &str = "TESSELLATE_TRUST_SYNCS";
 
 /// It stays lost, though the kernel tells of it only once.
 #[derive(Clone, Debug)]
@@ -63,6 +67,7 @@ impl std::error::Error for LostWrite {}
 
 pub struct Disks {
     pub names: Mutex<Names>,
+    pub singly: Singly,
     /// A directory on each device that the job is known to use.
     places: Mutex<BTreeMap<u64, PathBuf>>,
     /// One on each local disk where the program has written, opened before it did. A closed file
@@ -74,6 +79,8 @@ pub struct Disks {
     childrens: Mutex<BTreeMap<u64, Disk>>,
     /// A child has written by a path that we do not follow.
     has_strayed: AtomicBool,
+    /// A child of this epoch could not be followed at all.
+    has_escaped: AtomicBool,
     /// `None` unless something has been written behind our back since the last sync.
     doubt: Mutex<Option<Doubt>>,
     /// Held throughout a sync, since one that was given up may still be under way.
@@ -102,11 +109,13 @@ impl Disks {
         let cleared = (!has_written).then(BTreeSet::new).into();
         Arc::new(Disks {
             names,
+            singly: Singly::default(),
             places,
             own,
             remote,
             childrens,
             has_strayed,
+            has_escaped: false.into(),
             doubt,
             lost,
             cleared,
@@ -166,7 +175,7 @@ impl Disks {
             self.places.lock().entry(device).or_insert_with(|| directory.into());
             if !self.own.lock().contains_key(&device) {
                 let mut listener = open_place(directory).filter(|_| self.older.contains(&device));
-                // A server tells of its failures when the file is closed.
+                // There each file is asked by itself.
                 if let Some(listener) = listener.take_if(|it| disk::may_be_remote(it)) {
                     self.remote.lock().entry(device).or_insert(Arc::new(listener));
                 }
@@ -268,6 +277,8 @@ impl Disks {
             if let Some(found) = name.ancestors().find_map(|it| Location::from(it).find().ok()?) {
                 self.child_may_write(found);
             }
+            from.inspect(|from| self.singly.note_alias(from, name));
+            self.singly.note(name);
             let mut names = self.names.lock();
             from.inspect(|from| names.add_alias(from, name));
             names.add(name.clone());
@@ -301,6 +312,12 @@ impl Disks {
         self.names.lock().is_incomplete = true;
     }
 
+    /// It cannot be followed, so its files cannot be synced singly.
+    pub fn child_has_escaped(&self) {
+        self.lose_sight();
+        self.has_escaped.store(true, Ordering::SeqCst);
+    }
+
     pub fn note_dirty_pages(&self) {
         // A checkpoint that was given up may have synced since the child began.
         self.doubt.lock().get_or_insert_with(Doubt::new).may_have_dirtied = true;
@@ -313,11 +330,12 @@ impl Disks {
         if let Some(lost) = &*lost {
             return Err(lost.clone().into());
         }
+        self.singly.sync()?;
         let Some(doubt) = self.doubt.lock().take() else { return Ok(()) };
         if !must_last && !doubt.may_have_dirtied {
             return Ok(());
         }
-        let synced = self.sync_used(&doubt).and_then(|used| match must_last {
+        let synced = self.sync_used(&doubt, must_last).and_then(|used| match must_last {
             true => other::sync_all(
                 used,
                 &doubt.outset,
@@ -337,13 +355,27 @@ impl Disks {
     }
 
     /// Returns their devices.
-    fn sync_used(&self, doubt: &Doubt) -> Result<BTreeSet<u64>> {
+    fn sync_used(&self, doubt: &Doubt, must_last: bool) -> Result<BTreeSet<u64>> {
+        let needs_whole_sync = must_last
+            && self.has_escaped.load(Ordering::SeqCst)
+            && std::env::var_os(TRUST_SYNCS).is_none_or(|it| it != "1");
         let (places, mut synced) = (self.places.lock().clone(), BTreeSet::new());
         for (device, path) in places {
             let listener = doubt.listeners.get(&device).and_then(Option::as_ref);
             let opened = listener.is_none().then(|| open_place(&path)).flatten();
             let Some(directory) = listener.or(opened.as_ref()) else { continue };
             disk::sync_file_system(directory).map_err(|error| LostWrite::at(&path, &error))?;
+            ensure!(
+                !needs_whole_sync
+                    || Proof::of(directory).has_whole_sync()
+                    || other::is_untouched(device, doubt.outset.at),
+                LostWrite(format!(
+                    "a child that could not be followed may have written to the file system of {}, \
+                     where only a sync of each file shows that it is on disk: use another, or set \
+                     {TRUST_SYNCS}=1 to go on without that proof",
+                    path.display()
+                ))
+            );
             // A server tells nothing of a directory that has been removed.
             synced.insert(directory.metadata().map_or(device, |it| it.dev()));
         }

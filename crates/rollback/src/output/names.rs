@@ -13,6 +13,7 @@ use tessellate_hostfs::{Location, disk, reopen_as_owner};
 use tessellate_sys::descriptor::take_write_error;
 
 use super::Output;
+use super::singly::within;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Names {
@@ -52,8 +53,7 @@ impl Names {
 
     /// For a rename or a link. The old names stay.
     pub fn add_alias(&mut self, from: &Location, to: &Location) {
-        let old = self.all.get(from).into_iter().chain(self.all.range(from.below()));
-        let new = Vec::from_iter(old.map(|name| name.moved(from, to)));
+        let new = Vec::from_iter(within(&self.all, from).map(|name| name.moved(from, to)));
         self.all.extend(new);
     }
 
