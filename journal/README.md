@@ -192,6 +192,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 
 - What was tried against each group of fixes: [adoption](reviews/adoption.md), [capacity](reviews/capacity.md), [children](reviews/children.md), [commit](reviews/commit.md), [durability](reviews/durability.md), [files-and-stores](reviews/files-and-stores.md), [identity](reviews/identity.md), [mapped](reviews/mapped.md), [memory](reviews/memory.md), [outside](reviews/outside.md), [progress](reviews/progress.md), [restore](reviews/restore.md), [same-command-and-outside](reviews/same-command-and-outside.md), [strangers](reviews/strangers.md), [streams](reviews/streams.md), [tests](reviews/tests.md)
 - [changed-tests](reviews/changed-tests.md): whether each test that changed for 0.3.0 is as strict
+- [outside-assumptions](reviews/outside-assumptions.md): what kernels, file systems and Slurm really promise, and why some files are synced one by one
 - [suspicions](reviews/suspicions.md): what came of the doubts that reading the code had raised
 - [suspected-losses](reviews/suspected-losses.md): the same for each loss or wrong answer that was suspected at 10ef0cda
 - [weakened-promises](reviews/weakened-promises.md): which of the promises that 0.2.0 had weakened are restored
