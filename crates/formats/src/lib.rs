@@ -59,6 +59,7 @@ kinds! {
     APPENDS: "(Key, Tail)" in "appends",
     IMPRINTS: "(Key, Imprint)" in "imprints",
     FRONTS: "(Key, Front)" in "fronts",
+    ADDED: "(Key, Added)" in "added",
     OUTPUT_NOTE: "Note" in "output-progress",
     TRANSCRIPT: "Mark" in "transcript",
     ERROR_ENTRY: "Entry" in "errors",

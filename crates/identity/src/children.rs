@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::{Kind, Location};
 
-use crate::{ANY_CHILD, Doings, Inputs, MOST_SEARCHES, Usage};
+use crate::{Doings, Inputs, MOST_SEARCHES, Usage};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Children {
@@ -43,9 +43,6 @@ impl Inputs {
         self.children.living -= 1;
         if self.children.living == 0 {
             self.settle(doings);
-            self.follow_childs_last_look();
-            // What they have overlooked is found again when the program ends.
-            let _ = self.moves_on(ANY_CHILD, doings);
         }
     }
 

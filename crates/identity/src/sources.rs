@@ -1,7 +1,9 @@
 //! An input may be read under a name that the job has given it, by a link or a rename. A command that
 //! is given again would find it under the first.
 
-use tessellate_hostfs::Location;
+use std::collections::BTreeSet;
+
+use tessellate_hostfs::{Location, Time, time};
 
 use crate::{Finding, Input, Inputs, describes_machine, regular_file_at};
 
@@ -48,10 +50,31 @@ impl Inputs {
         self.first_names.values().chain(self.used_up.keys()).filter(|it| !describes_machine(it))
     }
 
+    /// For a cut.
+    pub(crate) fn date_former_places(&mut self) {
+        let places = BTreeSet::from_iter(self.former_names().filter_map(|it| it.parent()));
+        let dated =
+            places.into_iter().map(Location::from).filter_map(|it| Some((changed_at(&it)?, it)));
+        self.former_places = dated.map(|(time, place)| (place, time)).collect();
+    }
+
+    /// Those of the former names that are free, in a directory that has changed since the cut. Nothing
+    /// shows whether a script has staged the inputs again, and left these out.
+    pub fn maybe_dropped(&self) -> impl Iterator<Item = &Location> {
+        self.former_names().filter(|it| it.symlink_metadata().is_err()).filter(|name| {
+            let place = name.parent().map(Location::from);
+            place.is_some_and(|it| changed_at(&it) != self.former_places.get(&it).copied())
+        })
+    }
+
     /// Whether it has taken away what had that name, and has read nothing there since.
     pub fn has_freed(&self, name: &Location) -> bool {
         (self.searches.finding(name) == Some(Finding::Lacking) || self.cleared.contains(name))
             && !self.has(name)
             && !self.former_files.contains_key(name)
     }
+}
+
+fn changed_at(place: &Location) -> Option<Time> {
+    place.examine().ok()?.map(|it| time(it.stx_ctime))
 }

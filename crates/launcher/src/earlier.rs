@@ -216,11 +216,13 @@ fn refuse_other_parameters(earlier: &JobRecord, now: &Recipe, site: &Site) -> Re
     if names.is_empty() || earlier.standing.saved.is_none() {
         return Ok(());
     }
+    let excuse = tessellate_rollback::ignoring(&names);
     let names = Vec::from_iter(names.iter().map(|it| format!("${}", it.display())));
     let output =
         earlier.recipe.output.as_ref().map(|it| format!(" and writes to {}", it.display()));
     bail!(
-        "the unfinished job in {} has another {}{}: {REMEDIES}",
+        "the unfinished job in {} has another {}{}: {REMEDIES}; if it makes no difference, \
+         set {excuse}",
         site.job_dir.as_ref().expect("a record needs one").display(),
         names.join(", "),
         output.unwrap_or_default()

@@ -1,6 +1,6 @@
 //! One launcher's time with a job: what it was given, and its place in the undo directory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
@@ -25,8 +25,6 @@ use crate::tracker::Tracker;
 pub struct Launch {
     pub settings: Settings,
     pub given: Given,
-    /// The job's threads that may be waiting for a name, so that no other need ask the ledger.
-    pub pollers: Mutex<BTreeSet<i32>>,
     pub locks: Locks,
     /// No thread has run since the last checkpoint, as when the members change.
     pub has_only_paused: Mutex<bool>,
@@ -92,7 +90,6 @@ impl Launch {
         Ok(Launch {
             given,
             settings,
-            pollers: Mutex::default(),
             locks: Locks::default(),
             has_only_paused: Mutex::default(),
             directory,

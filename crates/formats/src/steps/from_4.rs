@@ -7,6 +7,11 @@ pub const STEPS: &[Step] = &[
     // The record and the stores.
     Edit("JobRecord", |it| *it.at("lacks_facts") = Bool(true)),
     // What a repeated command is held to.
+    Step::Remove("Inputs", &["waits", "awaited"]),
+    Step::Zeroes("Inputs", &["former_places"]),
+    Edit("Finding::TriedOnce", |it| *it = crate::value::variant("Lacking", [])),
+    Edit("Finding::NotYet", |it| *it = crate::value::variant("Lacking", [])),
+    Step::Remove("Thread", &["polls_until"]),
     // The job's files.
     // Standard error.
     // Memory.

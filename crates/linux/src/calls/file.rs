@@ -104,10 +104,6 @@ pub enum FileCall {
     ReadMore,
     /// The transfer that was cut short will not go on.
     GiveUp,
-    /// The thread has worked since it looked in vain, so it is waiting for no name.
-    MovedOn,
-    /// It has computed for a while between its looks.
-    Computed,
     /// Must follow `Located`, with how many bytes the node has got. Gets `Data`, for the rest.
     ReadLocated { done: u64 },
     /// Gives back the end of this thread's last `Read`, which did not fit in the guest's memory.

@@ -17,7 +17,6 @@ mod messages;
 mod own_memory;
 mod own_use;
 mod paths;
-mod polls;
 mod socket;
 mod telling;
 mod timer;

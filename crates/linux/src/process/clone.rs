@@ -137,7 +137,6 @@ fn start_thread(cx: &mut Context, request: Request) -> SysResult {
     let _ = cx.machine.write_optional(request.id_in_parent(), &tid.0);
     let _ = cx.machine.write_optional(request.id_in_child(), &tid.0);
     let _ = cx.machine.write_optional(cx.thread.clear_on_clone, &0u64);
-    cx.note_work_handed_on();
     cx.machine.spawn(thread, cx.machine.vector_state(), ordinal);
     Ok(tid.0 as u64)
 }

@@ -91,7 +91,9 @@ impl Request<'_> {
         }
         let mapped = &self.files.mapped;
         self.will_serve(call)?;
-        self.note_progress(call)?;
+        if self.would_wait_for_ledger(call) {
+            return Err(Stop::WouldWait);
+        }
         if let Open { .. }
         | Pipe { .. }
         | NewSocket { .. }
@@ -132,7 +134,6 @@ impl Request<'_> {
                 self.with_table(|table| Ok(table.waiting_readers.remove(self.caller.thread)))?;
                 Ok(DONE)
             }
-            MovedOn | Computed => Ok(DONE),
             ReadLocated { done } => self.read_located(done),
             Unread { fd, at, ref bytes } => self.unread(fd, at, bytes),
             Write { fd, at, ref bytes, total } => self.write(fd, at, bytes, total),

@@ -30,7 +30,7 @@ impl Files {
             // These only look, wait or sync.
             | Read { .. } | Seek { .. } | Poll { .. } | EpollWait { .. } | Status(_) | FileSystem(_)
             | Access { .. } | ReadLink(_) | List { .. } | Attribute { .. } | WorkingDirectory
-            | Sync { .. } | SyncDisks { .. } | Advise { .. } | MovedOn | Computed
+            | Sync { .. } | SyncDisks { .. } | Advise { .. }
             // These go on with an earlier call.
             | ReadMore | ReadLocated { .. } | Unread { .. } | WriteMore(_) | GiveUp
             // These are our own, for mappings.

@@ -11,6 +11,7 @@ use tessellate_hostfs::{Time, examine_at, time};
 
 use super::{EVERYTHING, State};
 use crate::log::Deed;
+use crate::log::added::Added;
 use crate::log::front::Front;
 use crate::log::imprint::{Imprint, LARGEST_SUMMED, sum};
 use crate::saved::Mark;
@@ -35,6 +36,7 @@ pub struct Watch {
     /// Whether the job has written over any of its bytes.
     pub is_overwritten: bool,
     pub front: Front,
+    pub added: Option<Added>,
     /// The generation whose front the notes may have.
     pub front_noted_in: Option<Mark>,
     /// A write of the job's may have landed elsewhere than we thought.

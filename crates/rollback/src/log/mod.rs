@@ -3,6 +3,7 @@
 //! Records hold states, not operations. So a thing's state at a cut is its first record since that
 //! cut, and applying the log twice is the same as applying it once.
 
+pub mod added;
 pub mod appends;
 mod fence;
 mod frame;

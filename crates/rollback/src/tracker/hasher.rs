@@ -90,7 +90,7 @@ impl Tracker {
     }
 
     /// For a program that has ended. It waits for no hash, so a large input may be known only by its times.
-    pub fn final_inputs(&self) -> anyhow::Result<Inputs> {
+    pub fn final_inputs(&self) -> Inputs {
         let ledger = self.ledger.lock();
         let Ledger { names, touched, child_ran, .. } = &*ledger;
         let is_output = |name: &Location| {
@@ -102,7 +102,7 @@ impl Tracker {
             (ledger.inputs.clone(), Doings { touched, child_ran: *child_ran });
         let is_the_jobs = |it: &Location| touched.contains(it) || names.contains_key(it);
         inputs.refresh(Vec::new(), |it| is_the_jobs(it) && is_output(it), is_the_jobs, doings);
-        inputs.into_final(doings)
+        inputs.into_final()
     }
 
     /// Gives a checkpoint's inputs their hashes. It returns early if the epoch ends.

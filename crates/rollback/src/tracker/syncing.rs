@@ -113,7 +113,6 @@ impl Tracker {
 
     /// For when the program has ended, and nothing can write its files any more.
     pub fn sync_outputs(&self) -> Result<Vec<Output>> {
-        self.check_awaited()?;
         let ledger = self.ledger.lock();
         let written = ledger.named.values().filter(|file| file.state.lock().is_written);
         let written = Vec::from_iter(written.cloned());
