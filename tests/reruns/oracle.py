@@ -40,7 +40,7 @@ class World:
     def __init__(self, top: Path, case: Draw, program: Path, prefix: list[str]) -> None:
         self.top, self.place, self.case = top, top / "work", case
         self.command = shlex.join([*prefix, str(program), *case.steps])
-        self.variables = os.environ | {"XDG_STATE_HOME": str(top / "state")}
+        self.variables = os.environ | {"XDG_STATE_HOME": str(top / "state"), "TESSELLATE_IGNORE": "first:second"}
         furnish(self.place)
 
     def start(self, setting: Setting) -> None:
@@ -123,9 +123,6 @@ def judge(world: World, allowed: list[tuple[int, Files]]) -> str:
     if status != 125:
         wrong = sorted({name for name, _ in files.items() ^ allowed[0][1].items()})
         return "went on" if (status, files) in allowed else f"WRONG: status {status}, and other {wrong}"
-    # It seemed to be waiting for that file, so it has gone on until it showed otherwise.
-    if case.change == "add" and "so its answer is for the old ones" in world.errors():
-        return "halted"
     # Under --binary it may be another run, after which the script is not let succeed.
     if files != before and not (case.way == "binary" and (0, files) in allowed):
         return f"WRONG: the refusal changed {sorted({name for name, _ in files.items() ^ before.items()})}"

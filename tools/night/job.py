@@ -38,7 +38,7 @@ def move_in(binary: str, programs: dict[str, Path]) -> None:
     for place in "/tmp", "/var/tmp", "/run":
         sh("mount", "-t", "tmpfs", "-o", "size=8G,mode=755", "night", place)
     os.chdir("/tmp")
-    os.environ.update(TMPDIR="/tmp", XDG_STATE_HOME=str(SHARED / "state"), PATH=os.environ["PATH"] + ":/usr/sbin")
+    os.environ.update(TMPDIR="/tmp", TESSELLATE_IGNORE=str(STOP), XDG_STATE_HOME=str(SHARED / "state"), PATH=os.environ["PATH"] + ":/usr/sbin")
     for path, content in kept.items():
         path.write_bytes(content)
         path.chmod(0o755)

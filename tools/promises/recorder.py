@@ -55,6 +55,7 @@ class Recorder:
             self.cwd.mkdir()
             self.services.append(mount_remote(netfs, self.server, self.cwd))
         os.environ['XDG_STATE_HOME'] = str(self.disk.path / 'state')
+        os.environ['TESSELLATE_IGNORE'] = 'control/stop'
         self.input.write_bytes(array.array('Q', (i * 0x10001 for i in range(1 << 17))).tobytes())
         self.numbers = self.input.with_name('numbers')
         self.numbers.write_bytes(array.array('Q', range(100000)).tobytes())

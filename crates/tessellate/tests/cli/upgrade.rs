@@ -85,6 +85,7 @@ impl Job {
         let mut command = Command::new(binary.as_ref());
         command.args(line.split_whitespace().map(word)).current_dir(self.path(""));
         command.env("XDG_STATE_HOME", self.root.path().join("state")).stdin(Stdio::null());
+        command.env("TESSELLATE_IGNORE", "go:stop");
         command.env("SLURM_JOB_ID", "70001").env("SLURM_RESTART_COUNT", self.restarts.to_string());
         command.stdout(append(if is_launcher { "out" } else { "../said" }));
         Owned(command.stderr(append("../said")).spawn().unwrap())

@@ -73,7 +73,7 @@ impl Desk {
     fn prepare(&self, mut command: Command) -> Command {
         let search = format!("{}:/usr/bin:/bin", self.path("bin").display());
         command.current_dir(&self.0).env("PATH", search).env("HOME", self.0.path());
-        command.env_remove("XDG_STATE_HOME");
+        command.env_remove("XDG_STATE_HOME").env("TESSELLATE_IGNORE", "end:stop");
         command.stdin(Stdio::null()).stdout(Stdio::null()).process_group(0);
         drop(NoPanicIn(self.path("stderr")));
         let _ = fs::remove_file(self.path("stderr"));
