@@ -6,6 +6,8 @@
 
 **Cause.** The engine's `unlink` and the collector's are the same call, on the same kind of file, at the same time.
 
-**Open.** No rule can tell them apart: this case's history is also that of a collector who takes both results. There the job must go on, and must not bring the result back to be shipped twice. Counting such a loss as an engine's was the rule once, and four of five stops beside a shipper lost their work ([`stop-beside-a-shipper-loses-its-work`](stop-beside-a-shipper-loses-its-work.md)). An output that the command names is now never taken to be collected.
+**Before the fix.** No rule can tell them apart: this case's history is also that of a collector who takes both results. There the job must go on, and must not bring the result back to be shipped twice. Counting such a loss as an engine's was the rule once, and four of five stops beside a shipper lost their work ([`stop-beside-a-shipper-loses-its-work`](stop-beside-a-shipper-loses-its-work.md)). An output that the command names is now never taken to be collected.
+
+**Fix.** By [the rule](../failures/all-as-it-was.md), an output that others have taken counts for the job's life, whoever took it. The same command is refused.
 
 **Test.** `tests/bugs/cases/engines-deletion-passes-for-a-collectors`.

@@ -6,6 +6,8 @@
 
 **Cause.** restore/given.rs `regard_front` returns at once if the old front's length is 0. Only read.
 
-**Open.** To judge an empty front as any other was built, and this case then held. It was not kept: that also reaches every `>>` and every scheduler's log, and had been run on only three other cases. It is the fix left to try.
+**Before the fix.** To judge an empty front as any other was built, and this case then held. It was not kept: that also reaches every `>>` and every scheduler's log, and had been run on only three other cases. It is the fix left to try.
+
+**Fix.** By [the rule](../failures/all-as-it-was.md), what stood in front of the job's output is an input. Other bytes there, or none, have the command refused (`restore/begun.rs`).
 
 **Test.** `tests/bugs/cases/first-front-before-a-redirection-is-cut-off`.

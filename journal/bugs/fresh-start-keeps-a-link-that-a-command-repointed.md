@@ -6,6 +6,8 @@
 
 **Cause.** The job itself never changed that name, so restore/others.rs `may_be_unlogged_work` is not asked. Not confirmed.
 
-**Open.** No fix has been built. A fresh start could be refused if a command has changed a link that the job had followed.
+**Before the fix.** No fix has been built. A fresh start could be refused if a command has changed a link that the job had followed.
+
+**Fix.** A link that the job has followed is logged before a command changes it.
 
 **Test.** `tests/bugs/cases/fresh-start-keeps-a-link-that-a-command-repointed`.

@@ -6,6 +6,8 @@
 
 **Cause.** rollback/src/restore/restaged.rs `regard_new_fronts`: `ensure!(now == len)`. Read; the control fits.
 
-**Open.** To put the job's lines behind a front of any length was built, and [doubled lines that somebody had edited](edited-lines-pass-for-a-new-front.md). So the refusal is back. `resume` goes on.
+**Before the fix.** To put the job's lines behind a front of any length was built, and [doubled lines that somebody had edited](edited-lines-pass-for-a-new-front.md). So the refusal is back. `resume` goes on.
+
+**Fix.** None: the refusal is now [the rule](../failures/all-as-it-was.md), since each guess that let such a job go on gave a wrong answer elsewhere. The case checks the refusal, and the way on.
 
 **Test.** `tests/bugs/cases/longer-banner-in-a-log-refuses-the-command`.

@@ -6,6 +6,8 @@
 
 **Cause.** The `lseek` of a description that only writes is not noted.
 
-**Open.** glibc's `fopen(NAME, "a")` and Python's `open(NAME, "a")` make that very call for every log, and then answer `ftell` and `tell` from memory. So a program that uses the length makes the same calls as one that does not. To count it would refuse every job with a log to which its script or another job appends, and those are promised to go on.
+**Before the fix.** glibc's `fopen(NAME, "a")` and Python's `open(NAME, "a")` make that very call for every log, and then answer `ftell` and `tell` from memory. So a program that uses the length makes the same calls as one that does not. To count it would refuse every job with a log to which its script or another job appends, and those are promised to go on.
+
+**Fix.** A seek to the end counts as `stat` does.
 
 **Test.** `tests/bugs/cases/rerun-misses-the-end-of-a-file-opened-to-append`.

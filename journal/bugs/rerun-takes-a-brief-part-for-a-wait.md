@@ -6,6 +6,8 @@
 
 **Cause.** A thread that has only looked and slept is taken to be waiting, and the same command is promised to go on if its file has come.
 
-**Open.** This program makes the very calls of one that waits for both files, and prints a constant. They differ only in a register. So no rule can refuse the one and go on with the other.
+**Before the fix.** This program makes the very calls of one that waits for both files, and prints a constant. They differ only in a register. So no rule can refuse the one and go on with the other.
+
+**Fix.** By [the rule](../failures/all-as-it-was.md), only a name that the user has declared may come late.
 
 **Test.** `tests/bugs/cases/rerun-takes-a-brief-part-for-a-wait`.

@@ -6,6 +6,8 @@
 
 **Cause.** restore/restaged.rs:94-102 `refuse_dropped_inputs` takes any moved or removed file for an input, read or not. Only read.
 
-**Open.** The log does not say whether the job had read the file, and one that it has moved may be read later. Without the refusal, [an empty input gets the old one's answer](empty-new-input-gives-way-to-the-old.md), which is worse. `resume` goes on.
+**Before the fix.** The log does not say whether the job had read the file, and one that it has moved may be read later. Without the refusal, [an empty input gets the old one's answer](empty-new-input-gives-way-to-the-old.md), which is worse. `resume` goes on.
+
+**Fix.** None: the refusal is now [the rule](../failures/all-as-it-was.md), since each guess that let such a job go on gave a wrong answer elsewhere. The case checks the refusal, and the way on.
 
 **Test.** `tests/bugs/cases/scripts-touch-refuses-a-fresh-start`.

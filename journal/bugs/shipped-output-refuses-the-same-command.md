@@ -6,6 +6,8 @@
 
 **Cause.** rollback/src/tracker/losses.rs `taken_outputs`, `ENGINES_LEAD`; restore/inputs.rs `refuse_taken_outputs`. Only read.
 
-**Open.** This is the cost of [`output-deleted-long-before-a-stop-does-not-come-back`](output-deleted-long-before-a-stop-does-not-come-back.md), which was a wrong answer, so that fix stays. Only a descriptor would tell a move from a deletion, and one for every output would hold the room of all that a collector copies and deletes. `resume` and a requeue go on.
+**Before the fix.** This is the cost of [`output-deleted-long-before-a-stop-does-not-come-back`](output-deleted-long-before-a-stop-does-not-come-back.md), which was a wrong answer, so that fix stays. Only a descriptor would tell a move from a deletion, and one for every output would hold the room of all that a collector copies and deletes. `resume` and a requeue go on.
+
+**Fix.** None: the refusal is now [the rule](../failures/all-as-it-was.md), since each guess that let such a job go on gave a wrong answer elsewhere. The case checks the refusal, and the way on.
 
 **Test.** `tests/bugs/cases/shipped-output-refuses-the-same-command`.

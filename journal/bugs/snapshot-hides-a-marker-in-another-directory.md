@@ -6,6 +6,8 @@
 
 **Cause.** With no witness, only the working directory and the job's own are searched for a forgotten run's names.
 
-**Open.** The snapshot has every record of ours, so the note is the very file that an input would be, had the user staged it there during the stop. That must go on. A halt at each read of a file from that time was built. This case then held, but a sound job halted too, over an input that its user had written during the stop.
+**Before the fix.** The snapshot has every record of ours, so the note is the very file that an input would be, had the user staged it there during the stop. That must go on. A halt at each read of a file from that time was built. This case then held, but a sound job halted too, over an input that its user had written during the stop.
+
+**Fix.** With no witness, to read a file from the time of the stop halts the job, as to write it did.
 
 **Test.** `tests/bugs/cases/snapshot-hides-a-marker-in-another-directory`.

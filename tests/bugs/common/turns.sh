@@ -23,3 +23,10 @@ finish() {
   [ $status != 125 ] || holds "the job halted: $(tail -n 1 "$dir/err")"
   [ $status = 0 ] || unsure "status $status"
 }
+# is_refused WORDS: the run that has just been started must be refused with those, and name `resume`.
+is_refused() {
+  ends 40 $job || unsure "the job did not end"
+  [ $status = 125 ] && grep -F -- "$1" "$dir/err" | grep -q 'tessellate resume' || bug "status $status in place of a refusal: $(tail -n 1 "$dir/err")"
+}
+# The run that has just been started must succeed.
+succeeds() { ends 40 $job && [ $status = 0 ] || bug "it did not go on, with status $status: $(tail -n 1 "$dir/err")"; }

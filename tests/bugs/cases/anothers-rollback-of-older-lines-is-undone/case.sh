@@ -11,7 +11,9 @@ for header in '' header; do
   within 40 grep -qx two ../said && "$ts" checkpoint "$dir/second" && pass two three && within 40 grep -qx four ../said || unsure "the second job did not append"
   begin 'append lines first' 'meet one'
   save_at one; kill_launcher; kill -9 $other; wait $other; rm ../signs/three ../said
-  "${second[@]}" >/dev/null 2>../said & other=$!
+  # It first appended there after its checkpoint, so the other job's line could be a script's.
+  "${second[@]}" >/dev/null 2>../said; [ $? = 125 ] && grep -q 'tessellate resume' ../said || bug "the second job was not refused: $(cat ../said)"
+  "$ts" resume "$dir/second" >/dev/null 2>../said & other=$!
   within 40 grep -qx three ../said || unsure "the second job did not go on: $(cat ../said)"
   pass one; run; ends 40 $job || unsure "the job did not end"; first=$status
   pass three four; ends 40 $other && [ $status = 0 ] || unsure "the second job did not finish"

@@ -1,6 +1,6 @@
 # Class: wrong-answer
 # Needs: an ordinary fault
-# Promise: `same-command`: what a script has written anew in front of the job's output stays if it has its old length. Otherwise the command is refused.
+# Promise: `same-command`: if a script has written other bytes in front of the job's output, they stay, and the command is refused.
 # Happens: As `old-front-comes-back-before-appended-output` and `fresh-start-brings-back-the-scripts-old-front`, with a checkpoint and without, and with a longer result too.
 # Control: The step gives the same result, or is not run again.
 needs perl
@@ -19,8 +19,9 @@ trial() { # The script, whether there is a checkpoint, its second result, and th
 for when in afresh saved; do
   for script in appending sharing; do
     trial $script $when 11 "0 11 one two"
-    # With no checkpoint, a file that is appended to may as well have been trimmed, and have the job's lines.
-    if [ $script.$when = appending.afresh ]; then trial $script $when 22 "125 22"; else trial $script $when 22 "0 22 one two"; fi
+    trial $script $when 22 "125 22"
+    $script 11 & job=$!
+    ends 40 $job && [ "$status $(xargs <report)" = "0 11 one two" ] || bug "$script, $when: status $status with the first result again"
     trial $script $when 3333 "125 3333"
   done
   trial appending $when nothing "0 11 one two"

@@ -15,6 +15,7 @@
 # Repeats: 3 of 3 runs; the control 0 of 3.
 . "$here/turns.sh"
 step() { [ -n "${CONTROL:-}" ] || front=$1; printf %s "${front:+$front$'\n'}" >report; }
+other_front() { [ -n "${CONTROL:-}" ] || { step B; run; is_refused report; [ "$(cat report)" = B ] || bug "the refusal left $(xargs <report)"; }; }
 wrong=
 for how in ${HOW:-back killed filled late}; do
   rm -rf report ../signs/* "$dir/job"
@@ -24,14 +25,14 @@ for how in ${HOW:-back killed filled late}; do
   if [[ $how = late || $how = grown ]]; then save_at 0; pass 0; at a; kill_launcher; else pass 0; at a; stop; fi
   pass a; : >"$dir/err"
   case $how in
-    back) step B; run; at b; stop; step A; pass b; run ;;
-    killed) step B; run; at b; kill_launcher; pass b; resume ;;
+    back) other_front; step A; pass b; run ;;
+    killed) other_front; step A; run; at b; kill_launcher; pass b; resume ;;
     filled | late) step BB; pass b; run ;;
     grown) step $'A\nB'; pass b; run ;;
     emptied) step ""; pass b; run ;;
   esac
   ends 40 $job || unsure "it did not end"
-  [[ $status = 125 || "$status $(xargs <report)" = "0 $(xargs <<<"$front one two")" ]] || wrong+=" $how: $status '$(xargs <report)';"
+  [[ $status = 125 && $how != back && $how != killed || "$status $(xargs <report)" = "0 $(xargs <<<"$front one two")" ]] || wrong+=" $how: $status '$(xargs <report)';"
 done
 [ -z "$wrong" ] || bug "another front:$wrong"
 holds "each front is the script's last, or the command is refused"
