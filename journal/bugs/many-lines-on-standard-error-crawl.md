@@ -6,6 +6,6 @@
 
 **Cause.** streams/errors.rs `Notes::save` syncs before each write, under a lock that all threads share. Read, and confirmed by the control.
 
-**Open.** This is the cost of the fix for [`power-loss-repeats-standard-error`](power-loss-repeats-standard-error.md), which was a wrong answer, so that is kept. Nothing else was built. One synced note could cover a stretch of writes to come.
+**Fix.** Only the first note after each cut is synced: see [the rule](../failures/standard-error.md). A run with 2,000 lines makes 62 syncs in all, and made 2,126.
 
 **Test.** `tests/bugs/cases/many-lines-on-standard-error-crawl`.

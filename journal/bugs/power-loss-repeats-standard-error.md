@@ -6,8 +6,6 @@
 
 **Cause.** crates/streams/src/errors.rs notes each write first, but without a sync.
 
-**Fix.** The note is synced before each write. A note of whole stretches, synced ahead, would not show which of their bytes are the job's.
-
-**Cost.** Each write to a file on standard error waits for the job's disk, also while that is busy with a checkpoint. On a local virtual disk, 10,000 lines took 7.2 s in place of 1.0 s. A pipe has no such cost, and nor has `2>&1` into standard output's file.
+**Fix.** At first the note was synced before each write, which [crawled](many-lines-on-standard-error-crawl.md). Now only the first after a cut is, and after a reboot the lines that follow the last note are not given again: see [the rule](../failures/standard-error.md).
 
 **Test.** `tests/bugs/cases/power-loss-repeats-standard-error`.

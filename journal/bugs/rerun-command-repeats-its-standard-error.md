@@ -6,6 +6,10 @@
 
 **Cause.** crates/streams/src/errors.rs notes only the writes that pass through the launcher.
 
-**Open.** Taking back all that the file has gained while a command ran was built. This case then held, but a line that another process had appended meanwhile was blanked too, which is lost data. The file does not show who wrote a line. To know, each command would have to stop at every write, or get a pipe in place of the file.
+**Tried.** Taking back all that the file has gained while a command ran. That blanked another process's line too, which is lost data.
+
+**Fix.** The same, but the lines are first set aside, and a warning says where: see [the rule](../failures/standard-error.md).
+
+**Cost.** Another process's lines may have to be fetched from that copy.
 
 **Test.** `tests/bugs/cases/rerun-command-repeats-its-standard-error`.

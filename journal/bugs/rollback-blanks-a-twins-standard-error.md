@@ -6,6 +6,10 @@
 
 **Cause.** crates/streams/src/errors.rs knows the job's writes by their place and bytes.
 
-**Open.** Sparing a file that is younger than the job's last note was built. This case then held, but one line that the script appends after the failure makes the file younger too, and the job's count then came twice. A file that was rewritten with the same bytes differs from the job's own only in its time.
+**Tried.** Sparing a file that is younger than the job's last note. One line that the script appends after the failure makes the file younger too, and the job's count then came twice.
+
+**Fix.** No launcher blanks an earlier one's lines. It leaves out their repeats: see [the rule](../failures/standard-error.md).
+
+**Cost.** A line that comes out differently stays in both forms.
 
 **Test.** `tests/bugs/cases/rollback-blanks-a-twins-standard-error`.

@@ -6,6 +6,6 @@
 
 **Cause.** crates/streams/src/errors/copy.rs keeps no copy that large, and the shell empties the file before the launcher starts.
 
-**Open.** No fix is possible. The shell has destroyed the only copy before the launcher starts, and there was no room for another. To refuse the command would bring nothing back, and would end a job for the sake of its log, though the manual says that standard error may be anything.
+**Fix.** The same command is refused, so no run ends with status 0 and without the count. The shell has destroyed the only copy, as it would natively, and a fresh start says it all again. `resume` goes on without it, and warns.
 
 **Test.** `tests/bugs/cases/same-command-empties-a-log-that-had-no-room`.

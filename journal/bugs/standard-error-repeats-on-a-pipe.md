@@ -6,6 +6,8 @@
 
 **Cause.** Standard error is written at once, and a pipe's reader cannot be made to forget.
 
-**Open.** No fix is possible while standard error is written at once, as the manual has always said. After a rollback the program may say the same, say something else, or say nothing, so bytes that have been delivered may belong to no run that finishes. To leave out what comes again would mend only the first of those, and would hide from a terminal that the work is being done again. Holding it until a checkpoint is exact, and `2>&1` into standard output's pipe does that already.
+**Fix.** A line that the pipe has had from an undone attempt stands for the next one like it: see [the rule](../failures/standard-error.md). This was first thought not worth having, since it cannot take back a line that comes out differently.
+
+**Cost.** Such a line is there in both forms. A terminal shows no progress while work is done again.
 
 **Test.** `tests/bugs/cases/standard-error-repeats-on-a-pipe`.

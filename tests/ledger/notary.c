@@ -36,7 +36,8 @@ void call_notary(int port, uint64_t secret) {
     if (line.silent_rounds) return (void)line.silent_rounds--;
     if (!line.fd) dial(port);
     while (!trade_receipts()) {
-        dprintf(STDERR_FILENO, "ledger reset\n");
+        // After a rollback, the same line would be left out.
+        dprintf(STDERR_FILENO, "ledger reset %llx\n", __builtin_ia32_rdtsc());
         hang_up();
         dial(port);
     }

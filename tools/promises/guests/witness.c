@@ -100,11 +100,11 @@ static void talk(void) {
     if (server < 0) {
       struct sockaddr_in to = {AF_INET, htons(port), {inet_addr("10.94.255.1")}};
       server = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-      if (connect(server, (void *)&to, sizeof to)) { dprintf(2, "RESET connect %d\n", errno); usleep(100000); continue; }
+      if (connect(server, (void *)&to, sizeof to)) { dprintf(2, "RESET connect %d %lx\n", errno, fresh()); usleep(100000); continue; }
     }
     long r = send(server, sent, n, MSG_NOSIGNAL);
     if (r == n) r = recv(server, got, n, MSG_WAITALL);
-    if (r < 0) { dprintf(2, "RESET %d\n", errno); continue; }
+    if (r < 0) { dprintf(2, "RESET %d %lx\n", errno, fresh()); continue; }
     KEEP("sockets", r == n && !memcmp(sent, got, n), "%ld bytes came back for step %lu", r, out_step - 1);
     return;
   }
@@ -236,7 +236,7 @@ int main(int argc, char **argv) {
   stopping = 1;
   for (long t = 1; t < T; t++) { void *chain; KEEP("locks", !pthread_join(threads[t], &chain) && (u64)chain == per[t].chain, "join"); }
   if (forks) end_child();
-  dprintf(2, "SIGNALS %d\n", signals);
+  dprintf(2, "SIGNALS %d %lx\n", signals, fresh());
   emit_end();
   return status;
 }

@@ -40,8 +40,12 @@ impl Request<'_> {
         self.settle(file.kind, true, || destination(&file, at, total))?;
         // Otherwise the caller comes back with the rest, as a write of its own.
         let is_long = len < total && matches!(file.kind, Kind::Regular(_));
+        let is_standard_error = self.files.host_of_errors(&file).is_some();
         if !is_long {
             let write = || match file.file_type {
+                FileType::Socket if is_standard_error && file.is_byte_stream() => {
+                    self.sending(&file, None, || self.files.write(&file, at, bytes))
+                }
                 FileType::Socket if at == Position::Current => {
                     self.send(&file, bytes, len == total, None, &[], 0)
                 }
@@ -51,7 +55,8 @@ impl Request<'_> {
             let count = self.files.note_failure(&file, count)?;
             return Ok(FileReply::Written { count, more: false });
         }
-        let write = if appends(&file)? {
+        // Lines that are left out of standard error take no room there.
+        let write = if appends(&file)? || is_standard_error {
             drop(turn);
             LongWrite::Appended { file, at, bytes: Vec::new(), total }
         } else {

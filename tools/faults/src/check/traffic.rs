@@ -24,7 +24,7 @@ pub fn check(history: &[Entry], report: &mut Report) {
                 }
                 may_repeat = may_reset;
             }
-            Event::Stderr { line, .. } if line == "ledger reset" && !may_repeat => {
+            Event::Stderr { line, .. } if line.starts_with("ledger reset") && !may_repeat => {
                 report.breach(Promise::TrafficStands, format!("a connection was lost at {at:.3}"));
             }
             _ => {}

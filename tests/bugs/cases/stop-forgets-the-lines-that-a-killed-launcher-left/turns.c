@@ -1,0 +1,1 @@
+../recovery-hides-a-deleted-output-from-the-stop/turns.c
