@@ -8,4 +8,6 @@
 
 **No fix is known.** `resume DIR > FILE` has the shell empty a finished job's output. `resume` puts it back if the launcher was lost after the exit and had room for a copy, within `ulimit -f`. Otherwise it gives 125. The shell empties the file before `resume` starts. Use `>>` with `resume`.
 
+**Natively** the shell does the same to any command: [`natively-a-redirection-empties-a-finished-output`](natively-a-redirection-empties-a-finished-output.md).
+
 **Test.** `tests/bugs/cases/resume-empties-an-output-at-the-last-instant`.
