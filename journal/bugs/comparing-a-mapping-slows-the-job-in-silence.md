@@ -6,8 +6,6 @@
 
 **Cause.** Each such call compares the pages that the job holds, as it must.
 
-**Fix.** Once calls have waited 10 s in all for one file, a warning names it, and says to use a copy. That avoids the cost; the warning alone does not.
-
-**Cost.** None.
+**Fix.** At first a warning named the file. Now the job halts, and names the word with which it goes on at full speed: see [the rule](../linux/stores-that-alter-no-time.md).
 
 **Test.** `tests/bugs/cases/comparing-a-mapping-slows-the-job-in-silence`.

@@ -6,7 +6,9 @@
 
 **Cause.** files/mapped/watch.rs: `is_old_news` takes the job's own write for news, and is false for `Found { read: None }`, so each call compares all pages. Read, and confirmed by the control.
 
-**Open.** It is the cost of mending [a wrong answer](another-users-store-goes-unseen-by-a-poller.md), so that fix stays. The same warning comes, and a copy of the table avoids it. No fix has been built.
-To spare every file that only the job's user can write would miss a word that another process of that user passes on. Left to try: spare a file whose last change is known to be the job's, and judge `fstat` and a seek as a read is.
+**Fix.** A read that gives back only the job's own bytes is no news, and `fstat` and a seek are judged by their file's age, as a read is: see [the rule](../linux/stores-that-alter-no-time.md).
+To spare every file that only the job's user can write would miss a word that another process of that user passes on.
+
+**Cost.** The job's writes are hashed once calls keep comparing a mapping.
 
 **Test.** `tests/bugs/cases/own-scratch-file-crawls-beside-anothers-mapping`.

@@ -6,6 +6,6 @@
 
 **Cause.** There a store through a mapping need not alter a time, and a lease cannot tell the job's own descriptor from another's. So the file counts as changed at every look.
 
-**Open.** No fix has been built. To trust the times unless `/proc` shows another process's mapping would end the crawl, but that search is seconds old and sees no other user. It would turn a slow job into a stale read.
+**Fix.** The job halts after 10 s of that, and names the word for `TESSELLATE_IGNORE` with which the times are trusted: see [the rule](../linux/stores-that-alter-no-time.md). To trust them unasked would turn a slow job into a stale read.
 
 **Test.** `tests/bugs/cases/private-mapping-of-a-changed-file-on-tmpfs-crawls`.

@@ -28,13 +28,10 @@ pub fn has_telling_times(file: &Description) -> bool {
     fstatfs(file).is_ok_and(|it| TELLING_FILE_SYSTEMS.contains(&it.f_type))
 }
 
-/// Whether any process, the job included, has the file open or mapped to write. `None` if the kernel
-/// will not say, as for another user's file.
-pub fn has_writer(file: &Description) -> Option<bool> {
-    match Lease::probe(file.as_fd()) {
-        Ok(()) => Some(false),
-        Err(error) => (error.kind() == std::io::ErrorKind::WouldBlock).then_some(true),
-    }
+/// Whether a lease shows that no process, the job included, has the file open or mapped to write. None
+/// is to be had for another user's file, and a server's would not speak for other machines.
+pub fn has_no_writer(file: &Description) -> bool {
+    !disk::may_be_remote(file) && Lease::probe(file.as_fd()).is_ok()
 }
 
 /// Makes anybody's next store through a mapping alter the file's times. Returns whether it could.
@@ -50,5 +47,5 @@ pub fn show_next_store(job: &OriginState, file: &Description) -> bool {
             false
         }
     };
-    has_telling_times(file) && (has_writer(file) == Some(false) || sync())
+    has_telling_times(file) && (has_no_writer(file) || sync())
 }
