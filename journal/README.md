@@ -32,6 +32,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [unlike-linux-in-silence](linux/unlike-linux-in-silence.md): children's ids and time-outs, late timers, wrappers, and the host's own limits
 - [old-c-libraries](linux/old-c-libraries.md): calls whose refusal a C library hides
 - [refusals](linux/refusals.md): which refused calls may return, and why the rest halt
+- [stores-that-alter-no-time](linux/stores-that-alter-no-time.md): comparing a mapping unless there is proof, and halting in place of a crawl
 - [sharing-mapped-files](linux/sharing-mapped-files.md): halting on a changed page, saving before telling, and one queue for writes
 
 ## Connections and processes
@@ -53,6 +54,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [stops-and-old-directories](failures/stops-and-old-directories.md): a hang-up, the same command again, and a job directory from a backup
 - [latent-damage](failures/latent-damage.md): checking what a commit builds on, scrubbing, and getting over a panic
 - [file-rollback](failures/file-rollback.md): returning files to the checkpoint along with memory
+- [standard-error](failures/standard-error.md): written at once, with no repeats and no sync for each line
 - [file-identity](failures/file-identity.md): new inodes that look like the old ones, and a million files without a descriptor each
 - [restorable-checkpoints](failures/restorable-checkpoints.md): failing the checkpoint and not the recovery, and a guest that holds every kind of state
 - [without-the-undo-log](failures/without-the-undo-log.md): why a job then halts, and why a salvage needs every store
