@@ -61,6 +61,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [doubtful-bytes-and-links](failures/doubtful-bytes-and-links.md): a rollback that destroys no doubtful byte, and imitates no link
 - [files-beside-others](failures/files-beside-others.md): knowing who wrote a file, and a rollback that undoes only what the job did
 - [same-command](failures/same-command.md): what a repeated command is held to
+- [all-as-it-was](failures/all-as-it-was.md): one rule and a list of words, in place of guesses about waits, fronts, collectors and names
 - [reruns](failures/reruns.md): the differences that it missed, and an oracle for them
 - [failed-disks](failures/failed-disks.md): leaving out a dead, stuck or slow store
 - [renewing-the-rolls](failures/renewing-the-rolls.md): which stores a successor needs, after a dead disk, a drain or a loss
