@@ -91,7 +91,7 @@ pub fn describe(table: &Table, caller: Caller, usage: Usage) -> Box<Description>
         group,
         session,
         threads: own.threads.len() as u32,
-        resident_bytes: usage.resident_bytes,
+        resident_bytes: usage.dirty_bytes(),
         children_cpu: own.children_cpu,
         system_names: [
             names.sysname(),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct Usage {
     pub cpu: Duration,
     pub resident_bytes: u64,
-    /// Those of them that are clean, or copies. They are counted only during a fork.
+    /// Those of them that are clean, or copies.
     pub spare_bytes: u64,
     pub peak_resident_bytes: u64,
     /// The most that was seen at a heartbeat.
@@ -38,6 +38,13 @@ impl Overhead {
 pub struct Capacity {
     pub cores: u32,
     pub memory_bytes: u64,
+}
+
+impl Usage {
+    /// The memory that cannot be dropped. Summed over the nodes, it counts no page twice.
+    pub fn dirty_bytes(&self) -> u64 {
+        self.resident_bytes.saturating_sub(self.spare_bytes)
+    }
 }
 
 impl Sum for Usage {

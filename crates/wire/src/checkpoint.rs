@@ -112,7 +112,7 @@ pub struct NodeImage {
     pub heap: Span,
     /// Its share of what the process has used since the job began.
     pub cpu_time: Duration,
-    /// Its share of the most memory in this epoch, and the whole job's most before that.
+    /// Its share of the process's memory at the cut, and the whole process's most as far as it knows.
     pub peak_bytes: u64,
     pub earlier_peak_bytes: u64,
 }

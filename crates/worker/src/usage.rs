@@ -49,27 +49,31 @@ pub struct Accounting {
     threads: &'static ThreadTable,
     /// What the process used in the epochs before this one.
     pub earlier_cpu_time: Mutex<Duration>,
-    pub earlier_peak_bytes: Mutex<u64>,
     peak_overhead: Mutex<Overhead>,
 }
 
 impl Accounting {
     pub fn new(memory: &'static Memory, threads: &'static ThreadTable) -> Accounting {
-        let (earlier_cpu_time, earlier_peak_bytes, peak_overhead) = Default::default();
-        Accounting { memory, threads, earlier_cpu_time, earlier_peak_bytes, peak_overhead }
+        let (earlier_cpu_time, peak_overhead) = Default::default();
+        Accounting { memory, threads, earlier_cpu_time, peak_overhead }
     }
 
     /// For the guest, whose CPU clock must not go back when it is restored.
     pub fn lifetime_usage(&self) -> Usage {
-        Usage { cpu: self.threads.own_cpu_time() + *self.earlier_cpu_time.lock(), ..self.usage() }
+        let cpu = self.threads.own_cpu_time() + *self.earlier_cpu_time.lock();
+        Usage { cpu, ..self.memory.share_of_footprint() }
     }
 
-    /// In this epoch.
+    /// Completes the merged [`Accounting::lifetime_usage`] of all nodes.
+    pub fn with_peak(&self, sum: Usage) -> Usage {
+        self.memory.footprint.note_count(sum)
+    }
+
+    /// In this epoch, and with the copies of other nodes' pages.
     pub fn usage(&self) -> Usage {
         let (resident, peak) = self.memory.frames.resident_and_peak();
-        let dirty = if self.threads.is_forking() { self.memory.dirty_frames() } else { resident };
         Usage {
-            spare_bytes: resident.saturating_sub(dirty) * PAGE_SIZE,
+            spare_bytes: resident.saturating_sub(self.memory.dirty_frames()) * PAGE_SIZE,
             cpu: self.threads.cpu_time(),
             resident_bytes: resident * PAGE_SIZE,
             peak_resident_bytes: peak * PAGE_SIZE,

@@ -97,10 +97,14 @@ fn weight(reply: &PeerReply) -> u32 {
 }
 
 fn merge(one: PeerReply, other: PeerReply) -> PeerReply {
-    use PeerReply::{Ack, Mapping, Touched, Usage};
+    use PeerReply::{Ack, Mapping, Room, Touched, Usage};
     match (one, other) {
         (Ack, Ack) => Ack,
-        (Usage(a), Usage(b)) => Usage([a, b].into_iter().sum()),
+        (Usage(a), Usage(b)) => {
+            let peak_resident_bytes = a.peak_resident_bytes.max(b.peak_resident_bytes);
+            Usage(tessellate_types::Usage { peak_resident_bytes, ..[a, b].into_iter().sum() })
+        }
+        (Room(a), Room(b)) => Room([a, b].concat()),
         (Mapping(Reply::Regions(a)), Mapping(Reply::Regions(b))) => {
             Mapping(Reply::Regions([a, b].concat()))
         }

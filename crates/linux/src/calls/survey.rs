@@ -21,4 +21,6 @@ pub struct Survey {
     pub thread_cpu: Duration,
     pub regions: Vec<Region>,
     pub heap: Span,
+    /// Bytes of addresses and of data, without what is only set aside for the heaps and the first stack.
+    pub sizes: [u64; 2],
 }

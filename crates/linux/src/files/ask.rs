@@ -57,6 +57,7 @@ pub fn conclude(
             let survey = Survey {
                 usage: machine.usage(),
                 thread_cpu: machine.thread_cpu_time(),
+                sizes: crate::memory::apparent_sizes(machine, &regions),
                 regions,
                 heap: machine.heap(),
             };

@@ -83,6 +83,14 @@ pub fn count_bytes(machine: &mut dyn Machine) -> Option<u64> {
     are_mapped(machine).then(|| reports(machine).map(|it| count(machine, it)).sum())
 }
 
+/// As [`count_bytes`], but it only looks.
+pub fn reported_bytes(machine: &mut dyn Machine) -> Option<u64> {
+    let pages = |machine: &mut dyn Machine, [at, _]: [u64; 2]| {
+        u64::from(machine.read_value::<u32>(Addr(at)).unwrap_or(0))
+    };
+    are_mapped(machine).then(|| reports(machine).map(|it| pages(machine, it) * PAGE_SIZE).sum())
+}
+
 fn reports(machine: &mut dyn Machine) -> impl Iterator<Item = [u64; 2]> + use<> {
     let count: u16 = machine.read_value(Addr(REPORTING_HEAPS)).unwrap_or(0);
     (1..=count).map(report_addresses)

@@ -22,7 +22,7 @@ mod shared_files;
 pub use children::{own_regions, unmap_abandoned, unmap_program};
 pub use generated::check_all_code;
 pub use heaps::advise_heaps;
-pub use limits::{note_heap_growth, note_limit};
+pub use limits::{apparent_sizes, note_heap_growth, note_limit};
 pub use locks::lock_future;
 pub use shared_files::{
     around_lock, insist, is_seen_privately, read_changed_files, read_files_afresh,

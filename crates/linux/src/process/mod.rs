@@ -68,7 +68,7 @@ crate::table::syscall_table! {
     partial getrlimit => resources::getrlimit, "As `prlimit64`.";
     partial setrlimit => resources::setrlimit, "As `prlimit64`.";
     partial prlimit64 => resources::prlimit, "Only the caller's. Limits start as the launcher's and pass to children; `RLIMIT_MEMLOCK` and `RLIMIT_NPROC` are not enforced on the program, and are named when it lowers one. `RLIMIT_AS` and `RLIMIT_DATA` are enforced once it lowers them. If it is the heaps of our allocator that pass such a limit, the job halts: with `--no-allocator` the program is refused, as on Linux. `RLIMIT_CPU` is enforced once the program lowers it, but not on a forked child. A lower `RLIMIT_STACK` does not shrink the running stack.";
-    partial getrusage => resources::getrusage, "CPU time, all counted as user time, and peak memory, summed over the nodes. If it is called often, other threads' shares may be 0.3 s old, as in `clock`.";
+    partial getrusage => resources::getrusage, "CPU time, all counted as user time, and peak memory, in which each page counts once. If it is called often, other threads' shares may be 0.3 s old, as in `clock`.";
     partial times => resources::times, "The program's CPU time is all counted as user time.";
     partial sysinfo => resources::sysinfo, "The cluster's memory. No load average or swap.";
     full getrandom => resources::getrandom;

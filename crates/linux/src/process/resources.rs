@@ -108,7 +108,10 @@ pub fn getrusage(cx: &mut Context, who: i32, to: Addr) -> SysResult {
             let usage = cx.machine.recent_usage();
             usage_record(all_user(usage.cpu), usage.peak_resident_bytes)
         }
-        libc::RUSAGE_THREAD => usage_record(all_user(cx.machine.thread_cpu_time()), 0),
+        libc::RUSAGE_THREAD => {
+            let peak = cx.machine.recent_usage().peak_resident_bytes;
+            usage_record(all_user(cx.machine.thread_cpu_time()), peak)
+        }
         libc::RUSAGE_CHILDREN => usage_record(describe(cx)?.children_cpu, 0),
         _ => return Err(Errno::EINVAL.into()),
     };

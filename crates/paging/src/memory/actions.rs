@@ -18,6 +18,8 @@ pub struct Actions {
     pub(super) arrivals: usize,
     /// Otherwise each is done within its step.
     pub(super) gathers_shootdowns: bool,
+    /// See [`Memory::adopt`].
+    pub(super) is_desperate: bool,
 }
 
 impl Actions {

@@ -15,6 +15,8 @@ pub struct Frames {
     peak_resident: AtomicU64,
     /// A reservation has failed since the evictor last looked.
     stuck: AtomicBool,
+    /// See [`Room::is_exhausted`](tessellate_policy::Room::is_exhausted).
+    searched: AtomicBool,
     pub evictor: OnceLock<Thread>,
 }
 
@@ -26,15 +28,20 @@ impl Frames {
             resident: AtomicU64::new(0),
             peak_resident: AtomicU64::new(0),
             stuck: AtomicBool::new(false),
+            searched: AtomicBool::new(false),
             evictor: OnceLock::new(),
         }
     }
 
     pub fn reserve(&self, least: u32, most: u32) -> Result<u32, NoRoom> {
+        self.reserve_for(Urgency::Stuck, least, most)
+    }
+
+    pub fn reserve_for(&self, urgency: Urgency, least: u32, most: u32) -> Result<u32, NoRoom> {
         let mut granted = 0;
         let before = self.reserved.fetch_update(Relaxed, Relaxed, |reserved| {
             // The last frames are kept for pages that are needed, not just wanted.
-            let spare = self.marks.adoption_limit(Urgency::Stuck).saturating_sub(reserved);
+            let spare = self.marks.adoption_limit(urgency).saturating_sub(reserved);
             granted = spare.clamp(least.into(), most.into());
             Some(reserved + granted).filter(|total| *total <= self.marks.budget)
         });
@@ -69,6 +76,19 @@ impl Frames {
 
     pub fn reserved(&self) -> u64 {
         self.reserved.load(Relaxed)
+    }
+
+    /// What the evictor would like to be rid of.
+    pub fn excess(&self) -> u64 {
+        self.reserved().saturating_sub(self.marks.low())
+    }
+
+    pub fn is_searched(&self) -> bool {
+        self.searched.load(Relaxed)
+    }
+
+    pub fn set_searched(&self, is_searched: bool) {
+        self.searched.store(is_searched, Relaxed);
     }
 
     /// Promised to transfers under way.

@@ -25,11 +25,15 @@ impl Locked {
     /// Lends the pager this node's page tables, and tells it the time.
     pub fn enter<T>(
         &mut self,
-        Actions { list, stepper, gathers_shootdowns, .. }: &mut Actions,
+        Actions { list, stepper, gathers_shootdowns, is_desperate, .. }: &mut Actions,
         call: impl FnOnce(&mut Pager, &mut Context<Machine>) -> T,
     ) -> T {
-        let machine =
-            Machine { memory: self.memory, stepper, gathers_shootdowns: *gathers_shootdowns };
+        let machine = Machine {
+            memory: self.memory,
+            stepper,
+            gathers_shootdowns: *gathers_shootdowns,
+            is_desperate: *is_desperate,
+        };
         call(&mut self.pager, &mut Context { machine, now: self.memory.now(), actions: list })
     }
 

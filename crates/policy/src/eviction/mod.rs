@@ -1,7 +1,9 @@
 //! When a node makes room, and which pages go.
 
+mod room;
 mod watermarks;
 mod worth;
 
+pub use room::{Despair, Room, shares_of_room};
 pub use watermarks::{Urgency, Watermarks};
 pub use worth::{Lap, Worth};

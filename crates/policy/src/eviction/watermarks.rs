@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 const LAST_FRAMES: u64 = 256;
 
 /// How badly a node needs another to take its pages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
     Calm,
     /// Its threads are waiting for room.
@@ -46,7 +46,17 @@ impl Watermarks {
         match urgency {
             Urgency::Calm => self.low(),
             Urgency::Stuck => self.budget - self.budget / 32,
-            Urgency::Desperate => self.budget - LAST_FRAMES.min(self.budget / 32),
+            Urgency::Desperate => self.budget - self.last_frames(),
         }
+    }
+
+    /// Whether a node with so many pages that have no other copy is as full of them as it can get.
+    /// Its threads keep a few copies, too.
+    pub fn is_brimful(self, dirty: u64) -> bool {
+        dirty + 2 * self.last_frames() >= self.budget
+    }
+
+    fn last_frames(self) -> u64 {
+        LAST_FRAMES.min(self.budget / 32)
     }
 }

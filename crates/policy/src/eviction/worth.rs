@@ -45,6 +45,9 @@ impl Worth {
         resident: PageSet,
         dirty: PageSet,
     ) -> PageSet {
+        if self.is_stale(lap) {
+            *self = Worth::default();
+        }
         self.rerank(self.evicted & resident, self.evicted - resident);
         let mut victims = self.due(extent, lap.0) & (resident - dirty);
         if lap.0.is_multiple_of(Lap::CYCLE) {

@@ -28,7 +28,7 @@ pub fn load(
     let Parts { link, memory, mailboxes, .. } = *parts;
     parts.mappings.authority.lock().restore(&load.regions, load.heap);
     load.huge.iter().for_each(|&span| parts.huge.advice.set(span, true));
-    *parts.accounting.earlier_peak_bytes.lock() = load.peak_bytes;
+    memory.footprint.note(load.peak_bytes);
     if link.id == NodeId(0) {
         *parts.accounting.earlier_cpu_time.lock() = load.cpu_time;
         // Every node is about to touch pages.

@@ -29,7 +29,7 @@ use super::rounds::Rounds;
 use super::supervisor::Supervisor;
 use super::{Mishap, TooLittleMemory};
 use crate::Recipe;
-use crate::commit::{Opened, SavedNode, Stored, Unrestorable, absent_stores};
+use crate::commit::{Manifest, Opened, SavedNode, Stored, Unrestorable, absent_stores};
 use crate::course::Course;
 use crate::live::{Event, LiveEpoch};
 use crate::pool::Member;
@@ -97,14 +97,7 @@ fn restore(
     let former = manifest.as_ref().map(|manifest| &manifest.cluster);
     let (plan, _) = plan::gather(course, job, supervisor, coordinator, former)?;
     if let Some(manifest) = &manifest {
-        let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), plan::room(&plan) >> 20);
-        ensure!(
-            needed <= room,
-            TooLittleMemory(format!(
-                "too little memory is left: {room} MiB, for {needed} MiB; resume with more nodes or \
-                 memory"
-            ))
-        );
+        check_room(manifest, &coordinator.members, &plan)?;
     }
     disks::check(&plan, course, coordinator, manifest.is_none())?;
     plan::announce(&plan, job, supervisor)?;
@@ -121,6 +114,29 @@ fn restore(
         damaged.extend(await_loaded(supervisor)?);
     }
     Ok((plan, hands, mem::take(damaged)))
+}
+
+/// Pages that must change hands fit only as far as nodes take them over, which is not to their last frame.
+fn check_room(manifest: &Manifest, members: &[Member], plan: &Plan) -> Result<()> {
+    let goes_back = |saved: &SavedNode| {
+        let mut nodes = members.iter().zip(&plan.capacities);
+        nodes
+            .any(|(it, has)| it.name == saved.name && saved.part.resident_bytes <= has.memory_bytes)
+    };
+    let room = match manifest.nodes.iter().all(goes_back) {
+        true => plan::room(plan),
+        false => plan::room_for_others(plan),
+    };
+    let needed = manifest.resident_bytes();
+    ensure!(
+        needed <= room,
+        TooLittleMemory(format!(
+            "too little memory is left: {} MiB, for {} MiB; resume with more nodes or memory",
+            room >> 20,
+            needed.div_ceil(1 << 20)
+        ))
+    );
+    Ok(())
 }
 
 /// A store may have failed since the roll call, and the next opening finds out whether it is needed.
@@ -168,7 +184,8 @@ fn begin_loading(
     let heap = saved[0].image.heap;
     let cpu_time = saved.iter().map(|node| node.image.cpu_time).sum();
     let peak_bytes = saved.iter().map(|node| node.image.peak_bytes).sum();
-    let peak_bytes = saved[0].image.earlier_peak_bytes.max(peak_bytes);
+    let peak_bytes =
+        saved.iter().map(|node| node.image.earlier_peak_bytes).fold(peak_bytes, u64::max);
     let hands = deal(saved, members, &plan.capacities, catalog);
     job.tell_each(hands.iter().map(|hand| Step::Shares(hand.shares.clone())));
     let load = Load { regions, huge, heap, cpu_time, peak_bytes, catalog: catalog.clone() };

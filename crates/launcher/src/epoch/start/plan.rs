@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow};
 use tessellate_linux::Cluster;
+use tessellate_policy::{Urgency, Watermarks};
 use tessellate_sys::cpu;
 use tessellate_sys::memory::guest_share;
 use tessellate_types::{Capacity, CpuModel, JobTime, PAGE_SIZE};
@@ -55,6 +56,17 @@ pub fn announce(plan: &Plan, job: &LiveEpoch, supervisor: &mut Supervisor) -> Re
 
 pub fn room(plan: &Plan) -> u64 {
     plan.capacities.iter().map(|it| it.memory_bytes).fold(0, u64::saturating_add)
+}
+
+/// As much of that as the nodes will fill with one another's pages. One alone needs no such margin.
+pub fn room_for_others(plan: &Plan) -> u64 {
+    let of_node = |it: &Capacity| {
+        Watermarks { budget: it.memory_bytes / PAGE_SIZE }.adoption_limit(Urgency::Desperate)
+    };
+    match plan.nodes {
+        1 => room(plan),
+        _ => plan.capacities.iter().map(|it| of_node(it) * PAGE_SIZE).fold(0, u64::saturating_add),
+    }
 }
 
 /// It is node 0's: see [`Plan::for_node`].

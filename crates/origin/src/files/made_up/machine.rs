@@ -13,7 +13,7 @@ pub fn ticks(time: Duration) -> u64 {
 
 pub fn meminfo(job: &OriginState) -> String {
     let total = job.cluster.memory_bytes;
-    let used = job.usage().resident_bytes.min(total);
+    let used = job.usage().dirty_bytes().min(total);
     let rows = [
         ("MemTotal:", total),
         ("MemFree:", total - used),

@@ -30,6 +30,11 @@ fn mapped_bytes(survey: &Survey, prot: Prot) -> u64 {
     regions.map(|region| region.span.len()).sum()
 }
 
+/// The size of the address space. The heaps' sizes are rough, and leave out their own records.
+fn address_bytes(survey: &Survey) -> u64 {
+    survey.sizes[0].max(survey.usage.resident_bytes)
+}
+
 impl Task {
     pub fn threads(self, request: &Request) -> Vec<Tid> {
         request.job.threads(self.process)
@@ -87,7 +92,7 @@ impl Task {
             (14, ticks(cpu)),
             (18, 20),
             (20, self.threads(request).len() as u64),
-            (23, mapped_bytes(survey, Prot::NONE)),
+            (23, address_bytes(survey)),
             (24, survey.usage.resident_bytes / PAGE_SIZE),
             (25, u64::MAX),
             (28, request.files.image.lock().stack_pointer.0),
@@ -103,8 +108,9 @@ impl Task {
 
     pub fn statm(self, request: &Request) -> Outcome<String> {
         let survey = survey(request)?;
-        let [all, code, data] = [Prot::NONE, Prot::EXEC, Prot::WRITE]
-            .map(|prot| mapped_bytes(survey, prot) / PAGE_SIZE);
+        let [all, code, data] =
+            [address_bytes(survey), mapped_bytes(survey, Prot::EXEC), survey.sizes[1]]
+                .map(|bytes| bytes / PAGE_SIZE);
         Ok(format!("{all} {} 0 {code} 0 {data} 0\n", survey.usage.resident_bytes / PAGE_SIZE))
     }
 
@@ -115,7 +121,7 @@ impl Task {
         let cores = cores.unwrap_or_else(|| (0..cpus).collect());
         let size = |bytes: u64| format!("{:>8} kB", bytes >> 10);
         let ids = |real, effective| format!("{real}\t{effective}\t{effective}\t{effective}");
-        let (mapped, resident) = (mapped_bytes(survey, Prot::NONE), survey.usage.resident_bytes);
+        let (mapped, resident) = (address_bytes(survey), survey.usage.resident_bytes);
         let rows = [
             ("Name", self.name(request)),
             ("Umask", format!("{:04o}", request.files.table(self.process)?.lock().umask)),
@@ -130,7 +136,7 @@ impl Task {
             ("VmSize", size(mapped)),
             ("VmHWM", size(resident.max(survey.usage.peak_resident_bytes))),
             ("VmRSS", size(resident)),
-            ("VmData", size(mapped_bytes(survey, Prot::WRITE))),
+            ("VmData", size(survey.sizes[1])),
             ("VmSwap", size(0)),
             ("Threads", self.threads(request).len().to_string()),
             ("Cpus_allowed", cpu::mask_of(|core| cores.contains(&core), cpus)),

@@ -1,0 +1,1 @@
+../../common/held-heap.c
