@@ -14,6 +14,8 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [futex-queues](memory/futex-queues.md): why a queue of waiters travels with its page
 - [mappings](memory/mappings.md): `mmap` and `mprotect` that seldom need a message
 - [eviction](memory/eviction.md): which pages to give up, when their use cannot be seen
+- [a-full-cluster](memory/a-full-cluster.md): knowing who has room, and when to give up
+- [footprint](memory/footprint.md): what a program is told of its memory, now and at its peak
 - [why-misses-are-slow](memory/why-misses-are-slow.md): an event trace, and what it showed about a millisecond on loopback
 - [the-pager](memory/the-pager.md): one pager for the worker and the simulator, and recalls that wait for their shootdowns
 

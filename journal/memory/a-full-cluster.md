@@ -9,7 +9,7 @@ a system call too, so a load that did fit crawled as well. The aim: an answer wi
 | Change | What it gives |
 |---|---|
 | A node asks all nodes, along the tree, who has room. It asks again when those have filled up, or after a rest | No sweep begins for pages that nobody can take. A calm node used to try only three others |
-| While nobody has room, a round visits only extents with pages to drop, which each shard's tally leads to | Such a round took 20 to 100 µs on a node of 2 GiB |
+| While nobody has room, a round visits only extents with pages to drop, which each shard's tally leads to | Such a round mostly took 20 to 100 µs on a node of 2 GiB |
 | The search for zeroes is apart from the rounds, in slices of 10 ms, and rests 16 times as long as it works. It fetches a mapping's rights before it reads | It no longer holds up a load, or takes a core from a nearly full node |
 | A taker is filled only to the cluster's level | Pages are not pushed to and fro |
 | For a desperate node, a taker may use the frames that are kept from guesses | Above 97% it took one page of each extent: 6,478 pages in 1.5 s |
