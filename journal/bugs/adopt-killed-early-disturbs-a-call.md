@@ -8,4 +8,6 @@
 
 **No fix is known.** If `adopt` is killed just after it stops a thread, a large write may return a short count, or `pause` may miss a signal that has just come. A killed `strace -p` does the same, and the signal could have come just before the call. Do not kill it in its first second.
 
+**Natively.** [`natively-a-killed-tracer-disturbs-a-call`](natively-a-killed-tracer-disturbs-a-call.md) shows the same with Linux alone.
+
 **Test.** `tests/bugs/cases/adopt-killed-early-disturbs-a-call`.

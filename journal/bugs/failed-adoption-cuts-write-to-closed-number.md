@@ -10,4 +10,6 @@
 
 **No fix is known.** If an adoption fails half way through a blocking transfer, and another thread then closes or replaces that descriptor, the call returns a short count. Linux does the same after `SIGSTOP` and `SIGCONT`. If the program does not check counts, adopt it while it computes.
 
+**Natively.** [`natively-a-stop-cuts-a-write-to-a-closed-number`](natively-a-stop-cuts-a-write-to-a-closed-number.md) shows the same with Linux alone.
+
 **Test.** `tests/bugs/cases/failed-adoption-cuts-write-to-closed-number`.

@@ -16,6 +16,15 @@
 | `recvmmsg`, which stores the error of a later message in the socket | Leaves `EFAULT`. No message can be made to fail with `ECONNRESET` |
 | Returning the count alone | The next `read` finds a clean end, which [hides the reset](failed-adoption-hides-a-reset.md) |
 
+These were weighed, and not built:
+
+| Way | Why not |
+|---|---|
+| Return the count, and `dup2` a socket that has just been reset over the descriptor | A duplicate misses the error, and a reply that came before the reset can no longer be read |
+| Disconnect the socket, connect it to itself and reset that | That too drops the unread reply |
+| Refuse a program while a thread sends on TCP | `/proc` does not show the call of a running thread, so the stop can still cut one. And such programs could no longer be adopted |
+| Leave such a send with its short count, as `SIGSTOP` does | Every failed adoption would then cut it, where now it takes a reset within two calls |
+
 The error is the least harmful of these answers: after a reset, a count does not tell what the peer has received. The gap is two calls long.
 
 **Test.** `tests/bugs/cases/failed-adoption-hides-a-count-at-a-late-reset`.

@@ -8,6 +8,8 @@
 
 **Seen.** at 13fc655, and since. Control: natively.
 
-**No fix is known.** `MAP_FIXED` silently replaces what is there, and our addresses differ: the program is at 5.3 TiB, `malloc`'s heaps at 6 to 14 TiB, and all else at 15 to 64 TiB. An address among the heaps halts the job, unless `malloc` has those pages in use. Linux replaces what is there too, and promises no address to be free. Use `MAP_FIXED_NOREPLACE`, or `--no-allocator`.
+**Fix.** Every `MAP_FIXED` or `MREMAP_FIXED` in the heaps halts the job, but for the allocator's own renewal of a whole run that was altered. With `--no-allocator` the blocks are glibc's, and a fixed address replaces whatever is there, as on Linux.
+
+**Cost.** A program that maps over a block of its own needs `--no-allocator`.
 
 **Test.** `tests/bugs/cases/fixed-mapping-lands-on-a-block`.

@@ -10,4 +10,6 @@
 
 **Cost.** A new halt, which may come late. Each such call asks the origin, and may read the code.
 
+**Since.** [A search before each run](overwritten-rdpid-is-not-noticed.md) has replaced that.
+
 **Test.** `tests/bugs/cases/generated-rdpid-names-another-core`.

@@ -8,6 +8,6 @@
 
 **Fix.** A command's end is told only once its old memory has gone. To have the parent's call wait instead could deadlock, since that may hold the turn which the child needs.
 
-**Cost.** The end of a brief command may be heard later. The wait ends after 10 s, in case the child's threads have been stopped. A parent that changes the mapping while the command has only just begun can still be refused.
+**Cost.** The end of a brief command may be heard later. The wait ends after 10 s, in case the child's threads have been stopped. A parent that changes the mapping while the command has only just begun [waits too](mapping-is-still-shared-just-after-exec.md).
 
 **Test.** `tests/bugs/cases/reaped-child-still-shares-a-mapping`.

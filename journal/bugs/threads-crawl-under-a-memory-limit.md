@@ -8,6 +8,6 @@
 
 **Fix.** The turn was taken out again, since an assembler that sets a limit is the main job.
 
-**Cost.** [`threads-pass-the-memory-limit-together`](threads-pass-the-memory-limit-together.md) is open again.
+**Cost.** [`threads-pass-the-memory-limit-together`](threads-pass-the-memory-limit-together.md) was open again, and has another fix now.
 
 **Test.** `tests/bugs/cases/threads-crawl-under-a-memory-limit`.

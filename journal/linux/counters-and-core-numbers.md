@@ -16,4 +16,4 @@ left out, or every job would pay. Their copy in a static program cannot be told 
 
 The job's counter is a line through the first launcher's, a thousandth steeper. So it is ahead of whatever was read before the job left that machine.
 
-Code that a program generates cannot be searched, so it is [taken to have](../bugs/generated-code-sees-the-counter-go-back.md) `rdtsc` and `rdtscp`. To assume `rdpid` too would halt every such program that pins a thread, so it is [searched afterwards](../bugs/generated-rdpid-names-another-core.md). A forked child always gets the job's counter, but not the number of a core that it is pinned to.
+Code that a program generates cannot be searched beforehand, so it is [taken to have](../bugs/generated-code-sees-the-counter-go-back.md) `rdtsc` and `rdtscp`. To assume `rdpid` too would halt every such program that pins a thread, so each page is [searched as it comes to run](../bugs/overwritten-rdpid-is-not-noticed.md). A forked child is treated alike.

@@ -39,6 +39,8 @@ impl Telltales {
     pub const MEMORY_TERMS: Telltales = Telltales(16);
     /// Code that cannot be searched beforehand, and may read the counter in either way.
     pub const GENERATED: Telltales = Telltales(32);
+    /// Not in the code either: the user says that no core's number changes the answer.
+    pub const ANY_CORE: Telltales = Telltales(64);
 
     pub fn has(self, other: Telltales) -> bool {
         self.0 & other.0 != 0

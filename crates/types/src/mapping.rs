@@ -63,7 +63,7 @@ impl Sharing {
     }
 }
 
-/// What later calls must know of a mapping. No access depends on them, so a cached one may be old.
+/// What later calls must know of a mapping. A cached one may be as old as its rights.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Marks(pub u8);
 
@@ -75,14 +75,16 @@ impl Marks {
     pub const ANY_LOCK: Marks = Marks(3);
     /// `MAP_NORESERVE`.
     pub const UNRESERVED: Marks = Marks(4);
-    /// A stack, or a segment of the program's own. It is there for data, even if it may run.
-    pub const DATA: Marks = Marks(8);
+    /// A file's pages that may have been stored to before they got the right to run.
+    pub const PATCHED: Marks = Marks(8);
     /// A child that is being played has unmapped it, and its parent will have it back.
     pub const HIDDEN: Marks = Marks(16);
     /// Linux would not have it mapped: it is a detached segment, or is kept only for another's sake.
     pub const UNCOUNTED: Marks = Marks(32);
     /// System V shared memory that the process may attach.
     pub const SEGMENT: Marks = Marks(64);
+    /// Shared memory that is no segment. An old checkpoint may have either with neither mark.
+    pub const NO_SEGMENT: Marks = Marks(128);
 
     pub fn has_any(self, other: Marks) -> bool {
         self.0 & other.0 != 0
@@ -118,7 +120,8 @@ impl Mapping {
     }
 
     pub fn may_have_generated_code(self) -> bool {
-        self.prot.covers(Prot::EXEC) && (!self.is_private_file() || self.prot.covers(Prot::WRITE))
+        let may_differ = self.prot.covers(Prot::WRITE) || self.marks.has_any(Marks::PATCHED);
+        self.prot.covers(Prot::EXEC) && (!self.is_private_file() || may_differ)
     }
 
     pub fn anonymous(prot: Prot) -> Mapping {

@@ -15,5 +15,6 @@ pub const STEPS: &[Step] = &[
     // The job's files.
     // Standard error.
     // Memory.
+    Step::Remove("MemoryTerms", &["has_pinned"]),
     // Processes and signals.
 ];

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tessellate_types::{Addr, Backing, FileId, Mapping, Marks, Prot, Span};
+use tessellate_types::{Addr, Backing, FileId, Mapping, Prot, Span};
 
 use super::HEAD_LEN;
 use super::elf::{Elf, Header, Segment};
@@ -95,12 +95,7 @@ impl Image {
         let memory = Span::at(memory.start + bias, memory.len());
         let content = Span::at(memory.start, file.end - file.start);
         let mut zeroes = memory.page_aligned();
-        let marks = if prot.covers(Prot::WRITE) && prot.covers(Prot::EXEC) {
-            Marks::DATA
-        } else {
-            Marks::NONE
-        };
-        let plain = Mapping { marks, ..Mapping::anonymous(*prot) };
+        let plain = Mapping::anonymous(*prot);
 
         if !content.is_empty() {
             let pages = content.page_aligned();

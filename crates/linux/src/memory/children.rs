@@ -1,11 +1,12 @@
 //! What the job's process must leave alone for its separate children: the copies that hold their
 //! private memory, and the mappings of its own that they share.
 
-use tessellate_types::{Marks, Region, Sharing, Span, USER_SPACE};
+use tessellate_types::{Mapping, Marks, Region, Sharing, Span, USER_SPACE};
 
 use super::{Contents, map};
 use crate::calls::ProcessCall;
-use crate::context::{Context, SysResult};
+use crate::context::{Context, Stop, SysResult};
+use crate::restart::Restart;
 use crate::{Errno, Machine, files};
 
 /// Those that the program itself has mapped.
@@ -18,6 +19,17 @@ pub fn unmap_program(cx: &mut Context) -> Vec<Region> {
     let everything = Contents::of(cx.machine, USER_SPACE);
     map::unmap(cx, &everything);
     everything.regions
+}
+
+/// Comes before a change to these, and before its turn, which a child needs to let go of them.
+pub fn await_those_replaced(
+    cx: &mut Context,
+    mappings: impl IntoIterator<Item = Mapping>,
+) -> SysResult<()> {
+    if cx.thread.is_in_child() || !mappings.into_iter().any(|it| it.sharing.is_shared()) {
+        return Ok(());
+    }
+    cx.query_blocking(ProcessCall::AwaitOldMemory).or(Err(Stop::Interrupted(Restart::Always)))
 }
 
 /// Fails if a child would lose memory, or its right to it, were these regions changed.

@@ -4,22 +4,37 @@ use tessellate_allocator::{
     Advice, HEAPS_BYTES, HEAPS_START, MOST_SPANS, REPORTING_HEAPS, RunInUse, for_runs_in_use,
     report_addresses,
 };
-use tessellate_types::{Addr, PAGE_SIZE, Region, Span};
+use tessellate_types::{Addr, Mapping, Marks, PAGE_SIZE, Region, Span};
 
 use crate::{Errno, Machine};
 
-/// Halts if `span`, which the program is about to replace or unmap, is the allocator's. Otherwise
-/// `malloc` might give out the same memory. What it has given out is the program's to map over.
+/// Halts if `span`, which the program is about to unmap, is the allocator's. Otherwise `malloc` might
+/// give out the same memory. What it has given out is the program's to unmap.
 pub fn guard(machine: &mut dyn Machine, span: Span) {
     let Some(runs) = runs_in_use(machine, span) else { return };
     if !runs.iter().any(|run| run.start <= span.start.0 && span.end.0 <= run.end) {
-        machine.halt(&format!(
-            "the program wants the address {:#x}, where our allocator has its heaps; run it with \
-             --no-allocator",
-            span.start.0
-        ));
+        halt(machine, span);
     }
     mark(machine, &runs);
+}
+
+/// Halts if the program maps over any of the heaps. Nothing shows whether it means a block of its own,
+/// or an address that natively is free. Only the allocator may, to renew a whole run that was altered.
+pub fn guard_replacement(machine: &mut dyn Machine, span: Span, new: Mapping) {
+    let Some(runs) = runs_in_use(machine, span) else { return };
+    let is_renewal = matches!(&runs[..], [run] if [run.start, run.end] == [span.start.0, span.end.0]
+        && machine.read_value(Addr(run.altered_flag)) == Ok(1_u8));
+    if !(is_renewal && new.is_plain() && new.marks.has_any(Marks::UNRESERVED)) {
+        halt(machine, span);
+    }
+}
+
+fn halt(machine: &mut dyn Machine, span: Span) -> ! {
+    machine.halt(&format!(
+        "the program wants the address {:#x}, where our allocator has its heaps; run it with \
+         --no-allocator",
+        span.start.0
+    ))
 }
 
 /// The program is about to change the mapping of `span`. The allocator must map any of its blocks

@@ -7,8 +7,7 @@ use tessellate_types::{
 
 use super::layout::{LOW_AREA, STACK_AREA};
 use super::{
-    Contents, alone_if, children, commit, generated, heaps, limits, note_unmapped, pages,
-    shared_files,
+    Contents, alone_if, children, commit, heaps, limits, note_unmapped, pages, shared_files,
 };
 use crate::calls::Fd;
 use crate::context::{Context, SysResult};
@@ -28,6 +27,9 @@ pub fn mmap(
     let len = pages(Addr::NULL, len, Errno::ENOMEM)?.len();
     let mut mapping = describe(cx, Prot(prot as u8 & 7), flags, Fd(fd), offset, len)?;
     mapping.marks = mapping.marks.changed(Marks::NONE, marks);
+    if mapping.sharing.is_shared() && mapping.file().is_none() && !marks.has_any(Marks::SEGMENT) {
+        mapping.marks = mapping.marks.changed(Marks::NONE, Marks::NO_SEGMENT);
+    }
     if mapping.may_have_generated_code() {
         cx.machine.may_generate_code();
     }
@@ -66,12 +68,14 @@ fn make(
         cx.machine.warn("mmap: a MAP_GROWSDOWN mapping keeps the size that it was given");
     }
 
+    children::await_those_replaced(cx, mapping.file().map(|_| mapping))?;
     let start = if has(MAP_FIXED) && !has(MAP_FIXED_NOREPLACE) {
         let span = fixed_span(cx, addr, len)?;
         let old = Contents::of(cx.machine, span);
+        children::await_those_replaced(cx, old.mappings())?;
         alone_if(cx, old.mappings().any(Mapping::stores_to_file), |cx| {
-            limits::admit(cx, (limits::sizes(mapping, len), &old.regions), |cx| {
-                shared_files::in_turn(cx, [mapping], |cx| {
+            shared_files::in_turn(cx, old.mappings().chain([mapping]), |cx| {
+                limits::admit(cx, (limits::sizes(mapping, len), &old.regions), |cx| {
                     shared_files::refuse_alias(cx, mapping, len, Some(span))?;
                     map_over(cx, &old, mapping)
                 })
@@ -81,8 +85,10 @@ fn make(
         addr.0
     } else {
         let counted = if tessellate_allocator::is_for_heaps(addr.0, len) { 0 } else { len };
-        limits::admit(cx, (limits::sizes(mapping, counted), &[]), |cx| {
-            shared_files::in_turn(cx, [mapping], |cx| place(cx, addr, len, flags, mapping))
+        shared_files::in_turn(cx, [mapping], |cx| {
+            limits::admit(cx, (limits::sizes(mapping, counted), &[]), |cx| {
+                place(cx, addr, len, flags, mapping)
+            })
         })?
     };
     // The kernel ignores this flag, and only the dynamic linker still gives it.
@@ -152,8 +158,8 @@ fn describe(
     if has(libc::MAP_LOCKED) && marks == Marks::NONE {
         marks = Marks::LOCKED;
     }
-    for (flag, mark) in [(libc::MAP_NORESERVE, Marks::UNRESERVED), (libc::MAP_STACK, Marks::DATA)] {
-        marks = marks.changed(Marks::NONE, if has(flag) { mark } else { Marks::NONE });
+    if has(libc::MAP_NORESERVE) {
+        marks = marks.changed(Marks::NONE, Marks::UNRESERVED);
     }
     Ok(Mapping { prot, backing, sharing, marks })
 }
@@ -175,9 +181,8 @@ pub fn map_over(cx: &mut Context, old: &Contents, mapping: Mapping) -> SysResult
     if old.holds_child {
         return cx.refuse("a fixed address at which a child's memory is kept", Errno::ENOMEM);
     }
-    heaps::guard(cx.machine, span);
+    heaps::guard_replacement(cx.machine, span, mapping);
     children::refuse_if_shared(cx, &old.regions)?;
-    generated::check_code(cx, &old.regions);
     shared_files::in_turn(cx, old.mappings(), |cx| {
         shared_files::release(cx, &old.regions);
         Ok(cx.machine.map(Place::Over(span.start), span.len(), mapping)?)
@@ -229,7 +234,6 @@ pub fn munmap(cx: &mut Context, start: Addr, len: u64) -> SysResult {
 }
 
 pub fn unmap(cx: &mut Context, contents: &Contents) {
-    generated::check_code(cx, &contents.regions);
     shared_files::in_turn(cx, contents.mappings(), |cx| {
         let going = contents.regions.iter().filter(|&&region| !children::must_stay(cx, region));
         let going: Vec<_> = going.copied().collect();

@@ -5,7 +5,6 @@
 
 mod advice;
 mod children;
-mod generated;
 mod heap;
 mod heaps;
 pub mod layout;
@@ -20,7 +19,6 @@ pub(crate) mod segments;
 mod shared_files;
 
 pub use children::{own_regions, unmap_abandoned, unmap_program};
-pub use generated::check_all_code;
 pub use heaps::advise_heaps;
 pub use limits::{apparent_sizes, note_heap_growth, note_limit};
 pub use locks::lock_future;

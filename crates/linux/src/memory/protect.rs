@@ -1,10 +1,10 @@
 //! `mprotect`.
 
-use tessellate_types::{Addr, Mapping, Prot, Region, Sharing, Span};
+use tessellate_types::{Addr, Mapping, Marks, Prot, Region, Sharing, Span};
 
 use super::layout::STACK_AREA;
 use super::populate::copy_if_locked;
-use super::{Contents, children, generated, heaps, limits, pages, shared_files};
+use super::{Contents, children, heaps, limits, pages, shared_files};
 use crate::context::{Context, SysResult};
 use crate::{Errno, Place, files};
 
@@ -30,6 +30,7 @@ pub fn mprotect(cx: &mut Context, start: Addr, len: u64, flags: u64) -> SysResul
         heaps::note_change(cx.machine, span);
     }
     let contents = Contents::of(cx.machine, span);
+    children::await_those_replaced(cx, contents.mappings())?;
     if contents.mappings().all(|it| it.file().is_none()) {
         return change(cx, &contents, prot);
     }
@@ -49,8 +50,9 @@ fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
     if changing.iter().any(|region| !prot.covers(region.mapping.prot)) {
         children::refuse_if_shared(cx, changing)?;
     }
-    if !prot.covers(Prot::EXEC) {
-        generated::check_code(cx, changing);
+    let comes_to_run = |it: &&Region| prot.covers(Prot::EXEC) && it.mapping.prot != prot;
+    for region in changing.iter().filter(comes_to_run).filter(|it| it.mapping.is_private_file()) {
+        cx.machine.mark(region.span, Marks::NONE, Marks::PATCHED);
     }
     let changed = |it: &Region| Region { mapping: Mapping { prot, ..it.mapping }, ..*it };
     limits::admit(cx, (limits::total(changing.iter().map(changed)), changing), |cx| {

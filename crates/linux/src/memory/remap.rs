@@ -38,6 +38,7 @@ pub fn mremap(
     let kept = Span::at(start, old.len().min(new_len));
     let source =
         one_mapping(cx, if is_shrinking_in_place { Span::at(start, PAGE_SIZE) } else { kept })?;
+    children::await_those_replaced(cx, [source.mapping])?;
     heaps::note_change(cx.machine, old);
     let moved = if is_shrinking_in_place {
         start
@@ -51,9 +52,9 @@ pub fn mremap(
                 target.map(|it| Contents::of(cx.machine, it).regions).unwrap_or_default();
             limits::admit(cx, (limits::sizes(source.mapping, more), &replaced), |cx| match () {
                 () if !must_move && grow_in_place(cx, source, new_len) => Ok(start),
-                () if has(MREMAP_MAYMOVE) => {
+                () if has(MREMAP_MAYMOVE) => limits::doubling(cx, kept.len(), |cx| {
                     relocate(cx, source, new_len, target, has(MREMAP_DONTUNMAP))
-                }
+                }),
                 () => Err(Errno::ENOMEM.into()),
             })
         };

@@ -110,7 +110,9 @@ pub fn shmat(cx: &mut Context, id: i32, at: Addr, flags: i32) -> SysResult {
 
 /// One from an older checkpoint has no mark.
 fn may_be_segment(mapping: Mapping) -> bool {
-    mapping.sharing == Sharing::Shared && mapping.file().is_none()
+    mapping.sharing == Sharing::Shared
+        && mapping.file().is_none()
+        && !mapping.marks.has_any(Marks::NO_SEGMENT)
 }
 
 /// It counts against a limit only while it is attached.

@@ -30,8 +30,6 @@ pub(crate) fn end_process<T>(cx: &mut Context, ending: Ending) -> SysResult<T> {
         // Its parent may be waiting for one, in memory that they share.
         release_locks(cx);
         memory::save_shared_files(cx);
-    } else {
-        memory::check_all_code(cx);
     }
     if let Some(time) = cx.machine.played_cpu_time().filter(|_| is_forked(cx.thread)) {
         cx.query::<()>(ProcessCall::PlayedFor(time))?;

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use tessellate_types::{Addr, Tid};
 
-use crate::calls::{MemoryTerms, ProcessCall, TermsCall};
+use crate::calls::ProcessCall;
 use crate::context::{Context, Stop, SysResult};
 use crate::restart::Restart;
 use crate::{Errno, Machine, Thread};
@@ -73,9 +73,6 @@ pub fn setaffinity(cx: &mut Context, thread: Tid, len: u32, from: Addr) -> SysRe
     wanted.resize(used.next_multiple_of(8).max(all.len()), 0);
     let present: Vec<u8> =
         wanted.iter().zip(&all).map(|(wanted, present)| wanted & present).collect();
-    if present != all {
-        cx.query::<MemoryTerms>(ProcessCall::Terms(TermsCall::NotePinned))?;
-    }
     let mask = match present.iter().any(|&cores| cores != 0) {
         true => present,
         false if cx.thread.has_seen_rseq => wanted,

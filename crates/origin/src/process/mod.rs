@@ -48,6 +48,7 @@ pub(crate) fn may_block(call: &ProcessCall) -> bool {
         ExitProcess(_)
             | AwaitReceiver(..)
             | AwaitAffinity(_)
+            | AwaitOldMemory
             | Send(Target::Process(Tid(..=0)), _)
             | BeginTurn
             | Detach(..)
@@ -80,13 +81,17 @@ pub(crate) fn serve(
         ProcessCall::AwaitAffinity(target) => job
             .wait_until(cancel, |table| table.knows_affinity(caller, target).then_some(()))?
             .into(),
+        ProcessCall::AwaitOldMemory => job.await_old_memory(cancel)?.into(),
         ProcessCall::FindTelltales { generates_code } => {
             job.table.lock().generates_code |= generates_code;
             let unseen = job.table.lock().generates_code.then_some(Telltales::GENERATED);
             let has_terms =
                 job.table.lock().processes.values().any(|it| it.terms.affect_mappings());
             let terms = has_terms.then_some(Telltales::MEMORY_TERMS);
-            let all = unseen.into_iter().chain(terms).chain([job.files.telltales()]);
+            let is_ignored = tessellate_identity::is_ignored_variable("cores".as_ref());
+            let any_core = is_ignored.then_some(Telltales::ANY_CORE);
+            let all =
+                unseen.into_iter().chain(terms).chain(any_core).chain([job.files.telltales()]);
             Telltales::from_iter(all).into()
         }
         ProcessCall::Terms(call) => job.table.lock().process(own).terms.serve(call),

@@ -1,15 +1,21 @@
 //! How long a thread may play a forked child before it is separated.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use tessellate_linux::Interrupted;
 use tessellate_linux::calls::Fd;
-use tessellate_tasks::{Process, Role};
+use tessellate_tasks::{Fate, Process, Role};
 use tessellate_types::Tid;
 
+use crate::cancel::Cancel;
 use crate::{Origin, OriginState};
 
 /// After each step of a loop that closes every descriptor, which is a sure sign of `execve`.
 const SWEEP_PATIENCE: Duration = Duration::from_secs(1);
+/// A child's old threads may have been stopped by something that waits for their memory to go.
+pub(super) const BURIAL_PATIENCE: Duration = Duration::from_secs(10);
+/// Nobody tells of an `execve` that has failed.
+const BURIAL_LOOK: Duration = Duration::from_millis(20);
 
 impl Origin {
     /// Whether a thread is of a child that has memory of its own.
@@ -25,6 +31,22 @@ impl OriginState {
     pub(super) fn has_room_for_copy(&self) -> bool {
         let usage = self.usage();
         2 * (usage.resident_bytes - usage.spare_bytes) < self.cluster.memory_bytes
+    }
+
+    /// On Linux that has gone before anybody can learn that the child has a new program.
+    pub(super) fn await_old_memory(&self, cancel: &Cancel) -> Result<(), Interrupted> {
+        let is_starting =
+            |id| self.senders.lock().iter().any(|it| it.id == id && it.ended.is_none());
+        let lingers = |(&id, it): (&Tid, &Process)| {
+            matches!(it.role, Role::Separate(_))
+                && (matches!(it.fate, Some(Fate::Replaced)) || is_starting(id))
+        };
+        let (mut table, began) = (self.table.lock(), Instant::now());
+        while table.processes.iter().any(lingers) && began.elapsed() < BURIAL_PATIENCE {
+            cancel.check()?;
+            self.table_changed.wait_for(&mut table, BURIAL_LOOK);
+        }
+        Ok(())
     }
 
     /// The timers of a child that stops the job stand still during its `call`.

@@ -1,12 +1,14 @@
 //! Which addresses this node's threads may touch, apart from which pages are here.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use antidote::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::{Asker, Regions, Request, authorities};
-use tessellate_sys::{Window, limits};
+use tessellate_sys::{PageFault, Passage, Window, limits};
 use tessellate_types::{
-    Access, Addr, Extent, NodeId, Page, PageSet, Prot, Region, Sharing, Span, USER_SPACE,
+    Access, Addr, Extent, Mapping, NodeId, Page, PageSet, Prot, Region, Sharing, Span, USER_SPACE,
 };
 
 use super::block_of;
@@ -25,6 +27,8 @@ pub struct CachedMappings {
     revocations: RwLock<()>,
     /// The waits for pages that must end if the rights to those do.
     pub dependent_waits: Mutex<Vec<(Page, Ticket)>>,
+    /// Generated code is searched before it runs.
+    guards_code: AtomicBool,
     state: RwLock<State>,
 }
 
@@ -49,6 +53,7 @@ impl CachedMappings {
             window,
             revocations: RwLock::new(()),
             dependent_waits: Mutex::default(),
+            guards_code: AtomicBool::new(false),
             state: RwLock::new(State::default()),
         }
     }
@@ -102,7 +107,7 @@ impl CachedMappings {
         if state.watching_stores && region.mapping.sharing == Sharing::Private {
             prot = Prot(prot.0 & !Prot::WRITE.0 | Prot::READ.0);
         }
-        if self.set_prot(&mut state, region.span, prot) {
+        if self.set_prot(&mut state, region.span, prot, Some(region.mapping)) {
             state.regions.insert(region);
         }
     }
@@ -115,7 +120,7 @@ impl CachedMappings {
         let ends = regions.within(span).flat_map(|it| [it.span.start, it.span.end - 1]);
         revoked.extend(ends.map(|addr| block_of(addr).start));
         regions.remove(span);
-        self.set_prot(&mut state, span, Prot::NONE);
+        self.set_prot(&mut state, span, Prot::NONE, None);
     }
 
     /// Of the blocks where rights have been given up since the last call, those that have none now.
@@ -134,7 +139,8 @@ impl CachedMappings {
 
     /// The worker's own calls for mappings must never be the ones to fail.
     fn leave_room(&self, state: &mut State) {
-        if state.regions.count() >= limits::guest_regions(state.threads) {
+        if state.regions.count() + self.window.open_pages() >= limits::guest_regions(state.threads)
+        {
             self.forget_all(state);
         }
     }
@@ -145,17 +151,39 @@ impl CachedMappings {
         self.forget_all(&mut state);
     }
 
+    pub fn guards_code(&self) -> bool {
+        self.guards_code.load(SeqCst)
+    }
+
+    /// From now on, generated code runs only by way of [`Self::pass_gate`].
+    pub fn guard_code(&self) {
+        let mut state = self.state.write();
+        if !self.guards_code() {
+            self.forget_all(&mut state);
+            self.guards_code.store(true, SeqCst);
+        }
+    }
+
+    /// See [`Window::pass_gate`].
+    pub fn pass_gate(&self, fault: PageFault, rip: Addr) -> Option<Passage> {
+        let mut state = self.window.is_at_gate(fault).then(|| self.state.write())?;
+        self.leave_room(&mut state);
+        self.window.pass_gate(fault, rip)
+    }
+
     /// Stops watching one page.
     pub fn allow_stores(&self, page: Page) {
         let mut state = self.state.write();
         if let Some(region) = state.regions.at(page.addr()) {
-            self.set_prot(&mut state, page.span(), region.mapping.prot);
+            self.set_prot(&mut state, page.span(), region.mapping.prot, Some(region.mapping));
         }
     }
 
     /// If the host has run out of mappings, starts again from nothing and returns false.
-    fn set_prot(&self, state: &mut State, span: Span, prot: Prot) -> bool {
-        if self.window.set_prot(span, prot).is_ok() {
+    fn set_prot(&self, state: &mut State, span: Span, prot: Prot, of: Option<Mapping>) -> bool {
+        let is_guarded = self.guards_code() && of.is_some_and(Mapping::may_have_generated_code);
+        let set = if is_guarded { Window::guard } else { Window::set_prot };
+        if set(self.window, span, prot).is_ok() {
             return true;
         }
         if state.regions.count() == 0 && prot != Prot::NONE {

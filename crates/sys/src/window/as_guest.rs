@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tessellate_types::{Access, Addr};
+use tessellate_types::{Access, Addr, Span};
 
 use super::{Window, access};
 use crate::{Cause, PageFault, PartialCopy, rest_of_page};
@@ -23,7 +23,8 @@ impl Window {
             let bytes = &bytes[range];
             let in_parts = self.split.try_write(at, bytes).map(all_or_nothing);
             // SAFETY: no Rust object lives in the reservation.
-            in_parts.unwrap_or_else(|| unsafe { access::write(self.span_at(at), at, bytes) })
+            let write = || unsafe { access::write(self.span_at(at), at, bytes) };
+            in_parts.unwrap_or_else(|| self.changing(at.page().span(), write))
         })
     }
 
@@ -51,8 +52,8 @@ impl Window {
             false => self.split_end(word).map(|addr| Err(needs_whole_page(addr))),
         };
         // SAFETY: no Rust object lives in the reservation.
-        in_parts
-            .unwrap_or_else(|| unsafe { access::exchange(self.span_at(word), word, expected, new) })
+        let exchange = || unsafe { access::exchange(self.span_at(word), word, expected, new) };
+        in_parts.unwrap_or_else(|| self.changing(Span::at(word, 4), exchange))
     }
 
     /// The same for an aligned word of eight bytes, whose page must not be split.
@@ -61,7 +62,8 @@ impl Window {
             return Err(needs_whole_page(word));
         }
         // SAFETY: no Rust object lives in the reservation.
-        unsafe { access::exchange_wide(self.span_at(word), word, expected, new) }
+        let exchange = || unsafe { access::exchange_wide(self.span_at(word), word, expected, new) };
+        self.changing(Span::at(word, 8), exchange)
     }
 
     /// The first or last byte of a word, if that is on a split page.

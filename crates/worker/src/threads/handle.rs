@@ -100,6 +100,11 @@ impl ThreadHandle {
         }
     }
 
+    /// It leaves the guest's code, if it is in that.
+    pub fn kick(&self) {
+        self.kicker.kick();
+    }
+
     /// Makes sure that the thread sees it, whether it is running or asleep.
     pub(super) fn raise(&self, interrupt: Interrupt) {
         self.status.raise(interrupt);

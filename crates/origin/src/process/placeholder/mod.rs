@@ -38,8 +38,6 @@ type Owner = Arc<Mutex<Option<Weak<OriginState>>>>;
 
 const PARKED_PAUSE: Duration = Duration::from_millis(20);
 const PARENT_PAUSE: Duration = Duration::from_millis(250);
-/// A child's old threads may have been stopped by something that waits for its command's end.
-const BURIAL_PATIENCE: Duration = Duration::from_secs(10);
 
 struct Start {
     caller: Caller,
@@ -255,7 +253,11 @@ fn ending(exit: &Exit) -> Ending {
 /// On Linux, a child's old memory has gone before its new program runs. Until then it counts as shared.
 fn await_burial(job: &OriginState, id: Tid) {
     let lingers = |table: &mut Table| table.processes.contains_key(&id) && !table.is_finished;
-    job.table_changed.wait_while_for(&mut job.table.lock(), lingers, BURIAL_PATIENCE);
+    job.table_changed.wait_while_for(
+        &mut job.table.lock(),
+        lingers,
+        super::separate::BURIAL_PATIENCE,
+    );
 }
 
 fn watch(job: &Arc<OriginState>, id: Tid, pid: i32, started: Started) {

@@ -107,12 +107,22 @@ pub(super) fn advance(guest: &mut Guest, id: Tid, thread: &mut Thread, is_poked:
     }
     guest.check_lease();
     let run = |space: &mut Space, guest: &mut Guest| {
-        (space.pauses == 0).then(|| space.run(guest, &mut thread.registers))
+        space.core = super::telltales::prepare(guest, thread).map(|it| it.core);
+        (space.pauses == 0).then(|| (space.run(guest, &mut thread.registers), space.barred.take()))
     };
-    let Some(trap) = child.with_space(guest, run) else {
+    let Some((trap, barred)) = child.with_space(guest, run) else {
         let _ = guest.sleep_until(Some(guest.now() + PAUSE_POLL));
         return Flow::Resume;
     };
+    if let Some((page, finding)) = barred {
+        super::telltales::halt_unless_harmless(
+            &mut InChild { guest, child: &child },
+            page,
+            finding,
+        );
+        super::telltales::answer_for(guest, finding);
+        child.with_space(guest, |space, _| space.excuse(page, finding));
+    }
     match trap {
         Trap::Syscall => thread.on_syscall(&mut InChild { guest, child: &child }),
         Trap::Exception(exception) => {

@@ -16,8 +16,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_linux::Cluster;
-use tessellate_sys::{self as sys, CpuTicker, Trap, Vcpu, Window};
-use tessellate_types::{Addr, Prot, Registers, Span, USER_SPACE, VectorState};
+use tessellate_sys::{
+    self as sys, CounterAnswers, CpuTicker, Finding, Passage, Trap, Vcpu, Window,
+};
+use tessellate_types::{Addr, Page, Prot, Registers, Span, USER_SPACE, VectorState};
 
 use crate::cores::Wake;
 use crate::link::Link;
@@ -32,6 +34,9 @@ const LOOK: Duration = Duration::from_millis(500);
 #[derive(Serialize, Deserialize)]
 pub enum Order {
     Protect(Span, Prot),
+    /// See [`Window::guard`].
+    Guard(Span, Prot),
+    Excuse(Page, Finding),
     Install {
         at: Addr,
         bytes: ByteBuf,
@@ -46,6 +51,8 @@ pub enum Order {
         state: Box<CpuState>,
         one_instruction: bool,
         clock_offset_ns: i64,
+        /// What `rdtscp` must give, if not the real one.
+        core: Option<u32>,
     },
 }
 
@@ -60,6 +67,8 @@ pub struct Ran {
     pub trap: Trap,
     pub state: CpuState,
     pub cpu_time: Duration,
+    /// The next instruction waits for a verdict on this.
+    pub barred: Option<(Page, Finding)>,
 }
 
 /// One direction of a socket, which waits for as long as no checkpoint does.
@@ -231,30 +240,34 @@ pub fn serve_child() -> io::Result<()> {
 struct Core {
     window: Window,
     vcpu: Vcpu,
+    /// `None` if the CPU's own will do.
+    counter: Option<tessellate_types::CycleCounter>,
     clock_offset_ns: Arc<AtomicI64>,
     _ticker: CpuTicker,
 }
 
 impl Core {
     fn new(cluster: &Cluster) -> Result<Core, String> {
-        let (window, mut vcpu) = (Window::reserve()?, Vcpu::new(&cluster.cpu_model));
-        let answers = sys::CounterAnswers { counter: Some(cluster.counter), core: 0 };
-        vcpu.set_counter_answers(cluster.counter.only_boot.is_none().then_some(answers));
+        let (window, vcpu) = (Window::reserve()?, Vcpu::new(&cluster.cpu_model));
+        let counter = Some(cluster.counter).filter(|it| it.only_boot.is_none());
         let clock_offset_ns = Arc::<AtomicI64>::default();
         let _ticker = sys::vdso::open_gate(clock_offset_ns.clone(), cluster.realtime_at_zero)
             .and_then(|()| CpuTicker::for_this_thread(TIME_SLICE))
             .map_err(|error| error.to_string())?;
-        Ok(Core { window, vcpu, clock_offset_ns, _ticker })
+        Ok(Core { window, vcpu, counter, clock_offset_ns, _ticker })
     }
 
     fn obey(&mut self, order: Order, socket: &mut Socket) -> io::Result<()> {
         match order {
-            Order::Protect(span, prot) => {
+            Order::Protect(span, prot) | Order::Guard(span, prot) => {
+                let set =
+                    if let Order::Guard(..) = order { Window::guard } else { Window::set_prot };
                 // Rights are asked for again as they are needed.
-                if self.window.set_prot(span, prot).is_err() {
+                if set(&self.window, span, prot).is_err() {
                     self.window.set_prot(USER_SPACE, Prot::NONE).map_err(io::Error::other)?;
                 }
             }
+            Order::Excuse(page, finding) => self.window.excuse(page, finding),
             Order::Install { at, bytes, writable } => self.window.install(at, &bytes, writable),
             Order::AllowStores(span) => self.window.unprotect(span),
             Order::Drop(span) => self.window.drop_pages(span),
@@ -263,7 +276,10 @@ impl Core {
                 self.window.copy_out(span.start, &mut bytes);
                 socket.send(&bytes)?;
             }
-            Order::Run { state, one_instruction, clock_offset_ns } => {
+            Order::Run { state, one_instruction, clock_offset_ns, core } => {
+                let answers = CounterAnswers { counter: self.counter, core: core.unwrap_or(0) };
+                let traps = core.is_some() || self.counter.is_some();
+                self.vcpu.set_counter_answers(traps.then_some(answers));
                 self.clock_offset_ns.store(clock_offset_ns, Ordering::Release);
                 socket.send(&self.run(*state, one_instruction))?;
             }
@@ -274,17 +290,30 @@ impl Core {
     fn run(&mut self, CpuState { mut registers, vectors }: CpuState, one_instruction: bool) -> Ran {
         self.vcpu.set_vector_state(&vectors).expect("it came from this machine");
         let (rip, began) = (registers.rip, self.vcpu.kicker().cpu_time());
-        let trap = loop {
-            if !one_instruction {
-                break self.vcpu.run(&mut registers);
-            }
-            // A step is only one round of a repeated instruction.
-            match self.vcpu.step(&self.window, &mut registers) {
-                Trap::Stepped if registers.rip == rip => {}
-                trap => break trap,
+        let (trap, barred) = loop {
+            let trap = match one_instruction {
+                true => self.vcpu.step(&self.window, &mut registers),
+                false => self.vcpu.run(&mut registers),
+            };
+            match trap {
+                // A step is only one round of a repeated instruction.
+                Trap::Stepped if one_instruction && registers.rip == rip => {}
+                Trap::Fault(fault) => match self.window.pass_gate(fault, Addr(registers.rip)) {
+                    Some(Passage::Turned) => {}
+                    Some(Passage::Barred(page, it)) => break (Trap::Kicked, Some((page, it))),
+                    // To guard it afresh would forget what is excused.
+                    None if fault.fetch && self.window.is_at_gate(fault) => {
+                        break (
+                            Trap::Fault(sys::PageFault { cause: sys::Cause::Absent, ..fault }),
+                            None,
+                        );
+                    }
+                    None => break (trap, None),
+                },
+                trap => break (trap, None),
             }
         };
         let state = CpuState { registers, vectors: self.vcpu.vector_state() };
-        Ran { trap, state, cpu_time: self.vcpu.kicker().cpu_time() - began }
+        Ran { trap, state, barred, cpu_time: self.vcpu.kicker().cpu_time() - began }
     }
 }

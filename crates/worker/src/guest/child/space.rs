@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use tessellate_linux::calls::{Area, Layout, ProcessCall};
 use tessellate_linux::{Errno, Machine, Place};
-use tessellate_sys::{Cause, PageFault, Trap};
+use tessellate_sys::{Cause, Finding, PageFault, Trap};
 use tessellate_types::{
-    Access, Addr, LONGEST_INSTRUCTION, Mapping, Prot, Region, Registers, Span, Tid, USER_SPACE,
+    Access, Addr, LONGEST_INSTRUCTION, Mapping, Page, Prot, Region, Registers, Span, Tid,
+    USER_SPACE,
 };
 
 use super::areas::{Areas, new_area};
@@ -33,6 +34,10 @@ pub struct Space {
     pub cpu_time: Duration,
     /// How many threads are in calls that the child's code must not see half done.
     pub pauses: u32,
+    /// What the running thread's `rdtscp` must give, if not the real core.
+    pub core: Option<u32>,
+    /// Generated code that waits for a verdict.
+    pub barred: Option<(Page, Finding)>,
     cache: Cache,
     contest: Contest,
     /// What the last access that stored nothing left. A thread that spins leaves the same again.
@@ -55,6 +60,8 @@ impl Space {
             heap: layout.heap,
             cpu_time: layout.cpu_time,
             pauses: 0,
+            core: None,
+            barred: None,
             cache,
             contest: Contest::default(),
             last_load: None,
@@ -116,6 +123,10 @@ impl Space {
             self.contest.on_attempt_alone(has_won);
         }
         trap
+    }
+
+    pub fn excuse(&mut self, page: Page, finding: Finding) {
+        self.cache.runner.tell(Order::Excuse(page, finding));
     }
 
     /// It ends after one access to shared memory. Says how that went, if it was a compare-and-swap.
@@ -186,7 +197,12 @@ impl Space {
 
     fn run_once(&mut self, guest: &mut Guest, state: &mut CpuState, one_instruction: bool) -> Trap {
         let clock_offset_ns = guest.link.mesh.clock_offset_ns().load(Ordering::Acquire);
-        let order = Order::Run { state: Box::new(state.clone()), one_instruction, clock_offset_ns };
+        let order = Order::Run {
+            state: Box::new(state.clone()),
+            one_instruction,
+            clock_offset_ns,
+            core: self.core,
+        };
         let ran: Ran = self.cache.runner.ask(&guest.mailbox, order);
         let steps = |time: Duration| time.as_millis() / CPU_REPORT.as_millis();
         let before = self.cpu_time;
@@ -197,6 +213,7 @@ impl Space {
         }
         guest.cpu_time_elsewhere += ran.cpu_time;
         *state = ran.state;
+        self.barred = self.barred.or(ran.barred);
         ran.trap
     }
 
@@ -213,7 +230,10 @@ impl Space {
             return Err(Refusal::Forbidden);
         }
         if fault.cause == Cause::Denied {
-            self.cache.runner.tell(Order::Protect(span, prot));
+            let is_guarded = guest.services.faults.memory.cached_mappings.guards_code()
+                && area.region.mapping.may_have_generated_code();
+            let order = if is_guarded { Order::Guard } else { Order::Protect };
+            self.cache.runner.tell(order(span, prot));
         }
         let area = self.areas.with_room(guest, fault.addr).expect("it is mapped");
         match area.is_shared() {
