@@ -104,15 +104,17 @@ pub fn sync_file_system(directory: impl AsFd) -> io::Result<()> {
 }
 
 /// Each once. A directory that has gone, or that we may not read, is passed over.
-pub fn sync_file_systems(directories: impl Iterator<Item = PathBuf>) -> io::Result<()> {
-    let mut synced = BTreeSet::new();
+/// Says whether that has made all their files last.
+pub fn sync_file_systems(directories: impl Iterator<Item = PathBuf>) -> io::Result<bool> {
+    let (mut synced, mut is_proof) = (BTreeSet::new(), true);
     for directory in directories.flat_map(|path| open_directory(&path)) {
         if synced.insert(directory.metadata()?.dev()) {
             // The first call also reports any write that ever failed there, whoever made it.
             sync_file_system(&directory).or_else(|_| sync_file_system(&directory))?;
+            is_proof &= Proof::of(&directory).has_whole_sync();
         }
     }
-    Ok(())
+    Ok(is_proof)
 }
 
 pub fn open_directory(path: &Path) -> io::Result<File> {

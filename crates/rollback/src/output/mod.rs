@@ -32,7 +32,7 @@ pub use names::Names;
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, StatVfsMountFlags, fstat, fstatvfs, syncfs};
 use rustix::time::Timespec;
-pub use singly::Singly;
+pub use singly::{Singly, await_writes};
 use tessellate_hostfs::disk::{self, Proof, open_directory};
 use tessellate_hostfs::{Location, reopen};
 use tessellate_sys::Disk;

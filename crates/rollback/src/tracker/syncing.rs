@@ -9,12 +9,11 @@ use std::sync::{Arc, Weak};
 use anyhow::{Context, Result, ensure};
 use tessellate_hostfs::Location;
 use tessellate_hostfs::disk::{self, is_lost_write};
-use tessellate_sys::descriptor::take_write_error;
 
 use super::Tracker;
 use super::cut::parents;
 use crate::file::Tracked;
-use crate::output::{LostWrite, Output};
+use crate::output::{LostWrite, Output, await_writes};
 
 impl Tracker {
     /// For a sync or a close of the guest's. If that fails, it has used up the news of a lost write,
@@ -47,7 +46,7 @@ impl Tracker {
     /// If another process's sync was told of a lost write first, only older descriptions still know.
     pub fn ask_of_writes(&self, writer: &Weak<impl AsFd + ?Sized>) {
         if let Some(writer) = writer.upgrade()
-            && let Err(error) = take_write_error(writer.as_fd())
+            && let Err(error) = await_writes(writer.as_fd())
             && is_lost_write(&error)
         {
             self.halt_for_lost_write(&writer, &error);
@@ -76,7 +75,7 @@ impl Tracker {
         self.check()
     }
 
-    /// Says whether it did. It tells of no error in any one of them.
+    /// Says whether that stands for a sync of each. It tells of no error in any one of them.
     pub(super) fn sync_if_many<'a>(
         &self,
         files: impl ExactSizeIterator<Item = &'a Arc<Tracked>>,
@@ -87,7 +86,6 @@ impl Tracker {
         let directory =
             |file: &Arc<Tracked>| Some(file.state.lock().names.last()?.parent()?.into());
         disk::sync_file_systems(BTreeSet::from_iter(files.filter_map(directory)).into_iter())
-            .map(|()| true)
     }
 
     /// Notes the file systems that the job has used, also in earlier epochs.
