@@ -101,7 +101,9 @@ def tests_for(changes: Changes, tests: Iterable[Test]) -> dict[Test, Need]:
     return {test: need for test in tests if (need := need_of(test, changes.paths)) is not None}
 
 
-def urgency(case: Case) -> tuple[int, bool]:
-    """The lowest go first."""
-    harm = WORST_FIRST.index(case.harm) if case.harm in WORST_FIRST else len(WORST_FIRST)
-    return harm, not case.comes_first
+def urgency(it: Test | Case) -> tuple[int, bool]:
+    """The lowest go first: whole binaries, cases by their harm, and then single tests, of which one guest makes dozens."""
+    if isinstance(it, Test):
+        return (-1 if it.name is None else len(WORST_FIRST) + 1), False
+    harm = WORST_FIRST.index(it.harm) if it.harm in WORST_FIRST else len(WORST_FIRST)
+    return harm, not it.comes_first

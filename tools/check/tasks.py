@@ -41,14 +41,14 @@ def in_order(
     tests: Iterable[Test], cases: Iterable[Case], needs: Mapping[Test | Case, Need], history: History, cores: int
 ) -> list[tuple[Need, Task]]:
     """What is needed, and whatever failed last time: by need, then the worst class, then the quickest."""
-    every: list[tuple[Test | Case, Task, tuple[int, bool]]] = [(it, of_test(it, cores), (-1, False)) for it in tests]
-    every += [(it, of_case(it), urgency(it)) for it in cases if not it.is_open]
+    every: list[tuple[Test | Case, Task]] = [(it, of_test(it, cores)) for it in tests]
+    every += [(it, of_case(it)) for it in cases if not it.is_open]
     ranked = []
-    for source, task, harm in every:
+    for source, task in every:
         task = task._replace(seconds=history.seconds.get(task.name, task.seconds))
         if task.name in history.failed:
-            ranked.append((Need.FAILED_LAST, harm, task._replace(is_required=True)))
+            ranked.append((Need.FAILED_LAST, urgency(source), task._replace(is_required=True)))
         elif source in needs:
-            ranked.append((needs[source], harm, task))
+            ranked.append((needs[source], urgency(source), task))
     ranked.sort(key=lambda it: (it[0], it[1], it[2].seconds))
     return [(need, task) for need, _, task in ranked]

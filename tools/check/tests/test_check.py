@@ -100,6 +100,9 @@ class Choosing(unittest.TestCase):
         wanted = ["conformance:one-node::mutex", "conformance:churn::mutex::musl"]
         self.assertEqual(chosen("tests/guests/mutex.c", tests=TESTS), wanted)
 
+    def test_a_guests_many_modes_do_not_crowd_out_a_changed_case(self):
+        self.assertEqual(chosen("tests/guests/mutex.c", "tests/bugs/cases/slow-loss/a.c", tests=TESTS)[0], "slow-loss")
+
     def test_a_module_of_the_commands_tests_takes_only_itself_unless_it_is_shared(self):
         self.assertEqual(chosen("crates/tessellate/tests/cli/files.rs", tests=TESTS), ["cli:files::a"])
         self.assertEqual(chosen("crates/tessellate/tests/cli/support.rs", tests=TESTS), ["cli:files::a", "cli:upgrade::a"])
