@@ -34,6 +34,19 @@ A case's seconds are in `index.txt`. What a machine has measured itself is in `t
 
 The build is the gate's own, of the whole workspace with its tests. Building only the changed crates would compile less, but cargo then unifies features differently for each choice of crates, and compiles their dependencies again.
 
+## What was measured
+
+On four cores of a busy host, with the build up to date, one run each. **It has not been timed on 32 cores, nor with a build inside the budget.** The gate's whole build took 58 and 94 s there, for the programs and for the tests, so a change to `types` may overrun.
+
+| Change | Budget, s | Took, s | Passed | Skipped | Left to CI |
+|---|--:|--:|--:|--:|--:|
+| `record`, one guest and one case | 90 | 82 | 51 | 0 | 315 |
+| `streams`, without root | 150 | 145 | 270 | 6 | 35 |
+
+Choosing takes about a second. A case that was broken on purpose gave status 1, and did so again with no changed path and a budget of 0.
+
+**A wrong guess:** we first put every changed test before the changed cases. But one guest is 66 tests, in its modes and linkages, and in the first run they left no time for the case. Cases now go first.
+
 ## The slow lane
 
 The index had two columns of groups, and `@memory` matched either. So 198 cases were given four cores each, where 130 were meant. Nothing else read the first column, and it is gone.
