@@ -86,6 +86,8 @@ pub struct SavedFile {
     pub last_name: Option<Location>,
     /// Whether another process could still write to such a one.
     pub is_fed: bool,
+    /// Whether the job could write to it, and a process that we cannot look into had it open.
+    pub has_hidden_user: bool,
     /// Whether it came from `O_TMPFILE`, and Linux would still give it a name.
     pub can_be_linked: bool,
     /// A memfd's.

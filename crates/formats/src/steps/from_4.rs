@@ -1,6 +1,6 @@
 //! From format 4 to format 5.
 
-use super::Step::{self, Edit};
+use super::Step::{self, Edit, Zeroes};
 use crate::value::Value::Bool;
 
 pub const STEPS: &[Step] = &[
@@ -13,6 +13,7 @@ pub const STEPS: &[Step] = &[
     Edit("Finding::NotYet", |it| *it = crate::value::variant("Lacking", [])),
     Step::Remove("Thread", &["polls_until"]),
     // The job's files.
+    Zeroes("SavedFile", &["has_hidden_user"]),
     // Standard error.
     // Memory.
     Step::Remove("MemoryTerms", &["has_pinned"]),

@@ -56,7 +56,7 @@ pub struct Description {
     /// The named pipe for which it stands in, if a feed fills it.
     pub real_pipe: OnceLock<OwnedFd>,
     pub former: OnceLock<Former>,
-    /// Last, so that the tracker lets go of the inode before its number is free.
+    /// The tracker lets go of the inode first, before its number is free.
     real: Real,
 }
 
@@ -91,15 +91,24 @@ impl Description {
     }
 
     pub fn made(real: OwnedFd, made: Option<Made>) -> io::Result<Arc<Description>> {
-        Ok(Arc::new(Description { made, ..Description::plain(real)? }))
+        Description::plain_but(real, |it| it.made = made)
     }
 
     pub fn given(real: OwnedFd, number: i32) -> io::Result<Arc<Description>> {
-        Ok(Arc::new(Description { given: Some(number), ..Description::plain(real)? }))
+        Description::plain_but(real, |it| it.given = Some(number))
     }
 
     pub fn with(real: OwnedFd, made_up: Option<MadeUpFile>) -> io::Result<Arc<Description>> {
-        Ok(Arc::new(Description { made_up, ..Description::plain(real)? }))
+        Description::plain_but(real, |it| it.made_up = made_up)
+    }
+
+    fn plain_but(
+        real: OwnedFd,
+        change: impl FnOnce(&mut Description),
+    ) -> io::Result<Arc<Description>> {
+        let mut description = Description::plain(real)?;
+        change(&mut description);
+        Ok(Arc::new(description))
     }
 
     fn plain(real: OwnedFd) -> io::Result<Description> {
@@ -158,15 +167,31 @@ impl Description {
     pub fn close(self: Arc<Description>, flushes: bool) -> io::Result<()> {
         let is_file = self.file_type.is_file();
         let real = match Arc::try_unwrap(self) {
-            Ok(last) => Some(last.real),
+            Ok(mut last) => {
+                last.release_file();
+                Some(std::mem::take(&mut last.real))
+            }
             Err(shared) => flushes.then(|| shared.real.duplicate()).flatten(),
         };
         real.map_or(Ok(()), |it| it.close(is_file))
     }
 
+    /// The tracker may still need the descriptor.
+    fn release_file(&mut self) {
+        for held in [self.tracked.take().flatten(), self.held.take()].into_iter().flatten() {
+            held.close(self.as_fd());
+        }
+    }
+
     /// For a regular file that is open to write.
     pub fn ask_before_closing(&self, disks: &Arc<Disks>) {
         self.real.ask_before_closing(disks);
+    }
+}
+
+impl Drop for Description {
+    fn drop(&mut self) {
+        self.release_file();
     }
 }
 

@@ -65,6 +65,8 @@ pub struct State {
     pub is_orphan: bool,
     /// It has no name, and no other process has it open to write.
     pub has_no_feeder: bool,
+    /// It has no name, and a lease has shown that nobody else has it open at all.
+    has_no_other_user: bool,
     /// If a cut has found it deleted, and others may have opened it before that.
     pub remnant: Option<Remnant>,
     /// The last committed image had to do without it, so it must be copied before the next write.
@@ -190,6 +192,7 @@ impl State {
             given,
             last_name: None,
             is_fed: false,
+            has_hidden_user: false,
             can_be_linked: self.can_be_linked,
             seals: None,
         }

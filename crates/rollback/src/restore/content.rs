@@ -49,12 +49,22 @@ pub struct Staged {
     pub stray: Option<Location>,
     /// What has yet to be written to it.
     pub patch: Option<Patch>,
+    /// Whether the inode that it replaces stays whole, under another name.
+    pub keeps_old: bool,
 }
 
 impl Staged {
     pub fn new(way: Way) -> Result<Staged> {
         let inode = Inode::of(&fstat(way.open()?)?);
-        Ok(Staged { inode, way, given: None, twin: None, stray: None, patch: None })
+        Ok(Staged {
+            inode,
+            way,
+            given: None,
+            twin: None,
+            stray: None,
+            patch: None,
+            keeps_old: false,
+        })
     }
 
     /// A file server may free a deleted file that is only marked.
@@ -294,7 +304,7 @@ impl Plan<'_> {
             Err(Errno::NOENT) if stray.is_none() && self.can_do_without(key) => survivor.inode,
             found => Inode::of(&fstat(found?)?),
         };
-        Ok(Staged { inode, way, given: None, twin: None, stray, patch: None })
+        Ok(Staged { inode, way, given: None, twin: None, stray, patch: None, keeps_old: false })
     }
 
     /// `None` if it needs a new inode after all.
@@ -345,7 +355,7 @@ impl Plan<'_> {
             wanted.saved.attributes.close_up(&*file);
             return self.apply(patch, &mut file, (key, wanted), source, observer);
         }
-        if self.is_unwritten(wanted) {
+        if self.is_unwritten(wanted) || wanted.is_remote && staged.is_some_and(|it| it.keeps_old) {
             return Ok(());
         }
         let survivor = self.survivors.get(&key).and_then(|it| it.name.as_ref());
@@ -408,7 +418,7 @@ impl Plan<'_> {
         if let Some(name) = self.survivors.get(&key).and_then(|it| it.name.as_ref()) {
             ensure!(self.keep_for_others(name, key, observer)?, InUse);
         }
-        Ok(new)
+        Ok(Staged { keeps_old: true, ..new })
     }
 
     /// A new inode, which no old writer has open.

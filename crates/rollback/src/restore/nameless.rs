@@ -63,6 +63,16 @@ impl Plan<'_> {
             let file = held.remove(&key).or_else(closed).or_else(|| self.find_in_others(wanted));
             let open =
                 file.as_ref().and_then(|it| self.launch.locks.reopen(it, OFlags::RDONLY).ok());
+            // If the job has closed it, and the launcher has kept no way to it, that process had gone.
+            ensure!(
+                file.is_some()
+                    || !wanted.saved.has_hidden_user
+                    || self.is_recovery
+                    || self.launch.settings.keep_new_files,
+                "{}: another user's process had it open, and would miss what the job goes on to write; \
+                 add --keep-new-files to `tessellate resume` to go on with a copy",
+                wanted.restoring()
+            );
             let is_unwritten = wanted.last_writer.is_none() && self.knows_every_write(wanted);
             let stays = open.is_some() && (is_unwritten || self.idle.is_some());
             let has_news = match &open {

@@ -83,12 +83,13 @@ impl Tracker {
                 let is_fed = fed.is_some()
                     || described.get(&file.key).is_some_and(|it: &SavedFile| it.is_fed);
                 ledger.fed.extend(fed.map(|it| (file.key, it)));
-                let saved = match deleted.values().any(|it| *it == file.key) {
+                let mut saved = match deleted.values().any(|it| *it == file.key) {
                     true => SavedFile { links: 1, ..state.describe() },
                     false => SavedFile { last_name, seals, is_fed, ..state.describe() },
                 };
                 if saved.is_deleted() {
                     ledger.remnants.insert(file.key, state.remnant.get_or_insert_default().clone());
+                    saved.has_hidden_user = feeders.has_hidden_user(&mut state, description)?;
                 }
                 described.insert(file.key, saved);
                 let needs_link = state.is_written

@@ -9,6 +9,7 @@ use tessellate_hostfs::disk::{Proof, is_lost_write};
 use tessellate_rollback::Disks;
 use tessellate_sys::descriptor::{close, take_write_error};
 
+#[derive(Default)]
 pub struct Real {
     /// `None` only as it goes.
     fd: Option<OwnedFd>,
