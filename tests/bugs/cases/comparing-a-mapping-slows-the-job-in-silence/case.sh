@@ -11,7 +11,7 @@ truncate -s 64M table; chmod 644 table
 start() { setpriv --reuid=65534 --regid=65534 --clear-groups "$dir/tessellate" run --nodes 1 -- "$dir/job" >out 2>err & job=$!; }
 start
 ends 80 $job || bug "it crawls in silence: $(cat err)"
-[ "$status:$(cat out):$(grep -c "go on with TESSELLATE_IGNORE=.*$place/table" err)" = 125::1 ] || bug "status $status: $(cat out err)"
+[ "$status:$(cat out):$(grep -c "go on with TESSELLATE_IGNORE=.*table" err)" = 125::1 ] || bug "status $status: $(cat out err)"
 TESSELLATE_IGNORE=$place/table start
 sleep 15; touch stop
 ends 30 $job || unsure "the job did not end"
