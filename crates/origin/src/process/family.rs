@@ -23,6 +23,8 @@ const PAUSE: Duration = Duration::from_millis(100);
 pub struct Family {
     pub mark: Mark,
     pub(super) own_group: OwnGroup,
+    /// The latest command that has lost its tracer, or has had none.
+    pub(super) last_untraced: Mutex<Option<i32>>,
     state: Mutex<State>,
 }
 
@@ -40,7 +42,12 @@ struct State {
 
 impl Family {
     pub fn new(mark: Mark) -> Family {
-        Family { mark, own_group: OwnGroup::default(), state: Mutex::default() }
+        Family {
+            mark,
+            own_group: OwnGroup::default(),
+            last_untraced: Mutex::default(),
+            state: Mutex::default(),
+        }
     }
 
     pub fn will_grow(&self) -> io::Result<()> {

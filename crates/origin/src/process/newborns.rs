@@ -78,6 +78,9 @@ impl OriginState {
         let newborn = self.newborns.claim(child).filter(|it| Observer::is_on(it.0));
         self.update(|table| table.detach(caller, child, how, newborn.is_some()))?;
         self.mirror_group(child);
+        if child == self.pid {
+            self.halt_if_group_is_unseen();
+        }
         if let Some((pid, tracer)) = newborn {
             let (group, began) = (self.real_group_of(child), Instant::now());
             let is_elsewhere = || Stat::of(pid).is_some_and(|it| it.relatives()[1] != group);

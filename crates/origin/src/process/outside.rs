@@ -1,6 +1,7 @@
 //! Signals between the job and real processes: who has sent one, and which cannot be unsent.
 
 mod old_group;
+mod unseen;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};

@@ -11,5 +11,10 @@ native=$(said "$dir/job")
 [ "$native" = "same group command program status 0" ] || unsure "natively: $native"
 ours=$(said "$ts" run -n 2 -- "$dir/job")
 [[ $ours != *script* ]] || bug "it reached: $ours"
+if [[ $ours = *"status 125" ]] && grep -q "with no terminal" "$dir/err"; then
+  ours=$(timeout 60 setsid -w bash "$dir/script" "$ts" run -n 2 -- "$dir/job" | xargs)
+  [ "$ours" = "$native" ] || bug "with no terminal it said: $ours"
+  holds "the job halted, and goes on with no terminal"
+fi
 [ "$ours" = "$native" ] || unsure "it said: $ours"
 holds "the signal stayed in the program's group"

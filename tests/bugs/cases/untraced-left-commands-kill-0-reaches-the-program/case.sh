@@ -8,6 +8,8 @@ number=$(kill -l USR1); [ -z "${CONTROL:-}" ] || number=0
 # Each run has a new group, which a shell leads.
 grouped() { timeout 60 setsid -w bash -c 'trap : USR1; "$@"; exit' bash "$@"; }
 [ "$(grouped "$dir/job" "$number")" = spared ] || unsure "it fails on Linux"
-found=$(grouped "$ts" run --nodes 2 -- "$dir/job" "$number") || unsure "status $?"
+found=$(grouped "$ts" run --nodes 2 -- "$dir/job" "$number" 2>"$dir/err"); status=$?
+[ "$status$found" = 125 ] && grep -q "cannot be traced" "$dir/err" && holds "the job halted first"
+[ $status = 0 ] || unsure "status $status"
 [ "$found" = spared ] || bug "the program was $found"
 holds "the program was spared"
