@@ -144,6 +144,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [main-job-in-miniature](scale/main-job-in-miniature.md): 1,024 threads on slow links and disks, through the loss of a node
 - [rehearsal](scale/rehearsal.md): four programs by phase, and what holds each back on 32 nodes
 - [rehearsal on machines](scale/rehearsal-on-machines.md): what limits each program on 32 of them
+- [where the time goes](scale/where-the-time-goes.md): each phase of the main job beside its limit, and what its machines wait for
 - [service cores](scale/service-cores.md): polling against signals, and shared shootdowns
 - [teams of a thousand](scale/teams-of-a-thousand.md): scouts, the thread that collects results, held starts, and work stealing
 - [one-thread-after-a-team](scale/one-thread-after-a-team.md): a lone thread's misses buy the areas around them

@@ -3,7 +3,7 @@
 **The question,** written before the machines were started. With 1,024 threads and a heap of 240 GB on 32 machines, how far is each phase from what the hardware allows?
 Are the machines busy, waiting for each other, or waiting for a few slow ones? One host has neither the memory nor the links, and fewer machines cannot hold the heap.
 
-**The answer: they mostly wait, and hardly ever for a straggler.** The run took **688 s, seven times its limit of 99 s.** The program had 1 to 23% of the cores, the links carried a third of what they can at best,
+**The answer: they mostly wait, and hardly ever for a straggler.** The run took **688 s, seven times its limit of 99 s.** The program had at most 23% of the cores, the links carried a third of what they can at best,
 and the disks were nearly idle. Each miss took 20 to 60 ms, on links whose round trip is about 3 ms.
 
 ## The machines
@@ -64,7 +64,7 @@ The limits are low, since a small heap suits the caches better, and since they l
 - The last column names what that machine's threads mostly did at the end.
 
 **Why the last were last.** Only `contigs` has a tail: 90% had finished after 44 s, and the last after 83. That machine lost 53% of its time to its host, and was still waiting for pages.
-Elsewhere all finish within 3 s of each other, since the stand-in's queue evens the work out.
+Elsewhere the tail is under 3 s, since the stand-in's queue evens the work out.
 
 **Two slow machines were tried without, and that cost far more than they did.** Each try stopped the job, took a checkpoint, and loaded everything again.
 The first took about 25 s of `correct`, and the graph was then copied anew. The second came at the heap's peak: it saved 184 GB and took about 110 s of `graph 2`.
