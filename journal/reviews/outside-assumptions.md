@@ -37,6 +37,17 @@ Off local disks, a description that the program has written is asked for its err
 | Keep a descriptor of each child's file on overlayfs | It keeps a deleted file's room, and closing it releases the program's locks. An inotify watch keeps the inode and its error, and does neither. That leaves `others-sync-hides-a-childs-write-error-on-overlayfs` |
 | Sync a child's files at the cut | The program would stand still for each. They are synced while the checkpoint is saved, and one that the program is about to rename or remove goes first |
 
+**The cost,** in calls, for 500 files of 4 KiB in a job with checkpoints. One run each. The machine was too busy for times to count.
+
+| Written by | On | 0.3.0 | Now |
+|---|---|---|---|
+| The program | ext4 | About 1,600 `fsync` | The same |
+| The program | overlayfs | About 1,550 `fsync` | Also 500 `fdatasync` and 500 `sync_file_range`, at the closes |
+| The program | FUSE | 501 syncs at the server | The same, and 500 more `sync_file_range` |
+| A child | FUSE | No sync at the server | 501 |
+
+So it is one sync for each file and directory, once. A job without checkpoints now pays that for the program's files too: 2,001 syncs at the FUSE server for 2,000 files.
+
 **Not covered.** What a child writes under the machine's own directories, such as `/etc`, and what an adopted process had closed, get only `syncfs`. No case empties the kernel's cache of inodes, so the use of the watch is not tested.
 
 ## Slurm
