@@ -8,14 +8,16 @@ top=$lib/../..
 job_dir() { if [ -d job ]; then echo job; else echo .tessellate/*-*; fi; }
 status() { "$ts" status "$(job_dir)" --json | python3 -c "import json,sys; s=json.load(sys.stdin); print($1)"; }
 of_job() { scontrol show job "$id" | sed -n "s/.* $1=\([^ ]*\).*/\1/p"; }
-fail() { cat "$dir/said" logs/*; bug "$name $*: the job is $(of_job JobState)"; }
+fail() { cat "$dir/said" logs/*; sinfo -N -o "%N %T %E"; grep slurmctld "$dir/slurm.log" | tail -n 20; bug "$name $*: the job is $(of_job JobState)"; }
 submit() {
   id=$(sbatch --parsable --nodes=3 --mem=0 --no-kill --requeue --open-mode=append --output="$dir/said" "$script" "${arguments[@]}") || unsure "no job"
 }
 is_in_new_epoch() { [ "$(status "s['epoch'] > $epoch and s['state'] == 'running'")" = True ] && "$ts" checkpoint "$(job_dir)"; }
+# After a job with --exclusive has lost a node, Slurm 22.05 may take idle nodes for busy until it counts them again.
+has_nodes() { [ "$(of_job Reason)" != Resources ] || { scontrol reconfigure; sleep 3; false; }; }
 # goes_on WHEN
 goes_on() {
-  within 180 eval 'has_left $id || is_in_new_epoch' && ! has_left "$id" || fail "did not go on $1"
+  within 180 eval 'has_left $id || { has_nodes && is_in_new_epoch; }' && ! has_left "$id" || fail "did not go on $1"
   [ "$(status "s['job']")" = "${first:=$(status "s['job']")}" ] || fail "started afresh $1"
   epoch=$(status "s['epoch']"); echo "$name runs $1, at $SECONDS s"
 }
