@@ -21,6 +21,12 @@ goes_on() {
   [ "$(status "s['job']")" = "${first:=$(status "s['job']")}" ] || fail "started afresh $1"
   epoch=$(status "s['epoch']"); echo "$name runs $1, at $SECONDS s"
 }
+# A machine takes its orphans with it, such as the agent of --container.
+lose_all_of() {
+  local all
+  mapfile -t all < <(grep -lzx "SLURMD_NODENAME=$1" /proc/[0-9]*/environ 2>/dev/null | cut -d/ -f3)
+  kill -STOP "${all[@]}"; lose "$1"; kill -KILL "${all[@]}" 2>/dev/null
+}
 bring_back() {
   rm -rf "$dir"/{var,local}-$1; slurmd -D -N "$1" >>"$dir/slurm.log" 2>&1 &
   within 60 eval "scontrol update NodeName=$1 State=RESUME; sinfo -h -n $1 -o %T | grep -qx idle" || unsure "$1 did not come back"
@@ -36,11 +42,11 @@ ordeal() {
   goes_on "at first"
 
   node=$(scontrol show hostnames "$(of_job NodeList)" | tail -n 1)
-  lose "$node"; goes_on "after a lost node"
+  lose_all_of "$node"; goes_on "after a lost node"
   scontrol requeue "$id"; bring_back "$node"; goes_on "after a requeue"
   if [ -z "${keeps_first_node:-}" ]; then
     node=$(of_job BatchHost)
-    lose "$node"; goes_on "after the loss of its own node"; bring_back "$node"
+    lose_all_of "$node"; goes_on "after the loss of its own node"; bring_back "$node"
   fi
 
   scancel --signal=USR1 "$id"
