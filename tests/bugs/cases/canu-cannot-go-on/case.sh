@@ -40,7 +40,7 @@ runs() { [ "$(run_is "s['state']")" = running ] && [ "$(run_is "s['launcher_pid'
 id=$(sbatch --parsable "$dir/script") launcher=
 within 120 test -d ../signs/held && "$ts" checkpoint "$dir"/jobs/overlapInCore-* || unsure "overlapInCore did not start: $(said | tail)"
 launcher=$(run_is "s['launcher_pid']")
-kill -9 $(run_is "*s['nodes'][2]['pids']"); scontrol update NodeName=n3 State=DOWN Reason=lost
+run_is "*s['nodes'][2]['pids']" | xargs kill -9; scontrol update NodeName=n3 State=DOWN Reason=lost
 within 60 eval '[ "$(run_is "s[\"state\"], s[\"recoveries\"]")" = "running 1" ]' || bug "no recovery from a lost node: $(said | tail)"
 scontrol update NodeName=n3 State=RESUME 2>/dev/null # It may be back by itself.
 
