@@ -114,8 +114,7 @@ pub struct SavedFiles {
     /// Directories that a rollback could not remove for others' files in them, and that the program
     /// has yet to make again.
     pub left_standing: BTreeSet<Location>,
-    /// Outputs that others took shortly before the cut, as an engine does that has cancelled the job.
-    /// A command that is given again would end without them.
+    /// Outputs that others have taken. A command that is given again would end without them.
     pub taken_outputs: BTreeSet<Location>,
     pub inputs: Inputs,
     pub absences: Absences,
