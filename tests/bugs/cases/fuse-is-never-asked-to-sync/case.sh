@@ -9,6 +9,7 @@ if [ $$ != 1 ]; then
   needs_root; needs unshare pkg-config; [ -c /dev/fuse ] && pkg-config fuse3 || unsure "needs FUSE and libfuse3-dev"
   exec unshare --pid --fork --mount-proc --kill-child bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
 fi
+# shellcheck disable=SC2046
 build netfs -DTRAITS=TELLS_OF_SYNCS $(pkg-config --cflags --libs fuse3); build script
 mkdir "$dir/server" "$dir/net"
 "$dir/netfs" "$dir/server" "$dir/net" >>"$dir/synced" &
