@@ -10,7 +10,8 @@ if [ $$ != 1 ]; then
   exec unshare --pid --fork --mount-proc --kill-child bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
 fi
 # shellcheck disable=SC2046
-build netfs -DTRAITS=TELLS_OF_SYNCS $(pkg-config --cflags --libs fuse3); build script
+read -ra fuse < <(pkg-config --cflags --libs fuse3)
+build netfs -DTRAITS=TELLS_OF_SYNCS "${fuse[@]}"; build script
 mkdir "$dir/server" "$dir/net"
 "$dir/netfs" "$dir/server" "$dir/net" >>"$dir/synced" &
 within 10 mountpoint "$dir/net" || unsure "cannot mount"
