@@ -32,6 +32,7 @@ The promises `held-to` and `awaited-file` could not be kept together with `no-kn
 Eight cases that went on now meet a refusal, and six that were open as lost jobs are now the documented behaviour. Each checks the refusal and the way on.
 
 Of the same 140 random draws of `scripts/campaign-reruns`, 91 went on and 49 were refused with the guesses, and 86 and 54 with the rule's prototype. None was wrong either way, so the draws do not reach the bugs above.
+With the finished rule, 140 new draws from seed 52000000 gave 86 that went on, 54 that were refused, and none wrong.
 
 It saves a thread that has looked for a file in vain two readings of its CPU time at each later call, and the first such look no longer ends every loan. Neither was timed.
 

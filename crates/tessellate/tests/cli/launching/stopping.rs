@@ -61,8 +61,11 @@ fn a_forked_child_stops_and_goes_on_with_its_parent() {
     let watchdog = Build::new(repository().join("tests/guests/watchdog.c")).compile().unwrap();
     desk.install(&watchdog, "watchdog");
     desk.succeed("mkdir cues");
-    let line =
-        |nodes| format!("env CUES=cues {RUN} -n {nodes} --placement spread -- watchdog > out");
+    let line = |nodes| {
+        format!(
+            "env CUES=cues TESSELLATE_IGNORE=cues/done {RUN} -n {nodes} --placement spread -- watchdog > out"
+        )
+    };
 
     let launcher = desk.start(&line(3));
     eventually("the first beats", || desk.path("cues/ready").exists().then_some(()));
