@@ -44,6 +44,7 @@ The watcher polled, and saw the 98% up to a second late.
 | 315 MiB for 5 nodes of 64 MiB, and the lost node can come back | (938, with 4 nodes) | 2 |
 
 These fitted, and were not halted: 97% of 4 nodes, one of which was paused three times for 3 s, on links of 20 MB/s; 93% of 3 nodes on links of 20 ms and 5 MB/s; 97% of 8 nodes with 64 threads; 94% of 32 nodes.
+`scripts/campaign-miniature 256` gave the native answer through a lost node, with a pause of 270 ms. Its heap reached only 78%, so by its own rule that run does not count.
 
 ## What we got wrong
 
