@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use tessellate_types::{Addr, Backing, JobTime, Prot, Region};
 
+use crate::trial::{Backoff, Rest};
+
 /// Threads' stacks are mappings of up to this size as a rule, and are mostly never used.
 const LARGEST_STACK: u64 = 8 << 20;
 /// Open speculations may cover this share of the node's memory.
@@ -18,14 +20,14 @@ const FAIR_COST: Duration = Duration::from_micros(700);
 /// How much of what quick frames have saved may be spent on slow ones.
 const MOST_SAVED: Duration = Duration::from_millis(20);
 /// Beyond that, slow frames lose no more than one part in this many of one thread's time.
-const REST_PER_LOSS: u32 = 64;
+const BACKOFF: Backoff = Backoff { per_loss: 64, ..Backoff::THRIFTY };
 
 pub struct HugeSpeculation {
     /// The next to be looked at comes first.
     open: VecDeque<Addr>,
     most_open: usize,
     saved: Duration,
-    rests_until: JobTime,
+    rest: Rest,
 }
 
 impl HugeSpeculation {
@@ -41,19 +43,19 @@ impl HugeSpeculation {
             open: VecDeque::new(),
             most_open,
             saved: Duration::ZERO,
-            rests_until: JobTime(0),
+            rest: Rest::default(),
         }
     }
 
     pub fn may_speculate(&self, now: JobTime) -> bool {
-        self.open.len() < self.most_open && now >= self.rests_until
+        self.open.len() < self.most_open && self.rest.is_over(now)
     }
 
     pub fn on_speculation(&mut self, block: Addr, cost: Duration, now: JobTime) {
         self.open.push_back(block);
         let income = self.saved + FAIR_COST;
         self.saved = income.saturating_sub(cost).min(MOST_SAVED);
-        self.rests_until = self.rests_until.max(now) + cost.saturating_sub(income) * REST_PER_LOSS;
+        self.rest.begin(BACKOFF, cost.saturating_sub(income), now);
     }
 
     /// Looks at up to `most` blocks in turn. `is_settled` says whether one is full, or gone.
