@@ -7,6 +7,7 @@ use tessellate_types::{Addr, JobTime, NodeId, PAGE_SIZE, PART_SIZE, Page, Span, 
 
 use super::summons::is_in_lock;
 use super::{FAILURE, MOST_DOUBT, MOST_RECORDS};
+use crate::trial::{Backoff, Rest};
 
 /// A node is one of a page's crowd for one or two of these after its last visit.
 const CROWD_PERIOD: Duration = Duration::from_secs(1);
@@ -16,8 +17,14 @@ const MANY_BYSTANDERS: u8 = 6;
 const FIRST_VISITS: u8 = 64;
 /// So many visits cost about as much as a split, and a later look at every part.
 const LONE_VISITS: u8 = 64;
-/// The shortest and the longest time for which threads come in person, before visits are tried again.
-const TERMS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(16)];
+/// For how long threads come in person, before visits are tried again.
+const IN_PERSON: Backoff = Backoff {
+    least: Duration::from_millis(500),
+    growth: 4,
+    most: Duration::from_secs(16),
+    memory: CROWD_PERIOD,
+    ..Backoff::THRIFTY
+};
 
 /// The pages whose locks threads try in turn. A sweep takes a few visits if those are all on one node, and
 /// otherwise a miss for each page or part. So they stay whole at the meeting place, whatever a budget says.
@@ -71,8 +78,7 @@ pub struct Crowds {
 #[derive(Default)]
 struct Effort {
     doubt: u8,
-    term: Duration,
-    until: JobTime,
+    rest: Rest,
 }
 
 #[derive(Default)]
@@ -127,16 +133,14 @@ impl Crowds {
         if self.efforts.len() == MOST_RECORDS {
             self.efforts.clear();
         }
-        let Effort { doubt, term, until } = self.efforts.entry(lock).or_default();
+        let Effort { doubt, rest } = self.efforts.entry(lock).or_default();
         *doubt = MOST_DOUBT.min(*doubt + FAILURE);
-        if *doubt == MOST_DOUBT && now >= *until {
-            let grown =
-                if now.since(*until) < *term + CROWD_PERIOD { 4 * *term } else { Duration::ZERO };
-            *term = grown.clamp(TERMS[0], TERMS[1]);
-            (*doubt, *until) = (FAILURE, now + *term);
+        if *doubt == MOST_DOUBT && rest.is_over(now) {
+            rest.begin(IN_PERSON, Duration::ZERO, now);
+            *doubt = FAILURE;
             self.summonses.retain(|it| now < it.1);
-            self.summonses.push((lock, *until));
-            return Some(*until);
+            self.summonses.push((lock, rest.until()));
+            return Some(rest.until());
         }
         None
     }
