@@ -1,6 +1,7 @@
 //! How fast the job is going, as a multiple of what it would do if it were gathered and fitted.
 
 use super::{Reading, WINDOW};
+use crate::trial::Progress;
 
 /// A smaller gain is not worth having, since spread threads also take more CPU time for their work.
 pub const WORTHWHILE: f64 = 1.15;
@@ -20,8 +21,7 @@ pub struct Speed {
 /// Moving averages, since one tick may have no sample of CPU time at all.
 #[derive(Default)]
 pub struct Gauge {
-    useful: f64,
-    wasted: f64,
+    progress: Progress,
     repeat_waits: f64,
     copy_waits: f64,
 }
@@ -32,19 +32,17 @@ impl Gauge {
     }
 
     pub fn useful(&self) -> f64 {
-        self.useful
+        self.progress.useful
     }
 
     /// `cores` are those of the node on which the job would be gathered.
     pub fn read(&mut self, now: &Reading, cores: f64) -> Speed {
         let all = &now.all;
         let weight = (now.seconds / WINDOW.as_secs_f64()).min(1.0);
-        self.useful += weight * (all.useful - self.useful);
-        self.wasted += weight * (all.wasted - self.wasted);
+        self.progress.blend(all.progress(), weight);
         self.repeat_waits += weight * (all.repeat_waits - self.repeat_waits);
         self.copy_waits += weight * (all.copy_waits - self.copy_waits);
-        let useful_beside =
-            |rest| if rest > 0.0 { self.useful / (self.useful + rest) } else { 1.0 };
+        let progress = self.progress;
         let (awake, stalled) = (f64::from(all.awake), f64::from(all.stalled));
 
         // What the host takes from a running thread, it would take on any node. But for each thread
@@ -58,17 +56,17 @@ impl Gauge {
         // A few threads would spin or make system calls just as much if they were gathered.
         let crowd = ((awake + stalled) / cores).max(1.0);
         let worth = match () {
-            () if crowd > 1.0 => useful_beside(self.wasted) / WORTHWHILE,
+            () if crowd > 1.0 => progress.useful_beside(progress.wasted) / WORTHWHILE,
             // But they would not be passing pages to each other.
             () if now.has_threads_away && all.busy > 1 && all.send_rate > 0.0 => {
-                useful_beside(self.wasted)
+                progress.useful_beside(progress.wasted)
             }
             () => 1.0,
         };
         let now = unstalled * worth;
         // Threads that have yet to get their copies show little useful time, but will not wait for ever.
         let copying = if self.copy_waits > MOSTLY * self.repeat_waits { 1.0 } else { 0.0 };
-        let warm = now.max(crowd * useful_beside(self.repeat_waits)).max(copying);
-        Speed { unstalled, now, warm, demand: awake * useful_beside(self.wasted) }
+        let warm = now.max(crowd * progress.useful_beside(self.repeat_waits)).max(copying);
+        Speed { unstalled, now, warm, demand: awake * progress.useful_beside(progress.wasted) }
     }
 }
