@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use tessellate_figures::Totals;
 use tessellate_types::NodeId;
 
+use crate::trial::{Backoff, Progress, Terms};
+
 pub const BETWEEN_ECHOES: Duration = Duration::from_millis(100);
 /// One that takes longer tells of a pause, which must not outweigh all the others.
 const LONGEST_ECHO: Duration = Duration::from_millis(250);
@@ -36,6 +38,15 @@ const HEAVY_TRAFFIC: f64 = 1000.0;
 /// for more than this share of the time.
 const LEAST_TRAFFIC: f64 = 2.0;
 const OCCUPIED: f64 = 0.5;
+
+/// For trying without a node. One good window of nine is enough, but no two are alike, so it must be clearly quicker.
+pub const TERMS: Terms = Terms {
+    warm_up: Duration::ZERO,
+    term: WINDOW.saturating_mul(9),
+    averaged: WINDOW,
+    worthwhile: 1.2,
+    backoff: Backoff::THRIFTY,
+};
 
 /// One node's, since its epoch began.
 #[derive(Clone, Copy, Default)]
@@ -72,8 +83,9 @@ struct Showing {
 }
 
 pub struct Finding {
-    /// How many cores' worth of work the whole job got done.
-    pub pace: f64,
+    /// Of the whole job.
+    pub progress: Progress,
+    pub window: Duration,
     /// Each with how late it was, and how late the others.
     pub slow: Vec<(NodeId, Duration, Duration)>,
 }
@@ -154,7 +166,7 @@ impl Gauge {
             }
         }
         self.before = now;
-        Finding { pace, slow }
+        Finding { progress: Progress { useful: pace, ..Progress::default() }, window: length, slow }
     }
 }
 

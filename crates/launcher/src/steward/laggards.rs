@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use tessellate_policy::slowness::{Finding, Gauge, Reading};
+use tessellate_policy::slowness::{Finding, Gauge, Reading, TERMS};
+use tessellate_policy::trial::{Setting, Standing, Trial};
+use tessellate_types::JobTime;
 
 use crate::board::Board;
 use crate::live::LiveEpoch;
@@ -13,26 +15,25 @@ use crate::order::Answer;
 use crate::pool::Pool;
 use crate::{tell_user, warn_user};
 
-/// The job has so many of the gauge's windows to become quicker.
-const WINDOWS_OF_TRIAL: u32 = 9;
-/// By this much, since no two windows are alike.
-const QUICKER: f64 = 1.2;
 /// A node that the job turned out to need is left alone for this long.
 const REPRIEVE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Laggards {
     gauge: Option<Gauge>,
-    trial: Option<Trial>,
+    /// One for all nodes, so that many which are late in turn cost no more than one.
+    trial: Trial,
+    /// Its clock starts with the first.
+    first_trial: Option<Instant>,
+    suspect: Option<Suspect>,
     reprieved: BTreeMap<Name, Instant>,
 }
 
-struct Trial {
+struct Suspect {
     name: Name,
-    former_pace: f64,
+    began: Instant,
     /// `None` once it is drained.
     drain: Option<Receiver<Answer>>,
-    windows_left: u32,
 }
 
 impl Laggards {
@@ -44,8 +45,8 @@ impl Laggards {
         let Some(job) = board.job() else { return };
         let gauge = self.gauge.get_or_insert_with(|| Gauge::new(members.len()));
         let finding = gauge.read(|| readings(&job, board));
-        match (self.trial.take(), finding) {
-            (Some(trial), finding) => self.follow(trial, finding, pool),
+        match (self.suspect.take(), finding) {
+            (Some(suspect), finding) => self.follow(suspect, finding, pool),
             (None, Some(finding)) => self.begin(finding, pool, board, members),
             (None, None) => {}
         }
@@ -53,7 +54,7 @@ impl Laggards {
 
     fn begin(
         &mut self,
-        Finding { pace, slow }: Finding,
+        Finding { progress, slow, .. }: Finding,
         pool: &mut Pool,
         board: &Board,
         members: &[Name],
@@ -71,37 +72,55 @@ impl Laggards {
             self.reprieved.insert(name.clone(), Instant::now());
             return;
         }
+        if !self.trial.may_begin(self.now()) {
+            return;
+        }
         warn_user(&format!("{text}; trying without it"));
         pool.note_slowness(name);
         let drain = Some(super::leavers::drain(pool, board, members, vec![name.clone()]).1);
-        self.trial = Some(Trial {
-            name: name.clone(),
-            former_pace: pace,
-            drain,
-            windows_left: WINDOWS_OF_TRIAL,
-        });
+        self.first_trial.get_or_insert_with(Instant::now);
+        self.trial.begin(TERMS, progress, Setting::default());
+        self.suspect = Some(Suspect { name: name.clone(), drain, began: Instant::now() });
     }
 
-    fn follow(&mut self, mut trial: Trial, finding: Option<Finding>, pool: &mut Pool) {
+    fn now(&self) -> JobTime {
+        JobTime(0) + self.first_trial.map_or(Duration::ZERO, |it| it.elapsed())
+    }
+
+    fn follow(&mut self, mut suspect: Suspect, finding: Option<Finding>, pool: &mut Pool) {
         let mut objection = None;
-        match (trial.drain.as_ref().map(Receiver::try_recv), finding) {
-            (Some(Ok(answer)), _) => (trial.drain, objection) = (None, answer.err()),
-            (None, Some(it)) if it.pace > trial.former_pace * QUICKER => {
-                let name = pool.label(&trial.name);
-                return tell_user(format_args!("going on without {name}, since that is quicker"));
+        match (suspect.drain.as_ref().map(Receiver::try_recv), finding) {
+            (Some(Ok(answer)), _) => {
+                (suspect.drain, objection) = (None, answer.err());
+                // To take it back would cost as much again.
+                self.trial.charge(2 * suspect.began.elapsed());
             }
-            // Another slow node is still holding the job back.
-            (None, Some(it)) if !it.slow.is_empty() => return,
-            (None, Some(_)) if trial.windows_left > 1 => trial.windows_left -= 1,
-            (None, Some(_)) => objection = Some("the job is no quicker without it".into()),
+            (None, Some(it)) => {
+                match self.trial.judge(it.progress, it.window, Setting::default(), self.now()) {
+                    Standing::Ahead => {
+                        self.trial.end();
+                        let name = pool.label(&suspect.name);
+                        return tell_user(format_args!(
+                            "going on without {name}, since that is quicker"
+                        ));
+                    }
+                    // Another slow node is still holding the job back, so this one had no fair trial.
+                    _ if !it.slow.is_empty() => return self.trial = Trial::default(),
+                    Standing::Open => {}
+                    Standing::Lost | Standing::Void => {
+                        objection = Some("the job is no quicker without it".into())
+                    }
+                }
+            }
             _ => {}
         }
         match objection {
-            None => self.trial = Some(trial),
+            None => self.suspect = Some(suspect),
             Some(why) => {
-                tell_user(format_args!("keeping {} after all: {why}", pool.label(&trial.name)));
-                pool.pardon(&trial.name);
-                self.reprieved.insert(trial.name, Instant::now());
+                self.trial.end();
+                tell_user(format_args!("keeping {} after all: {why}", pool.label(&suspect.name)));
+                pool.pardon(&suspect.name);
+                self.reprieved.insert(suspect.name, Instant::now());
             }
         }
     }
