@@ -6,13 +6,16 @@
 //!
 //! That alone would trust any guess about a page that nodes are fighting over. So the misses that
 //! come although the page was fetched are counted too, and taken off.
+//!
+//! A [`Guesser`] has evidence of its own that its pages will be used, so none is held back. It is judged
+//! by the second count alone, on one page of each batch.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessellate_types::{Addr, JobTime, Page};
 
-use super::RECENT;
+use super::{Cost, RECENT};
 
 /// Each rate is a moving average over about this many guesses: enough to tell a half from a quarter.
 const AVERAGED: f32 = 16.0;
@@ -44,6 +47,14 @@ pub enum Kind {
     Found,
     /// This instruction's misses come from a list of pointers.
     Pointers,
+    /// This guesser's pages will stay until they are used.
+    Batch(Guesser),
+}
+
+/// What names pages on its own evidence, and then [asks](super::Predictor::admits) whether to fetch them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Guesser {
+    Pointers,
 }
 
 pub type Source = (Addr, Kind);
@@ -65,6 +76,8 @@ struct Watch {
     page: Page,
     began: JobTime,
     action: Action,
+    /// It is of a batch of copies, which does not promise to save a store its miss.
+    is_copy: bool,
 }
 
 /// None displaces the watch of an earlier one.
@@ -156,7 +169,8 @@ impl Accuracy {
         if self.watch(page).is_some_and(|it| it.source.1 == Kind::Found && is_test(it)) {
             return action == Action::Fetched;
         }
-        let displaced = self.watch(page).replace(Watch { source, page, began: now, action });
+        let displaced =
+            self.watch(page).replace(Watch { source, page, began: now, action, is_copy: false });
         // The miss that would have confirmed another guess will not come now.
         if let (Some(other), Some(Action::Distrusted), Action::Fetched) =
             (displaced, earlier, action)
@@ -164,6 +178,27 @@ impl Accuracy {
             self.confirm(other.source);
         }
         action == Action::Fetched
+    }
+
+    /// Whether to fetch a batch, of which `sample` is one page.
+    pub fn admits(&mut self, source: Source, sample: Page, cost: Cost, now: JobTime) -> bool {
+        if self.of(source) < cost.least_accuracy() {
+            let score = self.score(source);
+            // Only acting on it can show that it has stopped being futile.
+            score.futile -= score.futile / (AVERAGED * SAMPLE as f32);
+            return false;
+        }
+        let (action, is_copy) = (self.act(source), cost.shootdowns == 0.0);
+        let watch = self.watch(sample);
+        if watch.is_none_or(|it| it.action == Action::Fetched || !it.is_of(it.page, now)) {
+            *watch = Some(Watch { source, page: sample, began: now, action, is_copy });
+        }
+        true
+    }
+
+    /// A store has found a copy here. Comes before [`Accuracy::on_fault`].
+    pub fn on_upgrade(&mut self, page: Page) {
+        self.watch(page).take_if(|it| it.page == page && it.is_copy);
     }
 
     /// A fault on a page that is on its way, or only lacks a frame, is no mark against fetching it.
@@ -202,7 +237,7 @@ impl Accuracy {
         if self.scores.len() > CAPACITY {
             self.scores.clear();
         }
-        let right = if matches!(source.1, Kind::Runahead | Kind::Pointers) { 1.0 } else { 0.0 };
+        let right = f32::from(matches!(source.1, Kind::Runahead | Kind::Pointers | Kind::Batch(_)));
         self.scores.entry(source).or_insert(Score { right, ..Score::default() })
     }
 }

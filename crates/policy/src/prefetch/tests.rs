@@ -211,3 +211,36 @@ fn a_stream_goes_on_over_pages_that_are_here_but_gains_no_length_by_them() {
     };
     assert_eq!([8, 7].map(length_after_gap), [Some(2), None]);
 }
+
+/// How many of 1,000 batches are admitted, if `then` is what happens to each one's sample.
+fn admitted(predictor: &mut Predictor, cost: Cost, then: fn(&mut Predictor, Page)) -> usize {
+    let is_admitted = |&page: &Page| {
+        let admits = predictor.admits((Addr(1), Guesser::Pointers), page, cost, NOW);
+        then(predictor, page);
+        admits
+    };
+    (0..1000).map(Page).filter(is_admitted).count()
+}
+
+#[test]
+fn a_guesser_stands_down_while_its_pages_are_taken_back_and_sooner_if_they_cost_more() {
+    let taken_back = |it: &mut Predictor, page| it.on_fault(page, false, NOW);
+    let [copies, owned] = [Cost::COPY, Cost::OWNERSHIP].map(|cost| {
+        let mut predictor = Predictor::default();
+        assert_eq!(admitted(&mut predictor, cost, |it, page| it.on_fault(page, true, NOW)), 1000);
+        let futile = admitted(&mut predictor, cost, taken_back);
+        assert!(admitted(&mut predictor, cost, |_, _| ()) > 950, "it recovers");
+        futile
+    });
+    assert!(owned < 60 && owned < copies && copies < 120, "{owned} {copies}");
+}
+
+#[test]
+fn a_store_counts_against_a_batch_only_if_that_was_fetched_for_stores() {
+    let stored_to = |it: &mut Predictor, page| {
+        it.on_upgrade(page);
+        it.on_fault(page, false, NOW);
+    };
+    assert_eq!(admitted(&mut Predictor::default(), Cost::COPY, stored_to), 1000);
+    assert!(admitted(&mut Predictor::default(), Cost::OWNERSHIP, stored_to) < 60);
+}

@@ -27,6 +27,7 @@ pub fn follow(
     Target { addr, mapping }: Target,
     trails: &[Extent],
     goal: Goal,
+    admits: impl FnOnce(Page) -> bool,
 ) -> Foreseen {
     let mut view = View { memory, mapping };
     let mut found = pointers.follow(registers, addr, trails, &mut view);
@@ -34,6 +35,13 @@ pub fn follow(
         let len = view.block_len(input, &mut found.records).unwrap_or(1);
         let last = Span::at(input, len).intersect(mapping).end - 1;
         found.targets.extend((input.page().0..=last.page().0).map(Page));
+    }
+    let is_cool = |page: &&Page| {
+        let hot = memory.shard(page.extent()).policy.contention.bouncing_pages(page.extent());
+        !hot.contains(page.slot())
+    };
+    if found.targets.iter().find(is_cool).is_some_and(|&sample| !admits(sample)) {
+        return found;
     }
     memory.with_actions(|actions| {
         for (pages, goal) in [(&found.records, Goal::Read), (&found.targets, goal)] {
