@@ -54,6 +54,7 @@ pub enum Kind {
 /// What names pages on its own evidence, and then [asks](super::Predictor::admits) whether to fetch them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Guesser {
+    Gleaning,
     Pointers,
 }
 

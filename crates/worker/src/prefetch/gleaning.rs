@@ -2,7 +2,7 @@
 
 use tessellate_policy::prefetch::{Gleaning, Lack};
 use tessellate_protocol::coherence::{Goal, Need};
-use tessellate_types::{Access, Extent, PageSet, Span};
+use tessellate_types::{Access, Extent, Page, PageSet, Span};
 
 use crate::memory::Memory;
 
@@ -13,6 +13,7 @@ pub fn fetch(
     stretch: u32,
     Need { extent, goal, .. }: Need,
     mapping: Span,
+    admits: impl FnOnce(Page) -> bool,
 ) {
     let has_room = memory.frames.reserved() < memory.frames.marks.low();
     let lacking = |extent: Extent| {
@@ -27,6 +28,10 @@ pub fn fetch(
         let (absent_pages, is_known) = ((pages - has.held).count(), !has.resident.is_empty());
         (!pages.is_empty()).then_some(Lack { absent_pages, is_known })
     });
+    let sample = bought.iter().find_map(|&it| Some(it.page(lacking(it).0.slots().next()?)));
+    if !sample.is_some_and(admits) {
+        return;
+    }
     memory.with_actions(|actions| {
         for extent in bought {
             memory.prefetch_with(actions, extent, goal, lacking(extent).0);
