@@ -26,6 +26,7 @@ pub struct Laggards {
     /// Its clock starts with the first.
     first_trial: Option<Instant>,
     suspect: Option<Suspect>,
+    /// Until when.
     reprieved: BTreeMap<Name, Instant>,
 }
 
@@ -59,7 +60,7 @@ impl Laggards {
         board: &Board,
         members: &[Name],
     ) {
-        self.reprieved.retain(|_, since| since.elapsed() < REPRIEVE);
+        self.reprieved.retain(|_, until| Instant::now() < *until);
         let named = slow.into_iter().map(|(node, own, usual)| (&members[node.index()], own, usual));
         let worst = named.filter(|it| !self.reprieved.contains_key(it.0)).max_by_key(|it| it.1);
         let Some((name, own, usual)) = worst else { return };
@@ -69,10 +70,16 @@ impl Laggards {
         );
         if members.len() <= 2 {
             warn_user(&format!("{text}; it stays, since checkpoints need two machines"));
-            self.reprieved.insert(name.clone(), Instant::now());
+            self.reprieved.insert(name.clone(), Instant::now() + REPRIEVE);
             return;
         }
         if !self.trial.may_begin(self.now()) {
+            let left = self.trial.rest().until().since(self.now());
+            warn_user(&format!(
+                "{text}; it stays for {} s, since the last try without a node gained nothing",
+                left.as_secs()
+            ));
+            self.reprieved.insert(name.clone(), Instant::now() + left);
             return;
         }
         warn_user(&format!("{text}; trying without it"));
@@ -120,7 +127,7 @@ impl Laggards {
                 self.trial.end();
                 tell_user(format_args!("keeping {} after all: {why}", pool.label(&suspect.name)));
                 pool.pardon(&suspect.name);
-                self.reprieved.insert(suspect.name, Instant::now());
+                self.reprieved.insert(suspect.name, Instant::now() + REPRIEVE);
             }
         }
     }
