@@ -242,6 +242,20 @@ mod tests {
     }
 
     #[test]
+    fn a_job_has_nine_windows_to_be_a_fifth_quicker_in_one() {
+        use crate::trial::{Setting, Standing, Trial};
+        let verdict = |paces: &[f64]| {
+            let (mut trial, setting) = (Trial::default(), Setting::default());
+            let at = |useful| Progress { useful, ..Progress::default() };
+            trial.begin(TERMS, at(10.0), setting);
+            let judge = |&pace| trial.judge(at(pace), WINDOW, setting, Default::default());
+            paces.iter().map(judge).enumerate().find(|it| it.1 != Standing::Open)
+        };
+        assert_eq!(verdict(&[0.0, 1.0, 12.5]), Some((2, Standing::Ahead)));
+        assert_eq!(verdict(&[11.5; 20]), Some((8, Standing::Lost)));
+    }
+
+    #[test]
     fn nodes_that_spin_are_held_back_too() {
         let windows = [&[(WORKING, WORKING)][..], &[(LAGGING, WAITING); 70]].concat();
         assert_eq!(found_beside(&windows, true), Some(6));
