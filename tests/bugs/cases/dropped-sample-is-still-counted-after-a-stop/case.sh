@@ -9,6 +9,7 @@ tidy='-rm work/100'; [ -z "${CONTROL:-}" ] || tidy='add 0'
 stage 100 1
 begin "-load work/100" "$tidy" "meet a" "load work/1" print
 save_at a; stop
-pass a; stage 1; run; finish
-[ "$(cat "$dir/out")" = 1 ] || bug "status 0 with $(cat "$dir/out"), where Linux gives 1"
-holds "the native answer"
+pass a; stage 1; run; is_refused work/100
+stage 100 1; run; succeeds
+grep -q 'going on' "$dir/err" && [ "$(cat "$dir/out")" = 101 ] || bug "status 0 with $(cat "$dir/out"), where Linux gives 101"
+holds "it was refused, and went on with both samples"

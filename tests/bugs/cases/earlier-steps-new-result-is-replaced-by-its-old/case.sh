@@ -28,7 +28,11 @@ kill $job; ends 40 $job && [ $status = 143 ] || unsure "it did not stop"
 [ -n "${CONTROL:-}" ] || seq 200 >sample
 touch "$dir/go"; script 2>"$dir/err2" & job=$!
 ends 60 $job || unsure "it did not end"
-[ $status != 125 ] || holds "it is refused: $(tail -n 1 "$dir/err2")"
+if [ -z "${CONTROL:-}" ]; then
+  [ "$status $(cat report)" = "125 200" ] && grep -q 'report in front' "$dir/err2" || bug "status $status with $(xargs <report)"
+  seq 100 >sample; script 2>"$dir/err2" & job=$!
+  ends 60 $job && grep -q 'going on' "$dir/err2" || bug "it did not go on with the first sample"
+fi
 native="$(wc -l <sample) first second"
 [ "$status $(xargs <report)" = "0 $native" ] || bug "status $status with $(xargs <report), and natively $native"
 holds "the native answer"

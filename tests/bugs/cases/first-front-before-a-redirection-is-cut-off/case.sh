@@ -15,6 +15,10 @@ script() {
   job=$!
 }
 script "${CONTROL:+hit }"; at a; stop; pass a
-script "hit "; finish
-[ "$(xargs <report)" = "hit 7" ] || bug "status 0 with '$(xargs <report)', where the last script gives 'hit 7'"
-holds "the last front"
+if [ -z "${CONTROL:-}" ]; then
+  script "hit "; is_refused "report in front"
+  [ "$(cat report)" = "hit " ] || bug "the refusal left '$(xargs <report)'"
+fi
+script "${CONTROL:+hit }"; succeeds
+[ "$(xargs <report)" = "${CONTROL:+hit }7" ] || bug "status 0 with '$(xargs <report)'"
+holds "the new front stood, and the job went on without it"

@@ -14,6 +14,8 @@ earlier_step 11
 begin "open report a" "put 1" "put ----" "meet a" "put 2" close
 at a; stop
 earlier_step 22
-pass a; run; finish
-[ "$(xargs <report)" = "22 $rule 1 ---- 2" ] || bug "status 0, and the report is: $(xargs <report)"
-holds "the new result stands"
+pass a; run; is_refused "report in front"
+[ "$(xargs <report)" = "22 $rule" ] || bug "the refusal left $(xargs <report)"
+earlier_step 11; run; succeeds
+[ "$(xargs <report)" = "11 $rule 1 ---- 2" ] || bug "status 0, and the report is: $(xargs <report)"
+holds "the new result stood, and the job went on behind the old"

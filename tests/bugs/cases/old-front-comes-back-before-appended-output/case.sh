@@ -17,7 +17,7 @@ kill $job; ends 40 $job && [ $status = 143 ] || unsure "it did not stop"
 touch ../go; script 22 2>"$dir/again" & job=$!
 ends 40 $job || unsure "it did not end"
 cat "$dir/again"
-[ $status != 125 ] || holds "it is refused"
-[ $status = 0 ] || unsure "status $status"
-[ "$(xargs <report)" = "22 one two" ] || bug "status 0 with '$(xargs <report)', where Linux gives '22 one two'"
-holds "the native answer"
+[ "$status $(xargs <report)" = "125 22" ] && grep -q 'report.*tessellate resume' "$dir/again" || bug "status $status with '$(xargs <report)'"
+script 11 & job=$!
+ends 40 $job && [ "$status $(xargs <report)" = "0 11 one two" ] || bug "status $status with '$(xargs <report)' for the first result again"
+holds "the new result stood, and the job went on behind the old"

@@ -11,7 +11,7 @@ within 40 grep -q waiting report "$dir/err" && checkpoint || unsure "it did not 
 kill $job; ends 40 $job && [ $status = 143 ] || unsure "it did not stop"
 touch ../go; script 22 & job=$!
 ends 40 $job || unsure "it did not end"
-[ $status != 125 ] || holds "it is refused"
-[ $status = 0 ] || unsure "status $status"
-[ "$(head -n 1 report)" = 22 ] || bug "status 0, and the report begins with '$(head -n 1 report)'"
-holds "the new result is in front"
+[ "$status $(head -n 1 report)" = "125 22" ] && grep -qs 'report in front' report "$dir/err" || bug "status $status, and the report begins with '$(head -n 1 report)'"
+script 11 & job=$!
+ends 40 $job && [ "$status $(grep -x '11\|22\|one\|two' report | xargs)" = "0 11 one two" ] || bug "status $status with '$(xargs <report)' for the first result again"
+holds "the new result stood, and the job went on behind the old"

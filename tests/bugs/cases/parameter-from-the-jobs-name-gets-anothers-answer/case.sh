@@ -6,6 +6,8 @@
 . "$here/turns.sh"
 go() { SLURM_JOB_NAME=$1 "$ts" run --nodes 2 --job-dir "$dir/job" -- /bin/sh -c 'echo one >&2; until [ -e ../signs/one ]; do :; done; echo $SLURM_JOB_NAME >result' >/dev/null 2>"$dir/err" & job=$!; }
 go k21; at one; stop; pass one
-go k31; finish
-[ "$(cat result)" = k31 ] || bug "status 0, with the answer for $(cat result)"
-holds "its own answer"
+go k31; is_refused SLURM_JOB_NAME
+[ ! -e result ] || bug "the refusal left the answer for $(cat result)"
+go k21; succeeds
+grep -q 'going on' "$dir/err" && [ "$(cat result)" = k21 ] || bug "the first name got the answer for $(cat result)"
+holds "the other name was refused, and the first went on"

@@ -6,6 +6,7 @@
 . "$here/turns.sh"
 build parts
 go() { "$ts" run --nodes 2 --job-dir "$dir/job" -- "$dir/parts" >"$dir/out" 2>"$dir/err" & job=$!; }
-go; at one; stop; touch mask; pass one; go; finish
-[ "$(cat "$dir/out")" = "masked masked" ] || bug "status 0, with: $(cat "$dir/out")"
-holds "the native answer"
+go; at one; stop; touch mask; pass one; go; is_refused "mask has been added"
+rm mask; go; succeeds
+grep -q 'going on' "$dir/err" && [ "$(cat "$dir/out")" = "plain plain" ] || bug "status 0, with: $(cat "$dir/out")"
+holds "it was refused, and went on without the mask"
