@@ -193,6 +193,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [promise-check-of-the-operators-tools](proof/promise-check-of-the-operators-tools.md): 1,613 faults and moves at 9886dfa4
 - [a-steady-gate](proof/a-steady-gate.md): forcing states in place of waiting for a policy, three flaky tests, and where the time went
 - [three-minutes](proof/three-minutes.md): choosing the tests that a change needs, and what status 0 then means
+- [changed-tests-for-0.4.0](proof/changed-tests-for-0.4.0.md): cases that a refusal had emptied, and what is looser than at 0.3.0
 - [without-root-on-two-cores](proof/without-root-on-two-cores.md): the tests on a small machine
 
 ## Reviews and bugs

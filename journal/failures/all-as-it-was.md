@@ -49,3 +49,6 @@ It saves a thread that has looked for a file in vain two readings of its CPU tim
 
 `tracker/losses.rs` still asks whether files were already going from a directory. That only decides whether a stop takes a checkpoint, or keeps the one before, which has the file.
 Whichever it keeps, the same command is refused if that lacks a taken output.
+
+The outboxes in `rollback/src/tracker/losses.rs` stay for that reason. By reading, without them each stop beside a busy collector would give up its checkpoint, and make again what had been shipped since the last.
+That breaks the promise `stop`, which `stop-beside-a-busy-shipper-loses-its-work` checks. A wrong guess costs no answer, since the same command is refused while any taken output is lacking.
