@@ -108,6 +108,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [placement](several-nodes/placement.md): finding out by trial whether a phase gains from being spread
 - [gathered-jobs](several-nodes/gathered-jobs.md): custody of the directory, and scouts
 - [one-rule-for-placement](several-nodes/one-rule-for-placement.md): what replaced scouts and credit, judged by replaying real programs
+- [one-trial-and-one-judge](several-nodes/one-trial-and-one-judge.md): the trial, rest and measure of progress that mechanisms share, and what still goes round them
 - [scorecard](several-nodes/scorecard.md): the figures against the targets, most of which were missed
 - [earlier speeds](several-nodes/earlier-speeds.md): runs of a minute on four nodes and on one, before 0.3.0
 - [the whole table](several-nodes/the-whole-table.md): all 24 programs on four nodes, most of which lose, and the directory's rate
