@@ -6,9 +6,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tessellate_types::{PAGE_SIZE, Usage};
-
-use super::Memory;
+use tessellate_types::Usage;
 
 /// A node frees so much between two counts of all nodes, or this share of the peak if that is more.
 /// Filling that takes far longer than a count does. A peak can be missed by as much for each node.
@@ -42,14 +40,5 @@ impl Footprint {
             self.freed_since_count.store(0, Relaxed);
         }
         is_due
-    }
-}
-
-impl Memory {
-    /// This node's share of the process's memory now, and the whole process's peak as far as it knows.
-    pub fn share_of_footprint(&self) -> Usage {
-        let resident_bytes = self.tally().owned() * PAGE_SIZE;
-        let peak_resident_bytes = self.footprint.note(resident_bytes);
-        Usage { resident_bytes, peak_resident_bytes, ..Usage::default() }
     }
 }

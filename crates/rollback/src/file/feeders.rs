@@ -14,7 +14,7 @@ use tessellate_hostfs::disk::may_be_remote;
 use tessellate_hostfs::{Location, Sharers, reopen};
 use tessellate_sys::lease::Lease;
 
-use super::descriptors::{Descriptors, is_of_this_job};
+use crate::descriptors::{Descriptors, is_of_this_job};
 use crate::file::{State, Tracked};
 use crate::saved::Key;
 

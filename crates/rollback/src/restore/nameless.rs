@@ -16,7 +16,7 @@ use tessellate_hostfs::{FileIdentity, examine, inode_of, unnoticed};
 use super::content::{Staged, Way};
 use super::sharers::Descriptors;
 use super::{Plan, Wanted};
-use crate::file::descriptors::Descriptor;
+use crate::descriptors::Descriptor;
 use crate::locks::Unclosed;
 use crate::log::imprint::Imprint;
 use crate::log::kept::{self, Form};
