@@ -6,6 +6,6 @@
 
 **Cause.** crates/streams/src/errors.rs notes each write first, but without a sync.
 
-**Fix.** At first the note was synced before each write, which [crawled](many-lines-on-standard-error-crawl.md). Now only the first after a cut is, and after a reboot the lines that follow the last note are not given again: see [the rule](../failures/standard-error.md).
+**Fix.** At first the note was synced before each write, which [crawled](many-lines-on-standard-error-crawl.md). Now only the first after a cut is, so [later lines may repeat](unnoted-line-repeats-on-standard-error.md): see [the rule](../failures/standard-error.md).
 
 **Test.** `tests/bugs/cases/power-loss-repeats-standard-error`.

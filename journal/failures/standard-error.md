@@ -27,7 +27,7 @@ another order each time. So each line is there as often as the finished run says
 
 The first prototype was reviewed by a model that had not written it. Each of these was wrong in it:
 
-| It did | So | Now |
+| It did | So | Then |
 |---|---|---|
 | Sifted every descriptor that is passed through | All that went to `/dev/null` was kept in memory, and stood for lines on standard error | Only standard error's own inode, and no device |
 | Noted a write before it was made | After `EAGAIN` or `EINTR` a line was owed that nobody had | One write at a time, noted by its count |
@@ -39,13 +39,23 @@ The first prototype was reviewed by a model that had not written it. Each of the
 
 After a held start has been written, the rest of its line could be left out if it proves to be a repeat. That was rejected: a buffered stream cuts `reads=100` anywhere, and `reads=10` is worse than a repeat.
 
-## What is a guess
+## What a second review changed
 
-After a reboot, or on another machine, only the first note since the cut is sure to be there. All that follows the last good note is then owed, though another process may have appended some of it.
-If the job later says one of those very lines, the file has it once and not twice. The alternatives were a sync for each line, or a count that comes twice after a power loss.
+That left one guess and four kinds of repeat. Each was first shown by a case.
 
-Commands write to the file themselves. At a recovery, all that it has gained since one was started is set aside and blanked, since nothing shows whose it is.
-On a pipe, or after a new launcher, their lines come again, as they do natively when a command is run again. So do the undone lines if two launchers share one pipe.
+| It did | Options | Now |
+|---|---|---|
+| After a reboot, took all that followed the last note for the job's, and so lost a line that another had said too. It also noted a write before making it | A sync for each line crawls. To set the other's line aside still leaves the log a line short. A halt after each lost machine costs the night | A write is noted after it is made, and only noted bytes are owed. An unnoted line repeats, as natively |
+| Let commands write to the pipe themselves | A pipe of ours for every kind of standard error would also end the setting aside, but a command can tell it from a file or a terminal | Only in place of a pipe. The program's next write, a cut and the exit wait for what it holds |
+| Wrote a held start after 1 s | To count bytes since the cut fails at the first line that has a time in it, so lines are counted | It is held until the program has said as many lines as the undone attempt. On a terminal it may be a prompt, and still gets 1 s |
+| Wrote a held start at each cut | A file beside the notes would be lost with the job's directory, and the start with it | The checkpoint holds it |
+| Kept 64 MiB of text and 256 MiB of owed lines in memory: 548,998 of 2,000,000 lines came twice | A sorted table on disk answers "does an owed line begin so?" exactly, but must be sorted first | The text and a 56-byte record for each owed line spill to the job's disk. Memory has 12 MiB of chain heads and bits for lines' starts. A wrong bit only holds a start |
+| Hashed all owed lines again at each cut, though lines with a time in them stay owed all night | | Those notes are made again only if a line has been taken |
+
+A line of over 16 MiB is never owed, since its start would have to be held.
+
+In a file, commands still write for themselves. At a recovery, all that it has gained since one was started is set aside and blanked, since nothing shows whose it is.
+What still repeats is in `tests/bugs/limits.txt`, and [does so natively](../bugs/natively-a-second-run-repeats-standard-error.md).
 
 ## What it changed in our own checks
 

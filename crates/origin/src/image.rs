@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::Location;
 use tessellate_rollback::{Names, SavedFiles, SavedLibraries};
-use tessellate_streams::{SavedFeed, SavedInput, SavedOutput};
+use tessellate_streams::{SavedFeed, SavedInput, SavedOutput, UnfinishedLine};
 use tessellate_tasks::Table;
 use tessellate_types::{Block, Segment, Usage};
 
@@ -34,6 +34,8 @@ pub(crate) struct ProcessImage {
     pub usage: Usage,
     pub descriptors: SavedDescriptors,
     pub written_by_children: Names,
+    /// On standard error.
+    pub line: UnfinishedLine,
 }
 
 impl OriginImage {

@@ -15,6 +15,7 @@ pub const STEPS: &[Step] = &[
     // The job's files.
     Zeroes("SavedFile", &["has_hidden_user"]),
     // Standard error.
+    Zeroes("ProcessImage", &["line"]),
     // Memory.
     Step::Remove("MemoryTerms", &["has_pinned"]),
     // Processes and signals.

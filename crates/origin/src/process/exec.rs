@@ -119,6 +119,7 @@ fn start(
     if !job.family.mark.put_in(&mut recipe.settings.limits) {
         return Err(Failure::Unfit("the limit on file locks must be unlimited".into()));
     }
+    job.files.relay_errors(&mut recipe.descriptors).map_err(unfit)?;
     job.family.will_grow().map_err(unfit)?;
     Placeholder::of(job, caller.process).map_err(unfit)?.start(caller, recipe, exclusion)
 }

@@ -3,42 +3,31 @@
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
-use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 
 use tessellate_rollback::Fence;
 
-use super::repeats::Repeats;
+use super::repeats::{LONGEST_LINE, Repeats};
 use super::{MOST_JOINED, PREFIX, Stretch, Written, head, is_in};
+use crate::log::read;
 
 /// Ends the name of the notes of what was still owed at a cut.
-pub const OWED: &str = ".owed";
-const LONGEST_LINE: u64 = 16 << 20;
+const OWED: &str = ".owed";
 
 #[derive(Default)]
 pub struct Left {
     places: Vec<Range<u64>>,
-    /// Where the notes begin, and where the last of them that the file bears out ends.
-    start: Option<u64>,
-    end: Option<u64>,
 }
 
 impl Left {
-    /// With `may_lack_some`, their machine may have lost power before the later notes were on disk.
-    pub fn add(&mut self, file: &File, written: &[Written], may_lack_some: bool) {
-        for stretch @ &(at, len, _) in written.iter().filter(|it| it.1 > 0) {
-            let is_there = is_in(file, stretch);
-            self.places.extend(is_there.then_some(at..at + len));
-            if may_lack_some {
-                self.start = self.start.or(Some(at));
-                self.end = self.end.max(is_there.then_some(at + len));
-            }
-        }
+    /// Any other bytes may be another's, however like the job's they are.
+    pub fn add(&mut self, file: &File, written: &[Written]) {
+        let proven = written.iter().filter(|it| it.1 > 0 && is_in(file, it));
+        self.places.extend(proven.map(|&(at, len, _)| at..at + len));
     }
 
     /// The lines that stand there, each once.
     pub fn owe(mut self, file: &File, repeats: &mut Repeats) -> io::Result<()> {
-        self.places.extend(self.end.or(self.start).map(|start| start..u64::MAX));
         self.places.sort_by_key(|it| it.start);
         self.places.dedup_by(|next, last| {
             (next.start <= last.end).then(|| last.end = last.end.max(next.end)).is_some()
@@ -50,7 +39,7 @@ impl Left {
             let mut text = BufReader::new(Onward(file, at).take(place.end - at));
             loop {
                 let mut line = Vec::new();
-                if text.by_ref().take(LONGEST_LINE).read_until(b'\n', &mut line)? == 0 {
+                if text.by_ref().take(LONGEST_LINE as u64).read_until(b'\n', &mut line)? == 0 {
                     break;
                 }
                 let has_ended = line.ends_with(b"\n");
@@ -66,23 +55,33 @@ impl Left {
     }
 }
 
-/// A commit discards the earlier notes, though the program may not yet have come to all their lines.
-pub fn note_owed(fence: &Fence, mark: &str, file: &OwnedFd, repeats: &Repeats) -> io::Result<()> {
+/// The notes of what is still owed, or none.
+pub fn owed_notes(file: &File, repeats: &Repeats) -> Vec<u8> {
     let (mut entries, mut last) = (Vec::new(), None::<Stretch>);
-    for (at, line) in repeats.places() {
+    for (at, len, hash) in repeats.places().map_while(Result::ok) {
+        let Some(line) = read(file, at, len).ok().filter(|it| blake3::hash(it) == hash) else {
+            continue;
+        };
         let follows =
             |it: &&mut Stretch| it.at + it.hasher.count() == at && it.hasher.count() < MOST_JOINED;
         match last.as_mut().filter(follows) {
-            Some(last) => drop(last.hasher.update(line)),
+            Some(last) => drop(last.hasher.update(&line)),
             None => {
-                entries.extend(last.replace(Stretch::of(at, line)).iter().flat_map(Stretch::entry))
+                entries.extend(last.replace(Stretch::of(at, &line)).iter().flat_map(Stretch::entry))
             }
         }
     }
-    let Some(last) = last else { return Ok(()) };
-    let notes = File::create(fence.own(format!("{PREFIX}{mark}{OWED}")))?;
-    notes.write_all_at(&[head(file), entries, last.entry()].concat(), 0)?;
-    fence.sync(&notes).and_then(|()| fence.sync_directory())
+    last.map(|last| [head(file), entries, last.entry()].concat()).unwrap_or_default()
+}
+
+/// A commit discards the earlier notes, though the program may not yet have come to all their lines.
+pub fn note_owed(fence: &Fence, mark: &str, notes: &[u8]) -> io::Result<()> {
+    if notes.is_empty() {
+        return Ok(());
+    }
+    let file = File::create(fence.own(format!("{PREFIX}{mark}{OWED}")))?;
+    file.write_all_at(notes, 0)?;
+    fence.sync(&file).and_then(|()| fence.sync_directory())
 }
 
 /// Reads from that place on, and leaves the file's offset alone.

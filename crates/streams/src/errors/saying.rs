@@ -1,32 +1,40 @@
 //! Passes the guest's writes on, one at a time, less the lines that are there already.
 
-use std::ops::Deref;
-use std::os::fd::OwnedFd;
+use std::fs::File;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use parking_lot::MutexGuard;
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{FileType, fstat};
 use rustix::io::Errno;
 use tessellate_hostfs::{Inode, Kind};
 use tessellate_rollback::Launch;
 
+use super::relay::Relay;
 use super::repeats::{Repeats, Step};
 use super::{ErrorFile, Stretch};
 
-/// For the start of an owed line, which may as well be that of a progress bar.
+/// For the start of an owed line, once the program has caught up. It may as well be that of a progress bar.
 const LONGEST_HELD: Duration = Duration::from_secs(1);
 /// A write to a stream then lets its caller see whether it has been cancelled.
 const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_millis(100);
+
+/// Finds us in whatever keeps us alive, for a thread of our own.
+pub type Parts<H> = fn(&H) -> (&Launch, &ErrorFile);
 
 /// Held throughout a write, which may wait for a reader.
 #[derive(Default)]
 pub struct Turn {
     pub repeats: Repeats,
     /// Standard error, if its undone lines are known by their places. Otherwise they are `Standing`.
-    pub file: Option<Arc<OwnedFd>>,
+    pub file: Option<Arc<File>>,
+    /// Of what that is owed, until this changes. Some lines stay owed all night.
+    pub owed_notes: Option<Vec<u8>>,
+    pub relay: Relay,
     /// When what is held must be written.
-    due: Option<Instant>,
+    pub due: Option<Instant>,
     is_watched: bool,
 }
 
@@ -44,17 +52,27 @@ impl ErrorFile {
         mut write: impl FnMut(&[u8]) -> Result<usize, E>,
     ) -> Result<usize, E> {
         let turn = match is_stream {
-            true => &mut *self.turn.try_lock_for(LONGEST_WAIT_FOR_TURN).ok_or(Errno::INTR)?,
+            true => &mut *self.turn_within(LONGEST_WAIT_FOR_TURN).ok_or(Errno::INTR)?,
             false => &mut *self.turn.lock(),
         };
         if bytes.is_empty() {
             return write(bytes);
         }
+        self.sift(turn, bytes, write)
+    }
+
+    pub(super) fn sift<E: From<Errno>>(
+        &self,
+        turn: &mut Turn,
+        bytes: &[u8],
+        mut write: impl FnMut(&[u8]) -> Result<usize, E>,
+    ) -> Result<usize, E> {
         let mut done = 0;
         while let rest @ [_, ..] = &bytes[done..] {
             match turn.repeats.step(rest) {
-                Step::Leave(len) => {
-                    self.leave(turn, &rest[..len]);
+                Step::Held(len) => done += len,
+                Step::LeftOut(len, line, at) => {
+                    self.leave_out(turn, &line, at);
                     done += len;
                 }
                 Step::Give(len) => {
@@ -75,20 +93,16 @@ impl ErrorFile {
         Ok(done)
     }
 
-    fn leave(&self, turn: &mut Turn, piece: &[u8]) {
-        let Some((line, at)) = turn.repeats.leave(piece) else {
-            turn.due.get_or_insert_with(|| Instant::now() + LONGEST_HELD);
-            return;
-        };
-        turn.due = None;
+    fn leave_out(&self, turn: &mut Turn, line: &[u8], at: u64) {
+        (turn.due, turn.owed_notes) = (None, None);
         match &turn.file {
-            Some(file) => self.state.lock().left_out(file, Stretch::of(at, &line), &line),
-            None => self.standing.lock().add(&line),
+            Some(file) => self.state.lock().left_out(file, Stretch::of(at, line), line),
+            None => self.standing.lock().add(line),
         }
     }
 
     fn gave(&self, turn: &mut Turn, bytes: &[u8]) {
-        turn.repeats.gave(bytes);
+        turn.repeats.count(bytes);
         if turn.file.is_none() {
             self.standing.lock().add(bytes);
         }
@@ -108,14 +122,15 @@ impl ErrorFile {
         Ok(())
     }
 
-    /// For after [`ErrorFile::say`]. Has what is held written when it is due. `parts` finds us in `host`.
-    pub fn watch_held<H>(&self, host: &H, parts: fn(&H::Target) -> (&Launch, &ErrorFile))
-    where
-        H: Deref<Target: 'static> + Clone + Send + 'static,
-    {
+    /// For after each turn. Has what is held written when it is due.
+    pub fn watch_held<H: Send + Sync + 'static>(&self, host: &Arc<H>, parts: Parts<H>) {
         // Whoever has the turn comes here too.
         let Some(mut turn) = self.turn.try_lock() else { return };
-        if turn.is_watched || turn.repeats.held.is_empty() {
+        if turn.repeats.held.is_empty() || turn.repeats.behind > 0 {
+            return;
+        }
+        turn.due.get_or_insert_with(|| Instant::now() + LONGEST_HELD);
+        if turn.is_watched {
             return;
         }
         let own = host.clone();
@@ -123,11 +138,12 @@ impl ErrorFile {
             let (launch, errors) = parts(&own);
             let mut turn = errors.turn.lock();
             while let Some(due) = turn.due.filter(|&it| it > Instant::now()) {
-                errors.held_changed.wait_until(&mut turn, due);
+                MutexGuard::unlocked(&mut turn, || thread::sleep(due - Instant::now()));
             }
-            errors.give_held_unasked(launch, &mut turn);
+            if turn.due.is_some() {
+                errors.give_held_unasked(launch, &mut turn);
+            }
             turn.is_watched = false;
-            errors.held_changed.notify_all();
         };
         turn.is_watched = thread::Builder::new().spawn(watch).is_ok();
         if !turn.is_watched {
@@ -137,50 +153,53 @@ impl ErrorFile {
 
     /// If that fails, the program's next write tries again and hears of it.
     fn give_held_unasked(&self, launch: &Launch, turn: &mut Turn) {
-        let Some((file, _)) = super::own_slot(launch) else { return };
-        let is_file = super::find_file(launch, None).is_some();
-        let _ = self.give_held(turn, &mut |bytes| {
-            loop {
-                let write = || rustix::io::write(&file, bytes);
-                match if is_file {
-                    self.write(launch, (&file, None), bytes, write)
-                } else {
-                    write()
-                } {
-                    Err(Errno::AGAIN | Errno::INTR) => {
-                        let _ = poll(&mut [PollFd::new(&file, PollFlags::OUT)], None);
-                    }
-                    outcome => return outcome,
-                }
-            }
-        });
+        let _ = self.give_held(turn, &mut |bytes| self.write_unasked(launch, bytes));
     }
 
-    /// For a cut and for the exit, since the program has been told that it is written.
-    pub(crate) fn hold_nothing(&self) {
-        let mut turn = self.turn.lock();
-        if turn.is_watched {
-            turn.due = None;
-            self.held_changed.notify_all();
-            self.held_changed.wait_while(&mut turn, |it| it.is_watched);
+    pub(super) fn write_unasked(&self, launch: &Launch, bytes: &[u8]) -> Result<usize, Errno> {
+        let (file, _) = super::own_slot(launch).ok_or(Errno::BADF)?;
+        let is_file = FileType::from_raw_mode(fstat(&file)?.st_mode).is_file();
+        loop {
+            let write = || rustix::io::write(&file, bytes);
+            match if is_file { self.write(launch, (&file, None), bytes, write) } else { write() } {
+                Err(Errno::AGAIN | Errno::INTR) => {
+                    let _ = poll(&mut [PollFd::new(&file, PollFlags::OUT)], None);
+                }
+                outcome => return outcome,
+            }
         }
+    }
+
+    /// For the exit, since the program and its commands have been told that all is written.
+    pub fn hold_nothing(&self, launch: &Launch) {
+        let turn = &mut *self.turn.lock();
+        let _ = self.pass_on(launch, turn);
+        self.give_held_unasked(launch, turn);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::collections::BTreeMap;
+    use std::path::Path;
 
-    /// A pipe, and all that its reader has been given.
+    use parking_lot::Mutex;
+
+    use super::*;
+    use crate::UnfinishedLine;
+
+    /// A pipe, all that its reader has been given, and the cuts.
     #[derive(Default)]
-    struct Pipe(ErrorFile, parking_lot::Mutex<Vec<u8>>);
+    struct Pipe(ErrorFile, Mutex<Vec<u8>>, Mutex<BTreeMap<String, UnfinishedLine>>);
 
     impl Pipe {
         fn cut(&self, mark: &str) {
-            self.0.standing.lock().begin(mark.into(), self.0.turn.lock().repeats.is_mid_line());
+            self.0.standing.lock().begin(mark.into(), Path::new("/dev/null"));
+            self.2.lock().insert(mark.into(), self.0.turn.lock().repeats.unfinished());
         }
 
         fn recover(&self, mark: &str, next: &str) {
+            self.0.turn.lock().repeats.rewind(Path::new("/dev/null"), &self.2.lock()[mark]);
             assert!(self.0.standing.lock().go_back_to(mark, &mut self.0.turn.lock().repeats));
             self.cut(next);
         }
@@ -229,6 +248,21 @@ mod tests {
             pipe.say(&["100\n"]);
             pipe.recover(mark, "3");
             assert_eq!(pipe.say(&[again]), given);
+        }
+    }
+
+    #[test]
+    fn a_held_start_outlasts_a_cut() {
+        for (rest, given) in [("100\n", ""), ("7\n", "reads=7\n")] {
+            let pipe = Pipe::default();
+            pipe.cut("1");
+            pipe.say(&["reads=100\n"]);
+            pipe.recover("1", "2");
+            assert_eq!(pipe.say(&["reads="]), "");
+            pipe.cut("3");
+            assert_eq!(pipe.say(&["100\n"]), "");
+            pipe.recover("3", "4");
+            assert_eq!(pipe.say(&[rest]), given);
         }
     }
 
