@@ -35,8 +35,8 @@ impl Origin {
     pub fn adopt_files(&self, files: AdoptedFiles) -> Result<()> {
         self.0.table.lock().saves_at_end = files.mapped.iter().any(|it| it.writer.is_some());
         self.0.table.lock().generates_code = files.generates_code;
+        let cwd = tessellate_hostfs::Location::shown(&files.cwd);
         self.0.files.adopt(self.0.pid, files)?;
-        self.0.files.was_adopted();
-        Ok(())
+        self.0.files.was_adopted(&cwd)
     }
 }

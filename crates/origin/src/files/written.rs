@@ -117,10 +117,16 @@ impl Files {
     }
 
     /// The job has begun with writes that we know nothing of.
-    pub fn was_adopted(&self) {
+    pub fn was_adopted(&self, cwd: &Path) -> Result<()> {
         self.note_open_outputs();
+        self.disks.note_path(cwd);
+        self.disks.refuse_unknown_past(|it| !it.has_whole_sync())?;
+        self.tracker().inspect(|tracker| tracker.note_places());
+        // A container's layer has the libraries of every process in it.
+        self.disks.refuse_unknown_past(|it| it == disk::Proof::Unknown)?;
         self.note_places();
         self.disks.note_dirty_pages();
+        Ok(())
     }
 
     fn note_places(&self) {

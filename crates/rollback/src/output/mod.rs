@@ -356,9 +356,8 @@ impl Disks {
 
     /// Returns their devices.
     fn sync_used(&self, doubt: &Doubt, must_last: bool) -> Result<BTreeSet<u64>> {
-        let needs_whole_sync = must_last
-            && self.has_escaped.load(Ordering::SeqCst)
-            && std::env::var_os(TRUST_SYNCS).is_none_or(|it| it != "1");
+        let needs_whole_sync =
+            must_last && self.has_escaped.load(Ordering::SeqCst) && !are_syncs_trusted();
         let (places, mut synced) = (self.places.lock().clone(), BTreeSet::new());
         for (device, path) in places {
             let listener = doubt.listeners.get(&device).and_then(Option::as_ref);
@@ -382,6 +381,20 @@ impl Disks {
         Ok(synced)
     }
 
+    /// Nothing names the files that a process had closed before its adoption. Fails if one of the
+    /// places so far `needs_names`.
+    pub fn refuse_unknown_past(&self, needs_names: impl Fn(Proof) -> bool) -> Result<()> {
+        for (path, directory) in self.open_places() {
+            ensure!(
+                !needs_names(Proof::of(directory)) || are_syncs_trusted(),
+                "the process may have written and closed files on the file system of {}, where only a \
+                 sync of each shows that it is on disk: `sync` those that matter, and set {TRUST_SYNCS}=1",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
     /// For the names that the program has changed in a job without checkpoints.
     pub fn sync_places(&self) -> Result<()> {
         for (path, directory) in self.open_places() {
@@ -397,6 +410,10 @@ impl Doubt {
     fn new() -> Doubt {
         Doubt { outset: Outset::now(), listeners: BTreeMap::new(), may_have_dirtied: false }
     }
+}
+
+fn are_syncs_trusted() -> bool {
+    std::env::var_os(TRUST_SYNCS).is_some_and(|it| it == "1")
 }
 
 /// `None` unless it has been made in time. It then goes on.
