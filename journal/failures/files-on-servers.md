@@ -48,4 +48,4 @@ So it is under dash, `timeout` and `make`. The script may write on to the old in
 - The first new inode for `>` asked only whether the parent had the file. That [parted the output from a script](../bugs/rollback-on-a-server-parts-an-output-from-its-script.md) of another user's.
 - That new inode at first cost 427 MiB of traffic, since the old file was compared and its end copied, though all of it was kept.
 
-On a local disk the end that is cut is still not copied: see [`rollback-misses-an-undated-write-to-new-bytes`](../bugs/rollback-misses-an-undated-write-to-new-bytes.md).
+An end that has [the sum of what the job wrote](sums-of-ends.md) has since needed no copy, so the figures for a file that is neither appended to nor given are from before that.

@@ -60,6 +60,7 @@ kinds! {
     IMPRINTS: "(Key, Imprint)" in "imprints",
     FRONTS: "(Key, Front)" in "fronts",
     ADDED: "(Key, Added)" in "added",
+    ENDS: "(Key, [End])" in "ends",
     OUTPUT_NOTE: "Note" in "output-progress",
     TRANSCRIPT: "Mark" in "transcript",
     ERROR_ENTRY: "Entry" in "errors",

@@ -223,6 +223,17 @@ impl Files {
         extent: impl FnOnce() -> Outcome<Extent>,
         change: impl FnOnce() -> rustix::io::Result<u64>,
     ) -> Outcome<u64> {
+        self.put_content(file, extent, None, change)
+    }
+
+    /// The same, with the `bytes` that it writes, if those are known.
+    pub fn put_content(
+        &self,
+        file: &Description,
+        extent: impl FnOnce() -> Outcome<Extent>,
+        bytes: Option<&[u8]>,
+        change: impl FnOnce() -> rustix::io::Result<u64>,
+    ) -> Outcome<u64> {
         let Some(tracked) = self.ready_to_write(file)? else {
             let outcome = change();
             if let (Err(rustix::io::Errno::PIPE), Some(rollback)) = (outcome, &self.rollback) {
@@ -240,7 +251,7 @@ impl Files {
                 Ok(Part::Within(start..start.saturating_add(*len)))
             }
         };
-        tracker.change_content((tracked, file.as_fd()), part, |state, part| {
+        tracker.change_content((tracked, file.as_fd()), part, bytes, |state, part| {
             let note = |tail| tracker.appends.note(tracked.key, tail);
             Files::follow_change(file, state, (&extent, part), note, change)
         })

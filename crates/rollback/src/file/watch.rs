@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 
 use rangemap::RangeSet;
 use rustix::fs::{AtFlags, Statx};
@@ -15,6 +15,7 @@ use crate::log::added::Added;
 use crate::log::front::Front;
 use crate::log::imprint::{Imprint, LARGEST_SUMMED, sum};
 use crate::saved::Mark;
+use crate::tracker::ends::Ends;
 
 #[derive(Default)]
 pub struct Watch {
@@ -36,6 +37,7 @@ pub struct Watch {
     /// Whether the job has written over any of its bytes.
     pub is_overwritten: bool,
     pub front: Front,
+    pub ends: Ends,
     pub added: Option<Added>,
     /// The generation whose front the notes may have.
     pub front_noted_in: Option<Mark>,
@@ -81,11 +83,19 @@ impl State {
         }
     }
 
-    /// By the guest's description if that can read. To close another would make a server take each write at once.
     pub fn sum_of_part(&mut self, file: BorrowedFd, part: &Range<u64>) -> io::Result<u64> {
-        sum(file, part.clone()).or_else(|_| {
+        self.read_cheaply(file, |it| sum(it, part.clone()))
+    }
+
+    /// By the guest's description if that can read. To close another would make a server take each write at once.
+    pub(crate) fn read_cheaply<T>(
+        &mut self,
+        file: BorrowedFd,
+        read: impl Fn(BorrowedFd) -> io::Result<T>,
+    ) -> io::Result<T> {
+        read(file).or_else(|_| {
             self.reader.must_stay_open |= self.watch.is_remote == Some(true) && self.holders > 0;
-            self.read(file, |it| sum(it, part.clone()))
+            self.read(file, |it| read(it.as_fd()))
         })
     }
 

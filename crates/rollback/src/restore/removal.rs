@@ -16,6 +16,7 @@ use super::scratch::with_dot;
 use super::survey::regular;
 use super::{Plan, Wanted};
 use crate::given::Trust;
+use crate::locks::Opened;
 use crate::log::appends::Tail;
 use crate::log::kept::TAKEN;
 use crate::observer::Observer;
@@ -113,13 +114,25 @@ impl Plan<'_> {
         Ok(())
     }
 
-    /// On a server, nothing shows another's write that has kept the length of a file that the job has made.
+    /// No length or time need show another's write to a file that the job has made.
     fn spare_if_unproven(&self, name: &Location, observer: &dyn Observer) -> Result<()> {
         let made = regular(name)?
             .filter(|it| it.stx_size > 0)
             .and_then(|it| self.made.get(&Inode::of_statx(&it)));
-        let wanted = made.and_then(|(key, _)| self.files.get(key).or(self.new_files.get(key)));
-        if !wanted.is_some_and(|it| it.is_remote) {
+        let Some(&(key, _)) = made else { return Ok(()) };
+        let Some(wanted) = self.files.get(&key).or(self.new_files.get(&key)) else { return Ok(()) };
+        let loses_nothing = |file: Opened| {
+            let is_copied = self.files.contains_key(&key)
+                && matches!(
+                    self.start_of_others_bytes(&file, None, true, (key, wanted)),
+                    Ok(Some(0))
+                );
+            is_copied || self.has_own_end(&file, key, 0)
+        };
+        // Another machine may append a line just after the proof.
+        if !(wanted.is_remote && wanted.is_appended)
+            && self.open_named(name).is_ok_and(loses_nothing)
+        {
             return Ok(());
         }
         let last: String =
@@ -144,7 +157,7 @@ impl Plan<'_> {
         if self.scratch.is_first_in_its_directory(&aside) {
             let start = aside.to_string_lossy();
             observer.warn(&format!(
-                "others may have written to files that the job has made on a server, so those that go \
+                "others may have written to files that the job has made, so those that go \
                  are kept as {}new-*",
                 start.strip_suffix(&label).expect("it ends in its label")
             ));

@@ -232,6 +232,7 @@ impl Tracker {
             let Some(saved) = image.files.get(&file.key) else { continue };
             let mut state = file.state.lock();
             state.is_left_out = saved.content.is_none() && state.is_written && !state.is_writable;
+            state.watch.ends.forget_before(image.mark);
             if let Some(blocks) = saved.content.clone() {
                 state.commit(image.mark, (saved.len, blocks), &ledger.sparse);
             }

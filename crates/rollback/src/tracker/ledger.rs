@@ -355,6 +355,7 @@ impl Ledger {
         if !state.is_writable {
             let len = if is_first || is_left_out { state.status.0 } else { state.watch.len_at_cut };
             state.watch.front = Front::new(self.log.mark, len);
+            state.watch.ends.begin(self.log.mark, len);
         }
         // A checkpoint has a file that the job was given, so others' bytes since then count already.
         let known =
