@@ -6,6 +6,6 @@
 
 **Cause.** Only files that were opened, and had bytes, were held against the time in which the job was not running.
 
-**Fix.** With no witness, to find any of the user's files from that time halts the job, unless `TESSELLATE_IGNORE` names it. A directory does not count, since a scheduler makes one for each submission.
+**Fix.** With no witness, to find any of the user's files from that time halts the job, unless `TESSELLATE_IGNORE` names it. [Directories count too](snapshot-hides-a-directory-as-a-marker.md).
 
 **Test.** `tests/bugs/cases/snapshot-hides-an-empty-marker`.

@@ -58,7 +58,7 @@ impl Request<'_> {
         if directory.made_up.is_some() {
             return self.list_made_up(&directory, room);
         }
-        self.files.will_list(&directory);
+        self.files.will_list(&directory)?;
         let RestoredListing { has_begun, is_restored, rest, passed, sound } =
             &mut *directory.restored_listing.lock();
         *has_begun = true;
