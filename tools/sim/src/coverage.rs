@@ -109,6 +109,10 @@ pub enum Mark {
     RestartedOnOtherNodes,
     NoRoomToLoad,
 
+    CopyUnchanged,
+    UnchangedSinceSeveralMoments,
+    UnchangedSinceOnlySomeMoments,
+
     Split,
     Joined,
     ConvertedWithWaiters,

@@ -6,6 +6,7 @@ use super::cut::LastCut;
 use super::departure::Departure;
 use super::holder::PendingRecall;
 use super::message::{Goal, Need, Recall};
+use super::moments::Watch;
 use super::requester::Transfer;
 use super::tree::PendingBranch;
 use super::withdrawn::Withdrawn;
@@ -72,6 +73,7 @@ pub(super) struct Pin {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct StableState {
     pub has: Holdings,
+    pub watch: Watch,
     pub last_cut: LastCut,
 }
 
@@ -93,6 +95,7 @@ pub(super) struct ExtentState<C> {
     pub forwarded_recalls: Vec<Recall>,
     pub pending_branches: Vec<PendingBranch>,
     pub withdrawn: Withdrawn<C>,
+    pub watch: Watch,
     pub last_cut: LastCut,
 }
 
@@ -109,6 +112,7 @@ impl<C> Default for ExtentState<C> {
             forwarded_recalls: Vec::new(),
             pending_branches: Vec::new(),
             withdrawn: Withdrawn::default(),
+            watch: Watch::default(),
             last_cut: LastCut::default(),
         }
     }
@@ -219,9 +223,9 @@ impl<C> ExtentState<C> {
 
     /// Changes only the books. Returns the pages that must be protected.
     pub fn forbid_writes(&mut self, pages: PageSet) -> PageSet {
-        let exposed = (pages - self.last_cut.write_tracked) & self.has.writable & self.has.framed();
+        let exposed = (pages - self.watch.write_tracked) & self.has.writable & self.has.framed();
         self.has.writable -= pages;
-        self.last_cut.write_tracked -= pages;
+        self.watch.write_tracked -= pages;
         exposed
     }
 
@@ -256,7 +260,7 @@ impl<C> ExtentState<C> {
         cx.unreserve(resident - mapped);
         let Holdings { held, owned, writable, .. } = &mut self.has;
         [held, owned, writable].into_iter().for_each(|set| *set -= pages);
-        self.last_cut.write_tracked -= pages;
+        self.watch.write_tracked -= pages;
         mapped
     }
 
@@ -290,6 +294,7 @@ impl<C> ExtentState<C> {
         // Every field is named, so that a new one cannot be overlooked.
         let ExtentState {
             has: _,
+            watch: _,
             last_cut: _,
             queue,
             pins,

@@ -48,7 +48,7 @@ impl<C> Shard<C> {
             lent.closing -= pages;
             // The last cut may still need them as they are.
             cx.host.install(extent, pages, &content, Access::Read);
-            state.last_cut.write_tracked |= pages;
+            state.watch.write_tracked |= pages;
             state.run_deferred(cx);
         });
     }

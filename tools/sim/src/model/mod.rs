@@ -10,6 +10,7 @@ mod keeping;
 mod machine;
 mod mapping;
 mod memo;
+mod moments;
 mod node;
 pub mod page;
 pub mod program;
@@ -120,6 +121,7 @@ impl Cluster {
         let mut step = Step { plan, nodes, threads, launcher, loaders, oracle, driver, resolving };
         step.apply(event);
         step.answer_if_ready(scene);
+        step.check_moments(scene);
     }
 
     /// The first promise that was broken.
@@ -285,6 +287,7 @@ impl Step<'_> {
                 cx.machine.driver.note(Mark::ProtectedAhead);
             }
         });
+        self.note_moment(node, "protection");
     }
 
     fn drop_spares(&mut self, node: NodeId, extent: Extent, pages: PageSet) {

@@ -13,6 +13,7 @@ use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page};
 use super::borrowing::Account;
 use super::keeping::KeptFrames;
 use super::machine::Arbitrary;
+use super::moments::Memories;
 use super::page::{Content, Words, index_of};
 use super::round::{Checkpointer, SavedPages};
 use super::split::Converter;
@@ -30,6 +31,7 @@ pub struct Node {
     /// Made on first use, since most nodes of a large cluster are never asked.
     pub authority: Option<Memo<Authority>>,
     pub checkpointer: Checkpointer,
+    pub memories: Memories,
     pub converter: Converter,
     pub reliances: Reliances,
     pub keeper: Keeper,
@@ -46,6 +48,7 @@ impl Node {
             claims: BTreeMap::new(),
             authority: None,
             checkpointer: Checkpointer::default(),
+            memories: Memories::new(),
             converter: Converter::default(),
             reliances: Reliances::default(),
             keeper: Keeper::default(),

@@ -191,6 +191,7 @@ impl Step<'_> {
 
         let regions = authority.iter().flat_map(|authority| authority.save().0).collect();
         self.image().regions.insert(me, regions);
+        self.note_moment(me, "round");
         self.report_if_saved(me);
     }
 

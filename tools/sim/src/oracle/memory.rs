@@ -55,7 +55,7 @@ impl Oracle {
             .filter_map(|(page, truth)| Some((*page, truth.words?)))
     }
 
-    pub(super) fn latest(&self, word: Addr) -> Option<u32> {
+    pub fn latest(&self, word: Addr) -> Option<u32> {
         Some(self.pages[&word.page()].words?[index_of(word)])
     }
 
