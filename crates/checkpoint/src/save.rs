@@ -34,6 +34,9 @@ pub trait Node: Sync {
     fn preserve(&self, extents: &[Extent]);
     /// How much of its budget for memory the program is not using.
     fn spare_bytes(&self) -> u64;
+    /// Whether the link takes more of [a checkpoint](tessellate_net::Class::Checkpoint) now.
+    /// A long refusal looks like a stuck disk.
+    fn may_send(&self) -> bool;
     /// Whether the program is waiting for the link.
     fn wants_link(&self) -> bool;
     /// Some copies have left the backlog.
@@ -256,7 +259,7 @@ impl Saving {
 
     fn next_batch(&self, stripe: &Stripe) -> Option<Batch> {
         let is_wanted = || self.last_disk_lag.lock().is_some_and(|time| time.elapsed() < RELIEF);
-        while stripe.is_relief && !is_wanted() {
+        while stripe.is_relief && !is_wanted() || !self.node.may_send() {
             if self.backlog.await_end(LOOK) {
                 return None;
             }

@@ -41,6 +41,8 @@ struct Cut {
     owed: Mutex<Heap>,
     saving: OnceLock<Arc<Saving>>,
     spare_bytes: AtomicU64,
+    /// How many more times the link is refused.
+    refusals: AtomicU64,
 }
 
 impl Node for Cut {
@@ -60,6 +62,10 @@ impl Node for Cut {
 
     fn spare_bytes(&self) -> u64 {
         self.spare_bytes.load(Relaxed)
+    }
+
+    fn may_send(&self) -> bool {
+        self.refusals.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_err()
     }
 
     fn wants_link(&self) -> bool {
@@ -136,6 +142,16 @@ fn each_checkpoint_holds_the_heap_and_writes_only_what_it_must() {
         assert!(part.written_bytes <= 6 * changed * Extent::SIZE);
         assert_eq!(part.segments.iter().any(|it| it.checkpoint.0 == 1), keeps_first);
     }
+}
+
+#[test]
+fn a_checkpoint_waits_for_its_turn_on_the_link_and_loses_nothing() {
+    let (site, heap) = (Site::of(2), heap(4));
+    let (node, changes) = cut(&site, &heap, 1, Base::default());
+    node.refusals.store(5, Relaxed);
+    let (_, part) = run(node, changes, &[[&site.stores[0], &site.stores[1]]]).unwrap();
+    assert_eq!(node.refusals.load(Relaxed), 0);
+    assert_holds(&site, &part, &heap);
 }
 
 #[test]

@@ -18,7 +18,7 @@ mod hatch;
 mod mesh;
 mod secure;
 
-pub use bulk::{Packing, pack, unpack};
+pub use bulk::{Class, Packing, pack, unpack};
 pub use error::Error;
 pub use hatch::Hatch;
 pub use mesh::{

@@ -67,9 +67,9 @@ impl Link {
     }
 
     pub fn lane(&self, to: NodeId, message: &Peer) -> Lane {
-        match message.is_bulk() {
-            true => self.mesh.freest_bulk_lane(to, self.cores.allowed().len()),
-            false => Lane::Urgent,
+        match message.class().lane() {
+            Lane::Bulk => self.mesh.freest_bulk_lane(to, self.cores.allowed().len()),
+            lane => lane,
         }
     }
 

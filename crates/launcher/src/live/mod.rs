@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tessellate_linux::calls::{Call, Caller};
-use tessellate_net::{Handler, Lane, Loss, Mesh, decode, encoded_size};
+use tessellate_net::{Class, Handler, Lane, Loss, Mesh, decode, encoded_size};
 use tessellate_origin::{CallKey, Origin};
 use tessellate_policy::slowness::Echoes;
 use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
@@ -33,9 +33,6 @@ use crate::record::Keeper;
 use crate::status::NodeStatus;
 use crate::tell_user;
 use crate::watch::Watch;
-
-/// Larger replies would hold up pokes and small calls.
-const LARGEST_URGENT_REPLY: usize = 16 << 10;
 
 pub enum Event {
     Hello(NodeId, NodeReport),
@@ -264,9 +261,9 @@ impl LiveEpoch {
         self.origin().submit(CallKey(from, id.0), caller, call, move |result| {
             let reply = ToWorker::Reply(id, result);
             let packed = |packing, bytes, len| ToWorker::Packed { packing, bytes, len };
-            match encoded_size(&reply) > LARGEST_URGENT_REPLY {
-                true => mesh.send_or_pack(from, &reply, packed),
-                false => mesh.send(from, Lane::Urgent, &reply),
+            match Class::of_reply(encoded_size(&reply)) {
+                Class::File => mesh.send_or_pack(from, &reply, packed),
+                class => mesh.send(from, class.lane(), &reply),
             }
         });
     }
@@ -274,12 +271,12 @@ impl LiveEpoch {
     pub fn lend_files(&self) {
         let mesh = self.mesh.clone();
         self.origin().lend_files(move |node, file, message| {
-            let lane = match message {
-                ToBorrower::Lend(_) | ToBorrower::Recall => Lane::Urgent,
+            let class = match message {
+                ToBorrower::Lend(_) | ToBorrower::Recall => Class::Miss,
                 // The thread that receives `Stored` sends the next piece.
-                ToBorrower::Fetched(_) | ToBorrower::Stored => Lane::Bulk,
+                ToBorrower::Fetched(_) | ToBorrower::Stored => Class::File,
             };
-            mesh.send(node, lane, &ToWorker::Loan(file, message));
+            mesh.send(node, class.lane(), &ToWorker::Loan(file, message));
         });
     }
 

@@ -9,6 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use antidote::Mutex;
 
+use super::Class;
+
 /// Emptied chunks keep this much room, so that a large read or a few extents can be sent without
 /// allocating.
 const SPARE_BYTES: usize = 6 << 20;
@@ -29,8 +31,8 @@ impl Credits {
         self.bytes.load(Relaxed)
     }
 
-    pub fn is_full(&self) -> bool {
-        self.bytes.load(Relaxed) >= self.limit
+    pub fn allow(&self, class: Class) -> bool {
+        class.may_send(|| self.bytes(), self.limit)
     }
 
     /// From here on, acknowledgements are worth asking for.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde_bytes::Bytes;
 use tessellate_harness::Proxy;
-use tessellate_net::{Handler, Lane, Limits, Loss};
+use tessellate_net::{Class, Handler, Lane, Limits, Loss};
 use tessellate_types::NodeId;
 
 use crate::breaks::behind_proxies_with;
@@ -84,13 +84,13 @@ fn what_is_queued_for_all_peers_counts_together_and_drains() {
     let limits = Limits { queued_bytes: 3 << 20, ..Limits::default() };
     let (_, meshes) = Setup { limits, ..Setup::of(4) }.start(|_| Dam(sluice.clone()));
     for peer in 1..4 {
-        assert!(!meshes[0].is_congested());
+        assert!(meshes[0].may_send(Class::Copy));
         meshes[0].send(NodeId(peer), Lane::Bulk, &0_u8);
         meshes[0].send(NodeId(peer), Lane::Bulk, &Bytes::new(&vec![0; 1 << 20]));
     }
     let (mesh, (room, has_room)) = (meshes[0].clone(), mpsc::channel());
     thread::spawn(move || {
-        while mesh.is_congested() {
+        while !mesh.may_send(Class::Copy) {
             thread::sleep(Duration::from_millis(1));
         }
         room.send(())
@@ -126,5 +126,5 @@ fn acknowledgements_alone_never_keep_a_mesh_congested() {
     (0..2).for_each(|from| members[from].post(1 - from as u16, Lane::Bulk, 0, &[0; 9000]));
     members.iter().for_each(|member| assert!(member.mesh.flush(Duration::from_secs(30))));
     thread::sleep(Duration::from_secs(1));
-    assert!(members.iter().all(|member| !member.mesh.is_congested()));
+    assert!(members.iter().all(|member| member.mesh.may_send(Class::Copy)));
 }

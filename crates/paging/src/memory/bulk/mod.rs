@@ -13,11 +13,12 @@ use std::collections::VecDeque;
 use antidote::Mutex;
 use intake::Intake;
 use pacing::Pacing;
+use tessellate_net::Class;
 use tessellate_protocol::coherence::Message;
 use tessellate_types::NodeId;
 
 use crate::link::Link;
-use crate::messages::{Content, MOST_URGENT_PAGES};
+use crate::messages::Content;
 use crate::stats::Stats;
 
 /// Fewer pages are dealt with sooner than another core could take them over.
@@ -51,9 +52,9 @@ impl Queues {
     }
 
     /// The oldest goes first. A node in a chain that preferred to install would pass nothing on.
-    fn ready(&mut self, is_congested: bool) -> &mut Queue {
+    fn ready(&mut self, may_send: bool) -> &mut Queue {
         let place = |queue: &Queue| queue.front().map_or(u64::MAX, |(place, _)| *place);
-        let sends = !is_congested && place(&self.to_send) < place(&self.to_install);
+        let sends = may_send && place(&self.to_send) < place(&self.to_install);
         if sends { &mut self.to_send } else { &mut self.to_install }
     }
 }
@@ -75,7 +76,7 @@ impl BulkQueue {
         if !asks && pages > 1 {
             self.intake.on_arrival(pages, self.link.now());
         }
-        let is_postponed = asks && pages > MOST_URGENT_PAGES && self.link.mesh.is_congested();
+        let is_postponed = asks && !self.link.mesh.may_send(Class::of_pages(pages));
         if pages < LEAST_PAGES && !is_postponed {
             return Some(message);
         }
@@ -98,6 +99,6 @@ impl BulkQueue {
     }
 
     fn with_ready<T>(&self, work: impl FnOnce(&mut Queue) -> T) -> T {
-        work(self.queues.lock().ready(self.link.mesh.is_congested()))
+        work(self.queues.lock().ready(self.link.mesh.may_send(Class::Copy)))
     }
 }
