@@ -18,6 +18,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [footprint](memory/footprint.md): what a program is told of its memory, now and at its peak
 - [why-misses-are-slow](memory/why-misses-are-slow.md): an event trace, and what it showed about a millisecond on loopback
 - [the-pager](memory/the-pager.md): one pager for the worker and the simulator, and recalls that wait for their shootdowns
+- [unchanged-since-a-moment](memory/unchanged-since-a-moment.md): which pages have not changed, for any number of moments, at no cost to a miss
 
 ## Linux
 
