@@ -44,6 +44,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [reconnection](network/reconnection.md): a broken connection as a delay, and not a rollback
 - [launcher-and-daemon](network/launcher-and-daemon.md): one port, no strays, and one line that names the cause
 - [the-bulk-path](network/the-bulk-path.md): one way to pace bulk bytes, and saving apart from the worker
+- [who-goes-first](network/who-goes-first.md): one rule for misses, files, copies and checkpoints on a link
 - [shuffles](network/shuffles.md): cohorts, packed pages and paced messages, and why not lists
 - [copying tables](network/copying-tables.md): finding a read-only table from its misses, chains, and more connections
 
