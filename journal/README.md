@@ -126,6 +126,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [pools](several-nodes/pools.md): an idle worker's sweep of a thousand queues, by visits and replay
 - [producers](several-nodes/producers.md): a producer that stays ahead, a task's blocks in one page, lists of pointers, and packed DNA
 - [visits](several-nodes/visits.md): running a critical section where its lock is
+- [ways-and-meeting-places](several-nodes/ways-and-meeting-places.md): one list of the ways to serve a fault, hosts on any node, and where spinners are told
 
 ## Scale
 

@@ -3,10 +3,10 @@
 
 use antidote::Mutex;
 use tessellate_policy::sections::{self, OWNER_OFFSET};
-use tessellate_policy::visits::MEETING_PLACE;
 use tessellate_types::{Addr, Tid};
 
 use crate::link::Link;
+use crate::meeting::meeting_place;
 use crate::memory::Memory;
 
 pub struct Sections {
@@ -28,7 +28,8 @@ impl Sections {
     }
 
     pub fn is_hosted(&self, word: Addr) -> bool {
-        self.link.id == MEETING_PLACE && self.hosted.lock().words(self.link.now()).contains(&word)
+        self.link.id == meeting_place(self.link, word)
+            && self.hosted.lock().words(self.link.now()).contains(&word)
     }
 
     /// A thread is about to sleep on `word`, or to wake another. Returns whether it is a shared mutex.

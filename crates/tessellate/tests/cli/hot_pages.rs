@@ -2,10 +2,11 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use tempfile::TempDir;
 use tessellate_harness::{Build, Run, Stats, repository};
 
-use crate::live::LiveJob;
+use crate::live::{LiveJob, WORKER, signal};
 use crate::policy;
 use crate::support::{eventually, tessellate};
 
@@ -90,6 +91,39 @@ fn visitors_write_a_file_in_order_through_cuts_and_migrations() {
     assert!(stats.visits > 0, "{stats:?}");
     let stats = spread("--link-delay 1ms", &command);
     policy::expect(stats.visits > 16 * 40 / 2, stats);
+}
+
+#[test]
+fn threads_go_to_nested_locks_on_any_node() {
+    let scratch = TempDir::new().unwrap();
+    let events = format!("{}/events", scratch.path().display());
+    let options = ["--nodes", "3", "--visits", "random", "--trace", &events];
+    let mut job = LiveJob::of("nested-locks", &options);
+    // Nothing else moves a thread that has started, and a stay on node 0 begins or ends there.
+    let has_stayed_elsewhere = || {
+        let trace = tessellate(["trace", &events, "--events"]).stdout;
+        trace.lines().any(|it| it.contains("\tnode 1\t") && it.ends_with("departure\tto node 2"))
+    };
+    eventually("a stay on another node", || has_stayed_elsewhere().then_some(()));
+    job.assert_finishes();
+}
+
+#[test]
+fn nested_locks_on_many_hosts_survive_cuts_migrations_and_a_lost_host() {
+    let options = "--nodes 3 --visits random --checkpoint-every 200ms --migrate-every 20ms";
+    let mut job = LiveJob::of("nested-locks", &Vec::from_iter(options.split(' ')));
+    let count = |job: &LiveJob, what: &str| job.status()[what].as_u64().unwrap();
+    let await_cuts = |job: &LiveJob| {
+        let enough = count(job, "checkpoints_committed") + 3;
+        eventually("cuts", || (count(job, "checkpoints_committed") >= enough).then_some(()));
+    };
+    await_cuts(&job);
+    signal(job.pids[1][WORKER], Signal::KILL);
+    eventually("a recovery", || (count(&job, "recoveries") == 1).then_some(()));
+    await_cuts(&job);
+    drop(job.launcher.0.stdin.take());
+    assert_eq!(job.await_exit(), 0, "{}", job.read("stderr"));
+    assert_eq!(job.read("stdout"), "ready\nagreed\n");
 }
 
 #[test]
