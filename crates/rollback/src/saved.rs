@@ -64,8 +64,7 @@ pub struct SavedFile {
     pub is_own: bool,
     /// Its length and checksum before the job's first write, if it is older than the job.
     pub first_found: Option<Box<(u64, [u8; 32])>>,
-    /// Whether the job had read it, mapped it or passed it on: by the descriptor that it was given,
-    /// if any, or else since its first write.
+    /// Whether the job had read it, mapped it or passed it on, by the descriptor that it was given.
     pub was_read: bool,
     pub content: Option<Arc<Blocks>>,
     /// Whether the job had only appended to it, as others may do too.

@@ -45,8 +45,6 @@ pub struct Description {
     pub held: OnceLock<Held>,
     /// Its name among the job's inputs, until the first use of its content.
     pub unused_input: Mutex<Option<Location>>,
-    /// Whether the tracker has heard that its content is used.
-    pub is_read: OnceLock<()>,
     pub habit: Mutex<Habit>,
     /// The nodes that have failed to read it for themselves.
     pub hidden_from: Mutex<BTreeSet<NodeId>>,
@@ -130,7 +128,6 @@ impl Description {
             habit: Mutex::default(),
             hidden_from: Mutex::default(),
             unused_input: Mutex::default(),
-            is_read: OnceLock::new(),
             is_ordinary: OnceLock::new(),
             named_pipe: OnceLock::new(),
             real_pipe: OnceLock::new(),

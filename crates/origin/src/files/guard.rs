@@ -147,19 +147,10 @@ impl Files {
         tracker.or_halt(|| tracker.will_use_mapping(file.hold(tracker)?, file.as_fd()))
     }
 
-    /// A file that the job writes, or was given open to write, may be its input too.
+    /// A file that the job was given open to write may be its input too.
     pub fn will_use_content(&self, file: &Description) -> Result<(), Errno> {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
-        let Some(number) = file.given else {
-            // A child may be handed one that is only for writing.
-            if file.file_type.is_file()
-                && file.is_read.set(()).is_ok()
-                && !fs::fcntl_getfl(file).is_ok_and(|it| it.contains(OFlags::WRONLY))
-            {
-                tracker.will_read_output(file.inode);
-            }
-            return Ok(());
-        };
+        let Some(number) = file.given else { return Ok(()) };
         if host.given.get(number).is_ok_and(|it| it.role == Role::Written) {
             tracker.or_halt(|| file.hold(tracker))?.state.lock().was_read = true;
         }
@@ -372,11 +363,6 @@ impl Files {
                  directory that is less deep, or with --checkpoint-every never and no job directory: {}",
                 name.display()
             )).into());
-        }
-        if let [.., (Some(name), intent)] = &places[..]
-            && !matches!(intent, Intent::Remove | Intent::Alter)
-        {
-            tracker.will_add_to_listed(&ledger, name)?;
         }
         let (renaming, usual) = tracker.or_halt(|| {
             let mut usual = Vec::new();

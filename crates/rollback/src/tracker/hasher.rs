@@ -63,9 +63,7 @@ impl Tracker {
         let Kind::Regular(inode) = Kind::of(&status) else { return };
         let known = ledger.known(inode, Some(&name));
         if let Some(file) = known.filter(|it| it.state.lock().is_written) {
-            let mut state = file.state.lock();
-            state.was_read |= usage == Usage::ByChild && state.given.is_none();
-            return state.note_use();
+            return file.state.lock().note_use();
         }
         let Ledger { inputs, touched, child_ran, .. } = &mut *ledger;
         let new = inputs.add((&name, &status), usage, Doings { touched, child_ran: *child_ran });
@@ -78,14 +76,6 @@ impl Tracker {
             },
             Some(_) => drop(self.hash_later([name])),
             None => {}
-        }
-    }
-
-    /// Does nothing unless the job has written it by a name. What it found there may be a script's.
-    pub fn will_read_output(&self, inode: Inode) {
-        if let Some(file) = self.ledger.lock().known(inode, None) {
-            let mut state = file.state.lock();
-            state.was_read |= state.is_written && state.given.is_none();
         }
     }
 
