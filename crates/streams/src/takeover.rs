@@ -26,11 +26,12 @@ pub fn is_log(launch: &Launch, number: i32) -> bool {
         || launch.given.output(number).is_some_and(is_shown)
 }
 
+/// `mark` is that of the checkpoint's cut, or `None` if the program has ended.
 pub fn take_output_over(
     launch: &Launch,
     number: i32,
     fence: &Arc<Fence>,
-    saved: &SavedOutput,
+    (saved, mark): (&SavedOutput, Option<&str>),
     source: Option<&mut (dyn Source + '_)>,
 ) -> Result<Arc<HeldOutput>> {
     let (name, real) = (stream_name(number), launch.given.output(number));
@@ -45,6 +46,7 @@ pub fn take_output_over(
     };
 
     if launch.settings.is_rerun && !is_log && has_new_reader {
+        crate::errors::give_to_new_reader(launch, fence, number, mark)?;
         // Until something is released, `resume` must find the last launcher's note.
         let output = HeldOutput::take_over(number, real, fence, saved, 0, spool, archive)?;
         if saved.end == 0 {

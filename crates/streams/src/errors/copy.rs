@@ -88,11 +88,17 @@ impl ErrorCopy {
         let mut earlier = seals(fence, Some(mark))?.0;
         let Some(seal) = earlier.pop() else { return Ok(()) };
         if seal.starts_with(mark) || !earlier.is_empty() {
-            fence.sync(&open(fence)?)?;
-            fence.sync(&File::open(path(fence, &seal))?)?;
-            fence.sync_directory()?;
+            ErrorCopy::sync(fence, mark)?;
         }
         earlier.iter().try_for_each(|it| fs::remove_file(path(fence, it)))
+    }
+
+    /// Makes it outlast a loss of power, up to that cut.
+    pub fn sync(fence: &Fence, mark: &str) -> io::Result<()> {
+        let Some(seal) = seals(fence, Some(mark))?.0.pop() else { return Ok(()) };
+        fence.sync(&open(fence)?)?;
+        fence.sync(&File::open(path(fence, &seal))?)?;
+        fence.sync_directory()
     }
 }
 

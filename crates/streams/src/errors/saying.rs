@@ -97,14 +97,19 @@ impl ErrorFile {
         (turn.due, turn.owed_notes) = (None, None);
         match &turn.file {
             Some(file) => self.state.lock().left_out(file, Stretch::of(at, line), line),
-            None => self.standing.lock().add(line),
+            None => self.stands(line),
         }
+    }
+
+    fn stands(&self, bytes: &[u8]) {
+        self.state.lock().piped(bytes);
+        self.standing.lock().add(bytes);
     }
 
     fn gave(&self, turn: &mut Turn, bytes: &[u8]) {
         turn.repeats.count(bytes);
         if turn.file.is_none() {
-            self.standing.lock().add(bytes);
+            self.stands(bytes);
         }
     }
 
@@ -175,6 +180,7 @@ impl ErrorFile {
         let turn = &mut *self.turn.lock();
         let _ = self.pass_on(launch, turn);
         self.give_held_unasked(launch, turn);
+        let _ = self.state.lock().seal_end();
     }
 }
 
