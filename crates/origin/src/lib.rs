@@ -90,6 +90,8 @@ pub(crate) struct OriginState {
     deadlines_changed: Condvar,
     program: Mutex<PathBuf>,
     usage: Mutex<Usage>,
+    /// The last child that stopped the job, and what a copy for it would take.
+    last_fork: Mutex<Option<(Tid, u64)>>,
     in_flight: Mutex<HashMap<CallKey, Arc<Cancel>>>,
     call_ended: Condvar,
     /// Held for reading while a call is admitted.
@@ -137,6 +139,7 @@ impl Origin {
             files,
             program: Mutex::new(program.to_owned()),
             usage: Mutex::default(),
+            last_fork: Mutex::default(),
             in_flight: Mutex::default(),
             call_ended: Condvar::new(),
             is_retired: RwLock::default(),

@@ -61,7 +61,10 @@ impl Accounting {
     /// For the guest, whose CPU clock must not go back when it is restored.
     pub fn lifetime_usage(&self) -> Usage {
         let cpu = self.threads.own_cpu_time() + *self.earlier_cpu_time.lock();
-        Usage { cpu, ..self.memory.share_of_footprint() }
+        let share = self.memory.share_of_footprint();
+        let spare_bytes =
+            share.resident_bytes.saturating_sub(self.memory.dirty_frames() * PAGE_SIZE);
+        Usage { cpu, spare_bytes, ..share }
     }
 
     /// Completes the merged [`Accounting::lifetime_usage`] of all nodes.

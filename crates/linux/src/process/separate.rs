@@ -29,7 +29,8 @@ pub fn and_call_again(cx: &mut Context) -> SysResult {
 /// A separate child's own children are separate from the start.
 pub fn fork_again(cx: &mut Context, request: Request) -> SysResult {
     let (clear_handlers, blocked) = (request.clears_handlers(), cx.thread.signals.mask);
-    let pid: Tid = cx.query(ProcessCall::Fork { clear_handlers, stops_job: false, blocked })?;
+    let pid: Tid =
+        cx.query(ProcessCall::Fork { clear_handlers, stops_job: false, dirty_bytes: 0, blocked })?;
     let caller = cx.caller();
     files::turn(cx.machine, caller, |machine| {
         let layout = machine.snapshot(&[]);

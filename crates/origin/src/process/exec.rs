@@ -31,7 +31,7 @@ pub fn fork(
     job: &Arc<OriginState>,
     (parent, blocked): (Caller, SigSet),
     clear_handlers: bool,
-    stops_job: bool,
+    stopped_bytes: Option<u64>,
 ) -> Result<Tid, Errno> {
     // Each takes a descriptor here and another on node 0, and a thread there.
     let descriptors = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
@@ -53,8 +53,11 @@ pub fn fork(
             Errno::EAGAIN
         })?;
         let id = Tid(placeholder.pid);
-        let deadline = job.events.now() + longest_play(job.usage().resident_bytes);
-        let deadline = stops_job.then_some(deadline);
+        let play = |bytes: u64| longest_play(bytes.max(job.usage().resident_bytes));
+        let deadline = stopped_bytes.map(|bytes| job.events.now() + play(bytes));
+        if let Some(bytes) = stopped_bytes {
+            *job.last_fork.lock() = Some((id, bytes));
+        }
         // An id outlives its process if the child ran no program, or the job has been restored.
         let fork = |table: &mut Table| match table.process(parent.process).is_doomed(parent.thread)
         {

@@ -102,9 +102,12 @@ pub(crate) fn serve(
             let has_looked = |table: &mut Table| !table.awaits_receiver(own, target, signal);
             job.wait_until(cancel, |table| has_looked(table).then_some(()))?.into()
         }
-        ProcessCall::Fork { clear_handlers, stops_job, blocked } => {
-            reply(exec::fork(job, (caller, blocked), clear_handlers, stops_job))
-        }
+        ProcessCall::Fork { clear_handlers, stops_job, dirty_bytes, blocked } => reply(exec::fork(
+            job,
+            (caller, blocked),
+            clear_handlers,
+            stops_job.then_some(dirty_bytes),
+        )),
         ProcessCall::Spawn { command, blocked, cpu_time } => {
             job.table.lock().note_time_before_exec(own, cpu_time);
             if let Some(tracker) = job.files.tracker() {
@@ -400,10 +403,11 @@ impl OriginState {
     /// Returns the time until the next tick is due.
     fn tick(&self, table: &mut Table) -> Option<Duration> {
         let now = self.events.now();
+        let has_room = self.has_room_for_copy(table);
         let deadlines = [
             table.run_timers(now),
             table.ask_for_clocks(now),
-            table.watch_stand_ins(now, self.has_room_for_copy()),
+            table.watch_stand_ins(now, has_room),
             table.post_repeats(now),
             table.watch_orphans(now, self.usage().cpu, &self.family),
         ];

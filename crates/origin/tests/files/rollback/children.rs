@@ -6,8 +6,12 @@ use super::*;
 
 fn spawn(job: &Job, script: &str) -> Tid {
     let _forking = NO_FORKS.write();
-    let fork =
-        ProcessCall::Fork { clear_handlers: false, stops_job: false, blocked: SigSet::EMPTY };
+    let fork = ProcessCall::Fork {
+        clear_handlers: false,
+        dirty_bytes: 0,
+        stops_job: false,
+        blocked: SigSet::EMPTY,
+    };
     let played = Tid::try_from(job.process_call(job.origin.pid(), fork)).unwrap();
     let args = ["sh", "-c", script].map(|arg| arg.as_bytes().to_vec()).into();
     let command = Command { path: b"/bin/sh".into(), args, env: vec![b"PATH=/bin".into()] };
