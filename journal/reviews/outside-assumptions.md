@@ -48,7 +48,7 @@ Off local disks, a description that the program has written is asked for its err
 
 So it is one sync for each file and directory, once. A job without checkpoints now pays that for the program's files too: 2,001 syncs at the FUSE server for 2,000 files.
 
-**Not covered.** What a child writes under the machine's own directories, such as `/etc`, and what an adopted process had closed, get only `syncfs`. No case empties the kernel's cache of inodes, so the use of the watch is not tested.
+**Found afterwards.** [A child's writes under `/etc`](../bugs/childs-file-under-etc-is-never-synced.md) and [what an adopted process had closed](../bugs/adoption-confirms-closed-files-that-were-never-synced.md) got only `syncfs`. The watch has [a case](../bugs/overlay-forgets-a-childs-file.md), which cannot evict the disk's own inode.
 
 ## Slurm
 
