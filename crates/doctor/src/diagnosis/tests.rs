@@ -91,7 +91,10 @@ fn an_untested_kernel_is_a_warning() {
     let on = |release: &str| findings(heap(1), |machine| machine.release = release.into());
     assert!(on("4.18.0-513.el8.x86_64").starts_with("warning: n2: its kernel"));
     assert!(on("5.14.0-427.el9.x86_64").starts_with("note"));
-    assert!(on("6.1.0-61-amd64").starts_with("note"));
+    let debians = |it: &mut Machine| {
+        (it.release, it.build) = ("6.1.0-61-amd64".into(), "#1 SMP Debian 6.1.180-1".into())
+    };
+    assert!(findings(heap(1), debians).starts_with("note"));
 }
 
 #[test]

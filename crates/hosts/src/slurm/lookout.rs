@@ -29,7 +29,9 @@ pub fn post_lookout(wraps_script: bool) -> Result<()> {
     let script = line.last().context("no script")?.pid;
     // An outer run has seen to it, and would wait for the end of whatever we start.
     let is_nested = line[1..].iter().any(|it| is_tessellate(it.pid));
-    if (line.len() > 1 || wraps_script) && !is_nested && pending_signals(script).is_none() {
+    // So would a tracer, such as `strace -f`.
+    let is_awaited = is_nested || tessellate_sys::process::status("thread-self")?.tracerpid != 0;
+    if (line.len() > 1 || wraps_script) && !is_awaited && pending_signals(script).is_none() {
         let mut first = Command::new("/proc/self/exe");
         first.arg0("tessellate").args([NAME, "--detach", &script.to_string()]).process_group(0);
         first.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
