@@ -18,7 +18,7 @@ Huge frames, roaming, visits, summonses, splits, placement's gauge and the guess
 
 - **Lines.** A later ban is twice the last or 32 times its own loss, and not that loss doubled for each earlier ban. Doubling ends at ten minutes.
 - **Width.** A failure that lost over 2.4 s rests for longer than the former 80 s.
-- **A slow node.** A lost trial used to spare only that node. Now it puts off all such trials, and a node that is slow meanwhile is only named. After a dear trial that may be for hours.
+- **A slow node.** A lost trial spares that node for 33 times its cost, if that is over the former hour. At `b44c74d9` it put off the trials of all nodes. We took that out: a node that then slowed the job could stay for hours, against the promise `slow-node`.
 - **Pointers and gleaning** can be stopped.
 
 ## Options

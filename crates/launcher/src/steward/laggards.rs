@@ -15,16 +15,12 @@ use crate::order::Answer;
 use crate::pool::Pool;
 use crate::{tell_user, warn_user};
 
-/// A node that the job turned out to need is left alone for this long.
+/// A node that the job turned out to need is left alone for at least this long.
 const REPRIEVE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Laggards {
     gauge: Option<Gauge>,
-    /// One for all nodes, so that many which are late in turn cost no more than one.
-    trial: Trial,
-    /// Its clock starts with the first.
-    first_trial: Option<Instant>,
     suspect: Option<Suspect>,
     /// Until when.
     reprieved: BTreeMap<Name, Instant>,
@@ -32,6 +28,8 @@ pub struct Laggards {
 
 struct Suspect {
     name: Name,
+    /// Its clock starts when it `began`.
+    trial: Trial,
     began: Instant,
     /// `None` once it is drained.
     drain: Option<Receiver<Answer>>,
@@ -73,46 +71,32 @@ impl Laggards {
             self.reprieved.insert(name.clone(), Instant::now() + REPRIEVE);
             return;
         }
-        if !self.trial.may_begin(self.now()) {
-            let left = self.trial.rest().until().since(self.now());
-            warn_user(&format!(
-                "{text}; it stays for {} s, since the last try without a node gained nothing",
-                left.as_secs()
-            ));
-            self.reprieved.insert(name.clone(), Instant::now() + left);
-            return;
-        }
         warn_user(&format!("{text}; trying without it"));
         pool.note_slowness(name);
         let drain = Some(super::leavers::drain(pool, board, members, vec![name.clone()]).1);
-        self.first_trial.get_or_insert_with(Instant::now);
-        self.trial.begin(TERMS, progress, Setting::default());
-        self.suspect = Some(Suspect { name: name.clone(), drain, began: Instant::now() });
-    }
-
-    fn now(&self) -> JobTime {
-        JobTime(0) + self.first_trial.map_or(Duration::ZERO, |it| it.elapsed())
+        let mut trial = Trial::default();
+        trial.begin(TERMS, progress, Setting::default());
+        self.suspect = Some(Suspect { name: name.clone(), trial, drain, began: Instant::now() });
     }
 
     fn follow(&mut self, mut suspect: Suspect, finding: Option<Finding>, pool: &mut Pool) {
-        let mut objection = None;
+        let (mut objection, now) = (None, JobTime(0) + suspect.began.elapsed());
         match (suspect.drain.as_ref().map(Receiver::try_recv), finding) {
             (Some(Ok(answer)), _) => {
                 (suspect.drain, objection) = (None, answer.err());
                 // To take it back would cost as much again.
-                self.trial.charge(2 * suspect.began.elapsed());
+                suspect.trial.charge(2 * suspect.began.elapsed());
             }
             (None, Some(it)) => {
-                match self.trial.judge(it.progress, it.window, Setting::default(), self.now()) {
+                match suspect.trial.judge(it.progress, it.window, Setting::default(), now) {
                     Standing::Ahead => {
-                        self.trial.end();
                         let name = pool.label(&suspect.name);
                         return tell_user(format_args!(
                             "going on without {name}, since that is quicker"
                         ));
                     }
                     // Another slow node is still holding the job back, so this one had no fair trial.
-                    _ if !it.slow.is_empty() => return self.trial = Trial::default(),
+                    _ if !it.slow.is_empty() => return,
                     Standing::Open => {}
                     Standing::Lost | Standing::Void => {
                         objection = Some("the job is no quicker without it".into())
@@ -124,10 +108,10 @@ impl Laggards {
         match objection {
             None => self.suspect = Some(suspect),
             Some(why) => {
-                self.trial.end();
+                let rest = suspect.trial.rest().until().since(now);
                 tell_user(format_args!("keeping {} after all: {why}", pool.label(&suspect.name)));
                 pool.pardon(&suspect.name);
-                self.reprieved.insert(suspect.name, Instant::now() + REPRIEVE);
+                self.reprieved.insert(suspect.name, Instant::now() + rest.max(REPRIEVE));
             }
         }
     }
