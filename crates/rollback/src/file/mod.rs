@@ -3,6 +3,7 @@
 //! There may be millions, so we keep no descriptor for one. It is reached by a name, or through a
 //! descriptor of the guest's.
 
+pub mod ends;
 pub mod feeders;
 pub mod remnant;
 mod saving;

@@ -9,13 +9,13 @@ use rustix::fs::{AtFlags, Statx};
 use tessellate_hostfs::disk::may_be_remote;
 use tessellate_hostfs::{Time, examine_at, time};
 
+use super::ends::Ends;
 use super::{EVERYTHING, State};
 use crate::log::Deed;
 use crate::log::added::Added;
 use crate::log::front::Front;
 use crate::log::imprint::{Imprint, LARGEST_SUMMED, sum};
 use crate::saved::Mark;
-use crate::tracker::ends::Ends;
 
 #[derive(Default)]
 pub struct Watch {

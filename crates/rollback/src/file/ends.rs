@@ -8,8 +8,8 @@ use std::os::unix::fs::FileExt;
 use rangemap::RangeSet;
 use tessellate_hostfs::inode_of;
 
+use super::{EVERYTHING, State};
 use crate::blocks::BLOCK;
-use crate::file::{EVERYTHING, State};
 use crate::log::appends::Tail;
 use crate::log::end::{End, Sum};
 use crate::saved::Mark;
@@ -79,7 +79,7 @@ impl Ends {
 
 impl State {
     /// Lets `change` put that in that part of a file of `len`. It returns how many bytes it wrote.
-    pub(super) fn summing_ends<E>(
+    pub fn summing_ends<E>(
         &mut self,
         (file, len): (BorrowedFd, u64),
         (part, content): (&Range<u64>, Content),
