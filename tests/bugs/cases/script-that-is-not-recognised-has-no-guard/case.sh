@@ -12,7 +12,7 @@
 # Repeats: 3 of 3 runs; the control 0 of 1
 . "$lib/common/allocation.sh"; needs perl; build slow
 title='$0 = "pipeline: sample 1";' variable='export ENVIRONMENT=production;' wrong=
-[ -z "${CONTROL:-}" ] || title= variable=
+[ -z "${CONTROL:-}" ] || title='' variable=''
 run="$ts run -- $dir/slow 100 >out"
 printf '#!/usr/bin/perl\n%s\nsystem("%s");\nsystem("wc -l <out >count");\n' "$title" "$run" >"$dir/perl"
 printf '%s\nwc -l <out >count\n' "$run" >"$dir/steps"; printf '#!/bin/bash\n%s exec bash %s\n' "$variable" "$dir/steps" >"$dir/exec"
