@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/cases/failed-adoption-loses-bytes-before-a-reset`.
 
-**Cost.** A reset in the instant between `poll` and the call still gives the error in place of the count.
+**Cost.** A reset in the instant between `poll` and the call needed [another fix](failed-adoption-hides-a-count-at-a-late-reset.md).

@@ -8,9 +8,13 @@ use std::io;
 use std::mem::offset_of;
 use std::os::fd::OwnedFd;
 
-use libc::{MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, POLLERR, POLLHUP, POLLIN, POLLOUT, msghdr};
+use libc::{
+    MSG_DONTWAIT, MSG_NOSIGNAL, MSG_PEEK, MSG_WAITALL, POLLERR, POLLHUP, POLLIN, POLLOUT, msghdr,
+};
+use procfs::process::Process;
 use rustix::fs::fstat;
-use rustix::net::sockopt::{Timeout, socket_timeout};
+use rustix::net::ipproto::TCP;
+use rustix::net::sockopt::{Timeout, socket_protocol, socket_recv_buffer_size, socket_timeout};
 use tessellate_sys::frozen::{AfterRest, Frozen, Rest};
 use tessellate_types::{Addr, RED_ZONE, Registers, Span};
 use zerocopy::{FromBytes, IntoBytes};
@@ -79,13 +83,23 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
     // Its address and its control messages went with the first part.
     let mut message = Message::default();
     (message[PIECES], message[COUNT]) = (rest_at, rest.len() as u64);
+    let receives = matches!(number, libc::SYS_recvfrom | libc::SYS_recvmsg);
+    let sends = !receives && !matches!(form, Form::File) && socket_protocol(&file).is_ok();
+    let flags = match number {
+        libc::SYS_sendto => r.r10,
+        libc::SYS_sendmsg => r.rdx,
+        _ => 0,
+    };
     let arguments = match form {
+        // A socket raises no SIGPIPE in a call that has sent something, as the first one has.
+        _ if sends => [message_at, flags | MSG_NOSIGNAL as u64, 0],
         Form::Plain => [rest[0][0], rest[0][1], r.r10],
         Form::Vector => [rest_at, rest.len() as u64, r.r10],
         Form::Message => [message_at, r.rdx, r.r10],
         Form::File => [r.rsi, r.rdx, rest[0][1]],
     };
-    let call = call_on(&file, matches!(number, libc::SYS_recvfrom | libc::SYS_recvmsg), arguments)?;
+    let call = call_on(original, &file, receives, arguments)?;
+    let call = Rest { number: sends.then_some(libc::SYS_sendmsg), ..call };
     send_for(original, thread, &call, message_at, &[message.as_bytes(), rest.as_bytes()].concat())?;
     Ok(Some(Transfer { number: number as u64, done: (done, 0), registers: r }))
 }
@@ -109,7 +123,7 @@ fn mend_copy(
     }
     // Another reader may yet empty the pipe.
     let flags = if is_splice { r.r9 | u64::from(libc::SPLICE_F_NONBLOCK) } else { r.r9 };
-    let call = call_on(&to, false, [r.rsi, r.rdx, r.r10])?;
+    let call = call_on(original, &to, false, [r.rsi, r.rdx, r.r10])?;
     let call = Rest { copy: Some([r.r8 - count, flags]), ..call };
     send_for(original, thread, &call, below_stack(&r, 0), &[])?;
     Ok(Some(Transfer { number: number as u64, done: (count, 0), registers: r }))
@@ -142,7 +156,12 @@ pub fn take_back(original: &Original, thread: &mut Frozen) -> io::Result<()> {
     Ok(())
 }
 
-fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> io::Result<Rest> {
+fn call_on(
+    original: &Original,
+    file: &OwnedFd,
+    receives: bool,
+    arguments: [u64; 3],
+) -> io::Result<Rest> {
     let (event, way, failure) = match receives {
         true => (POLLIN, Timeout::Recv, POLLERR | POLLHUP),
         false => (POLLOUT, Timeout::Send, POLLHUP),
@@ -151,7 +170,29 @@ fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> io::Result<Re
     let (timeout, failure) = socket_timeout(file, way).map_or((None, 0xff), |it| (it, failure));
     let timeout = timeout.and_then(|it| it.as_millis().try_into().ok()).unwrap_or(-1);
     let inode = fstat(file)?.st_ino;
-    Ok(Rest { arguments, copy: None, event, failure, timeout, inode, sequel: 0 })
+    let put_back = original.put_back().zip(most_unread(original, file));
+    Ok(Rest {
+        number: None,
+        arguments,
+        copy: None,
+        event,
+        failure,
+        timeout,
+        inode,
+        sequel: 0,
+        put_back,
+    })
+}
+
+/// How many unread bytes may be taken from a socket and sent to it again. `None` unless it is TCP.
+fn most_unread(original: &Original, file: &OwnedFd) -> Option<u32> {
+    (socket_protocol(file) == Ok(Some(TCP))).then_some(())?;
+    // Another thread might read while they are away, and take that for the end.
+    let threads =
+        Process::new(original.pid.as_raw_pid()).and_then(|it| it.stat()).ok()?.num_threads;
+    // A new connection's window is sure to take so much.
+    let room = socket_recv_buffer_size(file).ok()? as u32 / 4;
+    Some(if threads == 1 { room } else { 0 })
 }
 
 fn reading_form(number: i64) -> Option<Form> {

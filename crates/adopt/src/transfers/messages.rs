@@ -6,7 +6,7 @@ use std::io;
 use std::mem::offset_of;
 use std::os::fd::OwnedFd;
 
-use libc::{MSG_PEEK, MSG_TRUNC, MSG_WAITALL, MSG_WAITFORONE, mmsghdr, msghdr};
+use libc::{MSG_NOSIGNAL, MSG_PEEK, MSG_TRUNC, MSG_WAITALL, MSG_WAITFORONE, mmsghdr, msghdr};
 use rustix::net::sockopt::{Timeout, socket_error, socket_timeout};
 use tessellate_sys::frozen::{Frozen, MessagePart, Rest};
 use tessellate_types::{Addr, Registers, Span};
@@ -124,6 +124,7 @@ pub fn mend(
         wanted = wanted.min(libc::UIO_MAXIOV as u64);
     }
 
+    let flags = if receives { r.r10 } else { r.r10 | MSG_NOSIGNAL as u64 };
     let (last, later) = (count - 1, wanted - count);
     let rest = if receives && !array.is_short(last)? { Vec::new() } else { array.rest(last)? };
     let transfer = |done| Some(Transfer { number: number as u64, done, registers: r });
@@ -131,7 +132,7 @@ pub fn mend(
         if later == 0 {
             return Ok(None);
         }
-        let call = call_on(file, receives, [array.at(count), later, r.r10])?;
+        let call = call_on(original, file, receives, [array.at(count), later, flags])?;
         send_for(original, thread, &call, below_stack(&r, 0), &[])?;
         return Ok(transfer((count, 0)));
     }
@@ -141,7 +142,7 @@ pub fn mend(
     let wanted = rest.iter().map(|[_, len]| len).sum::<u64>() as u32;
     let part =
         MessagePart { header, moved: 0, wanted, next: array.at(count), code: original.rest().0 };
-    let call = call_on(file, receives, [at, later << 32 | 1, r.r10])?;
+    let call = call_on(original, file, receives, [at, later << 32 | 1, flags])?;
     let call = Rest { sequel: original.sequel().0, ..call };
     send_for(original, thread, &call, at, &[part.as_bytes(), rest.as_bytes()].concat())?;
     Ok(transfer((last, array.moved(last)?)))
