@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/cases/cancel-after-failed-adoption-skips-destructors`.
 
-**Cost.** If a kernel's list is under 148 bytes, or its table has another form, the code has no table as before.
+**Cost.** If a kernel's list is under 127 bytes, or its table has another form, the code has no table as before.

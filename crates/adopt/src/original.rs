@@ -127,11 +127,6 @@ impl Original {
         self.vdso.start + self.planting.sequel as u64
     }
 
-    /// Where it has the code that puts a reset back, if its vDSO has room for that.
-    pub(crate) fn put_back(&self) -> Option<Addr> {
-        self.planting.put_back.map(|at| self.vdso.start + at as u64)
-    }
-
     /// An earlier attempt may have left it there.
     pub(crate) fn plant_code(&self) -> io::Result<()> {
         self.planting.check(&self.read(self.vdso)?)?;

@@ -2,7 +2,6 @@
 //!
 //! Every call must come from the one thread. If that ends, the other runs on.
 
-mod put_back;
 mod rest;
 mod unprepared;
 
@@ -13,7 +12,6 @@ use std::{io, ptr};
 use libc::{c_int, user_regs_struct};
 use tessellate_types::{Addr, Registers, VectorState};
 
-pub use put_back::put_back_code;
 pub use rest::{AfterRest, MessagePart, REST, REST_FRAME, Rest, SEQUEL};
 
 use crate::trace::{Request, Tracee};

@@ -35,7 +35,7 @@ pub const REST: &[u8] = &[
     0x48, 0x8b, 0x54, 0x24, 96, // mov rdx, [its new third]
     0x0f, 0x05,                 // syscall
     0x48, 0x83, 0xf8, 0x9c,     // cmp rax, -ENETDOWN
-    0x7e, 0x3b,                 // jle failed: a connection failed since the poll, and says so only once
+    0x7e, 0x15,                 // jle leave: a connection failed since the poll, and says so only once
     0x48, 0x85, 0xc0,           // test rax, rax
     0x7e, 0x09,                 // jle none
     0x48, 0x8b, 0x4c, 0x24, 120, // mov rcx, [the sequel]
@@ -50,15 +50,9 @@ pub const REST: &[u8] = &[
     0x4c, 0x8b, 0x84, 0x24, 128, 0, 0, 0, // mov r8, [the fifth]
     0x4c, 0x8b, 0x8c, 0x24, 136, 0, 0, 0, // mov r9, [the sixth]
     0x48, 0xcf,                 // iretq
-    0x4c, 0x8b, 0x9c, 0x24, 32, 1, 0, 0, // failed: mov r11, [the code that puts a reset back]
-    0x4d, 0x85, 0xdb,           // test r11, r11
-    0x74, 0xcd,                 // jz leave
-    0x41, 0xff, 0xe3,           // jmp r11
 ];
 const AFTER_POLL: u64 = 2;
-pub(super) const AFTER_CALL: u64 = 0x43;
-pub(super) const AT_NONE: u64 = 0x57;
-pub(super) const AT_LEAVE: u64 = 0x5e;
+const AFTER_CALL: u64 = 0x43;
 
 /// Follows a call of [`REST`] on a [`MessagePart`], and goes round again for the later messages.
 /// It makes no call, so it can lie where no unwinder looks.
@@ -109,8 +103,8 @@ pub const REST_FRAME: &[u8] = &[
     0xc3, 0xc6, 0xcc, 0xcd, 0xce, 0xcf, // rbx, rbp and r12 to r15 are its own
 ];
 
-/// What [`REST`] has on the stack. There is room for a `stat` before the last three words.
-pub type AfterRest = [u64; AFTER_STATUS + 3];
+/// What [`REST`] has on the stack. There is room for a `stat` before the first call's number.
+pub type AfterRest = [u64; AFTER_STATUS + 1];
 const AFTER_STATUS: usize = 18 + size_of::<libc::stat>() / 8;
 
 /// The call for the rest.
@@ -130,8 +124,6 @@ pub struct Rest {
     pub inode: u64,
     /// Where [`SEQUEL`] is, or else zero. The third argument's upper half then counts the later messages.
     pub sequel: u64,
-    /// Where [`put_back_code`](super::put_back_code) is, and how many unread bytes it may move.
-    pub put_back: Option<(Addr, u32)>,
 }
 
 impl Frozen {
@@ -149,9 +141,8 @@ impl Frozen {
             number, rest.arguments[0], rest.arguments[1], watched, checks,
             rest.sequel, r.r8, r.r9,
         ];
-        let (put_back, most_unread) = rest.put_back.unwrap_or((Addr(0), 0));
         let mut after: AfterRest = std::array::from_fn(|at| words.get(at).copied().unwrap_or(0));
-        after[AFTER_STATUS..].copy_from_slice(&[put_back.0, most_unread.into(), r.orig_rax]);
+        after[AFTER_STATUS] = r.orig_rax;
         after
     }
 
@@ -176,12 +167,12 @@ impl Frozen {
         })
     }
 
-    /// Whether it was stopped in a call of the [`REST`] at `code`. One that has used up a
+    /// Whether it was stopped in a call of the [`REST`] at `code`. One that may have used up a
     /// connection's error must run on, to deal with that.
     pub fn is_at_rest(&self, code: Addr) -> bool {
         let is_after = |offset| self.registers.rip == code.0 + offset;
-        let errors = Restart::IfHandlerAsks as i64 + 1..=-i64::from(libc::ENETDOWN);
-        let has_failed = errors.contains(&(self.registers.rax as i64));
+        let error = (self.registers.rax as i32).wrapping_neg();
+        let has_failed = matches!(error, libc::EPIPE | libc::ENETDOWN..=libc::EHWPOISON);
         self.registers.orig_rax as i64 >= 0
             && (is_after(AFTER_POLL) || is_after(AFTER_CALL) && !has_failed)
     }
@@ -194,8 +185,8 @@ impl Frozen {
         after: AfterRest,
         note_part: impl FnOnce(u64) -> io::Result<()>,
     ) -> io::Result<()> {
-        let [rip, _, eflags, rsp, _, mut rax, rdi, rsi, rdx, r10, .., orig_rax] = after;
-        let (sequel, r8, r9) = (after[15], after[16], after[17]);
+        let [rip, _, eflags, rsp, _, mut rax, rdi, rsi, rdx, r10, ..] = after;
+        let (sequel, r8, r9, orig_rax) = (after[15], after[16], after[17], after[AFTER_STATUS]);
         let r = self.registers;
         if r.rip == code.0 + AFTER_CALL && r.rax as i64 > 0 {
             match sequel {
