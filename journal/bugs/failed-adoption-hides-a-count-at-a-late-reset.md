@@ -7,11 +7,17 @@
 **Cause.** That call uses the error up, and [can return only one of the two](failed-adoption-loses-bytes-before-a-reset.md). Linux returns the count and leaves the error for the next call.
 Once a stop has ended the first call, the rest takes a new one, and no check before that is in one step with it. So either that call must spare the error, or the error must be put back.
 
-**Fix.** The thread puts the reset back on the very socket (`sys/src/frozen/put_back.rs`). It copies the unread reply, disconnects the socket, and connects it to a listener of its own at the same address.
-From there it sends the reply and a reset, and then returns the count. It rehearses all that on a new socket first, so a lack of descriptors or a firewall shows before the reply is dropped.
-This runs only after the call has given `ECONNRESET`. [Some cases are left](failed-adoption-hides-a-count-before-an-unread-reply.md).
+**Fix.** A wrong answer is worse than none. If that call has used the error up, the thread [ends the program](failed-adoption-ends-the-program-at-a-late-reset.md) with 125 and one line (`FAILED` in `sys/src/frozen/rest.rs`).
+That is so for every error from `ENETDOWN` on, which were all returned before. TCP's error is `EPIPE` if the peer had shut its side down first. A second `poll` tells that from the program's own `shutdown`, after which it gets its count.
+A reset before the first `poll` still gives the count, and then the error.
 
-We had written here that no fix was possible. We had thought of connecting the socket to itself, and not to another that could send the reply again.
+**Built, and taken out.** The commit "Put a late reset back, so that a mended write returns its count" put the reset back on the very socket, in 187 lines of their own.
+The thread copied the unread reply, disconnected the socket, and connected it to a listener of its own. From there it sent the reply and a reset, and then returned the count. It rehearsed all that on a new socket first.
+We had written here that nothing could put an error back: we had thought of connecting the socket to itself, and not to another. It lost since it narrowed the bug, and was not exact:
+
+- The count was still hidden with [an unread reply](failed-adoption-hides-a-count-before-an-unread-reply.md) in a program with threads, with a reply over a quarter of `SO_RCVBUF`, with another error such as `ETIMEDOUT`, or without four free descriptors. Our users' programs all have threads.
+- It took some tens of calls. Meanwhile another thread could see the stream end, and another process could lose the reply or get it twice.
+- The socket could get another port, and the code took most of the vDSO's padding.
 
 | Tried on a reset connection | Result |
 |---|---|

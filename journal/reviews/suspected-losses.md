@@ -57,7 +57,7 @@ Each page says whether its bug is fixed.
 | `resume` once refused a checkpoint on overlayfs | The message was not kept, so it cannot be tried |
 | After `kill(getpid())`, a thread that unblocks the signal runs no handler | Real when the launcher's packets are lost. [Fixed](../bugs/unblocking-thread-misses-a-sent-signal.md) |
 | A visit tears an aligned load of 16 bytes on a split page | Not reproduced in 716,000 loads and 4,300 visits, on AMD. By reading it could, if a half arrived between two tries. Such a load now counts as a miss. No test forces that |
-| After a failed adoption, a half-done call gives an error in place of its count | Real for a reset just after `poll`. [Mostly fixed](../bugs/failed-adoption-hides-a-count-at-a-late-reset.md). `EDQUOT` and `ESTALE` were not tried |
+| After a failed adoption, a half-done call gives an error in place of its count | Real for a reset just after `poll`. [It now halts](../bugs/failed-adoption-hides-a-count-at-a-late-reset.md). `EDQUOT` and `ESTALE` were not tried |
 | A copied mapping merges another's bytes just after the job's own write | An addition was lost, with status 0. [Fixed on local file systems](../bugs/own-write-hides-anothers-store-to-a-copied-mapping.md) |
 | The vsyscall page gives the node's core where seccomp is forbidden | Real. [Open](../bugs/vsyscall-without-seccomp-gives-the-nodes-core.md) |
 | A segment whose directory could not be synced stays listed | Real in 0.2.0. [Already fixed](../bugs/unsynced-segment-stays-listed.md), and now has a case |

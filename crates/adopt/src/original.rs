@@ -127,6 +127,11 @@ impl Original {
         self.vdso.start + self.planting.sequel as u64
     }
 
+    /// Where it has the code that follows a call for the rest that has moved nothing.
+    pub(crate) fn failed(&self) -> Addr {
+        self.vdso.start + self.planting.failed as u64
+    }
+
     /// An earlier attempt may have left it there.
     pub(crate) fn plant_code(&self) -> io::Result<()> {
         self.planting.check(&self.read(self.vdso)?)?;

@@ -1,6 +1,6 @@
 //! Where the original keeps our code: in parts of its vDSO that nothing uses.
 //!
-//! The errand and the sequel go in the padding at the end. A thread may be cancelled while it finishes
+//! The errand and the sequel end the padding, and the code for a failed call begins it. A thread may be cancelled while it finishes
 //! a transfer, so that code needs an unwind table. Unwinders look only within the loaded segment,
 //! whose last sections served the kernel at its start. The code goes there if it fits, and the
 //! table's last entry is replaced by a longer one, in the padding.
@@ -9,7 +9,7 @@ use std::io;
 
 use elf::ElfBytes;
 use elf::endian::LittleEndian;
-use tessellate_sys::frozen::{ERRAND, REST, REST_FRAME, SEQUEL};
+use tessellate_sys::frozen::{ERRAND, FAILED, REST, REST_FRAME, SEQUEL};
 
 /// `.eh_frame_hdr` with a sorted table of 32-bit offsets.
 const TABLE_FORM: [u8; 4] = [1, 0x1b, 0x03, 0x3b];
@@ -24,9 +24,10 @@ pub struct Planting {
     pub errand: usize,
     pub rest: usize,
     pub sequel: usize,
+    pub failed: usize,
     /// In the order in which it is safe to write them.
     pub writes: Vec<Write>,
-    /// These must be unused.
+    /// Where the writes at the end begin.
     padding: usize,
 }
 
@@ -35,11 +36,13 @@ impl Planting {
     pub fn plan(image: &[u8]) -> Planting {
         let errand = image.len() - ERRAND.len();
         let sequel = errand - SEQUEL.len();
-        let mut writes = vec![(errand, ERRAND.to_vec()), (sequel, SEQUEL.to_vec())];
+        let failed = end_of_headers(image).unwrap_or(image.len());
+        let mut writes =
+            vec![(errand, ERRAND.to_vec()), (sequel, SEQUEL.to_vec()), (failed, FAILED.to_vec())];
         let Some(rest) = spare_end(image) else {
             let rest = sequel - REST.len();
             writes.push((rest, REST.to_vec()));
-            return Planting { errand, rest, sequel, writes, padding: rest };
+            return Planting { errand, rest, sequel, failed, writes, padding: rest };
         };
         writes.push((rest, REST.to_vec()));
         let mut padding = sequel;
@@ -47,17 +50,24 @@ impl Planting {
             padding = entry.0;
             writes.extend([entry, link]);
         }
-        Planting { errand, rest, sequel, writes, padding }
+        Planting { errand, rest, sequel, failed, writes, padding }
     }
 
     pub fn check(&self, image: &[u8]) -> io::Result<()> {
         let is_free = |(at, bytes): &Write| {
             let found = &image[*at..][..bytes.len()];
-            *at < self.padding || found == bytes || found.iter().all(|&it| it == 0)
+            *at < self.failed || found == bytes || found.iter().all(|&it| it == 0)
         };
-        let has_room = self.writes.iter().all(is_free);
+        let has_room =
+            self.failed + FAILED.len() <= self.padding && self.writes.iter().all(is_free);
         has_room.then_some(()).ok_or_else(|| io::Error::other("its vDSO has no room left"))
     }
+}
+
+/// Those of the sections, which the padding follows.
+fn end_of_headers(image: &[u8]) -> Option<usize> {
+    let header = ElfBytes::<LittleEndian>::minimal_parse(image).ok()?.ehdr;
+    Some(header.e_shoff as usize + usize::from(header.e_shnum) * usize::from(header.e_shentsize))
 }
 
 fn section(image: &[u8], name: &str) -> Option<std::ops::Range<usize>> {

@@ -12,6 +12,7 @@ use libc::{
     MSG_DONTWAIT, MSG_NOSIGNAL, MSG_PEEK, MSG_WAITALL, POLLERR, POLLHUP, POLLIN, POLLOUT, msghdr,
 };
 use rustix::fs::fstat;
+use rustix::net::ipproto::TCP;
 use rustix::net::sockopt::{Timeout, socket_protocol, socket_timeout};
 use tessellate_sys::frozen::{AfterRest, Frozen, Rest};
 use tessellate_types::{Addr, RED_ZONE, Registers, Span};
@@ -96,7 +97,7 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
         Form::Message => [message_at, r.rdx, r.r10],
         Form::File => [r.rsi, r.rdx, rest[0][1]],
     };
-    let call = call_on(&file, receives, arguments)?;
+    let call = call_on(original, &file, receives, arguments)?;
     let call = Rest { number: sends.then_some(libc::SYS_sendmsg), ..call };
     send_for(original, thread, &call, message_at, &[message.as_bytes(), rest.as_bytes()].concat())?;
     Ok(Some(Transfer { number: number as u64, done: (done, 0), registers: r }))
@@ -121,7 +122,7 @@ fn mend_copy(
     }
     // Another reader may yet empty the pipe.
     let flags = if is_splice { r.r9 | u64::from(libc::SPLICE_F_NONBLOCK) } else { r.r9 };
-    let call = call_on(&to, false, [r.rsi, r.rdx, r.r10])?;
+    let call = call_on(original, &to, false, [r.rsi, r.rdx, r.r10])?;
     let call = Rest { copy: Some([r.r8 - count, flags]), ..call };
     send_for(original, thread, &call, below_stack(&r, 0), &[])?;
     Ok(Some(Transfer { number: number as u64, done: (count, 0), registers: r }))
@@ -154,7 +155,12 @@ pub fn take_back(original: &Original, thread: &mut Frozen) -> io::Result<()> {
     Ok(())
 }
 
-fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> io::Result<Rest> {
+fn call_on(
+    original: &Original,
+    file: &OwnedFd,
+    receives: bool,
+    arguments: [u64; 3],
+) -> io::Result<Rest> {
     let (event, way, failure) = match receives {
         true => (POLLIN, Timeout::Recv, POLLERR | POLLHUP),
         false => (POLLOUT, Timeout::Send, POLLHUP),
@@ -163,7 +169,21 @@ fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> io::Result<Re
     let (timeout, failure) = socket_timeout(file, way).map_or((None, 0xff), |it| (it, failure));
     let timeout = timeout.and_then(|it| it.as_millis().try_into().ok()).unwrap_or(-1);
     let inode = fstat(file)?.st_ino;
-    Ok(Rest { number: None, arguments, copy: None, event, failure, timeout, inode, sequel: 0 })
+    // TCP's error is EPIPE if the peer had shut its side down before the reset.
+    let reset = if !receives && socket_protocol(file) == Ok(Some(TCP)) { POLLHUP } else { 0 };
+    let failed = original.failed();
+    Ok(Rest {
+        number: None,
+        arguments,
+        copy: None,
+        event,
+        failure,
+        reset,
+        timeout,
+        inode,
+        sequel: 0,
+        failed,
+    })
 }
 
 fn reading_form(number: i64) -> Option<Form> {

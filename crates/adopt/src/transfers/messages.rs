@@ -132,7 +132,7 @@ pub fn mend(
         if later == 0 {
             return Ok(None);
         }
-        let call = call_on(file, receives, [array.at(count), later, flags])?;
+        let call = call_on(original, file, receives, [array.at(count), later, flags])?;
         send_for(original, thread, &call, below_stack(&r, 0), &[])?;
         return Ok(transfer((count, 0)));
     }
@@ -142,7 +142,7 @@ pub fn mend(
     let wanted = rest.iter().map(|[_, len]| len).sum::<u64>() as u32;
     let part =
         MessagePart { header, moved: 0, wanted, next: array.at(count), code: original.rest().0 };
-    let call = call_on(file, receives, [at, later << 32 | 1, flags])?;
+    let call = call_on(original, file, receives, [at, later << 32 | 1, flags])?;
     let call = Rest { sequel: original.sequel().0, ..call };
     send_for(original, thread, &call, at, &[part.as_bytes(), rest.as_bytes()].concat())?;
     Ok(transfer((last, array.moved(last)?)))

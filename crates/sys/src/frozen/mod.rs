@@ -12,7 +12,7 @@ use std::{io, ptr};
 use libc::{c_int, user_regs_struct};
 use tessellate_types::{Addr, Registers, VectorState};
 
-pub use rest::{AfterRest, MessagePart, REST, REST_FRAME, Rest, SEQUEL};
+pub use rest::{AfterRest, FAILED, MessagePart, REST, REST_FRAME, Rest, SEQUEL};
 
 use crate::trace::{Request, Tracee};
 use crate::{checked, vcpu};

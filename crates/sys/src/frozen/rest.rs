@@ -29,21 +29,20 @@ pub const REST: &[u8] = &[
     0x8b, 0x46, 8,              // mov eax, [st_ino]
     0x3b, 0x44, 0x24, 116,      // cmp eax, [inode]
     0x75, 0x29,                 // jne none: the number now leads to another file
-    0x8b, 0x44, 0x24, 80,       // mov eax, [the call's number]
+    0x8b, 0x44, 0x24, 12,       // mov eax, [the call's number], in the unused half of cs
     0x48, 0x8b, 0x7c, 0x24, 48, // mov rdi, [its first argument]
     0x48, 0x8b, 0x74, 0x24, 88, // mov rsi, [its new second argument]
     0x48, 0x8b, 0x54, 0x24, 96, // mov rdx, [its new third]
     0x0f, 0x05,                 // syscall
-    0x48, 0x83, 0xf8, 0x9c,     // cmp rax, -ENETDOWN
-    0x7e, 0x15,                 // jle leave: a connection failed since the poll, and says so only once
-    0x48, 0x85, 0xc0,           // test rax, rax
-    0x7e, 0x09,                 // jle none
-    0x48, 0x8b, 0x4c, 0x24, 120, // mov rcx, [the sequel]
+    0x85, 0xc0,                 // test eax, eax
+    0x7f, 0x07,                 // jg moved
+    0xff, 0xa4, 0x24, 32, 1, 0, 0, // jmp [FAILED]
+    0x48, 0x8b, 0x4c, 0x24, 120, // moved: mov rcx, [the sequel]
     0xe3, 0x04,                 // jrcxz sum
     0xff, 0xe1,                 // jmp rcx
     0x31, 0xc0,                 // none: xor eax, eax
     0x48, 0x03, 0x44, 0x24, 40, // sum: add rax, [the first count]
-    0x48, 0x8b, 0x7c, 0x24, 48, // leave: mov rdi, [the first argument]
+    0x48, 0x8b, 0x7c, 0x24, 48, // mov rdi, [the first argument]
     0x48, 0x8b, 0x74, 0x24, 56, // mov rsi, [the second]
     0x48, 0x8b, 0x54, 0x24, 64, // mov rdx, [the third]
     0x4c, 0x8b, 0x54, 0x24, 72, // mov r10, [the fourth]
@@ -53,6 +52,52 @@ pub const REST: &[u8] = &[
 ];
 const AFTER_POLL: u64 = 2;
 const AFTER_CALL: u64 = 0x43;
+
+/// Follows a call of [`REST`] that has moved nothing. A connection that has failed since the `poll`
+/// says so only once, and that call has used it up. Linux would give the count and then the error.
+/// Either alone is a wrong answer, so this ends the program.
+/// See `journal/bugs/failed-adoption-hides-a-count-at-a-late-reset.md`.
+#[rustfmt::skip]
+pub const FAILED: &[u8] = &[
+    0x4c, 0x8d, 0x41, 0x14,     // lea r8, [rcx + 0x14], which is REST's none
+    0x83, 0xf8, 0x9c,           // cmp eax, -ENETDOWN
+    0x7e, 0x25,                 // jle halt
+    0x83, 0xf8, 0xe0,           // cmp eax, -EPIPE
+    0x75, 0x1d,                 // jne back
+    0xb8, 7, 0, 0, 0,           // mov eax, SYS_poll
+    0x48, 0x8d, 0x7c, 0x24, 104, // lea rdi, [the watched descriptor]
+    0xbe, 1, 0, 0, 0,           // mov esi, 1
+    0x31, 0xd2,                 // xor edx, edx
+    0x0f, 0x05,                 // syscall
+    0x8a, 0x44, 0x24, 110,      // mov al, [revents]
+    0x84, 0x44, 0x24, 114,      // test [reset], al
+    0x75, 0x03,                 // jnz halt
+    0x41, 0xff, 0xe0,           // back: jmp r8
+    0x6a, 0xff,                 // halt: push -1, so that no handler runs
+    0xb8, 14, 0, 0, 0,          // mov eax, SYS_rt_sigprocmask
+    0x31, 0xff,                 // xor edi, edi, which is SIG_BLOCK
+    0x48, 0x89, 0xe6,           // mov rsi, rsp
+    0x31, 0xd2,                 // xor edx, edx
+    0x44, 0x8d, 0x52, 8,        // lea r10d, [rdx + 8]
+    0x0f, 0x05,                 // syscall
+    0xb8, 7, 0, 0, 0,           // mov eax, SYS_poll
+    0x48, 0x8d, 0xbc, 0x24, 48, 1, 0, 0, // lea rdi, [standard error]
+    0xbe, 1, 0, 0, 0,           // mov esi, 1
+    0x0f, 0x05,                 // syscall
+    0x85, 0xc0,                 // test eax, eax
+    0x7e, 0x0c,                 // jle end: other threads must not run on while this waits for room
+    0x89, 0xf0,                 // mov eax, esi, which is SYS_write
+    0x48, 0x8d, 0x77, 8,        // lea rsi, [the last words]
+    0x8b, 0x3f,                 // mov edi, [rdi]
+    0xb2, LAST_WORDS.len() as u8, // mov dl, their length
+    0x0f, 0x05,                 // syscall
+    0xb8, 231, 0, 0, 0,         // end: mov eax, SYS_exit_group
+    0xbf, 125, 0, 0, 0,         // mov edi, 125
+    0x0f, 0x05,                 // syscall
+];
+const LAST_WORDS: &[u8] =
+    b"tessellate: a transfer failed just as it went on after a failed adoption, \
+    and the program cannot be told both its count and its error. Run the program again.\n";
 
 /// Follows a call of [`REST`] on a [`MessagePart`], and goes round again for the later messages.
 /// It makes no call, so it can lie where no unwinder looks.
@@ -103,8 +148,8 @@ pub const REST_FRAME: &[u8] = &[
     0xc3, 0xc6, 0xcc, 0xcd, 0xce, 0xcf, // rbx, rbp and r12 to r15 are its own
 ];
 
-/// What [`REST`] has on the stack. There is room for a `stat` before the first call's number.
-pub type AfterRest = [u64; AFTER_STATUS + 1];
+/// What [`REST`] has on the stack. It ends with room for a `stat`, and what [`FAILED`] needs.
+pub type AfterRest = [u64; AFTER_STATUS + 2 + LAST_WORDS.len().div_ceil(8)];
 const AFTER_STATUS: usize = 18 + size_of::<libc::stat>() / 8;
 
 /// The call for the rest.
@@ -119,11 +164,15 @@ pub struct Rest {
     pub event: i16,
     /// The call is not made if `poll` gives all of these.
     pub failure: i16,
+    /// After `EPIPE`, any of these shows that it came from a reset, and not from `shutdown`.
+    pub reset: i16,
     /// In milliseconds, or -1.
     pub timeout: i32,
     pub inode: u64,
     /// Where [`SEQUEL`] is, or else zero. The third argument's upper half then counts the later messages.
     pub sequel: u64,
+    /// Where [`FAILED`] is.
+    pub failed: Addr,
 }
 
 impl Frozen {
@@ -133,16 +182,19 @@ impl Frozen {
         let r = &self.registers;
         let file = if rest.copy.is_some() { r.rdx } else { r.rdi };
         let watched = u64::from(file as u32) | (rest.event as u64) << 32;
-        let checks = rest.failure as u64 | rest.inode << 32;
-        let number = rest.number.map_or(r.orig_rax, |it| it as u64) | (rest.timeout as u64) << 32;
+        let checks = rest.failure as u64 | (rest.reset as u64) << 16 | rest.inode << 32;
+        let cs = r.cs | rest.number.map_or(r.orig_rax, |it| it as u64) << 32;
+        let number = r.orig_rax | (rest.timeout as u64) << 32;
         let words = [
-            r.rip, r.cs, r.eflags, r.rsp, r.ss,
+            r.rip, cs, r.eflags, r.rsp, r.ss,
             r.rax, r.rdi, r.rsi, r.rdx, r.r10,
             number, rest.arguments[0], rest.arguments[1], watched, checks,
             rest.sequel, r.r8, r.r9,
         ];
         let mut after: AfterRest = std::array::from_fn(|at| words.get(at).copied().unwrap_or(0));
-        after[AFTER_STATUS] = r.orig_rax;
+        after[AFTER_STATUS] = rest.failed.0;
+        after[AFTER_STATUS + 1] = libc::STDERR_FILENO as u64 | (libc::POLLOUT as u64) << 32;
+        after[AFTER_STATUS + 2..].as_mut_bytes()[..LAST_WORDS.len()].copy_from_slice(LAST_WORDS);
         after
     }
 
@@ -185,8 +237,9 @@ impl Frozen {
         after: AfterRest,
         note_part: impl FnOnce(u64) -> io::Result<()>,
     ) -> io::Result<()> {
-        let [rip, _, eflags, rsp, _, mut rax, rdi, rsi, rdx, r10, ..] = after;
-        let (sequel, r8, r9, orig_rax) = (after[15], after[16], after[17], after[AFTER_STATUS]);
+        let [rip, _, eflags, rsp, _, mut rax, rdi, rsi, rdx, r10, number, ..] = after;
+        let (orig_rax, sequel, r8, r9) =
+            (u64::from(number as u32), after[15], after[16], after[17]);
         let r = self.registers;
         if r.rip == code.0 + AFTER_CALL && r.rax as i64 > 0 {
             match sequel {

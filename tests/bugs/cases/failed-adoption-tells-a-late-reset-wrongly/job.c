@@ -1,4 +1,4 @@
-// job ADDRESS PORT [thread]: makes one large write, and says all that it then finds, through a duplicate of the socket.
+// job ADDRESS PORT [thread|shuts]: makes one large write, and says all that it then finds, through a duplicate of the socket.
 #include <arpa/inet.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -15,6 +15,11 @@
 static volatile int broken_pipes;
 static void note(int signal) { broken_pipes++; }
 static void *idle(void *unused) { for (;;) pause(); }
+static void *shut(void *out) {
+  while (access("go", F_OK)) usleep(20000);
+  shutdown((long)out, SHUT_WR);
+  return 0;
+}
 
 int main(int argc, char **argv) {
   static char buffer[1 << 28];
@@ -24,7 +29,8 @@ int main(int argc, char **argv) {
   int out = socket(to->ai_family, SOCK_STREAM, 0), copy = dup(out), next = dup(out);
   if (close(next) || connect(out, to->ai_addr, to->ai_addrlen)) return 1;
   signal(SIGPIPE, note);
-  if (argc > 3) pthread_create(&(pthread_t){0}, 0, idle, 0);
+  int shuts = argc > 3 && !strcmp(argv[3], "shuts");
+  if (argc > 3) pthread_create(&(pthread_t){0}, 0, shuts ? shut : idle, (void *)(long)out);
   // A timer on CPU time cannot be adopted, and shows only after the stop.
   setitimer(ITIMER_VIRTUAL, &(struct itimerval){{0, 0}, {3600, 0}}, 0);
 
@@ -34,8 +40,11 @@ int main(int argc, char **argv) {
   int left_open = 0;
   for (int i = next; i < next + 8; i++) left_open += fcntl(i, F_GETFD) >= 0;
   printf("%d SIGPIPE, %d blocked, %d left open\n", broken_pipes, sigismember(&mask, SIGUSR1), left_open);
-  if (to == &local) return 0;
+  if (to == &local || shuts) return 0;
 
+  struct pollfd first = {copy, 0};
+  poll(&first, 1, 0);
+  printf("events %x\n", first.revents);
   long count, reply = 0, wrong = 0;
   while ((count = read(copy, buffer, 999)) > 0)
     for (long i = 0; i < count; i++) wrong += (unsigned char)buffer[i] != reply++ % 251;

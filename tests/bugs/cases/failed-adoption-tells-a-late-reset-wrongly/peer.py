@@ -1,4 +1,4 @@
-"""peer.py ADDRESS REPLY HALF_CLOSES: sends a reply. Once there is a file `go` it reads on, and then resets the connection."""
+"""peer.py WHEN ADDRESS REPLY HALF_CLOSES: sends a reply. Once there is a file `go` it resets the connection. If late, it first reads on."""
 
 import os
 import select
@@ -7,7 +7,7 @@ import struct
 import sys
 import time
 
-address, reply, half_closes = sys.argv[1], int(sys.argv[2]), sys.argv[3] == "yes"
+when, address, reply, half_closes = sys.argv[1], sys.argv[2], int(sys.argv[3]), sys.argv[4] == "yes"
 if address == "unix":
     server = socket.create_server("socket", family=socket.AF_UNIX)
 else:
@@ -20,7 +20,9 @@ if half_closes:
     peer.shutdown(socket.SHUT_WR)
 while not os.path.exists("go"):
     time.sleep(0.02)
-left = 1 << 26
+while when == "never":
+    time.sleep(1)
+left = 1 << 26 if when == "late" else 0
 while left > 0 and select.select([peer], [], [], 1)[0]:
     left -= len(peer.recv(1 << 20))
 peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
