@@ -11,7 +11,7 @@ Once a stop has ended the first call, the rest takes a new one, and no check bef
 That is so for every error from `ENETDOWN` on, which were all returned before. TCP's error is `EPIPE` if the peer had shut its side down first. A second `poll` tells that from the program's own `shutdown`, after which it gets its count.
 A reset before the first `poll` still gives the count, and then the error.
 
-**Built, and taken out.** The commit "Put a late reset back, so that a mended write returns its count" put the reset back on the very socket, in 187 lines of their own.
+**Built, and taken out.** Commit 0035994f, "Put a late reset back, so that a mended write returns its count", put the reset back on the very socket, in a file of 187 lines.
 The thread copied the unread reply, disconnected the socket, and connected it to a listener of its own. From there it sent the reply and a reset, and then returned the count. It rehearsed all that on a new socket first.
 We had written here that nothing could put an error back: we had thought of connecting the socket to itself, and not to another. It lost since it narrowed the bug, and was not exact:
 
