@@ -41,6 +41,11 @@ impl Descriptors {
         Descriptors(all)
     }
 
+    /// The processes that have the file open, if only to read it.
+    pub fn holders(&self, name: &Location) -> impl Iterator<Item = Pid> {
+        self.0.get(&**name).into_iter().flatten().map(|it| it.process)
+    }
+
     /// Those that can write the file, and still could a moment ago.
     pub fn writers(&self, name: &Location) -> impl Iterator<Item = &Descriptor> {
         self.0.get(&**name).into_iter().flatten().filter(|it| it.writes(name))

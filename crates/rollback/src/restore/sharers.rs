@@ -139,8 +139,7 @@ impl Plan<'_> {
 
     /// Whether a process on this machine has it open at all, other than launchers and their nodes.
     pub(super) fn is_open_in_others(&self, name: &Location) -> bool {
-        let open = self.descriptors.get_or_init(Descriptors::list).0.get(&**name);
-        open.into_iter().flatten().any(|it| self.is_stranger(it.process))
+        self.descriptors.get_or_init(Descriptors::list).holders(name).any(|it| self.is_stranger(it))
     }
 
     /// Whether a process on this machine has it open to write, other than launchers and their nodes.
@@ -178,12 +177,19 @@ impl Plan<'_> {
         parent.is_none() || writers.any(|it| Some(it.process) == parent)
     }
 
+    /// The same, if only to read it.
+    pub(super) fn is_open_in_parent(&self, name: &Location) -> bool {
+        let parent = own_number().and_then(parent_of);
+        let mut holders = self.descriptors.get_or_init(Descriptors::list).holders(name);
+        parent.is_none() || holders.any(|it| Some(it) == parent)
+    }
+
     /// The same, for any process above us. Of another user's, such as `su`, that cannot be ruled out.
-    pub(super) fn may_be_written_from_above(&self, name: &Location) -> bool {
+    pub(super) fn may_be_open_above(&self, name: &Location) -> bool {
         let above = Vec::from_iter(std::iter::successors(own_number(), |&it| parent_of(it)));
         let is_hidden = |parent: &Pid| fs::read_dir(format!("/proc/{parent}/fd")).is_err();
-        let mut writers = self.descriptors.get_or_init(Descriptors::list).writers(name);
-        above.get(1).is_none_or(is_hidden) || writers.any(|it| above.contains(&it.process))
+        let mut holders = self.descriptors.get_or_init(Descriptors::list).holders(name);
+        above.get(1).is_none_or(is_hidden) || holders.any(|it| above.contains(&it))
     }
 
     /// Each by the descriptor that locks its sign of life.
@@ -253,7 +259,8 @@ impl Plan<'_> {
         let aside = places.iter().find(link).or_else(|| places.iter().find(rename));
         if let Some(aside) = aside {
             observer.warn(&format!(
-                "what others append to {} without opening it again will be in {}",
+                "what others append to {} without opening it again will be in {}, and whoever is \
+                 reading it gets no more of the job's output without opening it again",
                 name.display(),
                 aside.display()
             ));

@@ -45,10 +45,14 @@ impl Plan<'_> {
     ) -> Result<()> {
         // Nobody can open one that is deleted.
         let Some(name) = wanted.names.first() else { return Ok(()) };
-        // A new inode would be lost on whoever shares our description of this one.
+        // A new inode would be lost on whoever shares our description of this one, or reads it.
         let is_shared = match wanted.is_appended {
-            true => is_given && self.is_written_by_parent(name),
-            false => inode_of(io::stderr()) == Some(inode) || self.may_be_written_from_above(name),
+            true => is_given && self.is_open_in_parent(name),
+            false => {
+                inode_of(io::stderr()) == Some(inode)
+                    || self.may_be_open_above(name)
+                    || self.is_open_in_others(name)
+            }
         };
         ensure!(is_shared || wanted.needs_own_inode(), InUse);
         // After `>`, the job is about to write over whatever others append, as it would natively.
