@@ -124,14 +124,6 @@ pub fn keep(sent: Sent) {
     LISTENER.lock().early.push(sent);
 }
 
-/// For a stop signal that the nodes have had. It is never the program's, which natively has no nodes.
-pub fn post_from_nodes(signal: i32) {
-    let cannot_stop = matches!(LISTENER.lock().stage, Stage::Running(_, None));
-    if !cannot_stop {
-        tessellate_sys::inbox::post(signal);
-    }
-}
-
 /// From now on, signals are for this job.
 pub fn listen(board: Arc<Board>, rule: Option<StopRule>) {
     catch_up();

@@ -35,7 +35,7 @@ impl Pool {
             agreed
                 .filter(|it| signals.contains(it))
                 .into_iter()
-                .for_each(crate::signals::post_from_nodes);
+                .for_each(tessellate_sys::inbox::post);
         };
         tell(News::IsUp(daemon.is_some()));
         let others = self.candidates.iter().filter(|it| *it != name && self.has_daemon(it));

@@ -136,7 +136,11 @@ impl Pool {
         let mut pool = Pool {
             posts: BTreeMap::new(),
             chorus: Arc::default(),
-            stop_signals: if hired.is_some() { site.stop_signals.clone() } else { Vec::new() },
+            // A job that cannot stop would pass them to its program, which natively has no nodes.
+            stop_signals: match hired.is_some() && needs_stores {
+                true => site.stop_signals.clone(),
+                false => Vec::new(),
+            },
             succession: needs_stores
                 .then(|| Succession::of(site, &nodes, candidates.len()))
                 .flatten(),
