@@ -49,6 +49,20 @@ A probe logged the judge's answers in the first nine runs after the change: it a
 Their harm is a miss on *another* node, which this one cannot see. Two nodes are too few for a search of widths, which only the models test.
 A node that was stopped for three quarters of the time was left out in one run, and taken back after 93 s in another whose pace fell anyway.
 
+## Times
+
+`5402a5d2` has this change, [the list of ways](ways-and-meeting-places.md), the moments, the links' classes and the four rules. It and `b4c7a0cb` ran in turn, three times each, on a quiet host of 32 AMD EPYC cores:
+four nodes of 8 cores, a job directory, default options and new inputs. Every answer was the native one. None of these changes was meant to gain, and no loss shows. They were not timed apart, and hifiasm was not timed.
+
+| Seconds | `b4c7a0cb` | `5402a5d2` |
+|---|--:|--:|
+| racon, 8 Mb | 27.2, 23.2, 23.2 | 22.5, 23.3, 22.4 |
+| `minimap2 -c`, 20 Mb | 28.4, 24.7, 23.7 | 24.3, 25.2, 26.7 |
+| SKESA, 1.5 Mb | 22.4, 23.3, 23.2 | 21.2, 23.0, 23.8 |
+| The stand-in at depth 50, 1 Mb, 1,024 threads | 26.0, 27.7, 25.7 | 24.8, 26.6, 25.6 |
+
+The host took 60 CPU-seconds from the first run of the old commit.
+
 **Wrong guesses.** That the code would shrink: `policy` went from 9,953 lines to 10,500 with its tests, and from 355 constants to 361. The users' figures only moved into their rules,
 and they will go only when the users share them, which is tuning. And racon's first three pairs all had more splits after the change. The next four showed that to be noise.
 
