@@ -4,12 +4,10 @@
 
 **Showed.** On a file server, a script that had its job's output open to read got 31 of 70 lines after a recovery, with status 0.
 
-**Cause.** A `>` gets a new inode there, and kept the old one only for a process above the launcher that could write it.
+**Cause.** A `>` got a new inode there, and kept the old one only for a process above the launcher that could write it.
 
-**Fix.** Any descriptor that can be seen keeps the inode of a `>`. After `>>`, the parent's counts though it only reads, so standard output is held.
+**Fix.** A `>` keeps its inode, [even if no reader is seen](recovery-on-a-server-parts-an-output-from-an-unseen-reader.md). After `>>`, the parent's descriptor counts though it only reads, so standard output is held.
 
-**What is left.** A reader on another machine, or of another user's, cannot be seen, and stays with the old inode. Natively it would get all. So does any reader of an appended file but the parent.
-The warning says so, and it is a known issue. To halt for those that can be seen would lose a night's job to a `tail -f` on its log.
-Never to give a `>` a new inode would serve every reader, and [could lose a line that another machine appends](rollback-on-a-server-cuts-a-redirection-that-the-script-holds.md). Neither was built.
+**What is left.** [Any other reader of a file that the job appends to](recovery-on-a-server-parts-a-log-from-its-reader.md).
 
 **Test.** `tests/bugs/cases/recovery-on-a-server-parts-an-output-from-its-reader`.

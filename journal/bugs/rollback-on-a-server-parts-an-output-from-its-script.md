@@ -6,6 +6,6 @@
 
 **Cause.** Only the launcher's parent was asked, and another user's descriptors cannot be seen.
 
-**Fix.** The file keeps its inode if any process above has it, if the parent cannot be looked into, or if it is standard error too.
+**Fix.** [A `>` always keeps its inode](../failures/files-on-servers.md).
 
 **Test.** `tests/bugs/cases/rollback-on-a-server-parts-an-output-from-its-script`.

@@ -6,9 +6,9 @@
 
 **Cause.** The file is cut once it has stood still for 200 ms, and a line can come between that look and the cut.
 
-**Fix.** No call cuts a file only if it has not grown, so it is not cut. A `>` that only the job holds gets a new inode, and a `>>` with other links is held until a checkpoint. See [the decision](../failures/files-on-servers.md).
-The other ways in are [`rollback-on-a-server-cuts-a-file-that-others-append-to`](rollback-on-a-server-cuts-a-file-that-others-append-to.md), and [a `>` that the script holds too](rollback-on-a-server-cuts-a-redirection-that-the-script-holds.md).
+**Fix.** No call cuts a file only if it has not grown, so it is not cut. A `>>` with other links is held until a checkpoint. See [the decision](../failures/files-on-servers.md).
+The other ways in are [`rollback-on-a-server-cuts-a-file-that-others-append-to`](rollback-on-a-server-cuts-a-file-that-others-append-to.md), and [a `>`, which is a limit](rollback-on-a-server-cuts-a-redirection-that-the-script-holds.md).
 
-**Cost.** Each such rollback writes the output again as the checkpoint has it, and keeps the old file.
+**Cost.** That output comes later.
 
 **Test.** `tests/bugs/cases/rollback-on-nfs-loses-a-first-line-in-a-file-that-keeps-its-inode`.

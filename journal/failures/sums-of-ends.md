@@ -19,7 +19,7 @@ changes neither, and [was lost](../bugs/rollback-misses-an-undated-write-to-new-
 - Our own messages in `>log 2>&1` are added as the job's. A child's bytes are not, so they are set aside.
 - A rollback reads the undone bytes once. The cost in time was not measured: the machine was too busy.
 
-**On a server** the proof replaces the copy of an end, and the keeping of a new file. It does not replace the new inode for `>` and `>>`, nor the keeping of a new file that the job appends to:
+**On a server** the proof replaces the copy of an end, and the keeping of a new file. It does not replace the new inode for `>>`, nor the keeping of a new file that the job appends to:
 another machine's line may arrive between the proof and the cut, and only an inode that stays can take it.
 
 **What is left.** A store that comes between the proof and the cut is lost, as one between a copy and the cut was. So is one that the job itself writes over, as it would be natively.

@@ -184,14 +184,6 @@ impl Plan<'_> {
         parent.is_none() || holders.any(|it| Some(it) == parent)
     }
 
-    /// The same, for any process above us. Of another user's, such as `su`, that cannot be ruled out.
-    pub(super) fn may_be_open_above(&self, name: &Location) -> bool {
-        let above = Vec::from_iter(std::iter::successors(own_number(), |&it| parent_of(it)));
-        let is_hidden = |parent: &Pid| fs::read_dir(format!("/proc/{parent}/fd")).is_err();
-        let mut holders = self.descriptors.get_or_init(Descriptors::list).holders(name);
-        above.get(1).is_none_or(is_hidden) || holders.any(|it| above.contains(&it))
-    }
-
     /// Each by the descriptor that locks its sign of life.
     fn earlier_launchers(&self) -> impl Iterator<Item = (&Descriptor, Location)> {
         let all = self.descriptors.get_or_init(Descriptors::list);

@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl, fcntl_setfl, fstatvfs, seek};
 use tessellate_hostfs::terminal::SIGNATURE;
-use tessellate_hostfs::{Inode, disk, inode_of, reopen_as_owner};
+use tessellate_hostfs::{disk, inode_of, reopen_as_owner};
 use tessellate_sys::lease::Lease;
 
 use super::{Plan, Wanted};
@@ -36,28 +36,15 @@ impl fmt::Display for InUse {
 }
 
 impl Plan<'_> {
-    /// For a file that the job appends to or was given. It fails with [`InUse`] if a new inode will do.
-    pub(super) fn allow_cut_on_server(
-        &self,
-        wanted: &Wanted,
-        inode: Inode,
-        is_given: bool,
-    ) -> Result<()> {
+    /// For a file that the job appends to. It fails with [`InUse`] if a new inode will do.
+    pub(super) fn allow_cut_on_server(&self, wanted: &Wanted, is_given: bool) -> Result<()> {
         // Nobody can open one that is deleted.
         let Some(name) = wanted.names.first() else { return Ok(()) };
         // A new inode would be lost on whoever shares our description of this one, or reads it.
-        let is_shared = match wanted.is_appended {
-            true => is_given && self.is_open_in_parent(name),
-            false => {
-                inode_of(io::stderr()) == Some(inode)
-                    || self.may_be_open_above(name)
-                    || self.is_open_in_others(name)
-            }
-        };
+        let is_shared = is_given && self.is_open_in_parent(name);
         ensure!(is_shared || wanted.needs_own_inode(), InUse);
-        // After `>`, the job is about to write over whatever others append, as it would natively.
         ensure!(
-            !wanted.is_appended || self.launch.settings.keep_new_files,
+            self.launch.settings.keep_new_files,
             "it is on a server, and {}, so it could lose a line that another machine appends as its \
              end is taken off; if nobody is appending to it, add --keep-new-files to `tessellate resume`",
             if is_shared { "the script has it open" } else { "has other hard links" }
@@ -149,6 +136,11 @@ pub fn shorten_output(
     len: u64,
     mut spare: impl FnMut(&File) -> Result<()>,
 ) -> Result<()> {
+    // No lease keeps other machines out. A new inode would cut its readers short, whereas a line that
+    // is lost in the instant of the cut would be written over natively too.
+    if disk::may_be_remote(&*file) {
+        return shorten_beside_step(file, given, len, spare);
+    }
     match shorten_given(file, given, len, &mut spare) {
         Err(error) if error.is::<InUse>() => shorten_beside_step(file, given, len, spare),
         cut => cut,

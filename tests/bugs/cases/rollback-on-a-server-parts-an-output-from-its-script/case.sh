@@ -1,7 +1,7 @@
 # Class: wrong-answer
 # Needs: root, for a FUSE mount and a second user
 # Promise: `files`: standard output goes back in the inode that the script holds.
-# Happens: It guards a fix. A job's `>` on a server gets a new inode at a rollback. It must not if the script writes on to the old one, though the script is another user's, or its driver has closed the file.
+# Happens: It guards a fix. A job's `>` on a server must not get a new inode at a rollback if the script writes on to the old one, though the script is another user's, or its driver has closed the file.
 #   Nor if the launcher's messages go there.
 needs setpriv
 . "$lib/common/late-line.sh"

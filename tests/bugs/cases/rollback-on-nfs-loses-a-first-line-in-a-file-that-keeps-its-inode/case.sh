@@ -1,8 +1,8 @@
 # Class: lost-data
 # Needs: root, for a FUSE mount
 # Promise: `beside-others`: what others append survives a rollback, or is set aside.
-# Happens: A job's standard output is on a file server, and was given with `>`, or has another link. Another machine's first line reaches the server just before a rollback's cut does. It is in no file.
-# Control: It is given with `>>`, and has one link.
+# Happens: A job's standard output is on a file server, was given with `>>`, and has another link. Another machine's first line reaches the server just before a rollback's cut does. It is in no file.
+# Control: It has one link.
 needs_root; needs bindfs unshare mountpoint perl
 [ -n "${IS_PRIVATE:-}" ] || IS_PRIVATE=1 exec unshare -m bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
 . "$here/turns.sh"
@@ -14,12 +14,11 @@ trap 'kill -9 $server' EXIT
 within 10 mountpoint ../served || unsure "needs a FUSE mount"
 script='$| = 1; for (qw(one two)) { print "$_\n"; print STDERR "$_\n"; select undef, undef, undef, .02 until -e "../signs/$_" }'
 command=("$dir/no-leases" "$ts" run --nodes 2 --job-dir "$dir/job" --checkpoint-every 1000h -- perl -e "$script")
-lost='' ways='emptied linked'
+lost='' ways=linked
 [ -z "${CONTROL:-}" ] || ways=appended
 for how in $ways; do
   rm -rf ../signs/* ../served/* ../{job,err,armed}
   case $how in
-    emptied) "${command[@]}" >../served/out 2>"$dir/err" & ;;
     linked) echo header >../served/out; ln ../served/{out,link}; "${command[@]}" >>../served/out 2>"$dir/err" & ;;
     appended) "${command[@]}" >>../served/out 2>"$dir/err" & ;;
   esac
