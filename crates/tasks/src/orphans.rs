@@ -27,7 +27,7 @@ pub trait Descendants {
 
 impl Process {
     /// It may be slow to go.
-    fn is_dying(&self) -> bool {
+    pub fn is_dying(&self) -> bool {
         self.fate.is_some() || self.pending.signals().contains(libc::SIGKILL)
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tessellate_linux::calls::Ending;
 use tessellate_sys::child::Sent;
-use tessellate_tasks::{Table, process_group};
+use tessellate_tasks::{Process, Table, process_group};
 use tessellate_types::Tid;
 
 use super::Placeholder;
@@ -19,10 +19,15 @@ impl OriginState {
         let Some(rollback) = &self.files.rollback else { return };
         for (id, placeholder) in all {
             *placeholder.owner.lock() = None;
-            if !placeholder.is_used.load(Relaxed) {
+            if !placeholder.is_used.load(Relaxed) && !self.is_dying(id) {
                 rollback.host.placeholders.lock().insert(id, placeholder);
             }
         }
+    }
+
+    /// If so, the job's own `SIGKILL` for its group may have ended its placeholder, which is no news.
+    pub(super) fn is_dying(&self, child: Tid) -> bool {
+        self.table.lock().processes.get(&child).is_some_and(Process::is_dying)
     }
 
     /// Those of children that the checkpoint does not have are dropped, and those whose parents' are.

@@ -131,7 +131,7 @@ fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>
         let Some(job) = await_owner(owner) else { return };
         let is_in_use = job.reserved.lock().get(&id).is_some_and(|it| it.pid == pid);
         match news {
-            None if is_in_use => {
+            None if is_in_use && !job.is_dying(id) => {
                 return job.pass_on(id, Sent { signal: libc::SIGKILL, ..Sent::default() });
             }
             None => return,
