@@ -4,7 +4,7 @@ CFLAGS ?= -O2 -g
 REQUIRED = -std=gnu11 -D_GNU_SOURCE -pthread -Wall -Wextra -Wshadow
 
 SOURCES = align.c base.c contigs.c correct.c corrected.c count.c fastq.c graph.c main.c \
-          options.c pool.c progress.c reads.c
+          options.c overlap.c pool.c progress.c reads.c seeds.c
 
 all: $(OUT)/standin $(OUT)/check-contigs
 

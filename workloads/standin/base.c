@@ -21,10 +21,14 @@ void die(const char *format, ...) {
     _exit(1);
 }
 
+void heap_count(int64_t bytes) {
+    uint64_t now = allocated += bytes, seen = peak;
+    while (now > seen && !atomic_compare_exchange_weak(&peak, &seen, now)) {}
+}
+
 static void *counted(void *block, size_t bytes) {
     if (!block) die("out of memory allocating %zu bytes", bytes);
-    uint64_t now = allocated += malloc_usable_size(block), seen = peak;
-    while (now > seen && !atomic_compare_exchange_weak(&peak, &seen, now)) {}
+    heap_count(malloc_usable_size(block));
     return block;
 }
 

@@ -13,6 +13,9 @@ void *heap_zeroed(size_t count, size_t each);
 void *heap_resize(void *block, size_t bytes);
 void heap_free(void *block);
 
+/* Counts so many bytes more, or fewer, that the caller has had from malloc itself. */
+void heap_count(int64_t bytes);
+
 /* The most bytes that were allocated at one time. */
 uint64_t heap_peak(void);
 

@@ -10,10 +10,11 @@
 
 enum { MAX_THREADS = 4096, MAX_DEPTH = 1000000, MIN_K = 15 };
 
-static const struct {
+static const struct profile {
     const char *name;
     unsigned depth;
-} PROFILES[] = {{"lean", 1}, {"larkspur", 1000}};
+    bool only_overlaps;
+} PROFILES[] = {{"lean", 1, false}, {"larkspur", 1000, false}, {"binning", 50, true}};
 
 static const char USAGE[] =
     "usage: standin [OPTIONS] READS.fq...       (- is standard input)\n"
@@ -21,7 +22,8 @@ static const char USAGE[] =
     "  -c, --corrected FILE   also the corrected reads as FASTA, in any order\n"
     "  -t, --threads N        worker threads (one for each CPU)\n"
     "  -p, --profile NAME     lean or larkspur: a preset for --depth (lean)\n"
-    "  -d, --depth N          alignments kept alive at each base of a read\n"
+    "                         binning: write each read's best overlaps, and no contigs\n"
+    "  -d, --depth N          alignments kept alive at each base of a read; for overlaps, the band\n"
     "  -k, --correction-k K   odd, 15 to 61 (31)\n"
     "  -K, --assembly-k K     odd, 15 to 61 (61)\n"
     "  -m, --min-count N      sightings that make a k-mer solid (3)\n"
@@ -60,9 +62,9 @@ static unsigned kmer_length(const char *text) {
     return k;
 }
 
-static unsigned profile_depth(const char *name) {
+static struct profile profile_called(const char *name) {
     for (size_t i = 0; i < sizeof PROFILES / sizeof *PROFILES; i++)
-        if (strcmp(name, PROFILES[i].name) == 0) return PROFILES[i].depth;
+        if (strcmp(name, PROFILES[i].name) == 0) return PROFILES[i];
     die("no profile is called '%s'", name);
 }
 
@@ -73,13 +75,13 @@ struct options options_parse(int argc, char **argv) {
                               .assembly_k = MAX_K,
                               .min_count = 3,
                               .min_contig = 200};
-    unsigned preset = profile_depth("lean");
+    struct profile preset = profile_called("lean");
     for (int c; (c = getopt_long(argc, argv, "o:c:t:p:d:k:K:m:l:h", LONG_OPTIONS, NULL)) != -1;) {
         switch (c) {
         case 'o': options.output = optarg; break;
         case 'c': options.corrected = optarg; break;
         case 't': options.threads = number("threads", optarg, 1, MAX_THREADS); break;
-        case 'p': preset = profile_depth(optarg); break;
+        case 'p': preset = profile_called(optarg); break;
         case 'd': options.depth = number("depth", optarg, 1, MAX_DEPTH); break;
         case 'k': options.correction_k = kmer_length(optarg); break;
         case 'K': options.assembly_k = kmer_length(optarg); break;
@@ -90,7 +92,9 @@ struct options options_parse(int argc, char **argv) {
         }
     }
     if (optind == argc) usage(2);
-    if (!options.depth) options.depth = preset;
+    if (!options.depth) options.depth = preset.depth;
+    options.only_overlaps = preset.only_overlaps;
+    if (options.only_overlaps && options.corrected) die("that profile corrects no reads");
     options.inputs = argv + optind;
     return options;
 }

@@ -7,7 +7,7 @@
 
 #define COUNTERS(X) \
     X(reads) X(bases) X(kmers) X(distinct) X(solid) X(unanchored) X(corrected) X(edits) X(cost) \
-    X(contigs)
+    X(contigs) X(overlaps)
 
 static struct {
     pthread_mutex_t lock;

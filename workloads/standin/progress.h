@@ -5,6 +5,7 @@
 
 struct tally {
     uint64_t reads, bases, kmers, distinct, solid, unanchored, corrected, edits, cost, contigs;
+    uint64_t overlaps;
 };
 
 /* Adds to the current phase's totals, and clears `part`. */
