@@ -7,6 +7,6 @@
 **Cause.** Nothing names such a file, and `syncfs` proves nothing on FUSE, and tells of no failure on overlayfs.
 
 **Fix.** The adoption is refused, and the process runs on, if it works on such a file system, unless `TESSELLATE_TRUST_SYNCS=1` is set. To search a whole server for changed files could take hours.
-A file system on which it has neither its directory nor an open file is not known to be its own, and is not asked.
+[So it is for one where it has nothing open](adoption-passes-over-a-server-where-nothing-is-open.md).
 
 **Test.** `tests/bugs/cases/adoption-confirms-closed-files-that-were-never-synced`.

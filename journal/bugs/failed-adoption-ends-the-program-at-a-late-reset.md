@@ -8,6 +8,6 @@
 
 The thread makes three or four calls from the failed one to `exit_group`, and none waits for a reader: if standard error is a full pipe, the line is left out.
 Until the last of them other threads run on, and one that reads the socket finds its end and no error. So does another process that shares the socket, at any later time.
-The status is 125 unless such a thread exits first. No case forces that.
+The status is 125 unless such a thread exits first, [as it can natively](reader-exits-before-a-failed-adoption-halts.md).
 
 **Test.** `tests/bugs/cases/failed-adoption-ends-the-program-at-a-late-reset`.

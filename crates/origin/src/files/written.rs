@@ -124,6 +124,7 @@ impl Files {
         self.tracker().inspect(|tracker| tracker.note_places());
         // A container's layer has the libraries of every process in it.
         self.disks.refuse_unknown_past(|it| it == disk::Proof::Unknown)?;
+        self.disks.refuse_past_elsewhere()?;
         self.note_places();
         self.disks.note_dirty_pages();
         Ok(())

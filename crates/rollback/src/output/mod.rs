@@ -26,7 +26,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 pub use listed::{Output, Outputs};
 pub use names::Names;
 use parking_lot::Mutex;
@@ -385,12 +385,17 @@ impl Disks {
     /// places so far `needs_names`.
     pub fn refuse_unknown_past(&self, needs_names: impl Fn(Proof) -> bool) -> Result<()> {
         for (path, directory) in self.open_places() {
-            ensure!(
-                !needs_names(Proof::of(directory)) || are_syncs_trusted(),
-                "the process may have written and closed files on the file system of {}, where only a \
-                 sync of each shows that it is on disk: `sync` those that matter, and set {TRUST_SYNCS}=1",
-                path.display()
-            );
+            ensure!(!needs_names(Proof::of(directory)) || are_syncs_trusted(), unknown_past(&path));
+        }
+        Ok(())
+    }
+
+    /// The same for the servers where it has nothing open now.
+    pub fn refuse_past_elsewhere(&self) -> Result<()> {
+        if !are_syncs_trusted()
+            && let Some(path) = other::first_unsynced_server()?
+        {
+            bail!(unknown_past(&path));
         }
         Ok(())
     }
@@ -410,6 +415,14 @@ impl Doubt {
     fn new() -> Doubt {
         Doubt { outset: Outset::now(), listeners: BTreeMap::new(), may_have_dirtied: false }
     }
+}
+
+fn unknown_past(path: &Path) -> String {
+    format!(
+        "the process may have written and closed files on the file system of {}, where only a sync \
+         of each shows that it is on disk: `sync` those that matter, and set {TRUST_SYNCS}=1",
+        path.display()
+    )
 }
 
 fn are_syncs_trusted() -> bool {

@@ -139,6 +139,25 @@ pub fn sync_all(
     Ok(())
 }
 
+/// Syncs the servers that we could write to, and names one where that proves nothing or does not end.
+pub fn first_unsynced_server() -> io::Result<Option<PathBuf>> {
+    let servers = mounts()?.into_iter().filter(|it| it.is_writable_server);
+    let (nfs, others): (Vec<_>, Vec<_>) =
+        servers.partition(|it| matches!(&it.kind[..], b"nfs" | b"nfs4"));
+    if let Some(other) = others.into_iter().next() {
+        return Ok(Some(other.place));
+    }
+    for mount in nfs {
+        let top = mount.place.clone();
+        // An error may be any user's, and natively the process would not have heard of it either.
+        let sync = move || open_directory(&top).and_then(disk::sync_file_system).is_ok();
+        if ask_disk((mount.device, Errand::Sync), sync)?.is_none() {
+            return Ok(Some(mount.place));
+        }
+    }
+    Ok(None)
+}
+
 /// Whether anything that we may write may have changed there since then. `None` if the disk is stuck.
 fn search(device: u64, tops: Vec<PathBuf>, at: Timespec) -> io::Result<Option<bool>> {
     let outset = Outset { at, broken: BTreeSet::new() };

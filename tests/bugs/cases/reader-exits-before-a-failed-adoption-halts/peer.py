@@ -1,0 +1,1 @@
+../failed-adoption-tells-a-late-reset-wrongly/peer.py
