@@ -15,7 +15,7 @@ use anyhow::{Result, ensure};
 use procfs::process::Process;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Signal, getpid, kill_process};
 use tessellate_sys::child::Sent;
 use tessellate_sys::inbox::Inbox;
 use tessellate_sys::process::first_thread;
@@ -45,25 +45,27 @@ impl Proxy {
         thread::Builder::new().name("proxy".into()).spawn(watch).map(drop)
     }
 
-    pub fn finish(mut self, status: u8) {
+    /// `is_own` says that the program has ended with that status, and has not been stopped or halted.
+    pub fn finish(mut self, status: u8, is_own: bool) {
         self.is_finished.store(true, SeqCst);
         // It may have been killed.
-        let _ = self.status.write_all(&[status]);
+        let _ = self.status.write_all(&[status, is_own.into()]);
     }
 }
 
 impl Original {
     /// Frees its memory and closes its files. If this fails, it has been killed instead.
     /// `keep` gets the signals that have just come for single threads.
-    pub fn become_proxy(mut self, keep: fn(Sent)) -> Result<Proxy> {
+    /// A proxy that `is_recipe` dies of a signal unless the program finishes, as `make` needs.
+    pub fn become_proxy(mut self, keep: fn(Sent), is_recipe: bool) -> Result<Proxy> {
         let proxy = io::pipe().map_err(Into::into).and_then(|(reader, writer)| {
-            self.run_proxy(&reader, keep)
+            self.run_proxy(&reader, keep, is_recipe)
                 .map(|()| Proxy { status: writer, is_finished: Arc::default() })
         });
         proxy.inspect_err(|_| _ = kill_process(self.pid, Signal::KILL))
     }
 
-    fn run_proxy(&mut self, status: &PipeReader, keep: fn(Sent)) -> Result<()> {
+    fn run_proxy(&mut self, status: &PipeReader, keep: fn(Sent), is_recipe: bool) -> Result<()> {
         self.threads[0].die_with_us()?;
         let (errand, launcher) = (self.errand(), process::id() as i32);
         let original = Process::new(self.pid.as_raw_pid())?;
@@ -88,6 +90,7 @@ impl Original {
             "tessellate".into(),
             "proxy".into(),
             launcher.to_string(),
+            is_recipe.to_string(),
         ];
         let mut top = self.scratch(0, 0).start.0;
         let mut push = |bytes: &[u8]| {
@@ -108,7 +111,7 @@ impl Original {
 }
 
 /// For `tessellate proxy`, which starts with all signals blocked. Returns the job's status.
-pub fn serve_as_proxy(launcher: i32) -> Result<u8> {
+pub fn serve_as_proxy(launcher: i32, is_recipe: bool) -> Result<u8> {
     rustix::thread::set_name(c"tessellate")?;
     ensure!(launcher > 0, "this command is for Tessellate's own use");
     let (relay, inbox) = (Relay::new(&Process::myself()?, launcher)?, Inbox::of_all_blocked()?);
@@ -118,6 +121,10 @@ pub fn serve_as_proxy(launcher: i32) -> Result<u8> {
             inbox.take().inspect(|&sent| relay.pass_on(sent));
         }
     });
-    let mut status = [OWN_FAILURE];
-    io::stdin().read(&mut status).map(|_| status[0]).map_err(Into::into)
+    let mut end = [OWN_FAILURE, false.into()];
+    let [status, is_own] = io::stdin().read(&mut end).map(|_| end)?;
+    if is_recipe && is_own == 0 {
+        kill_process(getpid(), Signal::KILL)?;
+    }
+    Ok(status)
 }

@@ -21,14 +21,16 @@ struct Parts {
     for_epoch: Option<(AdoptedFiles, Image)>,
     original: Option<Original>,
     proxy: Option<Proxy>,
+    is_recipe: bool,
 }
 
 impl Adoptee {
-    pub fn new(original: Original, snapshot: Snapshot) -> Adoptee {
+    /// It `is_recipe` if `make` itself waits for it.
+    pub fn new(original: Original, snapshot: Snapshot, is_recipe: bool) -> Adoptee {
         let Snapshot { process, given, files, image, .. } = snapshot;
         let (for_host, for_epoch) = (Some((process, given)), Some((files, image)));
         Adoptee(Arc::new(
-            Parts { for_host, for_epoch, original: Some(original), proxy: None }.into(),
+            Parts { for_host, for_epoch, original: Some(original), proxy: None, is_recipe }.into(),
         ))
     }
 
@@ -51,7 +53,7 @@ impl Adoptee {
         let parts = &mut *self.0.lock();
         parts.original.as_mut().expect("it is handed over once").hold_back()?;
         commit()?;
-        match parts.original.take().expect("it was there").become_proxy(keep) {
+        match parts.original.take().expect("it was there").become_proxy(keep, parts.is_recipe) {
             Ok(proxy) => parts.proxy = Some(proxy),
             Err(error) => warn_user(&format!(
                 "the process could not wait for the job, and was killed: {error:#}"
@@ -70,9 +72,9 @@ impl Adoptee {
     }
 
     /// Lets the original go on, or tells whoever is waiting for it how the job has ended.
-    pub fn finish(&self, status: u8) {
+    pub fn finish(&self, status: u8, is_own: bool) {
         let parts = &mut *self.0.lock();
         (parts.for_host, parts.for_epoch, parts.original) = (None, None, None);
-        parts.proxy.take().into_iter().for_each(|proxy| proxy.finish(status));
+        parts.proxy.take().into_iter().for_each(|proxy| proxy.finish(status, is_own));
     }
 }
