@@ -1,10 +1,11 @@
 // Random loads and additions over many pages, of which the first are the most popular (Zipf, 0.8).
 //
-//   zipf THREADS PAGES SECONDS PERCENT_STORES STEPS
+//   zipf THREADS PAGES SECONDS PERCENT_STORES STEPS [full]
 //
 // Between accesses a thread computes for STEPS, of about 4 ns each.
 // Each page has a name and a count. Every access checks the name, and that the count is no lower than
 // this thread last saw it. At the end the counts must add up to the additions that were made.
+// The rest of a page is zero, and so travels as a few bytes, unless `full` is given.
 
 #include "paths.h"
 #include <math.h>
@@ -14,14 +15,14 @@ enum { REMEMBERED = 1024 };
 static struct page {
     uint64_t name;
     _Atomic uint64_t count;
-    char rest[PAGE - 16];
+    uint64_t rest[PAGE_WORDS - 2];
 } *pages;
 
 struct result {
     uint64_t accesses, added, found;
 };
 
-static size_t threads, page_count, percent_stores, steps;
+static size_t threads, page_count, percent_stores, steps, filled_words;
 static double seconds;
 static pthread_barrier_t *barrier;
 
@@ -52,7 +53,10 @@ static void *work(void *number) {
     size_t first = page_count * (uintptr_t)number / threads;
     size_t end = page_count * ((uintptr_t)number + 1) / threads;
     struct result *result = map_apart(sizeof *result);
-    for (size_t index = first; index < end; index++) pages[index].name = mix(index + 1);
+    for (size_t index = first; index < end; index++) {
+        pages[index].name = mix(index + 1);
+        for (size_t word = 0; word < filled_words; word++) pages[index].rest[word] = mix(~index - word);
+    }
     pthread_barrier_wait(barrier);
     access_at_random(mix((uintptr_t)number + now_us()), result);
     pthread_barrier_wait(barrier);
@@ -62,7 +66,8 @@ static void *work(void *number) {
 }
 
 int main(int argc, char **argv) {
-    if (argc != 6) error(2, 0, "usage: zipf THREADS PAGES SECONDS PERCENT_STORES STEPS");
+    filled_words = argc == 7 && !strcmp(argv[6], "full") ? PAGE_WORDS - 2 : 0;
+    if (argc != 6 && !filled_words) error(2, 0, "usage: zipf THREADS PAGES SECONDS PERCENT_STORES STEPS [full]");
     threads = atoi(argv[1]), page_count = atol(argv[2]);
     seconds = atof(argv[3]), percent_stores = atoi(argv[4]), steps = atol(argv[5]);
     pages = map_apart(page_count * sizeof *pages);
