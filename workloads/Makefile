@@ -11,10 +11,15 @@ $(OUT)/%: %.c
 	mkdir -p $(OUT)
 	$(CC) $(CFLAGS) -pthread -Wall -Wextra -o $@ $< $(LDFLAGS) -lm
 
-# Only scripts/bench-locks and scripts/bench-tables need these, so the others need no C++ compiler.
+# Only scripts/bench-locks, scripts/bench-tables and scripts/knock need these, so the others need no C++ compiler.
 $(OUT)/%: %.cc
 	mkdir -p $(OUT)
 	$(CXX) $(CFLAGS) -pthread -fopenmp -Wl,-z,lazy -o $@ $<
+
+# A thousand threads would otherwise queue in the dynamic linker first.
+$(OUT)/tally: tally.cc
+	mkdir -p $(OUT)
+	$(CXX) $(CFLAGS) -pthread -Wl,-z,now -o $@ $<
 
 # This one needs zlib's headers too.
 $(OUT)/sections: sections.cc
