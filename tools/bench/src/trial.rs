@@ -250,11 +250,7 @@ impl Bench<'_> {
     /// run's output. The first native run's stays, for comparing with a failed one.
     fn in_directory<T>(&self, name: &str, run: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
         let directory = self.root.join(name);
-        fs::create_dir(&directory)?;
-        for file in fs::read_dir(&self.data)? {
-            let file = file?;
-            fs::hard_link(file.path(), directory.join(file.file_name()))?;
-        }
+        link_tree(&self.data, &directory)?;
         let result = run(&directory).with_context(|| directory.display().to_string())?;
         if name != "native-1" {
             fs::remove_dir_all(&directory)?;
@@ -290,4 +286,16 @@ impl Bench<'_> {
         let programs = self.options.programs.to_string_lossy();
         template.replace("{genome}", &self.input.genome).replace("{programs}", &programs)
     }
+}
+
+fn link_tree(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        match entry.file_type()?.is_dir() {
+            true => link_tree(&entry.path(), &to.join(entry.file_name()))?,
+            false => fs::hard_link(entry.path(), to.join(entry.file_name()))?,
+        }
+    }
+    Ok(())
 }

@@ -154,6 +154,6 @@ mod tests {
             |chosen: Vec<Workload>| chosen.iter().filter(|it| it.requires.is_none()).count();
         let count = |name: &str| select(&[name.into()]).map(in_debian).ok();
         let counts = ["all", "real", "megahit", "minimap2", "rehearsal", "velvet"].map(count);
-        assert_eq!(counts, [Some(24), Some(20), Some(2), Some(1), Some(5), None]);
+        assert_eq!(counts, [Some(25), Some(21), Some(2), Some(1), Some(6), None]);
     }
 }
