@@ -4,9 +4,10 @@
 
 **Shows.** A job appends to a file on a server, and another process has it open to read. After a recovery the reader gets a part of the lines and a clean end. The job warns, and ends with status 0. The file at that name is right.
 
-**Cause.** The name gets a new inode, since [a cut could lose another machine's line](rollback-on-a-server-cuts-a-file-that-others-append-to.md). Natively both that line and the reader are safe, so neither may be given up.
+**Cause.** The name gets a new inode, since [a cut could lose another machine's line](rollback-on-a-server-cuts-a-file-that-others-append-to.md).
 
-**Open.** None of these was built:
+**A limit.** Natively the same failure gives that reader a part and a clean end, and a second run gives it lines twice, with status 0:
+[`natively-a-failure-wrongs-the-reader-of-an-open-file`](natively-a-failure-wrongs-the-reader-of-an-open-file.md). See [the decision](../failures/readers-of-open-files.md). Each cure has a victim:
 
 | Option | Against it |
 |---|---|

@@ -13,6 +13,7 @@ use tessellate_sys::process::{FdInfo, Stat};
 /// The descriptors of the other processes that we may look into, by the names of their files.
 pub struct Descriptors(pub BTreeMap<PathBuf, Vec<Descriptor>>);
 
+#[derive(Clone)]
 pub struct Descriptor {
     /// As `/proc` numbers it, which may be of another PID namespace than ours.
     pub process: Pid,
@@ -41,14 +42,18 @@ impl Descriptors {
         Descriptors(all)
     }
 
+    pub fn of(&self, name: &Location) -> impl Iterator<Item = &Descriptor> {
+        self.0.get(&**name).into_iter().flatten()
+    }
+
     /// The processes that have the file open, if only to read it.
     pub fn holders(&self, name: &Location) -> impl Iterator<Item = Pid> {
-        self.0.get(&**name).into_iter().flatten().map(|it| it.process)
+        self.of(name).map(|it| it.process)
     }
 
     /// Those that can write the file, and still could a moment ago.
     pub fn writers(&self, name: &Location) -> impl Iterator<Item = &Descriptor> {
-        self.0.get(&**name).into_iter().flatten().filter(|it| it.writes(name))
+        self.of(name).filter(|it| it.writes(name))
     }
 }
 

@@ -5,7 +5,7 @@ use std::fs::{self, File, Permissions};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use tessellate_sys::child::Mark;
 use tessellate_sys::ours;
 use tessellate_types::Epoch;
 
+use crate::awaited::Awaited;
 use crate::given::{Given, Settings};
 use crate::locks::Locks;
 use crate::log::Fence;
@@ -26,6 +27,7 @@ pub struct Launch {
     pub settings: Settings,
     pub given: Given,
     pub locks: Locks,
+    pub awaited: Awaited,
     /// No thread has run since the last checkpoint, as when the members change.
     pub has_only_paused: Mutex<bool>,
     directory: PathBuf,
@@ -91,6 +93,7 @@ impl Launch {
             given,
             settings,
             locks: Locks::default(),
+            awaited: Awaited::default(),
             has_only_paused: Mutex::default(),
             directory,
             sign_of_life: (name, lock),
@@ -102,8 +105,9 @@ impl Launch {
         })
     }
 
-    /// For the end of a job that has no directory. What a rollback has set aside there stays.
+    /// For the end of a job. What a rollback has set aside stays, even if the job has no directory.
     pub fn remove_temporary(&self) {
+        self.awaited.discard();
         if self.settings.directory.is_none() {
             let _ = fs::remove_dir_all(&self.directory);
             let _ = self.directory.parent().map(fs::remove_dir);
@@ -169,7 +173,16 @@ impl Launch {
 
     pub fn remember(&self, tracker: Arc<Tracker>) {
         *self.has_only_paused.lock() = false;
+        self.awaited.unfinished.lock().clear();
         *self.last_tracker.lock() = Some(tracker);
+    }
+
+    /// For the end of an epoch, before its files are closed.
+    pub fn note_unfinished_files(&self, tracker: &Tracker) {
+        let ledger = tracker.ledger.lock();
+        let files = ledger.files.values().filter_map(Weak::upgrade);
+        let open = files.filter(|it| it.state.lock().is_held());
+        self.awaited.unfinished.lock().extend(open.map(|it| it.key));
     }
 
     /// For a job that has stopped unfinished, for a signal from that time on.

@@ -16,7 +16,6 @@ use super::scratch::with_dot;
 use super::survey::regular;
 use super::{Plan, Wanted};
 use crate::given::Trust;
-use crate::locks::Opened;
 use crate::log::appends::Tail;
 use crate::log::kept::TAKEN;
 use crate::observer::Observer;
@@ -116,29 +115,43 @@ impl Plan<'_> {
 
     /// No length or time need show another's write to a file that the job has made.
     fn spare_if_unproven(&self, name: &Location, observer: &dyn Observer) -> Result<()> {
-        let made = regular(name)?
-            .filter(|it| it.stx_size > 0)
-            .and_then(|it| self.made.get(&Inode::of_statx(&it)));
-        let Some(&(key, _)) = made else { return Ok(()) };
-        let Some(wanted) = self.files.get(&key).or(self.new_files.get(&key)) else { return Ok(()) };
-        let loses_nothing = |file: Opened| {
-            let is_copied = self.files.contains_key(&key)
-                && matches!(
-                    self.start_of_others_bytes(&file, None, true, (key, wanted)),
-                    Ok(Some(0))
-                );
-            is_copied || self.has_own_end(&file, key, 0)
+        let made = regular(name)?.filter(|it| it.stx_size > 0);
+        let Some((key, wanted)) = made.and_then(|it| self.made_file(Inode::of_statx(&it))) else {
+            return Ok(());
         };
         // Another machine may append a line just after the proof.
         if !(wanted.is_remote && wanted.is_appended)
-            && self.open_named(name).is_ok_and(loses_nothing)
+            && self.open_named(name).is_ok_and(|it| self.is_proven(&it, key, wanted))
         {
             return Ok(());
         }
+        let label = self.label_of_new(name);
+        let move_to = |aside: Location| {
+            fs::rename(self.fence.through(name), self.fence.through(&aside)).map(|()| aside)
+        };
+        let in_job_dir = (self.fence.is_durable)
+            .then(|| move_to(self.scratch.aside(&self.fence.directory().into(), &label)).ok());
+        let aside =
+            (in_job_dir.flatten()).map_or_else(|| move_to(self.hidden_place(name, label)), Ok)?;
+        self.warn_of_new(&aside, observer);
+        Ok(())
+    }
+
+    /// Whether a new file can go with no loss to others.
+    pub(super) fn is_proven(&self, file: &File, key: Key, wanted: &Wanted) -> bool {
+        let is_copied = self.files.contains_key(&key)
+            && matches!(self.start_of_others_bytes(file, None, true, (key, wanted)), Ok(Some(0)));
+        is_copied || self.has_own_end(file, key, 0)
+    }
+
+    pub(super) fn label_of_new(&self, name: &Location) -> String {
         let last: String =
             name.file_name().unwrap_or_default().to_string_lossy().chars().take(40).collect();
-        let label = format!("new-{last}-{}", self.scratch.next_label());
-        // It must keep no directory from going.
+        format!("new-{last}-{}", self.scratch.next_label())
+    }
+
+    /// One near the name, that keeps no directory from going.
+    pub(super) fn hidden_place(&self, name: &Location, label: String) -> Location {
         let goes = |it: &&Path| {
             it.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(DRAFT.as_bytes()))
                 || self
@@ -147,26 +160,26 @@ impl Plan<'_> {
                     .is_some_and(|it| !matches!(it, Entry::Directory(_)))
         };
         let top = name.ancestors().filter(goes).last().map_or(name.clone(), Location::from);
-        let move_to = |aside: Location| {
-            fs::rename(self.fence.through(name), self.fence.through(&aside)).map(|()| aside)
-        };
-        let in_job_dir = (self.fence.is_durable)
-            .then(|| move_to(self.scratch.aside(&self.fence.directory().into(), &label)).ok());
-        let aside = (in_job_dir.flatten())
-            .map_or_else(|| move_to(with_dot(&self.scratch.aside(&top, &label))), Ok)?;
-        if self.scratch.is_first_in_its_directory(&aside) {
-            let start = aside.to_string_lossy();
+        with_dot(&self.scratch.aside(&top, label))
+    }
+
+    pub(super) fn warn_of_new(&self, aside: &Location, observer: &dyn Observer) {
+        if self.scratch.is_first_in_its_directory(aside) {
+            let start = self.scratch.aside(aside, "");
+            let is_hidden = aside.file_name().is_some_and(|it| it.as_encoded_bytes()[0] == b'.');
             observer.warn(&format!(
                 "others may have written to files that the job has made, so those that go \
                  are kept as {}new-*",
-                start.strip_suffix(&label).expect("it ends in its label")
+                if is_hidden { with_dot(&start) } else { start }.display()
             ));
         }
-        Ok(())
     }
 
     /// Removes the name.
     pub(super) fn clear(&self, location: &Location, observer: &dyn Observer) -> Result<()> {
+        if self.keep_for_readers(location, observer)? {
+            return Ok(());
+        }
         self.spare(location, observer)?;
         let Some(status) = location.status()? else { return Ok(()) };
         let fenced = self.fence.through(location);
