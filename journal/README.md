@@ -65,6 +65,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [doubtful-bytes-and-links](failures/doubtful-bytes-and-links.md): a rollback that destroys no doubtful byte, and imitates no link
 - [files-beside-others](failures/files-beside-others.md): knowing who wrote a file, and a rollback that undoes only what the job did
 - [sums-of-ends](failures/sums-of-ends.md): a running sum proves that what a rollback cuts is the job's own
+- [readers-of-open-files](failures/readers-of-open-files.md): why no rollback serves every reader, and which ones ours does
 - [files-on-servers](failures/files-on-servers.md): nothing is the job's alone without proof, and what the copies cost
 - [same-command](failures/same-command.md): what a repeated command is held to
 - [all-as-it-was](failures/all-as-it-was.md): one rule and a list of words, in place of guesses about waits, fronts, collectors and names
