@@ -36,7 +36,7 @@ pub struct Search {
 #[derive(Default)]
 struct Pass {
     left: Vec<Extent>,
-    /// Their rights have been sent for, and they get a second visit in the next slice.
+    /// Their rights or their lent lines have been sent for, and they get a second visit in the next slice.
     again: Vec<Extent>,
     /// Since it last found more than scraps.
     fruitless: Fruitless,
@@ -74,7 +74,8 @@ impl Search {
     /// Returns how many pages went.
     pub fn go_on(&mut self, is_needed: bool) -> u32 {
         let frames = &self.memory.frames;
-        if !frames.marks.is_brimful(self.memory.tally().dirty) {
+        let is_brimful = frames.marks.is_brimful(self.memory.tally().dirty);
+        if !is_brimful {
             self.abandon();
         } else if !self.is_last_hope && !frames.is_searched() {
             self.begin();
@@ -89,7 +90,7 @@ impl Search {
             }
             self.begin();
         }
-        let dropped = self.pass.read_slice(self.memory);
+        let dropped = self.pass.read_slice(self.memory, is_needed || is_brimful);
         let (is_over, fruitless) = (self.pass.is_over(), &mut self.pass.fruitless);
         if fruitless.scraps > SCRAPS {
             *fruitless = Fruitless::default();
@@ -115,7 +116,7 @@ impl Pass {
         self.left.is_empty() && self.again.is_empty()
     }
 
-    fn read_slice(&mut self, memory: &'static Memory) -> u32 {
+    fn read_slice(&mut self, memory: &'static Memory, takes_kept: bool) -> u32 {
         let (began, mut dropped) = (Instant::now(), 0);
         let mut again = take(&mut self.again);
         while memory.frames.excess() > 0
@@ -124,7 +125,8 @@ impl Pass {
                 again.pop().map(|it| (it, false)).or_else(|| Some((self.left.pop()?, true)))
         {
             let dirty = memory.holdings(extent).dirty();
-            match send_for_rights(memory, extent, dirty, is_first) {
+            let is_closing = takes_kept && close_zeroes(memory, extent);
+            match send_for_rights(memory, extent, dirty, is_first) || is_closing {
                 true if is_first => self.again.push(extent),
                 true => {}
                 false => self.fruitless.extents += 1,
@@ -149,6 +151,16 @@ pub fn drop_zeroes(memory: &'static Memory, extent: Extent, pages: PageSet) -> P
     }
     send_for_rights(memory, extent, pages, true);
     drop_known(memory, extent, pages)
+}
+
+/// A keeper of lines fills untouched pages on a guess too. They can be dropped once they are whole
+/// again. Returns whether there are any.
+fn close_zeroes(memory: &'static Memory, extent: Extent) -> bool {
+    let pages = memory.kept.zeroes(extent);
+    if !pages.is_empty() {
+        memory.step(extent, |shard, host| shard.close(host, extent, pages));
+    }
+    !pages.is_empty()
 }
 
 /// Of the pages whose mapping is known here.

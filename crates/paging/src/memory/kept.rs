@@ -69,6 +69,13 @@ impl KeptPages {
         COUNT.load(Relaxed)
     }
 
+    /// Those that are all zeroes, but for what borrowers have yet to bring back.
+    pub fn zeroes(&self, extent: Extent) -> PageSet {
+        let shard = self.shard(extent);
+        let Some(slot) = shard.frames.0.get(&extent) else { return PageSet::EMPTY };
+        slot.pages.slots().filter(|&it| slot.page(it) == [0; PAGE]).map(PageSet::single).collect()
+    }
+
     /// Returns false unless the page is here.
     pub(super) fn copy_out(&self, page: Page, into: &mut [u8]) -> bool {
         let shard = self.shard(page.extent());

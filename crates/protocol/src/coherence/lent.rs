@@ -34,6 +34,11 @@ impl<C> Shard<C> {
         })
     }
 
+    /// Has the keeper give these back, though nobody waits for them.
+    pub fn close(&mut self, host: &mut impl Host<Content = C>, extent: Extent, pages: PageSet) {
+        self.with_extent(host, extent, |state, cx| state.close(cx, pages));
+    }
+
     /// Follows an [`Action::Close`], for some or all of its pages.
     pub fn end_loan(
         &mut self,
