@@ -174,3 +174,24 @@ fn what_a_neighbour_writes_stands_or_is_set_aside_or_the_job_halts() {
         run.job.kill_launcher();
     }
 }
+
+#[test]
+fn a_file_that_a_rollback_has_rebuilt_keeps_a_neighbours_mode_through_the_next() {
+    let _alone = NO_FORKS.read();
+    let mut job = Job::start(Vec::new());
+    let fd = job.open("a", libc::O_RDWR | libc::O_CREAT).unwrap();
+    let (at, bytes) = (Position::Current, b"j000001\n".to_vec().into());
+    job.number(FileCall::Write { fd, at, bytes, total: LINE as u64 }).unwrap();
+    job.number(FileCall::Close(fd)).unwrap();
+    fs::set_permissions(job.at("a"), fs::Permissions::from_mode(0o644)).unwrap();
+    job.checkpoint();
+    job.remove("a").unwrap();
+    job.recover().unwrap();
+    fs::set_permissions(job.at("a"), fs::Permissions::from_mode(0o600)).unwrap();
+    for is_recovery in [true, false] {
+        if is_recovery { job.recover() } else { job.resume(Vec::new()) }.unwrap();
+        assert_eq!(fs::metadata(job.at("a")).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(fs::read(job.at("a")).unwrap(), b"j000001\n");
+    }
+    job.kill_launcher();
+}
