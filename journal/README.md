@@ -151,6 +151,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [rehearsal](scale/rehearsal.md): four programs by phase, and what holds each back on 32 nodes
 - [rehearsal on machines](scale/rehearsal-on-machines.md): what limits each program on 32 of them
 - [where the time goes](scale/where-the-time-goes.md): each phase of the main job beside its limit, and what its machines wait for
+- [the runs on machines](scale/main-job-runs.md): the rehearsal on 32 machines, phase by phase
 - [service cores](scale/service-cores.md): polling against signals, and shared shootdowns
 - [teams of a thousand](scale/teams-of-a-thousand.md): scouts, the thread that collects results, held starts, and work stealing
 - [one-thread-after-a-team](scale/one-thread-after-a-team.md): a lone thread's misses buy the areas around them
