@@ -40,6 +40,7 @@ nav:
       - docs/unattended.md
       - docs/sockets.md
       - docs/children.md
+      - docs/debugging.md
       - docs/troubleshooting.md
       - docs/known-issues.md
   - Reference:

@@ -35,9 +35,10 @@ pub struct Stats {
     pub calls_on_lines: Counter,
     pub migrations: Counter,
     pub postponed: Counter,
-    /// These two are as in [`tessellate_figures::Totals`].
+    /// These three are as in [`tessellate_figures::Totals`].
     pub useful_micros: Counter,
     pub wasted_micros: Counter,
+    pub transfers: Counter,
     fault_us: PerCore<Mutex<Waits>>,
 }
 

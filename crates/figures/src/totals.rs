@@ -53,6 +53,9 @@ pub struct Totals {
     pub useful_micros: u64,
     #[serde(default)]
     pub wasted_micros: u64,
+    /// Calls that read or wrote something.
+    #[serde(default)]
+    pub transfers: u64,
 }
 
 impl Totals {
@@ -81,6 +84,7 @@ impl AddAssign for Totals {
         self.occupied_micros += other.occupied_micros;
         self.remote_faults += other.remote_faults;
         self.pages_sent += other.pages_sent;
+        self.transfers += other.transfers;
         self.useful_micros += other.useful_micros;
         self.wasted_micros += other.wasted_micros;
     }

@@ -19,7 +19,7 @@ use crate::pool::Post;
 use crate::record::Keeper;
 use crate::signal_log::SignalLog;
 use crate::stats::Tally;
-use crate::status::{NodeStatus, State, Status};
+use crate::status::{Crashed, NodeStatus, State, Status};
 use crate::watch::Watch;
 
 /// A signal that is sent to a whole job reaches its processes within this time of each other.
@@ -51,6 +51,7 @@ pub struct Scene {
     pub stall: Option<String>,
     /// The same, between epochs.
     pub awaited: Option<String>,
+    pub crash: Option<Crashed>,
     /// Set while the program runs.
     pub job: Option<Arc<LiveEpoch>>,
 }
@@ -69,6 +70,7 @@ impl Board {
             nodes: vec![],
             stall: None,
             awaited: None,
+            crash: None,
             job: None,
         };
         let (tally, orders, signals, told_to_stop) = Default::default();
@@ -103,6 +105,7 @@ impl Board {
             launcher_pid: std::process::id(),
             exit_status: None,
             error: None,
+            crash: scene.crash.clone(),
             stall: scene.awaited.clone().or(scene.stall.clone()),
             nodes,
             command: record.recipe.args.iter().map(|it| it.to_string_lossy().into()).collect(),

@@ -42,6 +42,7 @@ pub enum Request {
     Checkpoint,
     Drain(NodeId),
     Join(Option<String>),
+    Stacks,
 }
 
 /// For a search, which must not come upon what another user has left.
@@ -140,6 +141,11 @@ pub fn live(job_dir: &Path) -> Result<Live> {
 /// Of a running job, so far.
 pub fn report(job_dir: &Path) -> Result<Run> {
     ask(job_dir, &Request::Report)?.with_context(|| no_job(job_dir))
+}
+
+/// Each thread's backtrace.
+pub fn stacks(job_dir: &Path) -> Result<String> {
+    order(job_dir, &Request::Stacks)
 }
 
 /// Returns once the thread runs on `node`.

@@ -27,7 +27,7 @@ use crate::job_dir::{Directory, JobDir, LAST_LIVE, LAST_STATUS, SOCKET};
 use crate::order::Operation;
 use crate::pool::Joiner;
 use crate::status::{State, Status};
-use crate::tell_user;
+use crate::{inspect, tell_user};
 
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(30);
 const BETWEEN_NOTES: Duration = Duration::from_secs(2);
@@ -122,6 +122,7 @@ impl Control {
             Request::Status => return send(client, &self.board.status()),
             Request::Live => return send(client, &self.board.live()),
             Request::Report => return send(client, &self.board.report()),
+            Request::Stacks => inspect::stacks(&self.board),
             Request::Migrate(thread, node) => self.migrate(thread, node).map(|()| String::new()),
             Request::Place(nodes) => self.place(nodes).map(|()| String::new()),
             Request::Checkpoint => self.order(Ok(Operation::Checkpoint)),

@@ -12,7 +12,7 @@
 //! - The [`pool`] has the nodes, which an [`order`] may change. A [`witness`] shows a directory to be old.
 //! - [`commit`] begins each epoch at the stores, and makes its checkpoints count. The [`clock`] goes on from those.
 //! - [`stats`] and [`watch`] keep what the nodes report, which they do to the [`live`] epoch.
-//! - The [`board`] outlasts the epochs. The [`monitor`] shows it, and [`signals`] and [`control`] put orders on it. So does a [`handover`]. [`outage`] limits the wait for the record.
+//! - The [`board`] outlasts the epochs. The [`monitor`] shows it, and [`inspect`] the program. [`signals`] and [`control`] put orders on it. So does a [`handover`], or a program that is [`stuck`]. [`outage`] limits the wait for the record.
 //! - The [`steward`] changes the members as nodes come and go. A job that lacks too many waits, with [`backoff`].
 //! - The job's [`course`] passes through one [`epoch`] after another, and may be kept for a [`retry`]. The [`driver`] runs those.
 //! - [`outlets`] is what any launcher does once it has the record. First it asks whether it may [`discard`] whatever [`earlier`] jobs have left.
@@ -32,6 +32,7 @@ mod driver;
 mod earlier;
 mod epoch;
 mod handover;
+mod inspect;
 mod job_dir;
 mod live;
 mod log;
@@ -55,13 +56,14 @@ mod stats;
 mod status;
 mod steward;
 mod stopped;
+mod stuck;
 mod watch;
 mod witness;
 
 pub use adoptee::Adoptee;
 pub use client::{
     can_list_jobs, checkpoint, drain, is_own_job, join, known_jobs, last_status, live, migrate,
-    place, report, status,
+    place, report, stacks, status,
 };
 pub use commit::room_in_mirrors;
 pub use deputy::{await_standby, serve_deputy};

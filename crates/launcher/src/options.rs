@@ -72,6 +72,7 @@ pub struct Watching {
     pub metrics: Option<String>,
     /// Even so, only on a terminal.
     pub progress: bool,
+    pub stop_if_stuck: Option<Duration>,
 }
 
 impl Recipe {

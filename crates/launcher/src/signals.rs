@@ -207,6 +207,16 @@ pub fn pass_to_child(board: Arc<Board>, child: Tid, sent: Sent) {
     });
 }
 
+/// Stops the job as a signal would, but with this status. False if it could not be resumed.
+pub fn stop_unasked(board: &Board, status: u8) -> bool {
+    let rule = match &LISTENER.lock().stage {
+        Stage::Running(_, Some(rule)) => rule.clone(),
+        _ => return false,
+    };
+    board.begin_stopping(status).then(|| stop(board, &rule, SIGTERM));
+    true
+}
+
 /// If the checkpoint is committed, the epoch ends by itself and the order is never answered.
 fn stop(board: &Board, rule: &StopRule, signal: i32) {
     // Without a checkpoint the files must be undone, which the driver does once it is free to.

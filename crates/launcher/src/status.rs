@@ -22,6 +22,9 @@ pub struct Status {
     pub exit_status: Option<u8>,
     /// Why the job halted, or why a finished one's status was not given.
     pub error: Option<String>,
+    /// If a signal such as `SIGSEGV` ended the program. Its state is still `finished`.
+    #[serde(default)]
+    pub crash: Option<Crashed>,
     /// What the job is waiting for, if it is stalled.
     pub stall: Option<String>,
     pub nodes: Vec<NodeStatus>,
@@ -38,6 +41,14 @@ pub struct Status {
     /// When all this was so, in seconds since 1970.
     #[serde(default)]
     pub time_s: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Crashed {
+    pub summary: String,
+    /// The innermost frame is first.
+    pub backtrace: Vec<String>,
+    pub core: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +89,12 @@ impl Status {
         self.job == format!("{:016x}", job.0)
     }
 
+    /// Its state in one word, for people.
+    pub fn word(&self) -> String {
+        let has_crashed = self.state == State::Finished && self.crash.is_some();
+        if has_crashed { "crashed".into() } else { self.state.to_string() }
+    }
+
     pub fn age(&self) -> Duration {
         (UNIX_EPOCH + Duration::from_secs(self.time_s)).elapsed().unwrap_or_default()
     }
@@ -106,9 +123,12 @@ impl fmt::Display for State {
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}, {}", self.state, self.epoch)?;
+        write!(f, "{}, {}", self.word(), self.epoch)?;
         if let Some(status) = self.exit_status {
             write!(f, ", exit status {status}")?;
+        }
+        if let Some(Crashed { summary, backtrace, .. }) = &self.crash {
+            write!(f, "\n{summary}\n  {}", backtrace.join("\n  "))?;
         }
         if let Some(error) = &self.error {
             write!(f, "\n{error}")?;

@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessellate_allocator::Advice;
 use tessellate_types::{
-    Addr, Extent, JobTime, Mapping, Marks, NodeId, Prot, Region, Span, Usage, VectorState, WINDOW,
+    Addr, Exception, Extent, JobTime, Mapping, Marks, NodeId, Prot, Region, Span, Usage,
+    VectorState, WINDOW,
 };
 
 use crate::calls::{Call, Caller, Layout, Located, Reply};
@@ -65,6 +66,9 @@ pub trait Machine {
 
     /// Stops the whole job as Tessellate's own failure.
     fn halt(&mut self, reason: &str) -> !;
+
+    /// This thread has taken a signal that ends the job's own process.
+    fn note_crash(&mut self, _: &Thread, _signal: i32, _fault: Option<Exception>) {}
 
     /// Part of what the origin has located, if this node sees the same file.
     fn read_located(&mut self, _: &Located, _range: Range<u64>) -> Option<Vec<u8>> {

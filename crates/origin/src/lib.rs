@@ -255,6 +255,18 @@ impl Origin {
         self.0.files.mapped_code()
     }
 
+    /// How large a core the program may leave.
+    pub fn core_limit(&self) -> u64 {
+        let table = self.0.table.lock();
+        let process = &table.processes[&table.job];
+        if process.is_dumpable { process.limits[libc::RLIMIT_CORE as usize][0] } else { 0 }
+    }
+
+    /// The program that the job's process now runs.
+    pub fn program(&self) -> PathBuf {
+        self.0.program()
+    }
+
     pub fn set_usage(&self, usage: Usage) {
         // Each epoch's nodes count their peak from nothing.
         let mut known = self.0.usage.lock();

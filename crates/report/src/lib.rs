@@ -4,8 +4,10 @@
 //!   advice and an [`estimate()`] for other machines.
 //! - [`Live`] is the present moment. It becomes a [`progress_line`], the screen of [`Top`], or
 //!   [`metrics()`].
+//! - [`debug`] makes backtraces and cores.
 
 mod advice;
+pub mod debug;
 mod estimate;
 pub mod history;
 mod html;

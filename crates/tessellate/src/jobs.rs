@@ -83,7 +83,7 @@ fn remove_older(jobs: &[Job], age: Duration, force: bool) -> Result<u8> {
 fn table(jobs: &[Job]) -> String {
     let row = |Job { directory, status }: &Job| {
         [
-            status.state.to_string(),
+            status.word(),
             status.slurm_job.clone().unwrap_or("-".into()),
             if status.state.is_active() { "now".into() } else { ago(status.age()) },
             fit(&host_list(status.nodes.iter().map(|node| &*node.host)), 20),

@@ -31,6 +31,11 @@ pub struct WatchingArguments {
     /// Serve metrics for Prometheus here, to anyone who can connect [default ADDR: 127.0.0.1]
     #[arg(long, value_name = "[ADDR:]PORT", value_parser = values::listening_address)]
     metrics: Option<String>,
+    /// Print the threads' stacks, take a checkpoint and exit with 124, once the program has been stuck this long
+    ///
+    /// It is stuck while it only waits or spins, reads and writes nothing, and has no child at work.
+    #[arg(long, value_name = "TIME", env = "TESSELLATE_STOP_IF_STUCK", value_parser = values::interval)]
+    stop_if_stuck: Option<Duration>,
     /// Show no progress line, even on a terminal
     ///
     /// This also leaves out the lines on what the job has, and on what it used.
@@ -78,7 +83,14 @@ pub struct ReportArguments {
 impl WatchingArguments {
     pub fn watching(&self) -> Watching {
         let (report, log, metrics) = (self.report.clone(), self.log.clone(), self.metrics.clone());
-        Watching { report, log, metrics, trace: self.trace.clone(), progress: !self.no_progress }
+        Watching {
+            report,
+            log,
+            metrics,
+            trace: self.trace.clone(),
+            progress: !self.no_progress,
+            stop_if_stuck: self.stop_if_stuck,
+        }
     }
 }
 

@@ -7,6 +7,7 @@
 //! Then node 0 is told to `Launch` the program.
 
 mod checkpoint;
+pub mod inspection;
 mod shortcuts;
 pub mod tree;
 
@@ -56,6 +57,7 @@ pub enum ToWorker {
     Place(u16),
     /// To be sent straight back, so that a slow node shows.
     Echo(tessellate_types::JobTime),
+    Inspect(inspection::Inquiry),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,6 +85,7 @@ pub enum ToLauncher {
     /// The saving of a cut has got no further for this long.
     SaveStalled(std::time::Duration),
     Echo(tessellate_types::JobTime),
+    Finding(inspection::Finding),
 }
 
 pub const HEARTBEAT: Duration = Duration::from_secs(1);

@@ -111,6 +111,9 @@ pub fn run(course: &mut Course, opened: Opened) -> Result<End> {
         _ => Err(error),
     });
     let has_exited = matches!(end, Ok(End::Exited(..)));
+    if let Ok(End::Exited(status, _)) = end {
+        crate::inspect::examine_end(&course.board, &job, status);
+    }
     if has_started {
         course.board.watch.note_files(job.origin.get());
         let figures = supervisor.finish(if has_exited { FIGURES_PATIENCE } else { FIGURES_HASTE });

@@ -21,6 +21,7 @@ use tessellate_origin::{CallKey, Origin};
 use tessellate_policy::slowness::Echoes;
 use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
 use tessellate_types::{NodeId, Segment, Tid, Usage};
+use tessellate_wire::inspection::Finding;
 use tessellate_wire::tree::{self, Answer, Beat, Down, Up};
 use tessellate_wire::{
     CallId, NodeReport, NodeStats, Progress, SavedPages, Step, ToLauncher, ToWorker,
@@ -82,6 +83,8 @@ pub struct LiveEpoch {
     pub post: Mutex<Option<Post>>,
     /// The longest that any node has said that its saving has stood still, since it was last taken.
     pub save_stall: Mutex<Duration>,
+    /// Whoever last looked into the program.
+    pub inspector: Mutex<Option<Sender<Finding>>>,
     /// Held while a checkpoint is confirmed, so that the end of the epoch does not overlap that.
     is_current: Mutex<bool>,
     leases: Mutex<Leases>,
@@ -103,6 +106,7 @@ impl LiveEpoch {
             wants_checkpoint: AtomicBool::new(false),
             post: Mutex::default(),
             save_stall: Mutex::default(),
+            inspector: Mutex::default(),
             is_current: Mutex::new(true),
             origin: OnceLock::new(),
             roster: Mutex::default(),
@@ -310,6 +314,7 @@ impl Handler for LiveEpoch {
             Ok(ToLauncher::Echo(sent)) => {
                 self.echoes.lock()[from.index()].add(self.mesh.now().since(sent))
             }
+            Ok(ToLauncher::Finding(it)) => _ = self.inspector.lock().as_ref().map(|to| to.send(it)),
             Ok(ToLauncher::Trace(batch)) => self.watch.trace.add_batch(from, &batch),
             Ok(ToLauncher::Tree(news)) => self.on_news(news),
             Ok(ToLauncher::Lost(peer, loss)) => {

@@ -1,6 +1,6 @@
 //! Acting on a signal: running its handler, returning from that, or dying.
 
-use tessellate_types::{Addr, Exception};
+use tessellate_types::{Addr, Exception, name_of_crash};
 
 use super::frame;
 use crate::calls::{Ending, Errand, ProcessCall, SigAction, SigInfo, SigSet, Taken};
@@ -85,7 +85,7 @@ fn deliver(
 ) -> SysResult<()> {
     let signal = info.signal;
     if !action.is_handler() {
-        return end_process(cx, Ending::Killed(signal));
+        return die(cx, signal, fault);
     }
     cx.end_unfinished_call(action.has_flag(libc::SA_RESTART));
     let mut mask_in_handler = cx.thread.signals.mask | action.mask;
@@ -95,10 +95,17 @@ fn deliver(
     cx.thread.signals.mask = cx.thread.signals.take_lasting_mask();
     match frame::push(cx, info, action, fault) {
         Ok(()) => cx.thread.signals.set_mask(mask_in_handler),
-        Err(_) if signal == libc::SIGSEGV => return end_process(cx, Ending::Killed(signal)),
+        Err(_) if signal == libc::SIGSEGV => return die(cx, signal, fault),
         Err(_) => deliver_fault(cx, BAD_FRAME)?,
     }
     Ok(())
+}
+
+fn die(cx: &mut Context, signal: i32, fault: Option<Exception>) -> SysResult<()> {
+    if !cx.thread.is_in_child() && name_of_crash(signal).is_some() {
+        cx.machine.note_crash(cx.thread, signal, fault);
+    }
+    end_process(cx, Ending::Killed(signal))
 }
 
 pub fn sigreturn(cx: &mut Context) -> SysResult {

@@ -5,6 +5,7 @@ mod bad_input;
 mod bank;
 mod capacity;
 mod control;
+mod debugging;
 mod doctor;
 mod failures;
 mod file_loans;

@@ -1,4 +1,4 @@
-//! A thread's traps, in the terms of the event trace.
+//! A thread's traps, in the terms of the event trace and of the figures.
 
 use tessellate_sys::{PageFault, Trap};
 use tessellate_trace::{self as trace, Event, Fault, Span};
@@ -30,4 +30,15 @@ fn call(memory: &Memory, thread: Tid, registers: &Registers) -> Span {
         let code = place(memory, Addr(registers.rip), stack);
         Event::Call { thread, number: registers.rax, code, stack }
     })
+}
+
+/// Whether a call with that number and result has read or written something.
+pub fn is_transfer(number: u64, result: u64) -> bool {
+    use libc::*;
+    let reads = [SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_getdents64];
+    let writes = [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2];
+    let others =
+        [SYS_recvfrom, SYS_recvmsg, SYS_sendto, SYS_sendmsg, SYS_sendfile, SYS_copy_file_range];
+    result as i64 > 0
+        && [&reads[..], &writes, &others].iter().any(|it| it.contains(&(number as i64)))
 }

@@ -52,6 +52,7 @@ struct Told {
     pages_sent: u64,
     useful_micros: u64,
     wasted_micros: u64,
+    transfers: u64,
     bytes: Vec<u64>,
     traffic_at: JobTime,
 }
@@ -93,6 +94,7 @@ impl Sampler {
         totals.pages_sent = gain(&mut told.pages_sent, stats.page_transfers.get());
         totals.useful_micros = gain(&mut told.useful_micros, stats.useful_micros.get());
         totals.wasted_micros = gain(&mut told.wasted_micros, stats.wasted_micros.get());
+        totals.transfers = gain(&mut told.transfers, stats.transfers.get());
         let mut traffic = Vec::new();
         if now.since(told.traffic_at) >= traffic_period {
             told.traffic_at = now;

@@ -25,6 +25,7 @@ pub struct ThreadHandle {
     pub is_staying: AtomicBool,
     /// Where such a thread was to go back to, when it last stopped.
     pub home: Mutex<Option<NodeId>>,
+    pub owes_portrait: AtomicBool,
     kicker: Kicker,
     moves: u64,
     destination: Mutex<Option<NodeId>>,
@@ -60,6 +61,7 @@ impl ThreadHandle {
             placed_by_hand: placed_by_hand.into(),
             is_staying: false.into(),
             home: Mutex::new(None),
+            owes_portrait: false.into(),
             kicker,
             moves,
             destination,

@@ -3,6 +3,7 @@
 
 mod fork;
 mod handle;
+mod remains;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -26,6 +27,7 @@ pub struct ThreadTable {
     state: Mutex<State>,
     may_run: Condvar,
     fewer_running: Condvar,
+    pub remains: Mutex<remains::Remains>,
 }
 
 #[derive(Default)]
@@ -74,7 +76,8 @@ struct Fork {
 impl ThreadTable {
     pub fn new(link: &'static Link) -> ThreadTable {
         let state = Mutex::new(State { sent: vec![0; link.plan.nodes.into()], ..State::default() });
-        ThreadTable { link, state, may_run: Condvar::new(), fewer_running: Condvar::new() }
+        let (may_run, fewer_running, remains) = Default::default();
+        ThreadTable { link, state, may_run, fewer_running, remains }
     }
 
     /// Called before the sender can park or leave, so that a stop accounts for every thread.
