@@ -23,7 +23,6 @@
 //! | `outlay` | Time that goes on first copies is not held against a trial |
 //! | `shortfall` | Nor is the loss of a long phase that is ending |
 //! | `sites` | A team of threads starts where the last from its call site should have |
-//! | `search` | A spread job that leaves most cores idle is tried on fewer nodes |
 //! | `leveller` | Threads are evened out within a layout, and each move is charged for |
 //! | `solo` | A serial stretch of a spread job is sent the small blocks of the other nodes |
 //! | `roaming` | A lone thread goes to its data |
@@ -40,7 +39,6 @@ mod room;
 mod sample;
 mod scouts;
 mod script;
-mod search;
 mod shortfall;
 mod sites;
 mod solo;

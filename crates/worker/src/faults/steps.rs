@@ -9,7 +9,7 @@ use tessellate_protocol::coherence::Goal;
 use tessellate_sys::PageFault;
 use tessellate_types::{Access, Addr, Backing, Region, Registers, Span};
 
-use super::{Faults, Miss, Wait, direct, is_load_from_private_file, leaps, split};
+use super::{Faults, Miss, Wait, direct, is_load_from_private_file, split};
 use crate::prefetch::FaultPlan;
 
 /// How many bytes of code on either side of a faulting instruction are looked at.
@@ -113,13 +113,6 @@ pub fn join_cohort(faults: &mut Faults, registers: &Registers, fetched: &Fetched
     let Fetched { ref plan, waited, is_fought, is_first_touch, .. } = *fetched;
     if plan.strides && !is_fought && !is_first_touch {
         faults.member.on_miss(Addr(registers.rip), waited, plan.is_in_step);
-    }
-}
-
-pub fn leap(faults: &mut Faults, registers: &Registers, Fetched { fault, plan, .. }: &Fetched) {
-    if !plan.is_scan() && faults.parts.link.plan.shortcuts.read_ahead {
-        let targets = faults.leaps.on_miss(Addr(registers.rip), fault.addr);
-        leaps::fetch(faults.parts.memory, targets, plan.need.goal);
     }
 }
 

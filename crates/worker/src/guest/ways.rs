@@ -29,7 +29,7 @@ const WAYS: &[Way] = &[
 ];
 
 /// These follow, in this order, if the thread had to wait for its whole page.
-const AFTER_A_WAIT: &[steps::Lesson] = &[steps::join_cohort, steps::leap, steps::weigh_split];
+const AFTER_A_WAIT: &[steps::Lesson] = &[steps::join_cohort, steps::weigh_split];
 
 type Way = fn(&mut Guest, &mut Fault, Rest) -> Result<Served, Miss>;
 

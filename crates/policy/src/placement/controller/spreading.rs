@@ -34,7 +34,7 @@ impl Controller {
         let threads = if self.width > 1 { threads.max(all.busy.into()) } else { threads };
         let is_crowded =
             if self.width > 1 { threads > cores + 1.0 } else { threads >= WORTHWHILE * cores };
-        if !is_crowded || self.search.has_narrowed(self.setting) {
+        if !is_crowded {
             return None;
         }
         let is_enough = |&width: &usize| self.cores(width) + 1.0 >= threads.max(all.busy.into());

@@ -389,22 +389,6 @@ fn a_team_starts_where_the_last_from_its_site_should_have() {
 }
 
 #[test]
-fn a_quarter_of_the_nodes_is_kept_only_if_it_is_faster() {
-    let held_up = Phase { threads: 1024.0, repeats: true, seconds: 2000.0, ..COMPUTE };
-    let run = |on_eight: f64| {
-        let (mut job, mut narrow_ticks) = (Job::on(32), 0);
-        for _ in 0..30_000 {
-            let efficiency = if job.width == 8 { on_eight } else { 0.02 };
-            job.run(Phase { efficiency, seconds: 1e-6, ..held_up });
-            narrow_ticks += u32::from(job.width == 8);
-        }
-        assert!(job.widths.starts_with(&[32, 8, 32]), "{:?}", job.widths);
-        f64::from(narrow_ticks) / 30_000.0
-    };
-    assert!(run(0.04) > 0.75 && run(0.02) < 0.05);
-}
-
-#[test]
 fn threads_in_calls_are_spread_only_while_they_load_a_large_heap() {
     for (owned_bytes, is_growing, width) in
         [(GIB, true, None), (5 * GIB, false, None), (5 * GIB, true, Some(4))]
