@@ -39,6 +39,9 @@ const HEAVY_TRAFFIC: f64 = 1000.0;
 const LEAST_TRAFFIC: f64 = 2.0;
 const OCCUPIED: f64 = 0.5;
 
+/// To drain a node, all pages are saved and loaded again. On machines that has gone at this many bytes a second for each.
+const RESTART_RATE: f64 = 100e6;
+
 /// For trying without a node. One good window of nine is enough, but no two are alike, so it must be clearly quicker.
 pub const TERMS: Terms = Terms {
     warm_up: Duration::ZERO,
@@ -86,8 +89,22 @@ pub struct Finding {
     /// Of the whole job.
     pub progress: Progress,
     pub window: Duration,
-    /// Each with how late it was, and how late the others.
-    pub slow: Vec<(NodeId, Duration, Duration)>,
+    pub slow: Vec<Slow>,
+}
+
+pub struct Slow {
+    pub node: NodeId,
+    pub lateness: Duration,
+    /// That of the others.
+    pub usual: Duration,
+    /// What the job has lost since it became late.
+    pub loss: Duration,
+}
+
+/// How long it would take to drain a node and take it back, if the fullest holds so much. A try waits until the
+/// node has cost as much, so it at worst doubles the loss.
+pub fn cost_of_a_try(fullest_bytes: u64) -> Duration {
+    Duration::from_secs_f64(2.0 * fullest_bytes as f64 / RESTART_RATE)
 }
 
 /// For one epoch.
@@ -102,6 +119,7 @@ struct Case {
     late_windows: u32,
     /// The job's pace in the last two windows before those. The lateness may have begun in the last.
     former_paces: [f64; 2],
+    loss: Duration,
 }
 
 impl Case {
@@ -110,8 +128,14 @@ impl Case {
         self.late_windows = if is_late { self.late_windows + 1 } else { self.late_windows * 2 / 3 };
         if self.late_windows == 0 {
             self.former_paces = [self.former_paces[1], pace];
+            self.loss = Duration::ZERO;
         }
-        let needed = match self.former_paces[0].max(self.former_paces[1]) {
+        let former = self.former_paces[0].max(self.former_paces[1]);
+        if is_late {
+            // It is taken to cost at least what a try must gain.
+            self.loss += WINDOW.mul_f64(1.0 - (pace / former).min(1.0 / TERMS.worthwhile));
+        }
+        let needed = match former {
             0.0 => WINDOWS_FROM_THE_START,
             former if pace < former * SLOWED => WINDOWS_AFTER_SLOWING,
             _ => WINDOWS_AT_FULL_PACE,
@@ -162,7 +186,8 @@ impl Gauge {
                 && others().next().is_some()
                 && median(others().map(|it| it.useful)) < UNHINDERED;
             if self.cases[index].add(is_late, pace) {
-                slow.push((NodeId(index as u16), own.lateness, usual));
+                let (node, loss) = (NodeId(index as u16), self.cases[index].loss);
+                slow.push(Slow { node, lateness: own.lateness, usual, loss });
             }
         }
         self.before = now;
@@ -228,7 +253,7 @@ mod tests {
                 readings[other].totals.wasted_micros += (100 - others.1) * 100_000;
             }
             let slow = gauge.judge(readings.clone(), WINDOW).slow;
-            slow.iter().inspect(|it| assert_eq!(it.0, NodeId(2))).count() > 0
+            slow.iter().inspect(|it| assert_eq!(it.node, NodeId(2))).count() > 0
         })
     }
 
@@ -239,6 +264,18 @@ mod tests {
         assert_eq!(after((LAGGING, WAITING)), Some(11));
         assert_eq!(after((WAITING, WAITING)), Some(60));
         assert_eq!(found(&[(WORKING, WORKING), (LAGGING, WAITING)].repeat(50)), None);
+    }
+
+    #[test]
+    fn a_large_heap_is_restarted_only_once_the_node_has_cost_as_much() {
+        let windows_until_due = |former: f64, pace: f64, bytes: u64| {
+            let mut case = Case::default();
+            case.add(false, former);
+            (1..).find(|_| case.add(true, pace) && case.loss >= cost_of_a_try(bytes)).unwrap()
+        };
+        assert_eq!([1 << 20, 8_100_000_000].map(|it| windows_until_due(10.0, 5.0, it)), [6, 33]);
+        assert_eq!([1 << 20, 8_100_000_000].map(|it| windows_until_due(0.0, 5.0, it)), [12, 98]);
+        assert_eq!(windows_until_due(0.0, 0.0, 1 << 20), 12);
     }
 
     #[test]

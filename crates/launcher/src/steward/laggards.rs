@@ -1,10 +1,10 @@
 //! Drains a slow node, and takes it back unless the job turns out to be quicker without it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use tessellate_policy::slowness::{Finding, Gauge, Reading, TERMS};
+use tessellate_policy::slowness::{Finding, Gauge, Reading, Slow, TERMS, cost_of_a_try};
 use tessellate_policy::trial::{Setting, Standing, Trial};
 use tessellate_types::JobTime;
 
@@ -24,6 +24,8 @@ pub struct Laggards {
     suspect: Option<Suspect>,
     /// Until when.
     reprieved: BTreeMap<Name, Instant>,
+    /// Those that the user knows to be slow, and not yet worth a try.
+    borne: BTreeSet<Name>,
 }
 
 struct Suspect {
@@ -59,9 +61,10 @@ impl Laggards {
         members: &[Name],
     ) {
         self.reprieved.retain(|_, until| Instant::now() < *until);
-        let named = slow.into_iter().map(|(node, own, usual)| (&members[node.index()], own, usual));
-        let worst = named.filter(|it| !self.reprieved.contains_key(it.0)).max_by_key(|it| it.1);
-        let Some((name, own, usual)) = worst else { return };
+        let named = slow.into_iter().map(|it| (&members[it.node.index()], it));
+        let worst =
+            named.filter(|it| !self.reprieved.contains_key(it.0)).max_by_key(|it| it.1.lateness);
+        let Some((name, Slow { lateness: own, usual, loss, .. })) = worst else { return };
         let text = format!(
             "{} is slow: it answers in {own:.0?} though it is not busy, and the others in {usual:.0?}",
             pool.label(name)
@@ -71,6 +74,17 @@ impl Laggards {
             self.reprieved.insert(name.clone(), Instant::now() + REPRIEVE);
             return;
         }
+        let nodes = board.watch.history.lock().nodes();
+        let cost = cost_of_a_try(nodes.iter().map(|it| it.guest_bytes).max().unwrap_or(0));
+        if loss < cost {
+            if self.borne.insert(name.clone()) {
+                warn_user(&format!(
+                    "{text}; it stays until it has cost the {cost:.0?} that trying without it would"
+                ));
+            }
+            return;
+        }
+        self.borne.remove(name);
         warn_user(&format!("{text}; trying without it"));
         pool.note_slowness(name);
         let drain = Some(super::leavers::drain(pool, board, members, vec![name.clone()]).1);
