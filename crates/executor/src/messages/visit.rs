@@ -30,6 +30,23 @@ pub enum VisitEnd {
     Summons(Summons, u32),
 }
 
+impl VisitEnd {
+    /// For the trace.
+    pub fn name(&self) -> &'static str {
+        match self {
+            VisitEnd::Done(it) if it.is_bystander => "visit done: a bystander",
+            VisitEnd::Done(it) if it.is_dense => "visit done: in a tight loop",
+            VisitEnd::Done(it) if it.came_for_lock => "visit done: a section",
+            VisitEnd::Done(_) => "visit done: no section",
+            VisitEnd::Elsewhere => "visit undone: elsewhere",
+            VisitEnd::Lacks(..) => "visit undone: lacked a page",
+            VisitEnd::CalledBack => "visit undone: called back",
+            VisitEnd::Unsuitable => "visit undone: unsuitable",
+            VisitEnd::Summons(..) => "visit undone: summoned",
+        }
+    }
+}
+
 /// The thread is to come in person. So are all that miss at that lock `until` then.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Summons {
