@@ -52,6 +52,8 @@ pub struct Splitter {
     terms: Mutex<BTreeMap<Page, JobTime>>,
     /// Split by guest threads, and not yet given a term.
     without_terms: Mutex<Vec<Page>>,
+    /// Joined for a cut, and to be split again after it.
+    interrupted: Mutex<Vec<Page>>,
     pub walkers: Mutex<Walkers>,
 }
 
@@ -68,6 +70,7 @@ impl Splitter {
             suggestions,
             terms,
             without_terms,
+            interrupted: Mutex::default(),
             walkers,
             stripes: Mutex::default(),
         }
@@ -332,7 +335,12 @@ impl Splitter {
     pub fn join_all(&self, mailbox: &Mailbox) -> bool {
         let mut terms = self.terms.lock();
         terms.clear();
-        let mut joins = Vec::from_iter(self.memory.owned_markers().into_iter().map(Join));
+        let (pages, now) = (self.memory.owned_markers(), self.link.now());
+        let lasting = Vec::from_iter(pages.iter().filter(|&&page| {
+            self.memory.shard(page.extent()).policy.splitting.outlasts_cut(page, now)
+        }));
+        self.interrupted.lock().extend(lasting);
+        let mut joins = Vec::from_iter(pages.into_iter().map(Join));
         let had_none = joins.is_empty();
         let converter = Converter { memory: self.memory, mailbox, patience: Patience::UntilDone };
         converter.prepare(&mut joins);
@@ -340,6 +348,12 @@ impl Splitter {
             .into_iter()
             .for_each(|it| _ = converter.convert(it).expect("it cannot be interrupted"));
         had_none
+    }
+
+    /// After a cut, once offers are accepted again.
+    pub fn resume(&self) {
+        let pages = std::mem::take(&mut *self.interrupted.lock());
+        pages.into_iter().for_each(|page| self.suggest(Split(page)));
     }
 }
 

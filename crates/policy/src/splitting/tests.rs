@@ -191,3 +191,15 @@ fn a_mutex_is_truly_shared_if_what_follows_it_has_changed() {
     });
     assert_eq!(verdicts, [false, true, true].map(Some));
 }
+
+#[test]
+fn no_queue_and_no_cut_ends_the_split_of_a_visited_page() {
+    let mut node = Node::new();
+    node.fight_and_split();
+    assert!(!node.policy.outlasts_cut(PAGE, node.now));
+    node.policy.on_visit(PAGE, node.now);
+    assert_eq!(node.wait(PARTS, 1000 * MS), None);
+    assert!(node.policy.outlasts_cut(PAGE, node.now));
+    node.now = node.now + MEMORY;
+    assert!(node.wait(PARTS, 1000 * MS).is_some());
+}
