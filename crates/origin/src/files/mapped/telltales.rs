@@ -7,7 +7,10 @@ use elf::abi;
 use elf::endian::LittleEndian;
 use elf::file::{Class, FileHeader, parse_ident};
 use elf::section::{SectionHeader, SectionHeaderTable};
-use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic};
+use iced_x86::{
+    Decoder, DecoderOptions, FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess,
+    Register,
+};
 use memchr::memmem;
 use tessellate_types::{LONGEST_INSTRUCTION, Telltales};
 
@@ -75,14 +78,33 @@ fn of_code(code: &[u8], from: usize) -> Telltales {
         let starts = at.checked_sub(RUN_UP).map_or(0..1, |it| it..it + LONGEST_INSTRUCTION);
         starts.into_iter().any(|start| {
             let decoder = Decoder::with_ip(64, &code[start..], start as u64, DecoderOptions::NONE);
-            let found = decoder.into_iter().find(|it| it.next_ip() > at as u64);
-            found.is_some_and(|it| test(&it))
+            let mut rest = decoder.into_iter().skip_while(|it| it.next_ip() <= at as u64);
+            let found = rest.next().filter(test);
+            found.is_some_and(|it| it.mnemonic() != Mnemonic::Rdtsc || !drops_high_half(rest))
         })
     };
     let found = WANTED.into_iter().filter(|&(test, bytes, _)| {
         memmem::find_iter(code, bytes).any(|at| at >= from && is_at(at, test))
     });
     found.map(|it| it.2).collect()
+}
+
+/// Whether the code after an `rdtsc` overwrites `rdx` unread. The low half wraps within two seconds,
+/// and a thread may be kept waiting as long, so natively too it can have any value at any reading.
+fn drops_high_half(after: impl Iterator<Item = Instruction>) -> bool {
+    let mut factory = InstructionInfoFactory::new();
+    for instruction in after.take(8).take_while(|it| it.flow_control() == FlowControl::Next) {
+        let used = factory.info(&instruction).used_registers().iter();
+        let uses = Vec::from_iter(used.filter(|it| it.register().full_register() == Register::RDX));
+        if !uses.is_empty() {
+            // A bit scan of zero leaves its register as it was.
+            return !matches!(instruction.mnemonic(), Mnemonic::Bsf | Mnemonic::Bsr)
+                && uses
+                    .iter()
+                    .all(|it| it.access() == OpAccess::Write && it.register().size() >= 4);
+        }
+    }
+    false
 }
 
 fn names_vsyscall(instruction: &Instruction) -> bool {
@@ -114,5 +136,23 @@ mod tests {
         assert_eq!(after_nops(b"\xb8\x00\x08\x60\xff"), Telltales::default());
         // An operand of `mov`, and `rdseed`.
         assert_eq!(after_nops(b"\xb8\x0f\x31\x00\x00\x0f\xc7\xf8"), Telltales::default());
+    }
+
+    #[test]
+    fn a_reading_counts_unless_its_high_half_is_surely_dropped() {
+        let counts =
+            |after: &[u8]| of_code(&[b"\x0f\x31", after].concat(), 0).has(Telltales::RDTSC);
+        // mov edx, 1; and then mov esi, eax before xor edx, edx.
+        assert!(!counts(b"\xba\x01\0\0\0") && !counts(b"\x89\xc6\x31\xd2"));
+        // shl rdx, 32; mov dl, 1; cmove edx, eax; mov edx, [rdx]; bsf edx, eax.
+        for reader in
+            [&b"\x48\xc1\xe2\x20"[..], b"\xb2\x01", b"\x0f\x44\xd0", b"\x8b\x12", b"\x0f\xbc\xd0"]
+        {
+            assert!(counts(reader), "{reader:x?}");
+        }
+        // ret, je and syscall may lead to a reader, whatever follows them.
+        for turn in [&b"\xc3"[..], b"\x74\x10", b"\x0f\x05"] {
+            assert!(counts(&[turn, b"\x31\xd2"].concat()), "{turn:x?}");
+        }
     }
 }
