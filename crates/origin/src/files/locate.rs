@@ -6,13 +6,15 @@
 use std::time::{Duration, SystemTime};
 
 use tessellate_hostfs::Kind;
+use tessellate_hostfs::disk::may_be_remote;
 use tessellate_linux::calls::{FileReply, Located, Position};
+use tessellate_protocol::loan::Place;
 use tessellate_sys::file_version;
-use tessellate_types::{FileVersion, Volume};
+use tessellate_types::{FileVersion, NodeId, Volume};
 
-use super::Description;
 use super::read::{Claim, read_once, span};
 use super::request::{Outcome, Request};
+use super::{Description, Files};
 
 /// A smaller read costs less than opening the file again.
 const LEAST_BYTES: u64 = 128 << 10;
@@ -29,24 +31,40 @@ fn is_settled(version: &FileVersion, now: SystemTime) -> bool {
         || now.duration_since(SystemTime::UNIX_EPOCH).is_ok_and(is_old)
 }
 
-impl Request<'_> {
-    pub fn locate(&self, file: &Description, at: Position, len: u64) -> Option<Located> {
-        let may_try = len >= LEAST_BYTES
-            && matches!((file.kind, at), (Kind::Regular(_), Position::Current | Position::At(_)))
-            && self.files.loans.post.get().is_some()
-            && file.made_up.is_none()
-            && self.files.mapped.shared(file.kind).is_none()
-            && !file.hidden_from.lock().contains(&self.node);
+impl Files {
+    /// `None` unless the node may see the file, and that has `least` bytes from `at` on.
+    pub fn place_of(
+        &self,
+        file: &Description,
+        node: NodeId,
+        at: Position,
+        least: u64,
+    ) -> Option<Place> {
+        let may_try =
+            matches!((file.kind, at), (Kind::Regular(_), Position::Current | Position::At(_)))
+                && self.loans.post.get().is_some()
+                && file.made_up.is_none()
+                && self.mapped.shared(file.kind).is_none()
+                && !file.hidden_from.lock().contains(&node);
         let version = may_try.then(|| file_version(file))??;
         let start = span(file, at, 0).ok()?.start;
-        let len = len.min(version.len.saturating_sub(start));
-        if len < LEAST_BYTES || !is_settled(&version, SystemTime::now()) {
+        if version.len.saturating_sub(start) < least || !is_settled(&version, SystemTime::now()) {
             return None;
         }
         let path = file.path().ok()?.into();
         // This also shows that the descriptor may be read.
         let sample = read_once(file, Position::At(start), SAMPLE_BYTES).ok()?.into();
-        Some(Located { path, version, range: start..start + len, sample })
+        Some(Place { path, version, sample: (start, sample), is_on_disk: !may_be_remote(file) })
+    }
+}
+
+impl Request<'_> {
+    pub fn locate(&self, file: &Description, at: Position, len: u64) -> Option<Located> {
+        let place = || self.files.place_of(file, self.node, at, LEAST_BYTES);
+        let Place { path, version, sample: (start, sample), .. } =
+            (len >= LEAST_BYTES).then(place)??;
+        let range = start..start + len.min(version.len - start);
+        Some(Located { path, version, range, sample })
     }
 
     pub fn claim_located(&self, claim: Claim, located: Located) -> Outcome {
@@ -66,7 +84,10 @@ impl Request<'_> {
             claim.file.hidden_from.lock().insert(self.node);
             self.will_use(&claim.file)?;
         }
-        self.read_claimed(claim)
+        let (file, earned) = (claim.file.clone(), claim.has_earned_loan);
+        let reply = self.read_claimed(claim)?;
+        earned.inspect(|&fd| self.offer_earned_loan(fd, &file));
+        Ok(reply)
     }
 }
 

@@ -22,6 +22,8 @@ use super::request::{DONE, Outcome, Request};
 pub struct Claim {
     pub file: Arc<Description>,
     pub left: Range<u64>,
+    /// The descriptor is to be lent once this has ended.
+    pub has_earned_loan: Option<Fd>,
     moved_offset: bool,
     _turn: Turn,
 }
@@ -34,7 +36,13 @@ impl Claim {
             _ => seek(&file, SeekFrom::Current(len as i64))?.saturating_sub(len),
         };
         let left = start..start.saturating_add(len);
-        Ok(Claim { file, left, moved_offset: at == Position::Current, _turn: turn })
+        Ok(Claim {
+            file,
+            left,
+            has_earned_loan: None,
+            moved_offset: at == Position::Current,
+            _turn: turn,
+        })
     }
 }
 

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::sync::Arc;
 
 use super::asking::Asking;
 use super::read_ahead::ReadAhead;
 use super::write_behind::WriteBehind;
-use super::{Descriptor, Terms, ToBorrower, ToLender};
+use super::{Descriptor, Place, Plan, Terms, ToBorrower, ToLender};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Attempt<T> {
@@ -38,11 +39,16 @@ pub struct Borrower {
 
 struct Reading {
     offset: u64,
-    ahead: ReadAhead,
+    source: Source,
     calls: u64,
     awaits_answer: bool,
     /// It serves no more calls.
     is_ending: bool,
+}
+
+enum Source {
+    Ahead(ReadAhead),
+    InPlace(Arc<Place>),
 }
 
 impl Borrower {
@@ -53,7 +59,8 @@ impl Borrower {
 
     /// At the offset, unless `at` says otherwise. It is never short.
     pub fn read(&mut self, file: Descriptor, at: Option<u64>, len: usize) -> Attempt<Vec<u8>> {
-        self.attempt(file, |Reading { offset, ahead, .. }| {
+        self.attempt(file, |Reading { offset, source, .. }| {
+            let Source::Ahead(ahead) = source else { return Attempt::Forward };
             if !ahead.expects(at.unwrap_or(*offset), len) {
                 return Attempt::Forward;
             }
@@ -67,10 +74,39 @@ impl Borrower {
         })
     }
 
+    /// For the same read, if the file is lent in place and has all of those bytes.
+    pub fn plan(&self, file: Descriptor, at: Option<u64>, len: usize) -> Option<Plan> {
+        let loan = self.reading.get(&file).filter(|loan| !loan.is_ending)?;
+        let Source::InPlace(place) = &loan.source else { return None };
+        let start = at.unwrap_or(loan.offset);
+        let end = start.checked_add(len as u64).filter(|&end| end <= place.version.len)?;
+        let plan = || Plan { place: place.clone(), range: start..end, moves_offset: at.is_none() };
+        (1..=self.largest_piece).contains(&len).then(plan)
+    }
+
+    /// Serves the read with the bytes that were found since the plan was made, if they still will do.
+    pub fn commit(&mut self, file: Descriptor, plan: &Plan) -> Attempt<()> {
+        self.attempt(file, |Reading { offset, source, .. }| {
+            let is_same_loan =
+                matches!(source, Source::InPlace(it) if Arc::ptr_eq(it, &plan.place));
+            if !is_same_loan || plan.moves_offset && *offset != plan.range.start {
+                return Attempt::Forward;
+            }
+            if plan.moves_offset {
+                *offset = plan.range.end;
+            }
+            Attempt::Served(())
+        })
+    }
+
     /// `to` is given the offset. Only the real file can judge a place beyond what has been read.
     pub fn seek(&mut self, file: Descriptor, to: impl FnOnce(u64) -> Option<u64>) -> Attempt<u64> {
-        self.attempt(file, |Reading { offset, ahead, .. }| {
-            let Some(new) = to(*offset).filter(|new| new <= ahead.reach().end()) else {
+        self.attempt(file, |Reading { offset, source, .. }| {
+            let known = match source {
+                Source::Ahead(ahead) => *ahead.reach().end(),
+                Source::InPlace(place) => place.version.len,
+            };
+            let Some(new) = to(*offset).filter(|&new| new <= known) else {
                 return Attempt::Forward;
             };
             *offset = new;
@@ -114,7 +150,8 @@ impl Borrower {
             ToBorrower::Fetched(piece) => {
                 let loan = self.reading.get_mut(&file).expect("a loan outlasts its request");
                 assert!(mem::take(&mut loan.awaits_answer), "an answer to no request");
-                loan.ahead.add(piece.into_vec());
+                let Source::Ahead(ahead) = &mut loan.source else { unreachable!("it has fetched") };
+                ahead.add(piece.into_vec());
             }
         }
     }
@@ -132,15 +169,21 @@ impl Borrower {
             let Reading { offset, calls, .. } = self.reading.remove(&file)?;
             return Some(ToLender::Return { offset: Some(offset), calls });
         }
-        let (from, len) = loan.ahead.next_piece()?;
+        let Source::Ahead(ahead) = &mut loan.source else { return None };
+        let (from, len) = ahead.next_piece()?;
         loan.awaits_answer = true;
         Some(ToLender::Fetch { from, len })
     }
 
     fn accept(&mut self, file: Descriptor, terms: Terms) {
-        let Terms::Reading { offset, next } = terms else { return self.writing.accept(file) };
-        let ahead = ReadAhead::new(next, self.largest_piece);
-        let loan = Reading { offset, ahead, calls: 0, awaits_answer: false, is_ending: false };
+        let (offset, source) = match terms {
+            Terms::Reading { offset, next } => {
+                (offset, Source::Ahead(ReadAhead::new(next, self.largest_piece)))
+            }
+            Terms::InPlace { offset, place } => (offset, Source::InPlace(place.into())),
+            Terms::Writing => return self.writing.accept(file),
+        };
+        let loan = Reading { offset, source, calls: 0, awaits_answer: false, is_ending: false };
         assert!(self.reading.insert(file, loan).is_none(), "{file:?} was lent twice");
     }
 

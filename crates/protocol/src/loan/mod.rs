@@ -5,6 +5,7 @@
 //!
 //! - A loan for **reading** makes the node the authority for the offset, and lets it read ahead.
 //!   Each byte is served once, and the end of the file never: that is asked of the real file.
+//!   A node that sees the file reads it [in place](Place) instead, as each call comes.
 //! - A loan for **writing** lets the node answer a `write` first and store its bytes later. All
 //!   such loans are with one node, which keeps one queue. So writes land in order, across files too.
 //!
@@ -21,6 +22,7 @@
 
 mod asking;
 mod borrower;
+mod in_place;
 mod lender;
 mod read_ahead;
 #[cfg(test)]
@@ -28,6 +30,7 @@ mod tests;
 mod write_behind;
 
 pub use borrower::{Attempt, Borrower};
+pub use in_place::{Place, Plan};
 pub use lender::{ExclusionId, Lender, Loan, Pledge, Scope};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -39,14 +42,28 @@ pub struct Descriptor {
     pub number: i32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Terms {
     /// The next read is expected at `next`, which is in the file. `pread` makes the two differ.
     Reading {
         offset: u64,
         next: u64,
     },
+    InPlace {
+        offset: u64,
+        place: Box<Place>,
+    },
     Writing,
+}
+
+impl Terms {
+    /// If that is lent.
+    pub fn offset(&self) -> Option<u64> {
+        match *self {
+            Terms::Reading { offset, .. } | Terms::InPlace { offset, .. } => Some(offset),
+            Terms::Writing => None,
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

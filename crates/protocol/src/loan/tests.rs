@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tessellate_types::{NodeId, Tid};
+use tessellate_types::{FileVersion, NodeId, Tid, Volume};
 
 use super::*;
 
@@ -84,6 +84,8 @@ struct Pending {
 
 enum Stage {
     AtNode,
+    /// It is reading in place, and may have the bytes.
+    Planned(Plan, Option<Vec<u8>>),
     Sent,
     Exclusioned(ExclusionId, Scope),
 }
@@ -106,6 +108,8 @@ struct World {
     /// How many times rarer it is that something breaks the fashion. Loans then last longer.
     calm: u32,
     served_on_loan: u64,
+    lends_in_place: bool,
+    read_in_place: u64,
 }
 
 fn descriptor(number: usize) -> Descriptor {
@@ -137,6 +141,8 @@ impl World {
             fashion: (0, 0, false),
             calm: 1,
             served_on_loan: 0,
+            lends_in_place: false,
+            read_in_place: 0,
         }
     }
 
@@ -216,7 +222,17 @@ impl World {
     }
 
     fn advance(&mut self, mut pending: Pending) -> Option<Pending> {
+        if let Stage::Planned(plan, bytes @ None) = &mut pending.stage {
+            let rest = self.real.bytes.iter().skip(plan.range.start as usize);
+            *bytes = Some(rest.take(plan.range.clone().count()).copied().collect());
+            return Some(pending);
+        }
         let Pending { node, number, ref call, ref stage } = pending;
+        if let (Stage::AtNode, &Call::Read(at, len)) = (stage, call)
+            && let Some(plan) = self.borrowers[node].plan(descriptor(number), at, len)
+        {
+            return Some(Pending { stage: Stage::Planned(plan, None), ..pending });
+        }
         let description = self.real.descriptions[number];
         pending.stage = match stage {
             Stage::AtNode => match self.try_on_loan(node, descriptor(number), call) {
@@ -228,6 +244,17 @@ impl World {
                 Attempt::Wait => Stage::AtNode,
                 Attempt::Forward => Stage::Sent,
             },
+            Stage::Planned(plan, bytes) => {
+                let attempt = self.borrowers[node].commit(descriptor(number), plan);
+                self.poll(node, descriptor(number));
+                if attempt == Attempt::Served(()) {
+                    let answer = Answer::Bytes(bytes.clone().unwrap());
+                    assert_eq!(answer, self.model.serve(number, call), "{call:?} in place");
+                    self.read_in_place += 1;
+                    return None;
+                }
+                Stage::Sent
+            }
             Stage::Sent => {
                 let scope = match call {
                     Call::Write(_) => Scope::Change(inode(number)),
@@ -274,11 +301,34 @@ impl World {
         let offset = self.real.offsets[description];
         let lends = self.lender.may_lend(NodeId(node as u16), &pledge) && self.rng.random();
         if lends {
-            let terms =
-                if writes { Terms::Writing } else { Terms::Reading { offset, next: offset } };
+            let terms = match writes {
+                true => Terms::Writing,
+                _ if self.lends_in_place && self.rng.random_ratio(3, 4) => {
+                    Terms::InPlace { offset, place: self.place().into() }
+                }
+                _ => Terms::Reading { offset, next: offset },
+            };
             self.lender.lend(NodeId(node as u16), pledge, terms, ());
         }
         lends
+    }
+
+    fn place(&self) -> Place {
+        let (volume, len) = (Volume::Network { kind: 0 }, self.real.bytes.len() as u64);
+        let version = FileVersion { volume, inode: 0, len, changed: 0 };
+        Place { path: Vec::new().into(), version, sample: Default::default(), is_on_disk: false }
+    }
+
+    fn run(&mut self) {
+        (0..5000).for_each(|_| self.step(true));
+        self.calm = 5;
+        (0..2000).for_each(|_| self.step(true));
+        (0..1000).for_each(|_| self.step(false));
+        assert!(self.threads.iter().all(Option::is_none), "a call is stuck");
+        self.lender.impose(Scope::Everything);
+        (0..300).for_each(|_| self.step(false));
+        assert!(self.lender.is_clear(&Scope::Everything), "a loan is stuck");
+        assert_eq!(self.real, self.model);
     }
 
     fn deliver(&mut self, node: usize, file: Descriptor, message: ToBorrower) {
@@ -329,19 +379,23 @@ fn loans_cannot_be_told_from_one_kernel() {
     for seed in 0..4000 {
         println!("seed {seed}");
         let mut world = World::new(seed);
-        (0..5000).for_each(|_| world.step(true));
-        world.calm = 5;
-        (0..2000).for_each(|_| world.step(true));
-        (0..1000).for_each(|_| world.step(false));
-        assert!(world.threads.iter().all(Option::is_none), "a call is stuck");
-        world.lender.impose(Scope::Everything);
-        (0..300).for_each(|_| world.step(false));
-        assert!(world.lender.is_clear(&Scope::Everything), "a loan is stuck");
-        assert_eq!(world.real, world.model);
+        world.run();
         served_on_loan += world.served_on_loan;
         lent_on_request += world.lent_on_request;
     }
     println!("{served_on_loan} calls were served on loan");
     assert!(lent_on_request > 1000, "only {lent_on_request} loans were made on request");
     assert!(served_on_loan > 200_000, "only {served_on_loan} calls were served on loan");
+}
+
+#[test]
+fn nor_can_reads_in_place() {
+    let mut read_in_place = 0;
+    for seed in 4000..8000 {
+        println!("seed {seed}");
+        let mut world = World { lends_in_place: true, ..World::new(seed) };
+        world.run();
+        read_in_place += world.read_in_place;
+    }
+    assert!(read_in_place > 10_000, "only {read_in_place} reads were made in place");
 }

@@ -137,6 +137,24 @@ fn a_node_reads_input_itself_only_if_the_name_leads_to_the_same_file() {
     }
 }
 
+/// The job waits in its read of a pipe while another process changes the bytes that it will read next.
+#[test]
+fn a_file_that_is_read_in_large_pieces_is_lent_in_place_and_shows_a_change() {
+    let job = r#"open F, "in"; sysread F, $piece, 131072 for 1..300; mkdir "begun"; <STDIN>;
+                 sysread F, $piece, 131072; print substr $piece, 0, 4"#;
+    let outcome = shell(&format!(
+        "head -c 50000000 /dev/zero > in; sync in; sleep .1
+         {{ until [ -d begun ]; do sleep .01; done
+            printf news | dd of=in bs=131072 seek=300 conv=notrunc status=none; echo; }} |
+         $RUN --checkpoint-every never -- perl -e '{job}'"
+    ));
+    assert!(outcome.succeeded() && outcome.stdout == "news", "{outcome}");
+    let stats = fs::read(outcome.directory().join("stats")).unwrap();
+    let stats: Value = serde_json::from_slice(&stats).unwrap();
+    assert_eq!(stats["input_bytes_read_directly"], 301 * 131_072, "{stats}");
+    policy::expect(stats["calls_on_loan"].as_u64() > Some(200), stats);
+}
+
 #[test]
 fn inherited_descriptors_keep_their_shared_offset() {
     let job = format!("$RUN --checkpoint-every never -- {} 3<&0", guest("twins").display());

@@ -71,6 +71,13 @@ impl OriginClient {
         let _shown = self.mailbox.status.show(Doing::Call, Addr::NULL);
         // Node 0 is where threads are gathered, so its calls take no longer than they must.
         let stall = || (link.id != NodeId(0)).then(|| self.mailbox.status.stall());
+        if let Call::File(call) = &call
+            && let Some(bytes) = loans.read_in_place(&self.mailbox, caller, call)
+        {
+            stats.calls_on_loan.add(1);
+            stats.input_bytes_read_directly.add(bytes.len() as u32);
+            return Ok(Reply::File(FileReply::Data { bytes: bytes.into(), more: false }));
+        }
         while let Call::File(call) = &call {
             match loans.try_on_loan(&self.mailbox, caller, call) {
                 Attempt::Served(reply) => {

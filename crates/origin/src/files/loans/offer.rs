@@ -9,7 +9,7 @@ use rustix::fs::{OFlags, Stat, fcntl_getfl, fstat, fstatvfs, tell};
 use rustix::process::{Resource, getrlimit};
 use tessellate_hostfs::{Kind, is_settled, start_thread};
 use tessellate_linux::calls::{CHUNK, Fd, FileCall, FileReply, Position};
-use tessellate_protocol::loan::{Descriptor, Loan, Pledge, Scope, Terms};
+use tessellate_protocol::loan::{Descriptor, Loan, Place, Pledge, Scope, Terms};
 use tessellate_types::{NodeId, Tid};
 
 use super::habit::Use;
@@ -98,13 +98,17 @@ impl Request<'_> {
         // A loan brings one chunk for each round trip too, and through the network.
         let is_cheaper_unlent = is_cheaper_unlent
             || matches!(reply, FileReply::Located(it) if it.range.end - it.range.start > CHUNK / 4);
+        // Such a file is lent only in place, which takes no trip at all.
+        let is_large_read = matches!(call, FileCall::Read { .. })
+            && (is_cheaper_unlent || matches!(reply, FileReply::Located(_)));
         if self.files.loans.post.get().is_some()
             && self.caller.process == self.job.pid
             && let Some((fd, change)) = use_of(call, reply)
             && let Ok(file) = self.with_table(|table| table.get(fd))
             && self.files.unlogged_offset(&file).is_none()
         {
-            let Some((before, after)) = change.filter(|_| !is_cheaper_unlent) else {
+            let Some((before, after)) = change.filter(|_| is_large_read || !is_cheaper_unlent)
+            else {
                 return file.habit.lock().interrupt();
             };
             let lending =
@@ -112,10 +116,33 @@ impl Request<'_> {
             let has_earned = file.habit.lock().note(node, before, after);
             if after == Use::Write {
                 lending.offer_to_write(node, fd, has_earned);
-            } else if has_earned {
-                lending.offer(node, fd, file, after);
+            } else if has_earned
+                && !(is_large_read && self.offer_in_place(fd, &file, after).is_some())
+                && !is_cheaper_unlent
+            {
+                lending.offer(node, fd, file, after, None);
             }
         }
+    }
+
+    /// A read that is under way has the offset to itself, so then this waits for its end.
+    fn offer_in_place(&self, fd: Fd, file: &Arc<Description>, purpose: Use) -> Option<()> {
+        if purpose == Use::Read
+            && let Some(claim) = self.files.reads.lock().get_mut(&self.caller.thread)
+        {
+            claim.has_earned_loan = Some(fd);
+            return Some(());
+        }
+        // The node must be able to tell whether the bytes that it has found are news.
+        has_telling_times(file).then_some(())?;
+        let at = if let Use::ReadTo(end) = purpose { Position::At(end) } else { Position::Current };
+        let place = self.files.place_of(file, self.node, at, LEAST_TO_READ)?;
+        let lending = Lending { job: self.job, files: self.files, process: self.caller.process };
+        lending.offer(self.node, fd, file.clone(), purpose, Some(place))
+    }
+
+    pub fn offer_earned_loan(&self, fd: Fd, file: &Arc<Description>) {
+        self.offer_in_place(fd, file, Use::Read);
     }
 }
 
@@ -134,7 +161,7 @@ impl Lending<'_> {
         drop(state);
         for fd in together.into_iter().flatten() {
             if let Some(file) = self.written_file(fd) {
-                self.offer(node, fd, file, Use::Write);
+                self.offer(node, fd, file, Use::Write, None);
             }
         }
     }
@@ -146,7 +173,7 @@ impl Lending<'_> {
         let scope = Scope::Change(file.inode.key());
         drop(file);
         drop(self.files.loans.exclude(scope).ok()?);
-        self.offer(node, fd, self.written_file(fd)?, Use::Write)
+        self.offer(node, fd, self.written_file(fd)?, Use::Write, None)
     }
 
     /// The number may lead to another file by now. One that has been written is ready for more.
@@ -172,7 +199,14 @@ impl Lending<'_> {
     }
 
     /// The file is examined under the lender's lock, so no call can start on it meanwhile.
-    fn offer(&self, node: NodeId, fd: Fd, file: Arc<Description>, purpose: Use) -> Option<()> {
+    fn offer(
+        &self,
+        node: NodeId,
+        fd: Fd,
+        file: Arc<Description>,
+        purpose: Use,
+        place: Option<Place>,
+    ) -> Option<()> {
         let loans = &self.files.loans;
         let pledge = Pledge {
             descriptor: Descriptor { process: self.process, number: fd.0 },
@@ -202,11 +236,16 @@ impl Lending<'_> {
         }
         let status = fstat(&file).ok().filter(|it| pledge.writes || Stamp::of(it) == vetted)?;
         let terms = self.terms(fd, &file, &status, purpose)?;
+        let terms = match place.zip(terms.offset()) {
+            Some((place, offset)) => Terms::InPlace { offset, place: place.into() },
+            None => terms,
+        };
 
         let held = || state.lender.loans().iter().filter(|loan| loan.node == node);
         let has_room = held().count() < MOST_LOANS_PER_NODE;
         if has_room {
-            state.lender.lend(node, pledge, terms, Lent { file, terms, stamp: Stamp::of(&status) });
+            let lent = Lent { file, terms: terms.clone(), stamp: Stamp::of(&status) };
+            state.lender.lend(node, pledge, terms, lent);
         } else {
             let oldest = held().next()?.pledge.descriptor;
             state.lender.recall(|loan| loan.pledge.descriptor == oldest);

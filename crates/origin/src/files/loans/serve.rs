@@ -10,7 +10,7 @@ use rustix::fs::{SeekFrom, seek, tell};
 use serde_bytes::ByteBuf;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, Position};
-use tessellate_protocol::loan::{Descriptor, Terms, ToBorrower, ToLender};
+use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
 use tessellate_types::NodeId;
 
 use super::offer::{Lending, is_outdated_by};
@@ -138,7 +138,7 @@ impl OriginState {
         let loans = &self.files.loans;
         let mut state = loans.state.lock();
         let Lent { file, terms, .. } = &state.lender.find(loan).expect("it was lent").file;
-        if let (&Terms::Reading { offset: lent, .. }, Some(offset)) = (terms, offset)
+        if let Some((lent, offset)) = terms.offset().zip(offset)
             && (tell(file) != Ok(lent) || seek(file, SeekFrom::Start(offset)).is_err())
         {
             let why = "another process read from the same descriptor at the same time";
