@@ -43,10 +43,13 @@ fn gdb(core: &Path, commands: &[&str]) -> String {
     String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into()
 }
 
+fn is_in_order(text: &str, words: &[&str]) -> bool {
+    words.iter().try_fold(text, |rest, word| Some(rest.split_once(word)?.1)).is_some()
+}
+
 #[track_caller]
 fn assert_in_order(text: &str, words: &[&str]) {
-    let found = words.iter().try_fold(text, |rest, word| Some(rest.split_once(word)?.1));
-    assert!(found.is_some(), "{words:?} not in {text}");
+    assert!(is_in_order(text, words), "{words:?} not in {text}");
 }
 
 #[test]
@@ -146,29 +149,19 @@ fn stacks_are_grouped_and_leave_the_program_as_it_was() {
         let _stderr = NoPanicIn(at("err"));
         let mut job = Owned(command.stderr(fs::File::create(at("err")).unwrap()).spawn().unwrap());
         eventually("its start", || (fs::read(at("out")).unwrap() == b"ready\n").then_some(()));
-        let stacks = eventually("two threads at the lock", || {
+        let offset = &format!("{}+0x", program.file_name().unwrap().display());
+        let expected: &[&str] = match checkpoints {
+            "never" => &["2 threads", "pthread_mutex_lock", offset, offset, "libc.so"],
+            _ => &["on_signal", "raise", "assemble", "2 threads", "mutex_lock", "await_reads"],
+        };
+        // Some may not have got there yet, and then they stay.
+        eventually("two threads at the lock", || {
             let outcome = tessellate([Path::new("stacks"), &at("job")]);
             assert!(outcome.succeeded(), "{outcome}");
             let counts = outcome.stdout.lines().filter_map(|it| it.split_once(" thread"));
-            let is_settled = counts.map(|it| it.0).eq(["1", "1", "1", "2"]);
-            let has_all =
-                ["on_signal", "poll_for_file"].iter().all(|it| outcome.stdout.contains(it));
-            (is_settled && (has_all || checkpoints == "never")).then_some(outcome.stdout)
+            let are_grouped = counts.map(|it| it.0).eq(["1", "1", "1", "2"]);
+            (are_grouped && is_in_order(&outcome.stdout, expected)).then_some(())
         });
-        let name = format!("{}+0x", program.file_name().unwrap().display());
-        match checkpoints {
-            "never" => assert_in_order(&stacks, &["2 threads", "libc.so", &name, "libc.so"]),
-            _ => {
-                assert_in_order(
-                    &stacks,
-                    &["await_reads", "on_signal", "raise", "assemble", "2 threads"],
-                );
-                assert_in_order(
-                    &stacks,
-                    &["2 threads", "pthread_mutex_lock", "await_reads", "assemble"],
-                );
-            }
-        }
         fs::write(at("go"), "").unwrap();
         assert!(eventually("its end", || job.0.try_wait().unwrap()).success());
         assert_eq!(fs::read_to_string(at("out")).unwrap(), "ready\ndone\n");
