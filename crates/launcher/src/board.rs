@@ -93,6 +93,7 @@ impl Board {
     }
 
     pub fn status(&self) -> Status {
+        let checkpoint_awaits = self.watch.children.lock().holding_up.clone();
         let (record, scene) = (self.keeper.record(), self.scene.lock());
         let mut nodes = scene.nodes.clone();
         scene.job.iter().for_each(|job| job.describe(&mut nodes));
@@ -107,6 +108,7 @@ impl Board {
             error: None,
             crash: scene.crash.clone(),
             stall: scene.awaited.clone().or(scene.stall.clone()),
+            checkpoint_awaits: checkpoint_awaits.filter(|_| scene.job.is_some()),
             nodes,
             command: record.recipe.args.iter().map(|it| it.to_string_lossy().into()).collect(),
             script: record.recipe.script.clone(),

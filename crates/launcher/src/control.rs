@@ -93,6 +93,7 @@ impl Control {
         let last = Status {
             state: State::after(error),
             stall: None,
+            checkpoint_awaits: None,
             exit_status: Some(exit_status),
             error: error.map(|error| format!("{error:#}")),
             ..self.board.status()

@@ -125,8 +125,10 @@ impl Course {
     pub fn on_commit(&mut self) {
         (self.fruitless_epochs, self.has_panicked) = (0, false);
         self.pool.forgive();
-        let count = self.board.keeper.record().checkpoints_committed;
-        self.board.watch.note(EventKind::Checkpoint, format!("checkpoint {count} committed"));
+        if let Some(saved) = self.board.keeper.record().standing.saved {
+            self.board.watch.note(EventKind::Checkpoint, format!("{} committed", saved.checkpoint));
+        }
+        self.board.watch.children.lock().holding_up = None;
         self.control.iter().for_each(|control| control.note());
     }
 }

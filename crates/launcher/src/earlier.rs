@@ -106,7 +106,9 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
                 "an earlier run of its command is unfinished: choose another --job-dir"
             );
             refuse_unknown_facts(&it, recipe, job_dir)?;
-            refuse_other_parameters(&it, recipe, site)?;
+            if !may_give_way(&it, recipe, site) {
+                refuse_other_parameters(&it, recipe, site)?;
+            }
             Way::Unfinished(version, it.into())
         }
         Some(it) => {
@@ -207,6 +209,11 @@ fn refuse_unknown_facts(earlier: &JobRecord, now: &Recipe, job_dir: &Path) -> Re
         job_dir.display()
     );
     Ok(())
+}
+
+/// A script that exports a new value each time would have a requeued job start afresh for ever.
+pub fn may_give_way(earlier: &JobRecord, now: &Recipe, site: &Site) -> bool {
+    site.afresh_if_changed && !parameters::is_requeue(&earlier.recipe, now)
 }
 
 /// A job goes on with its old environment. But the command may mean another computation, which

@@ -6,7 +6,7 @@
 //! Each module uses only those that come before it here, and a test checks that.
 //!
 //! - The [`log`], the [`job_dir`] and the user's [`state_files`] are where a job leaves word that it has [`stopped`], and of its [`status`].
-//! - The [`signal_log`] outlasts rollbacks.
+//! - Runs can [`queue`] for an allocation. The [`signal_log`] outlasts rollbacks.
 //! - An [`adoptee`] is a native process that a job starts from. [`options`] and [`parameters`] say what else it is.
 //! - One launcher at a time holds the [`record`]. A [`client`] reaches it, and a [`deputy`] follows a lost one.
 //! - The [`pool`] has the nodes, which an [`order`] may change. A [`witness`] shows a directory to be old.
@@ -44,6 +44,7 @@ mod outage;
 mod outlets;
 mod parameters;
 mod pool;
+mod queue;
 mod record;
 mod remove;
 mod resume;
@@ -95,5 +96,6 @@ fn warn_user(text: &str) {
 /// Writes one line on standard error, which may be closed or shared with the guest.
 pub fn tell_user(text: impl std::fmt::Display) {
     tessellate_hostfs::terminal::tell(&text.to_string());
+    tessellate_overseer::has_said(&text.to_string());
     log::log("message", serde_json::json!({ "text": text.to_string() }));
 }

@@ -206,6 +206,10 @@ pub struct Site {
     pub scheduler_logs: Vec<PathBuf>,
     /// When the script began of which this is one run, under `--binary`.
     pub script_began: Option<SystemTime>,
+    /// The same command discards a job whose inputs or variables have changed.
+    pub afresh_if_changed: bool,
+    /// It waits for its turn at the allocation.
+    pub queues: bool,
     pub is_standby: bool,
     /// A node may take the job over if this machine is lost.
     pub wants_deputy: bool,
@@ -246,6 +250,8 @@ impl Site {
             renamed_pipes: Vec::new(),
             scheduler_logs: Vec::new(),
             script_began: None,
+            afresh_if_changed: false,
+            queues: false,
             is_standby: false,
             wants_deputy: false,
             max_wait: None,

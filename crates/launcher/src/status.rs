@@ -27,6 +27,9 @@ pub struct Status {
     pub crash: Option<Crashed>,
     /// What the job is waiting for, if it is stalled.
     pub stall: Option<String>,
+    /// The children for which a checkpoint is waiting.
+    #[serde(default)]
+    pub checkpoint_awaits: Option<String>,
     pub nodes: Vec<NodeStatus>,
     /// The program and its arguments.
     #[serde(default)]
@@ -135,6 +138,12 @@ impl fmt::Display for Status {
         }
         if let Some(stall) = &self.stall {
             write!(f, "\nstalled: {stall}")?;
+        }
+        if let Some(children) = &self.checkpoint_awaits {
+            write!(
+                f,
+                "\nno checkpoint can be taken until the program's child has ended: {children}"
+            )?;
         }
         let checkpoints = counted(self.checkpoints_committed as usize, "checkpoint");
         write!(f, "\n{checkpoints}, {}", counted(self.recoveries as usize, "recovery"))?;

@@ -4,7 +4,7 @@ use tessellate_figures::{Doing, Totals};
 
 use crate::estimate::{Machines, estimate};
 use crate::outlook::Outlook;
-use crate::run::{BUSY, EventKind, Run};
+use crate::run::{BUSY, Children, EventKind, Run};
 use crate::words::{bytes, percent, ratio, time};
 
 /// A wait that takes less of the busy threads' time is not worth a word.
@@ -74,7 +74,8 @@ pub fn advice(run: &Run, machines: Machines) -> Vec<String> {
     if run.timeline.is_empty() || run.children.outweigh(run.cpu_s).is_some() {
         return Vec::new();
     }
-    let rules = [trust, serial_walk, parallelism, fights, fetches, locks, calls, checkpoints];
+    let rules =
+        [unsaved, trust, serial_walk, parallelism, fights, fetches, locks, calls, checkpoints];
     let first = Outlook::of(run, machines).sentences(machines).chain(lately(run, machines));
     first.chain(rules.iter().filter_map(|rule| rule(run))).chain(threads(run, machines)).collect()
 }
@@ -100,6 +101,20 @@ fn threads(run: &Run, machines: Machines) -> Option<String> {
         format!(
             "At most {most:.0} threads had work, which is enough for {filled} machines. To learn \
              about more, make the trial with as many threads as they would have cores."
+        )
+    })
+}
+
+/// A trial is over before its first checkpoint is due, so it goes by how long children ran.
+fn unsaved(run: &Run) -> Option<String> {
+    let Children { latest, running_s, .. } = &run.children;
+    (*running_s > f64::max(2.0, 0.5 * run.wall_s)).then(|| {
+        format!(
+            "For {} of the run a child was running ({}). No checkpoint is taken meanwhile, unless it \
+             only writes to the program, so a lost node would halt the job. If you can, have the \
+             program write a plain file, or put that command in your own pipeline.",
+            percent(running_s.min(run.wall_s), run.wall_s),
+            latest.join(", ")
         )
     })
 }

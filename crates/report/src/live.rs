@@ -19,6 +19,8 @@ pub struct Live {
     pub recoveries: u64,
     /// What the job is waiting for, if it is stalled.
     pub stall: Option<String>,
+    /// The children for which a checkpoint is waiting.
+    pub checkpoint_awaits: Option<String>,
     pub nodes: Vec<Node>,
     /// How many of them the threads are on.
     pub nodes_in_use: usize,
@@ -64,7 +66,10 @@ impl Live {
     }
 
     pub(crate) fn last_checkpoint(&self) -> String {
-        self.checkpoint_age_s.map_or("not saved yet".into(), |it| format!("saved {it:.0} s ago"))
+        let age = self
+            .checkpoint_age_s
+            .map_or("not saved yet".into(), |it| format!("saved {it:.0} s ago"));
+        self.checkpoint_awaits.iter().fold(age, |age, it| format!("{age} (waiting for {it})"))
     }
 }
 

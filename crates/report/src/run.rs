@@ -70,6 +70,14 @@ pub struct Children {
     /// The binary of the process that was seen to have used the most.
     pub busiest: String,
     pub busiest_cpu_s: f64,
+    /// The programs that were last seen running, and have no children themselves.
+    pub latest: Vec<String>,
+    /// When that was, if they still are; and for how long any has been.
+    #[serde(skip)]
+    pub seen_at: Option<std::time::Instant>,
+    pub running_s: f64,
+    /// Those for which a checkpoint has been put off, until one is committed.
+    pub holding_up: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

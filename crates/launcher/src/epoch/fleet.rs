@@ -20,6 +20,8 @@ const LOOK: Duration = Duration::from_millis(5);
 pub struct Fleet {
     pub membership: Membership,
     pub workers: Vec<Processes>,
+    /// Each node's host and address, for people.
+    labels: Vec<String>,
     credentials: Credentials,
     claim: Claim,
     tenancies: BTreeMap<NodeId, Tenancy>,
@@ -30,13 +32,14 @@ pub struct Fleet {
 impl Fleet {
     pub fn start(
         membership: Membership,
+        labels: Vec<String>,
         credentials: &Credentials,
         now: JobTime,
         inherited: Vec<Span>,
     ) -> Result<Fleet> {
         let claim = Claim::new(membership.clone(), now, inherited);
         let (heads, mut workers) = claim.start_children(credentials).map_err(|(node, why)| {
-            let text = format!("cannot use {}: {why}", name(&membership, node));
+            let text = format!("cannot use {}: {why}", name(&labels, node));
             let accuser = Some(membership.tree().parent(node)).filter(|&it| it != NodeId::LAUNCHER);
             if membership.epoch.0 == 0 {
                 anyhow!(text)
@@ -50,6 +53,7 @@ impl Fleet {
         Ok(Fleet {
             membership,
             workers,
+            labels,
             credentials: credentials.clone(),
             claim,
             tenancies,
@@ -58,7 +62,7 @@ impl Fleet {
     }
 
     pub fn name(&self, node: NodeId) -> String {
-        name(&self.membership, node)
+        name(&self.labels, node)
     }
 
     /// Asks the daemon of a worker whose connection broke. `None` if the worker seems to live.
@@ -131,6 +135,6 @@ impl Drop for Fleet {
     }
 }
 
-fn name(membership: &Membership, node: NodeId) -> String {
-    format!("{node} ({})", membership.addresses[node.index()])
+fn name(labels: &[String], node: NodeId) -> String {
+    format!("{node} {}", labels[node.index()])
 }

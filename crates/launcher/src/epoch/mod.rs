@@ -81,8 +81,9 @@ pub fn run(course: &mut Course, opened: Opened) -> Result<End> {
     };
     course.clock.catch_up_with(opened.manifest.as_ref());
     let inherited = course.recipe.adopted_spans.clone().unwrap_or_default();
+    let labels = members.iter().map(|it| course.pool.whereabouts(&it.name, &it.address)).collect();
     let mut fleet =
-        Fleet::start(membership, &course.pool.credentials, course.clock.now(), inherited)?;
+        Fleet::start(membership, labels, &course.pool.credentials, course.clock.now(), inherited)?;
     let (events, event_queue) = mpsc::channel();
     let mesh = Mesh::for_launcher(
         fleet.membership.clone(),

@@ -162,6 +162,7 @@ impl Board {
             checkpoint_age_s: history.since(EventKind::Checkpoint),
             recoveries: status.recoveries,
             stall: status.stall,
+            checkpoint_awaits: status.checkpoint_awaits,
             nodes,
             nodes_in_use: history.width.into(),
             events: history.events_after(history.event_count.saturating_sub(LIVE_EVENTS)),

@@ -247,6 +247,14 @@ impl Pool {
         }
     }
 
+    /// An address says little of a machine that a scheduler or a host file has named.
+    pub fn whereabouts(&self, name: &Name, address: &str) -> String {
+        let is_hired = matches!(self.nodes, Nodes::Hired(_));
+        let host =
+            Some(self.host(name)).filter(|it| is_hired && !address.starts_with(&format!("{it}:")));
+        host.map_or(format!("({address})"), |host| format!("on {host} ({address})"))
+    }
+
     /// What its scheduler allows the job on that node.
     pub fn granted_bytes(&self, name: &Name) -> Option<u64> {
         self.hired.as_ref()?.host(name)?.memory_bytes

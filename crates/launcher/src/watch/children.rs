@@ -1,16 +1,20 @@
 //! Notices when the work is done by the program's children, which run natively on this machine.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
 use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Instant;
 
 use tessellate_origin::Origin;
 use tessellate_report::Children;
 use tessellate_sys::descriptor::with_own_table;
 use tessellate_sys::process::Stat;
+
+const MOST_NAMED: usize = 4;
 
 struct Process {
     pid: i32,
@@ -26,6 +30,16 @@ pub fn measure(origin: &Origin, children: &mut Children) {
     let family = if running.is_empty() { Vec::new() } else { with_descendants(&running) };
     let live_cpu_s: f64 = family.iter().map(|it| it.own_cpu_s + it.reaped_cpu_s).sum();
     children.cpu_s = children.cpu_s.max(reaped_cpu.as_secs_f64() + live_cpu_s);
+    let leaves = family.iter().filter(|it| !family.iter().any(|other| other.parent == it.pid));
+    let name = |it: &Process| fs::read_to_string(format!("/proc/{}/comm", it.pid)).ok();
+    let names = BTreeSet::from_iter(leaves.filter_map(name).map(|it| it.trim_end().to_owned()));
+    let now = (!names.is_empty()).then(Instant::now);
+    let seen = std::mem::replace(&mut children.seen_at, now).zip(now);
+    children.running_s += seen.map_or(0.0, |(before, now)| (now - before).as_secs_f64());
+    match now.is_some() {
+        true => children.latest = names.into_iter().take(MOST_NAMED).collect(),
+        false => children.holding_up = None,
+    }
     for process in family {
         if process.own_cpu_s > children.busiest_cpu_s
             && !runs_script(process.pid)

@@ -22,6 +22,7 @@ use crate::commit::{Manifest, SavedNode, Stage};
 use crate::epoch::gather;
 use crate::live::Event;
 use crate::order::{Exchange, Operation, Order};
+use crate::watch::measure;
 
 /// The job at one moment, while its pages are being saved.
 struct Snapshot {
@@ -81,7 +82,7 @@ impl Rounds {
             self.board.tally.lock().pauses.push(started.elapsed());
         }
         let (pause, until_resumed) = (started.elapsed(), began.elapsed());
-        let snapshot = snapshot?;
+        let snapshot = snapshot.map_err(|error| self.name_children(error))?;
         let ((until_saved, over), job) = (mpsc::channel(), self.job.clone());
         let give_up = tessellate_wire::Order::Checkpoint(Step::GiveUp(self.attempt));
         self.coordinator.watch_disks(over, move || job.tell_all(give_up));
@@ -106,6 +107,17 @@ impl Rounds {
         self.coordinator.sweep(self.attempt);
         drop(room);
         saved
+    }
+
+    /// Nobody can do anything about a child that holds checkpoints up without knowing which it is.
+    fn name_children(&self, error: Error) -> Error {
+        let is_for_child = |it: &&Delayed| it.0.0.contains("child");
+        let Some(why) = error.downcast_ref::<Delayed>().filter(is_for_child) else { return error };
+        let mut children = self.board.watch.children.lock();
+        measure(self.job.origin(), &mut children);
+        children.holding_up = children.seen_at.map(|_| children.latest.join(", "));
+        let named = children.holding_up.as_ref().map(|it| NotNow(format!("{why} ({it})")));
+        named.map_or(error, |it| Delayed(it).into())
     }
 
     /// Threads finish the reads that they have begun, while others still run.
