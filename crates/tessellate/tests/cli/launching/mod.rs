@@ -5,6 +5,7 @@ mod container;
 mod files;
 mod housekeeping;
 mod networks;
+mod nightly;
 mod piped_input;
 mod slurm;
 mod ssh;
