@@ -16,6 +16,8 @@ use crate::pool::Pool;
 use crate::steward::enlist_applicants;
 use crate::{Nodes, tell_user};
 
+/// Unless the user says otherwise. A job that waits holds its other machines, and nobody may be watching.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 /// Someone who has just given a command would rather be told what is wrong.
 const PATIENCE_OF_A_COMMAND: Duration = Duration::from_secs(60);
 /// A shorter wait is not worth a line. Any other is told of again each time that it has doubled.
@@ -40,9 +42,9 @@ pub struct Backoff {
 }
 
 impl Backoff {
-    /// `limit` is the user's. Without one, a job waits for ever if this launcher `has_run` it.
+    /// `limit` is the user's. Without one, a job has the [`LONGEST_WAIT`] if this launcher `has_run` it.
     pub fn begin(board: &Arc<Board>, limit: Option<Duration>, has_run: bool) -> Backoff {
-        let usual = if has_run { Duration::MAX } else { PATIENCE_OF_A_COMMAND };
+        let usual = if has_run { LONGEST_WAIT } else { PATIENCE_OF_A_COMMAND };
         Backoff {
             board: board.clone(),
             limit: limit.unwrap_or(usual),

@@ -62,6 +62,7 @@ mod watch;
 mod witness;
 
 pub use adoptee::Adoptee;
+pub use backoff::LONGEST_WAIT;
 pub use client::{
     can_list_jobs, checkpoint, drain, is_own_job, join, known_jobs, last_status, live, migrate,
     place, report, stacks, status,

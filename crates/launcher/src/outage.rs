@@ -11,7 +11,7 @@ use tessellate_types::OWN_FAILURE;
 
 use crate::board::Board;
 use crate::signals::StopRule;
-use crate::{Site, tell_user};
+use crate::{LONGEST_WAIT, Site, tell_user};
 
 const LOOK: Duration = Duration::from_secs(1);
 /// Any shorter lapse of the lease may be a slow disk's.
@@ -22,7 +22,7 @@ pub fn watch(site: &Site, board: &Arc<Board>) -> io::Result<()> {
     let place = site.record.clone().or(crate::record::pointer(&job_dir).ok().flatten());
     let place = place.unwrap_or(job_dir.display().to_string());
     let rule = StopRule { signals: site.stop_signals.clone(), job_dir };
-    let (board, max_wait) = (Arc::downgrade(board), site.max_wait);
+    let (board, max_wait) = (Arc::downgrade(board), site.max_wait.unwrap_or(LONGEST_WAIT));
     let watch = move || {
         // Counted in looks, so that a pause of our own is no outage.
         let mut waited = Duration::ZERO;
@@ -39,7 +39,7 @@ pub fn watch(site: &Site, board: &Arc<Board>) -> io::Result<()> {
             if let Some(status) = board.status_after_stop() {
                 tell_user(rule.verdict(&board, status));
                 exit_unfinished(status)
-            } else if max_wait.is_some_and(|it| waited >= it) {
+            } else if waited >= max_wait {
                 tell_user(format_args!(
                     "the job's record has been out of reach for longer than --max-wait: once {place} \
                      is back, run `tessellate resume {}`",

@@ -10,7 +10,6 @@ use std::os::unix::fs::FileTypeExt;
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
@@ -223,8 +222,7 @@ fn options(site: &Site, has_terminal: bool) -> Vec<String> {
         (site.reset_connections, "--reset-connections"),
     ];
     let mut options = Vec::from_iter(flags.into_iter().filter(|it| it.0).map(|it| it.1.into()));
-    let max_wait = site.max_wait.filter(|&it| it < Duration::MAX);
-    options.extend(max_wait.map(|it| format!("--max-wait={}ms", it.as_millis())));
+    options.extend(site.max_wait.map(|it| format!("--max-wait={}ms", it.as_millis())));
     let all =
         [(SIGHUP, "HUP"), (SIGINT, "INT"), (SIGTERM, "TERM"), (SIGUSR1, "USR1"), (SIGUSR2, "USR2")];
     let names = all.into_iter().filter(|it| site.stop_signals.contains(&it.0)).map(|it| it.1);
