@@ -8,7 +8,7 @@
 
 **Fix.** A save is called off only if all the condemned stores can be spared together. That alone still took over 120 s, since each trial wrote 128 MiB more to the slow drive. So after such a finding the next trial waits five minutes, and suspects are tried only if they can all be spared. The checkpoint then took 53 s.
 
-**Still open.** At `aa9c1a36` the case failed in the gate, which had just begun to start all the longest cases together. Both attempts ended with "it did not answer in time", after 83 and 36 s. In the run before, one had taken 61 s.
-By reading only: a store has 10 s to begin a segment and 60 s for a transfer (`store/src/client/writer.rs`), whether or not its disk is getting on. A store that is making progress should say so, and be waited for.
+**Again.** At `aa9c1a36` the case failed in the gate, which had just begun to start all the longest cases together. Both attempts ended with "it did not answer in time", after 83 and 36 s. In the run before, one had taken 61 s.
+Stores had fixed deadlines: see [`checkpoint-fails-behind-a-busy-disk`](checkpoint-fails-behind-a-busy-disk.md).
 
 **Test.** `tests/bugs/cases/busy-job-directory-fails-every-checkpoint`.

@@ -65,7 +65,7 @@ fn rank(ledger: &Ledger) -> impl Ord {
 /// Keeps it to one job and off the network. Returns its epoch, if it may change anything.
 fn confine(request: &mut Request) -> Option<Epoch> {
     let (job, epoch) = match request {
-        Request::Jobs => return None,
+        Request::Jobs | Request::Pulse => return None,
         Request::List(job) | Request::Trial(job) => (job, None),
         Request::Fence(job, epoch)
         | Request::Witness(job, epoch, _)

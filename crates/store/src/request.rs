@@ -13,7 +13,7 @@ use tessellate_types::{Epoch, JobId, Segment};
 use crate::client::Relay;
 use crate::{Cause, Machine};
 
-/// How long a transfer may make no progress. It covers a sync on a slow disk.
+/// How long a transfer and its disk may make no progress. It covers a sync on a slow disk.
 pub const TRANSFER_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A block of pages takes one round trip.
@@ -57,6 +57,8 @@ pub enum Request {
     Relay(Relay),
     /// Answered with its [`Backlog`], and then with how long it took to read a sample back.
     Trial(JobId),
+    /// Answered with its pulse, however busy its disk is.
+    Pulse,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, fs, thread};
 
-use rustix::fs::{StatVfsMountFlags, statfs, statvfs};
+use rustix::fs::{StatVfsMountFlags, stat, statfs, statvfs};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 use tessellate_net::bulk;
@@ -18,7 +18,7 @@ use tessellate_types::{Epoch, JobId, Segment};
 
 use crate::client::{Relay, Routine, Successes};
 use crate::copying::{self, Stop};
-use crate::disk::{Directory, Fetched, Note, Spool};
+use crate::disk::{Directory, Fetched, Meter, Note, Spool};
 use crate::request::{Answer, MOST_READ_BYTES, Progress, Request, TRANSFER_PATIENCE};
 use crate::scrub::Scrubber;
 use crate::trial::{read_back, spoiling, write_sample};
@@ -55,6 +55,7 @@ pub fn is_in_memory(path: &Path) -> bool {
 pub struct Store {
     directory: Directory,
     scrubber: Arc<Scrubber>,
+    meter: Meter,
     identity: String,
     machine: Machine,
     domain: Option<String>,
@@ -67,7 +68,8 @@ impl Store {
     pub fn open(path: &Path, machine: Machine, credentials: Credentials) -> io::Result<Store> {
         let directory = Directory::prepare(path)?;
         let (identity, scrubber) = (directory.identity()?, Scrubber::start(directory.clone())?);
-        Ok(Store { identity, directory, scrubber, machine, domain: None, credentials })
+        let meter = Meter::of(stat(path));
+        Ok(Store { identity, directory, scrubber, meter, machine, domain: None, credentials })
     }
 
     /// The same, on the machine that the user has named, or else on this one. What is in
@@ -91,7 +93,8 @@ impl Store {
         directory.show_identity(&identity);
         let machine = Machine(format!("the stand-in at {}", path.display()));
         let scrubber = Scrubber::start(directory.clone())?;
-        Ok(Store { identity, directory, scrubber, machine, domain: None, credentials })
+        let meter = Meter::of(stat(path));
+        Ok(Store { identity, directory, scrubber, meter, machine, domain: None, credentials })
     }
 
     /// See [`Inventory::domain`].
@@ -160,6 +163,7 @@ impl Store {
             Request::Collect(job, sweep) => session.send(&shelf(job).collect(&sweep)),
             Request::Forget(job, epoch) => session.send(&shelf(job).forget(epoch)),
             Request::Relay(relay) => session.send(&Answer::Ok(self.relay(&relay))),
+            Request::Pulse => session.send(&Answer::Ok(self.meter.read())),
             Request::Trial(job) => {
                 session.send(&Answer::Ok(self.directory.backlog()))?;
                 let sample = |_| match self.scrubber.has_relapsed() {

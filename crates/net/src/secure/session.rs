@@ -19,11 +19,15 @@ pub struct Session {
     pub(crate) socket: TcpStream,
     pub(crate) sealer: Cipher,
     pub(crate) opener: Cipher,
+    reprieve: Option<Reprieve>,
 }
+
+/// Told how many waits in a row have run out, it says whether to wait once more.
+type Reprieve = Box<dyn FnMut(u32) -> bool + Send + Sync>;
 
 impl Session {
     pub(super) fn new(socket: TcpStream, Ciphers { sealer, opener }: Ciphers) -> Session {
-        Session { socket, sealer, opener }
+        Session { socket, sealer, opener, reprieve: None }
     }
 
     /// Dials the gate at `HOST:PORT`, and returns the first message from whoever was asked for.
@@ -75,7 +79,9 @@ impl Session {
     ) -> Result<(), Error> {
         buffer.clear();
         self.sealer.seal(frame::append(buffer, message));
-        send_all(&self.socket, buffer)
+        self.transfer(buffer.len(), |socket, done| {
+            Ok(rustix::net::send(socket, &buffer[done..], SendFlags::NOSIGNAL)?)
+        })
     }
 
     /// Reads one frame and not a byte more, so the socket can change hands afterwards.
@@ -89,12 +95,45 @@ impl Session {
         buffer: &'a mut Vec<u8>,
     ) -> Result<T, Error> {
         let mut length = [0; frame::LENGTH_BYTES];
-        self.socket.read_exact(&mut length)?;
+        self.fill(&mut length)?;
         let size = frame::size(&length)?.expect("the length was read");
         buffer.resize(size.max(buffer.len()), 0);
         buffer[..length.len()].copy_from_slice(&length);
-        self.socket.read_exact(&mut buffer[length.len()..size])?;
+        self.fill(&mut buffer[length.len()..size])?;
         decode(self.opener.open(&mut buffer[..size])?.1)
+    }
+
+    fn fill(&mut self, bytes: &mut [u8]) -> Result<(), Error> {
+        self.transfer(bytes.len(), |mut socket, done| socket.read(&mut bytes[done..]))
+    }
+
+    /// Repeats `step`, which is told how many bytes are done, until all are.
+    fn transfer(
+        &mut self,
+        len: usize,
+        mut step: impl FnMut(&TcpStream, usize) -> io::Result<usize>,
+    ) -> Result<(), Error> {
+        let (mut done, mut lapses) = (0, 0);
+        while done < len {
+            match step(&self.socket, done) {
+                Ok(0) => return Err(Error::Closed),
+                Ok(count) => (done, lapses) = (done + count, 0),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    lapses += 1;
+                    if !self.reprieve.as_mut().is_some_and(|it| it(lapses)) {
+                        return Err(Error::Silent);
+                    }
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// From now on, it is asked whenever the [patience](Self::set_patience) runs out.
+    pub fn set_reprieve(&mut self, reprieve: Reprieve) {
+        self.reprieve = Some(reprieve);
     }
 
     /// Bounds each later wait for bytes, or for room to send them.
@@ -124,7 +163,7 @@ impl Session {
         let ((label, sealer, opener), socket) = hatch.receive()?;
         let socket = socket.ok_or_else(|| io::Error::other("no descriptor is free"))?.into();
         let (sealer, opener) = (Cipher::resume(sealer), Cipher::resume(opener));
-        Ok((label, Session { socket, sealer, opener }))
+        Ok((label, Session::new(socket, Ciphers { sealer, opener })))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use tessellate_types::Segment;
 
-use super::{Client, answer, persist, wait_up_to};
+use super::{Client, answer, persist};
 use crate::request::{Progress, Request, TRANSFER_PATIENCE};
 use crate::{Cause, Error};
 
@@ -14,7 +14,8 @@ impl Client {
         persist(|| {
             let mut session = self.dial(from).map_err(here)?;
             // Longer than `from` waits for `to`, so that the right one is blamed.
-            wait_up_to(&session, TRANSFER_PATIENCE + self.patience).map_err(here)?;
+            self.wait_for_disks(&mut session, &[from, to], TRANSFER_PATIENCE + self.patience)
+                .map_err(here)?;
             let request = Request::Copy { segment, by: self.epoch, to: to.into() };
             session.send(&request).map_err(|error| here(error.into()))?;
             loop {

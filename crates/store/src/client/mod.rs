@@ -5,6 +5,7 @@ mod peer;
 mod reader;
 mod relay;
 mod silence;
+mod vigil;
 mod writer;
 
 use std::collections::BTreeSet;
@@ -34,7 +35,7 @@ pub struct Client {
     credentials: Credentials,
     pub job: JobId,
     pub epoch: Epoch,
-    /// How long a store may be silent. One that is moving a segment gets longer.
+    /// How long a store may be silent while its disk [does nothing](vigil). One that is moving a segment gets longer.
     pub patience: Duration,
     /// That longer time.
     pub transfer_patience: Duration,
@@ -159,8 +160,9 @@ impl Client {
 
     fn call<T: DeserializeOwned>(&self, store: &str, request: &Request) -> Result<T, Error> {
         let attempt = || {
-            let answer = ask(&mut self.dial(store)?, request);
-            answer.inspect_err(|cause| self.on_no_answer(store, cause))
+            let mut session = self.dial(store)?;
+            self.wait_for_disks(&mut session, &[store], self.patience)?;
+            ask(&mut session, request).inspect_err(|cause| self.on_no_answer(store, cause))
         };
         persist(|| attempt().map_err(|cause| cause.at(store)))
     }

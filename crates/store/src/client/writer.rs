@@ -9,7 +9,7 @@ use tessellate_net::bulk::Stream;
 use tessellate_sys::ours;
 use tessellate_types::{Author, Block, Checkpoint, NodeId, Segment};
 
-use super::{Catalog, Client, Reader, answer, ask, wait_up_to};
+use super::{Catalog, Client, Reader, answer, ask};
 use crate::disk::{Directory, Spool, format};
 use crate::request::{Answer, Request, TRANSFER_PATIENCE};
 use crate::{Cause, Error, unless_stuck};
@@ -160,8 +160,9 @@ enum Draft {
 impl Draft {
     fn borrow(client: &Client, store: &str, segment: Segment) -> Answer<Draft> {
         let mut loan = client.dial(store)?;
+        client.wait_for_disks(&mut loan, &[store], client.patience)?;
         let path: OsString = ask(&mut loan, &Request::Draft(segment))?;
-        wait_up_to(&loan, TRANSFER_PATIENCE)?;
+        client.wait_for_disks(&mut loan, &[store], TRANSFER_PATIENCE)?;
         let begin = move || -> Answer<Draft> {
             Ok(Draft::Here { spool: Spool::new(ours::open_to_write(path.as_ref())?)?, loan })
         };
@@ -186,7 +187,8 @@ type Upload = Stream<Cause>;
 
 pub fn upload(client: &Client, store: &str, segment: Segment, is_copy: bool) -> Answer<Upload> {
     let mut session = client.dial(store)?;
+    client.wait_for_disks(&mut session, &[store], client.patience)?;
     ask::<()>(&mut session, &Request::Put { segment, by: client.epoch, is_copy })?;
-    wait_up_to(&session, client.transfer_patience)?;
+    client.wait_for_disks(&mut session, &[store], client.transfer_patience)?;
     Ok(Stream::new(session))
 }

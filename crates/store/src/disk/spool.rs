@@ -7,10 +7,12 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 
-use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl, fstatvfs};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl, fstat, fstatvfs};
 
+use super::{LOOKS, Meter, Vigil};
+use crate::request::TRANSFER_PATIENCE;
 use crate::{Buffer, Cause};
 use tessellate_sys::thread::try_start;
 
@@ -35,11 +37,13 @@ pub struct Spool {
     written: Receiver<io::Result<Buffer>>,
     /// How many buffers are with the thread.
     pending: usize,
+    meter: Meter,
 }
 
 impl Spool {
     pub fn new(file: File) -> io::Result<Spool> {
         let ((to_disk, buffers), (give_back, written)) = (mpsc::channel(), mpsc::channel());
+        let meter = Meter::of(fstat(&file));
         let mut disk = Disk { file, written: 0 };
         try_start("store-write", move || {
             buffers.into_iter().try_for_each(|buffer: Buffer| {
@@ -48,7 +52,14 @@ impl Spool {
                 give_back.send(outcome).ok().filter(|()| goes_on)
             })
         })?;
-        Ok(Spool { filling: Buffer::default(), spare: Vec::new(), to_disk, written, pending: 0 })
+        Ok(Spool {
+            filling: Buffer::default(),
+            spare: Vec::new(),
+            to_disk,
+            written,
+            pending: 0,
+            meter,
+        })
     }
 
     /// Waits while the disk is far behind.
@@ -73,15 +84,27 @@ impl Spool {
     pub fn finish(mut self) -> Result<(), Cause> {
         self.hand_over()?;
         for _ in 0..self.pending {
-            self.written.recv().expect("the thread answers until it fails")?;
+            self.await_write()?;
         }
         Ok(())
     }
 
+    /// A disk that stands still has as long as one that is written over the network.
+    fn await_write(&self) -> Result<Buffer, Cause> {
+        let mut vigil = Vigil::default();
+        loop {
+            match self.written.recv_timeout(TRANSFER_PATIENCE / LOOKS) {
+                Ok(written) => return Ok(written?),
+                Err(RecvTimeoutError::Timeout) if vigil.look() => vigil.hear(0, self.meter.read()),
+                Err(RecvTimeoutError::Timeout) => return Err(Cause::Silent),
+                Err(RecvTimeoutError::Disconnected) => panic!("the thread answers until it fails"),
+            }
+        }
+    }
+
     fn hand_over(&mut self) -> Result<(), Cause> {
-        let must_wait = self.is_behind();
-        let waited_for = self.written.iter().take(must_wait.into());
-        for written in waited_for.chain(self.written.try_iter()) {
+        let waited_for = self.is_behind().then(|| self.await_write()).transpose()?;
+        for written in waited_for.map(Ok).into_iter().chain(self.written.try_iter()) {
             self.spare.push(written?);
             self.pending -= 1;
         }
@@ -107,6 +130,7 @@ impl Disk {
         }
         past_cache(&self.file, !is_last, || self.file.write_all_at(bytes, self.written))?;
         self.written += len;
+        super::pulse::note_written(len);
         if is_last || self.written.is_multiple_of(SYNC_EVERY_BYTES) {
             self.file.sync_data()?;
             // It is only advice.
