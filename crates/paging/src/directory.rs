@@ -2,11 +2,12 @@
 //! no message: see [`tessellate_protocol::coherence::CENTRAL`].
 
 use std::collections::BTreeMap;
+use std::sync::mpsc::{self, Receiver, Sender};
 
 use antidote::Mutex;
 use tessellate_protocol::coherence::{CENTRAL, Shard, towards};
 use tessellate_protocol::mapping::Asker;
-use tessellate_types::{Extent, NodeId, Span};
+use tessellate_types::{Extent, NodeId, PageSet, Span};
 
 use crate::link::Link;
 use crate::memory::{Memory, starts_centralized};
@@ -15,16 +16,26 @@ use crate::messages::{DirectoryMessage, Peer, PeerReply, SHARDS, Search};
 /// Once a message has this many, the next shard's go in another.
 const ENTRIES_PER_MESSAGE: usize = 4096;
 
+type Discard = (Asker, Vec<(Extent, PageSet)>);
+
 pub struct Directory {
     link: &'static Link,
     memory: &'static Memory,
     /// On the central node: whether it wants the other homes' entries.
     keeping: Mutex<bool>,
+    /// What other nodes have left to this one, as the home.
+    discards: (Sender<Discard>, Mutex<Receiver<Discard>>),
 }
 
 impl Directory {
     pub fn new(link: &'static Link, memory: &'static Memory) -> Directory {
-        Directory { link, memory, keeping: Mutex::new(starts_centralized(&link.plan)) }
+        let (keeping, (sender, queue)) =
+            (Mutex::new(starts_centralized(&link.plan)), mpsc::channel());
+        Directory { link, memory, keeping, discards: (sender, Mutex::new(queue)) }
+    }
+
+    pub(crate) fn await_discard(&self) -> Discard {
+        self.discards.1.lock().recv().expect("it holds both ends")
     }
 
     /// On the central node: sends for the whole directory, or sends it home.
@@ -59,6 +70,9 @@ impl Directory {
             }
             DirectoryMessage::ListTouched(asker, span, search) => {
                 self.list_touched(asker, span, vec![search]);
+            }
+            DirectoryMessage::Discard(asker, pages) => {
+                self.discards.0.send((asker, pages)).expect("it holds both ends");
             }
         }
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tessellate_protocol::coherence::HomeEntries;
 use tessellate_protocol::mapping::Asker;
-use tessellate_types::{Extent, NodeId, Span};
+use tessellate_types::{Extent, NodeId, PageSet, Span};
 
 /// Page-table calls are made under a shard's lock, so there are many more shards than cores.
 pub const SHARDS: usize = 128;
@@ -21,6 +21,8 @@ pub enum DirectoryMessage {
     Entries(Vec<(u8, HomeEntries)>),
     /// Which extents of the span have been touched? Each node answers for the entries that it has.
     ListTouched(Asker, Span, Search),
+    /// To the home of all these: destroy them. Answered by `Ack`.
+    Discard(Asker, Vec<(Extent, PageSet)>),
 }
 
 /// The shards in which one home's entries have yet to be looked through, a bit for each.

@@ -46,6 +46,7 @@ impl Mappings {
         let &Discarder { link, queries, memory, .. } = discarder;
         let authority = Mutex::new(Authority::new(link.id, link.plan.nodes));
         let reliances = Reliances::default();
+        link.spawn("discards", || discarder.serve_as_home(&mailboxes.open()));
         let sweeper = sweeper::start(mailboxes, discarder);
         Mappings { link, sweeper, mailboxes, queries, memory, discarder, authority, reliances }
     }
