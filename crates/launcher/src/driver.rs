@@ -11,6 +11,7 @@ use crate::commit::{self, Opened};
 use crate::course::Course;
 use crate::deputy::commission;
 use crate::epoch::{self, End, Mishap, TooLittleMemory};
+use crate::log::end_stage;
 use crate::order::{Operation, Order};
 use crate::pool::{Joiner, Member};
 use crate::record::{Deposed, Standing};
@@ -46,7 +47,9 @@ impl Driver {
         }
         loop {
             let members = opened.coordinator.members.clone();
+            end_stage("opening");
             let mut end = epoch::run(&mut self.course, opened);
+            end_stage("ending_workers");
             if let Ok(End::Exited(status, origin)) = &mut end
                 && !self.is_in_doubt(*status, origin)
             {
@@ -69,6 +72,7 @@ impl Driver {
                     let outputs = origin.sync_outputs(self.course.board.keeper.is_durable())?;
                     origin.check_outputs()?;
                     let tail = origin.tail()?;
+                    end_stage("syncing");
                     commission().map(|it| it.note_sources(origin.sources().ok())).transpose()?;
                     if self.course.keep_for_retry(status, &origin, &tail)? {
                         return Ok(status);

@@ -3,6 +3,7 @@
 //! Nothing here can hold up the job or change its course.
 
 mod scrape;
+mod setback;
 mod stall;
 mod ticker;
 

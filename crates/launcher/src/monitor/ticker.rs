@@ -10,9 +10,11 @@ use tessellate_figures::Doing;
 use tessellate_hostfs::terminal;
 use tessellate_report::{EventKind, Live, progress_line};
 
+use super::setback::Setback;
 use super::stall::{self, Idleness};
 use crate::board::Board;
 use crate::log::log;
+use crate::status::State;
 use crate::tell_user;
 
 const TICK: Duration = Duration::from_secs(1);
@@ -25,6 +27,7 @@ pub fn start(board: Arc<Board>, shows_progress: bool) -> Result<()> {
         board,
         stalled_ticks: 0,
         idleness: Idleness::default(),
+        setback: Setback::default(),
         has_told_of_children: false,
     };
     let watch = move || {
@@ -32,6 +35,7 @@ pub fn start(board: Arc<Board>, shows_progress: bool) -> Result<()> {
             thread::sleep(TICK);
             let live = monitor.look();
             monitor.look_at_children(&live);
+            monitor.look_at_pace(&live);
             if tick.is_multiple_of(TICKS_BETWEEN_LOGS) {
                 log_progress(&live);
             }
@@ -47,6 +51,7 @@ struct Monitor {
     board: Arc<Board>,
     stalled_ticks: u64,
     idleness: Idleness,
+    setback: Setback,
     has_told_of_children: bool,
 }
 
@@ -78,6 +83,17 @@ impl Monitor {
             .filter(|job| job.is_traced())
             .inspect(|job| board.watch.note_files(job.origin.get()));
         Live { stall, ..live }
+    }
+
+    fn look_at_pace(&mut self, live: &Live) {
+        // A silent node's figures are old.
+        let heard = live.nodes.iter().filter(|it| it.silent_s < 2.0 * TICK.as_secs_f64());
+        let computing = heard.map(|it| it.now(&[Doing::Computing])).sum();
+        if live.state == State::Running.to_string()
+            && let Some(lasted_s) = self.setback.look(live.epoch, live.wall_s, computing)
+        {
+            log("back_at_pace", json!({ "lasted_s": lasted_s }));
+        }
     }
 
     /// A wrapper such as `time` does almost nothing itself, unlike a program that reads from `gzip`.

@@ -32,6 +32,7 @@ use crate::Recipe;
 use crate::commit::{Manifest, Opened, SavedNode, Stored, Unrestorable, absent_stores};
 use crate::course::Course;
 use crate::live::{Event, LiveEpoch};
+use crate::log::end_stage;
 use crate::pool::Member;
 
 /// Copies that were found damaged, each with its store.
@@ -61,6 +62,7 @@ pub fn start(
     job.origin().note_store_disks(&coordinator.disks);
     course.board.begin_epoch(job.mesh.now(), &plan.capacities);
     course.begin_running(job)?;
+    end_stage("recording");
     match hands {
         None => job.tell(NodeId(0), ToWorker::Launch(first_program(pid, &course.recipe))),
         Some(mut hands) => {
@@ -101,6 +103,7 @@ fn restore(
     }
     disks::check(&plan, course, coordinator, manifest.is_none())?;
     plan::announce(&plan, job, supervisor)?;
+    end_stage("starting_workers");
 
     let saved = manifest.as_mut().map(|manifest| mem::take(&mut manifest.nodes));
     let hands = saved.map(|saved| begin_loading(job, saved, &coordinator.members, &plan, catalog));
@@ -110,8 +113,10 @@ fn restore(
     make_origin(course, job, coordinator.client.epoch, from, &plan.cluster)
         .map_err(|error| blame_store(error, &coordinator.members))?;
     damaged.extend(source.0.damaged());
+    end_stage("restoring_files");
     if hands.is_some() {
         damaged.extend(await_loaded(supervisor)?);
+        end_stage("loading");
     }
     Ok((plan, hands, mem::take(damaged)))
 }

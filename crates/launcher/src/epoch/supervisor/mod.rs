@@ -16,6 +16,7 @@ use self::silence::Silences;
 use super::fleet::Fleet;
 use super::{Mishap, TooLittleMemory};
 use crate::live::{Event, LiveEpoch, Trouble};
+use crate::log::end_stage;
 
 /// The least patience where a loss would halt the job, and with a worker that is starting.
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
@@ -77,6 +78,7 @@ impl<'a> Supervisor<'a> {
 
     /// Stops the threads for good, and takes the figures of whoever gives them in time.
     pub fn finish(&mut self, patience: Duration) -> Vec<NodeStats> {
+        end_stage("running");
         self.job.tell_all(Order::Finish);
         let known = |&usage| NodeStats { usage, ..NodeStats::default() };
         let mut figures: Vec<_> = self.job.usage.lock().iter().map(known).collect();
@@ -94,6 +96,7 @@ impl<'a> Supervisor<'a> {
             };
             awaited.retain(|node| !done.contains(node));
         }
+        end_stage("halting");
         figures
     }
 
