@@ -119,7 +119,7 @@ impl OriginState {
     pub(crate) fn pid_for_commands(&self) -> i32 {
         let launcher = std::process::id();
         let words = std::fs::read(format!("/proc/{}/cmdline", self.pid.0)).unwrap_or_default();
-        let is_proxy = words == format!("tessellate\0proxy\0{launcher}\0").as_bytes();
+        let is_proxy = words.starts_with(format!("tessellate\0proxy\0{launcher}\0").as_bytes());
         if is_proxy { self.pid.0 } else { launcher as i32 }
     }
 
