@@ -67,6 +67,12 @@ impl Records {
         worth.into_iter().for_each(|worth| worth.on_evicted(pages));
     }
 
+    /// See [`Worth::on_miss`].
+    pub fn was_evicted(&mut self, extent: Extent, pages: PageSet) -> bool {
+        let worth = self.0.get_mut(&extent).and_then(|record| record.worth.as_mut());
+        worth.is_some_and(|worth| worth.on_miss(pages))
+    }
+
     pub fn forget_stale_worth(&mut self, lap: Lap) {
         self.prune(|_, record| _ = record.worth.take_if(|worth| worth.is_stale(lap)));
     }

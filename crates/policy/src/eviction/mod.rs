@@ -4,6 +4,6 @@ mod room;
 mod watermarks;
 mod worth;
 
-pub use room::{Despair, Room, shares_of_room};
+pub use room::{Despair, Room, shares_of_room, shares_of_surplus};
 pub use watermarks::{Urgency, Watermarks};
 pub use worth::{Lap, Worth};

@@ -14,11 +14,16 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
 /// One look counts for no more than this, so that a pause cannot pass for a lack of memory.
 const LONGEST_LOOK: Duration = Duration::from_millis(250);
 
+/// A node may own one part in so many of its memory more than its share.
+const UNEVEN: u64 = 16;
+
 /// What a node says of its frames.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Room {
     pub budget: u64,
     pub reserved: u64,
+    /// Those whose pages have no other copy.
+    pub dirty: u64,
     /// It is [brimful](Watermarks::is_brimful), and has since searched its pages for zeroes in vain.
     pub is_exhausted: bool,
     /// It takes nothing for the moment, since a checkpoint is being cut.
@@ -44,6 +49,30 @@ pub fn shares_of_room(rooms: &[Room], asker: usize, urgency: Urgency) -> Vec<u64
     let level = shares(true);
     let is_last_resort = urgency == Urgency::Desperate && level.iter().all(|&it| it == 0);
     if is_last_resort { shares(false) } else { level }
+}
+
+/// The same for an asker that owns more than its share of the job's pages. Others take them up to
+/// their own shares, and drop copies for that if they must. So all nodes have as much room for copies.
+pub fn shares_of_surplus(rooms: &[Room], asker: usize) -> Vec<u64> {
+    let sum = |of: fn(&Room) -> u64| rooms.iter().map(|it| u128::from(of(it))).sum::<u128>();
+    let (dirty, budget) = (sum(|it| it.dirty), sum(|it| it.budget).max(1));
+    // A taker stops short of where it would have a surplus itself.
+    let most = |room: &Room, slack: u64| {
+        (u128::from(room.budget) * dirty / budget) as u64 + room.budget / slack
+    };
+    let mut surplus = rooms[asker].dirty.saturating_sub(most(&rooms[asker], UNEVEN));
+    let mut shares = vec![0; rooms.len()];
+    let mut takers = Vec::from_iter(0..rooms.len());
+    takers.sort_by_key(|&it| {
+        (u128::from(rooms[it].dirty) << 32) / u128::from(rooms[it].budget.max(1))
+    });
+    for index in takers.into_iter().filter(|&it| !rooms[it].is_closed) {
+        let (room, marks) = (&rooms[index], Watermarks { budget: rooms[index].budget });
+        shares[index] =
+            most(room, 2 * UNEVEN).min(marks.tight()).saturating_sub(room.dirty).min(surplus);
+        surplus -= shares[index];
+    }
+    shares
 }
 
 /// For how long a node's threads have waited, with no room made for them.
@@ -74,10 +103,11 @@ mod tests {
     use super::*;
 
     const LOOK: Duration = Duration::from_millis(100);
-    const FULL: Room = Room { budget: 1000, reserved: 1000, is_exhausted: true, is_closed: false };
+    const FULL: Room =
+        Room { budget: 1000, reserved: 1000, dirty: 1000, is_exhausted: true, is_closed: false };
 
     fn room(budget: u64, reserved: u64) -> Room {
-        Room { budget, reserved, is_exhausted: false, is_closed: false }
+        Room { budget, reserved, dirty: reserved, is_exhausted: false, is_closed: false }
     }
 
     fn looks_until_final(gap: Duration, rooms: &[Room]) -> Option<u32> {
@@ -93,6 +123,18 @@ mod tests {
         assert_eq!(shares_of_room(&tight, 0, Urgency::Calm), [0, 0, 0]);
         assert_eq!(shares_of_room(&tight, 0, Urgency::Stuck), [0, 200, 600]);
         assert_eq!(shares_of_room(&tight, 0, Urgency::Desperate), [0, 1400, 1800]);
+    }
+
+    #[test]
+    fn copies_give_way_to_the_pages_of_a_node_that_owns_more_than_its_share() {
+        let full = |dirty| Room { dirty, ..room(3200, 3000) };
+        let rooms = [full(3000), full(1000), full(0), full(0)];
+        assert_eq!(shares_of_room(&rooms, 0, Urgency::Calm), [0; 4]);
+        assert_eq!(shares_of_surplus(&rooms, 0), [0, 0, 1100, 700]);
+        assert_eq!(shares_of_surplus(&rooms, 1), [0; 4]);
+        let evened = [full(1200), full(1000), full(1100), full(700)];
+        assert!((0..4).all(|asker| shares_of_surplus(&evened, asker) == [0; 4]));
+        assert_eq!(shares_of_surplus(&[full(3000), full(2500)], 0), [0, 0], "it is nearly full");
     }
 
     #[test]

@@ -31,6 +31,8 @@ pub struct Worth {
     /// At the last visit.
     evicted: PageSet,
     visited: Lap,
+    /// At any time, and not known to have come back.
+    absent: PageSet,
 }
 
 impl Worth {
@@ -54,12 +56,21 @@ impl Worth {
             victims |= self.due(extent, lap.0 / Lap::CYCLE) & dirty;
         }
         (self.evicted, self.visited) = (PageSet::EMPTY, lap);
+        self.absent -= resident;
         victims
     }
 
     /// Not every victim can go.
     pub fn on_evicted(&mut self, pages: PageSet) {
         self.evicted |= pages;
+        self.absent |= pages;
+    }
+
+    /// A thread has missed these. Returns whether that is for want of room, and not for another node's use.
+    pub fn on_miss(&mut self, pages: PageSet) -> bool {
+        let was_evicted = self.absent.overlaps(pages);
+        self.absent -= pages;
+        was_evicted
     }
 
     /// Whether it can be forgotten as `lap` begins: nothing of the extent was here in the last.
@@ -105,6 +116,15 @@ mod tests {
     fn a_page_that_comes_straight_back_is_seldom_evicted_again() {
         let [wanted, other] = evictions(PageSet::EMPTY);
         assert!((10..=13).contains(&wanted) && other == 320, "{wanted} {other}");
+    }
+
+    #[test]
+    fn only_the_first_miss_after_an_eviction_is_for_want_of_room() {
+        let (mut worth, [first, second]) = (Worth::default(), [0, 1].map(PageSet::single));
+        worth.on_evicted(first | second);
+        // A guess has brought the second back.
+        worth.visit(Extent(7), Lap::default().next(), second, PageSet::EMPTY);
+        assert_eq!([first, first, second].map(|it| worth.on_miss(it)), [true, false, false]);
     }
 
     #[test]

@@ -252,7 +252,18 @@ impl Pinner {
                 pins.waited += ended.since(began);
                 pins.are_fought |= is_fought;
                 let has_content = || memory.holdings(need.extent).resident.overlaps(need.pages);
-                self.meter.iter().for_each(|it| it.on_fetch(need, [began, ended], has_content));
+                let was_evicted = || {
+                    stats.evicted_pages.get() > 0
+                        && memory
+                            .shard(need.extent)
+                            .policy
+                            .extents
+                            .was_evicted(need.extent, need.pages)
+                };
+                self.meter.iter().for_each(|it| match was_evicted() {
+                    true => it.on_refetch(ended.since(began)),
+                    false => it.on_fetch(need, [began, ended], has_content),
+                });
                 mail
             }
         };

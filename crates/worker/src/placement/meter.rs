@@ -19,6 +19,7 @@ pub struct Meter {
     copy_waits: Nanoseconds,
     take_waits: Nanoseconds,
     repeat_waits: Nanoseconds,
+    refetch_waits: Nanoseconds,
     brief_exits: AtomicU32,
     spots: Mutex<Vec<Spot>>,
     fetches: Fetches,
@@ -67,6 +68,12 @@ impl Meter {
         }
     }
 
+    /// A thread waited for a page that this node had evicted.
+    pub fn on_refetch(&self, waited: Duration) {
+        self.cold_waits.add(waited);
+        self.refetch_waits.add(waited);
+    }
+
     /// A thread waited for something that it will wait for again.
     pub fn on_repeat(&self, waited: Duration) {
         self.repeat_waits.add(waited);
@@ -86,6 +93,7 @@ impl Meter {
             copy_waits: self.copy_waits.take_over(elapsed),
             take_waits: self.take_waits.take_over(elapsed),
             repeat_waits: self.repeat_waits.take_over(elapsed),
+            refetch_waits: self.refetch_waits.take_over(elapsed),
             brief_exits: self.brief_exits.swap(0, Relaxed),
             spots: std::mem::take(&mut self.spots.lock()),
             ..sample
