@@ -33,10 +33,12 @@ nav:
       - docs/comparison.md
   - Running jobs:
       - docs/launching.md
+      - docs/nightly.md
       - docs/monitoring.md
       - docs/guide.md
       - docs/adopting.md
       - docs/failures.md
+      - docs/files-and-failures.md
       - docs/unattended.md
       - docs/sockets.md
       - docs/children.md
@@ -46,7 +48,10 @@ nav:
   - Reference:
       - docs/commands.md
       - docs/promises.md
-      - docs/files-and-failures.md
+      - docs/going-on.md
+      - docs/schedulers.md
+      - docs/rollback-rules.md
+      - docs/child-rules.md
       - docs/capacity.md
       - docs/compatibility.md
       - docs/relinking.md

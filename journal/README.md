@@ -166,6 +166,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [reports](operating/reports.md): finding out what threads wait for, and estimating a speed-up
 - [following-jobs](operating/following-jobs.md): a list of jobs, `top` from the login node, a short help and a site
 - [crashes-and-hangs](operating/crashes-and-hangs.md): a line and a core for a crash, stacks for a hang, and what counts as progress
+- [night-after-night](operating/night-after-night.md): starting afresh, taking turns, the job's log, and a manual by task
 - [a-new-user](operating/a-new-user.md): from the wheel to a requeued Slurm job without root, and what we tripped over
 - [adopting-a-process](operating/adopting-a-process.md): a first checkpoint from a native process, at addresses that we did not choose
 - [checkpoint-format](operating/checkpoint-format.md): which releases may share a checkpoint, the test that guards that, and the packages
