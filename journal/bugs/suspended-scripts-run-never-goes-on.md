@@ -8,4 +8,6 @@
 
 **Fix.** A launcher that takes SIGCONT first waits for any handler that is due, and passes on what that brings before it.
 
+**Again.** Under load it still hung in about one run of 20. The thread that follows suspensions is older than the inbox, and blocked nothing. It could take the signal that carries SIGTSTP, and put it back only after SIGCONT had been passed on. It now blocks those signals.
+
 **Test.** `tests/bugs/cases/suspended-scripts-run-never-goes-on`.

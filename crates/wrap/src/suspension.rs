@@ -12,6 +12,7 @@ const PAUSE: Duration = Duration::from_millis(300);
 pub fn follow_suspensions() -> io::Result<()> {
     let (own, wrapper) = (process::id(), status("self")?.tracerpid);
     let follow = move || {
+        tessellate_sys::inbox::leave_signals_to_inbox();
         loop {
             thread::sleep(PAUSE);
             if has_thread(own as i32, Stat::is_held_for_suspension)

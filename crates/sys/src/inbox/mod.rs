@@ -83,6 +83,11 @@ impl AsFd for Inbox {
     }
 }
 
+/// For a thread that is older than the inbox. A signal that it took and put back could lose its place.
+pub fn leave_signals_to_inbox() {
+    set_blocked(catchable() & !rare::ALL, true);
+}
+
 /// All but `SIGKILL`, `SIGSTOP` and those that the C library keeps for itself.
 fn catchable() -> u64 {
     let all = (1..=libc::SIGSYS).chain(libc::SIGRTMIN()..=libc::SIGRTMAX());
