@@ -43,6 +43,11 @@ fn judge(run: &Run, machines: Machines) -> Verdict {
             is_gain: None,
         };
     };
+    if most.speed_up() < GAIN && run.is_from_busy_host() {
+        let answer = "Expect little or no gain on so busy a host, which says nothing of others.";
+        let reason = "Try again where the nodes have their cores to themselves.".into();
+        return Verdict { answer, reason, is_gain: None };
+    }
     if most.speed_up() < GAIN {
         let reason = format!(
             "The main limit is {}. Unless the job needs their memory, use one large machine.",
@@ -123,7 +128,7 @@ fn trust(run: &Run) -> Option<String> {
     if run.wall_s < 5.0 {
         return Some("This run was too short to judge by. Aim for a minute or more.".into());
     }
-    (run.share_of_host() < 0.6).then(|| {
+    run.is_from_busy_host().then(|| {
         format!(
             "Threads got only {} of the cores that they seemed to have, so the host was busy or \
              nodes shared cores. Waits look longer here than they would be.",

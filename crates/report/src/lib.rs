@@ -1,7 +1,7 @@
 //! Explains a job to its user. Everything here turns plain data into text, and talks to no job.
 //!
 //! - A [`Run`] is the whole story so far. It becomes a [`summary()`] or a [`page`], each with
-//!   advice and an [`estimate()`] for other machines.
+//!   advice and an [`estimate()`] for other machines. Those of a [`Pipeline`] become a plan.
 //! - [`Live`] is the present moment. It becomes a [`progress_line`], the screen of [`Top`], or
 //!   [`metrics()`].
 //! - [`debug`] makes backtraces and cores.
@@ -14,6 +14,7 @@ mod html;
 mod live;
 mod metrics;
 mod outlook;
+mod plan;
 mod run;
 mod summary;
 mod symbols;
@@ -26,6 +27,7 @@ pub use html::{page, read};
 pub use live::{Live, progress_line, resources_line};
 pub use metrics::metrics;
 pub use outlook::{NativeRun, Outlook};
+pub use plan::Pipeline;
 pub use run::{BUSY, Children, Event, EventKind, HotRow, Location, Node, Run, Traffic};
 pub use summary::{details, summary, usage_line};
 pub use symbols::Symbols;

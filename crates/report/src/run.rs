@@ -157,6 +157,10 @@ impl Run {
         self.events.iter().filter(|event| event.kind == kind).count()
     }
 
+    pub fn is_from_busy_host(&self) -> bool {
+        self.share_of_host() < 0.6
+    }
+
     /// How much of the time in which threads seemed to compute they really had a core.
     pub fn share_of_host(&self) -> f64 {
         (self.cpu_s / self.totals().seconds(&[Doing::Computing])).min(1.0)

@@ -134,7 +134,7 @@ fn titled(title: &str, lines: impl Iterator<Item = String>) -> Vec<String> {
 }
 
 /// The first line begins with `mark`, and the rest are indented as far.
-fn wrap(text: &str, mark: &str) -> Vec<String> {
+pub fn wrap(text: &str, mark: &str) -> Vec<String> {
     let mut lines = Vec::<String>::new();
     for word in text.split_whitespace().map(|word| fit(word, WIDTH - mark.len())) {
         let lead = if lines.is_empty() { mark } else { "" };

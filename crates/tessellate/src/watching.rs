@@ -1,4 +1,4 @@
-//! Following a job: the options for that, and `tessellate report`.
+//! Following a job: the options for that, `tessellate report` and `tessellate plan`.
 
 use std::fs;
 use std::num::{NonZeroU32, NonZeroU64};
@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tessellate_launcher::Watching;
-use tessellate_report::{Machines, NativeRun, Outlook, Run, estimate};
+use tessellate_report::{Machines, NativeRun, Outlook, Pipeline, Run, estimate};
 
 use crate::cli::values;
 use crate::jobs::{Wanted, find};
@@ -57,6 +57,21 @@ pub struct ReportArguments {
     /// How long the real job takes without Tessellate on one of the machines. This gives the time to expect
     #[arg(long, value_name = "TIME", value_parser = values::interval)]
     whole_job: Option<Duration>,
+    #[command(flatten)]
+    machines: MachineArguments,
+    /// Also show the timeline, and where in the program the waits were
+    #[arg(long)]
+    details: bool,
+    /// Also write the page
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+    /// Print all figures as JSON instead of the summary
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+struct MachineArguments {
     /// Estimate the speed-up on this many machines [default: 32]
     #[arg(long, value_name = "N")]
     machines: Option<NonZeroU32>,
@@ -69,15 +84,36 @@ pub struct ReportArguments {
     /// The bytes a second that each can send [default: 1G]
     #[arg(long, value_name = "RATE", value_parser = values::rate)]
     bandwidth: Option<NonZeroU64>,
-    /// Also show the timeline, and where in the program the waits were
-    #[arg(long)]
-    details: bool,
-    /// Also write the page
-    #[arg(long, value_name = "FILE")]
-    html: Option<PathBuf>,
-    /// Print all figures as JSON instead of the summary
-    #[arg(long)]
-    json: bool,
+}
+
+#[derive(Args)]
+pub struct PlanArguments {
+    /// The page that `run --report` wrote for each step
+    #[arg(value_name = "FILE", required = true)]
+    pages: Vec<PathBuf>,
+    /// The real input is this many times as large as the trial's
+    #[arg(long, value_name = "N", default_value = "1")]
+    scale: NonZeroU32,
+    /// How long the real job's other steps take, which are not spread
+    #[arg(long, value_name = "TIME", value_parser = values::time)]
+    other_steps: Option<Duration>,
+    /// Of each machine [default: enough]
+    #[arg(long, value_name = "SIZE", value_parser = values::memory)]
+    memory: Option<u64>,
+    #[command(flatten)]
+    machines: MachineArguments,
+}
+
+impl MachineArguments {
+    fn or_like(&self, run: &Run) -> Machines {
+        let usual = Machines::like(run);
+        Machines {
+            count: self.machines.map_or(usual.count, NonZeroU32::get),
+            cores: self.cores.map_or(usual.cores, NonZeroU32::get),
+            round_trip_s: self.round_trip.map_or(usual.round_trip_s, |it| it.as_secs_f64()),
+            bytes_per_s: self.bandwidth.map_or(usual.bytes_per_s, |it| it.get() as f64),
+        }
+    }
 }
 
 impl WatchingArguments {
@@ -105,12 +141,7 @@ pub fn report(arguments: &ReportArguments) -> Result<()> {
         "--native-on needs another number of cores than {}, which --native is for",
         usual.cores
     );
-    let machines = Machines {
-        count: arguments.machines.map_or(usual.count, NonZeroU32::get),
-        cores: arguments.cores.map_or(usual.cores, NonZeroU32::get),
-        round_trip_s: arguments.round_trip.map_or(usual.round_trip_s, |it| it.as_secs_f64()),
-        bytes_per_s: arguments.bandwidth.map_or(usual.bytes_per_s, |it| it.get() as f64),
-    };
+    let machines = arguments.machines.or_like(&run);
     if let Some(path) = &arguments.html {
         let written = fs::write(path, tessellate_report::page(&run, machines));
         written.with_context(|| format!("cannot write {}", path.display()))?;
@@ -124,6 +155,18 @@ pub fn report(arguments: &ReportArguments) -> Result<()> {
     all["estimate"] = serde_json::to_value(estimate(&run, machines))?;
     all["outlook"] = serde_json::to_value(Outlook::of(&run, machines))?;
     show(all.to_string())
+}
+
+pub fn plan(arguments: &PlanArguments) -> Result<()> {
+    let steps = arguments.pages.iter().map(|it| load(Some(it))).collect::<Result<Vec<_>>>()?;
+    let machines = arguments.machines.or_like(&steps[0]);
+    let pipeline = Pipeline {
+        steps,
+        scale: arguments.scale.get().into(),
+        other_steps_s: arguments.other_steps.unwrap_or_default().as_secs_f64(),
+        bytes_per_machine: arguments.memory,
+    };
+    show(pipeline.plan(machines))
 }
 
 fn native_run(text: &str) -> Result<NativeRun> {

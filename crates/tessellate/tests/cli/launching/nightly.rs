@@ -138,6 +138,17 @@ fn a_scripts_log_has_each_of_its_runs_lines_once() {
     assert!(desk.read("racon.log").contains("tessellate: the program crashed"));
 }
 
+#[test]
+fn the_reports_of_a_scripts_runs_make_one_plan() {
+    let desk = desk();
+    let runs = "--binary racon --binary minimap2 -- sh -c 'racon; minimap2'";
+    desk.succeed(&format!("{RUN} --report trial.html {runs}"));
+    desk.succeed("tessellate plan trial.1.html trial.2.html --other-steps 10h --machines 4 >plan");
+    let plan = Vec::from_iter(desk.read("plan").split_whitespace()).join(" ");
+    assert!(plan.starts_with("Use one machine") && plan.contains(" 40."), "{plan}");
+    desk.assert_refuses("tessellate plan trial.3.html", &["trial.3.html"]);
+}
+
 struct Nights {
     slurm: SlurmCluster,
     desk: Desk,
