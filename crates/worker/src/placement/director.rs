@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use tessellate_policy::placement::{
-    Controller, Layout, Leveller, Overflow, Reading, Roamer, Sample, Script, Site, Solo, WINDOW,
-    lone_thread,
+    Ahead, Controller, Layout, Leveller, Overflow, Reading, Roamer, Sample, Script, Site, Solo,
+    WINDOW, lone_thread,
 };
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::Capacity;
@@ -38,6 +38,7 @@ pub struct Director {
     leveller: Leveller,
     roamer: Roamer,
     solo: Solo,
+    ahead: Ahead,
 }
 
 impl Director {
@@ -73,6 +74,7 @@ impl Director {
             leveller: Leveller::default(),
             roamer: Roamer::default(),
             solo: Solo::default(),
+            ahead: Ahead::default(),
         }
     }
 
@@ -104,6 +106,8 @@ impl Director {
             self.roamer.on_company();
         }
         self.serve_solo(seconds);
+        let sending = self.ahead.on_tick(&reading, &self.latest[0], link.plan.capacities[0]);
+        *placer.sender.sending.lock() = sending;
         let is_free = ordered.is_none() && matches!(self.policy, Policy::Measured(_));
         match lone_thread(&self.latest) {
             Some(_) if is_free && !is_new => self.roam(seconds),

@@ -1,0 +1,147 @@
+//! Which of the first node's pages to copy to all the others before any thread asks for them.
+//!
+//! What a program loads or builds by itself, a team then reads. Until then the links and most cores are idle.
+//! So an extent that is *quiet*, with the same sum at two looks, goes ahead. A look costs the program nothing,
+//! and the copies are ordinary ones, so a wrong guess costs it one miss. That extent must then be quiet for longer.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessellate_types::{Capacity, Extent, JobTime};
+
+use super::{Reading, Sample, WINDOW};
+
+/// A smaller heap comes in a few misses.
+const LEAST_HEAP: u64 = 32 << 20;
+/// Between two looks at an extent that has never gone ahead.
+const LONGEST_WAIT: Duration = Duration::from_millis(1600);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Sending {
+    #[default]
+    Paused,
+    Wanted,
+    /// The heap fits no node, so the others need their room.
+    Withdrawn,
+}
+
+/// Says when pages go ahead.
+#[derive(Default)]
+pub struct Ahead {
+    /// Recent waits on other nodes for first copies, and for anything else.
+    waits: [f64; 2],
+}
+
+impl Ahead {
+    /// `home` and `first` are of the first node.
+    pub fn on_tick(&mut self, now: &Reading, home: &Sample, first: Capacity) -> Sending {
+        let all = &now.all;
+        let waits = |it: &Sample| [it.copy_waits, it.take_waits + it.repeat_waits];
+        for ((mean, all), home) in self.waits.iter_mut().zip(waits(all)).zip(waits(home)) {
+            *mean += (all - home - *mean) * now.seconds / (2.0 * WINDOW.as_secs_f64());
+        }
+        let is_serial = all.awake + all.stalled + all.calling < first.cores;
+        let is_copying = all.busy > home.busy && 2.0 * self.waits[0] > self.waits[1];
+        // A heap that all nodes have made is as likely to be bins, of which each needs only its share.
+        let is_at_home = home.owned_bytes >= LEAST_HEAP.max(all.owned_bytes / 2);
+        match () {
+            () if all.owned_bytes > first.memory_bytes / 8 * 7 => Sending::Withdrawn,
+            () if is_at_home && (is_serial || is_copying) => Sending::Wanted,
+            () => Sending::Paused,
+        }
+    }
+}
+
+/// What was last seen of each extent.
+#[derive(Default)]
+pub struct Looks(FxHashMap<Extent, Look>);
+
+struct Look {
+    sum: u64,
+    wait: Duration,
+    next: JobTime,
+}
+
+impl Looks {
+    pub fn is_due(&self, extent: Extent, now: JobTime) -> bool {
+        self.0.get(&extent).is_none_or(|it| now >= it.next)
+    }
+
+    /// Returns whether the extent is quiet, and so goes ahead now.
+    pub fn on_look(&mut self, extent: Extent, sum: u64, now: JobTime) -> bool {
+        let last = self.0.get(&extent);
+        let is_quiet = last.is_some_and(|it| it.sum == sum);
+        let wait = match last.map(|it| it.wait) {
+            None => WINDOW / 2,
+            Some(wait) if is_quiet => wait.saturating_mul(8),
+            Some(wait) => LONGEST_WAIT.min(2 * wait).max(wait),
+        };
+        self.0.insert(extent, Look { sum, wait, next: now + wait });
+        is_quiet
+    }
+
+    pub fn retain(&mut self, is_here: impl Fn(Extent) -> bool) {
+        self.0.retain(|&extent, _| is_here(extent));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::placement::TICK;
+
+    /// When an extent goes ahead, in an hour in which it is rewritten at the end of each period.
+    fn sendings(period: Duration, until: Duration) -> Vec<Duration> {
+        let (mut looks, mut sent) = (Looks::default(), None);
+        let goes = |&time: &Duration| {
+            let (sum, now) = (time.min(until).div_duration_f64(period) as u64, JobTime(0) + time);
+            let goes = sent != Some(sum)
+                && looks.is_due(Extent(1), now)
+                && looks.on_look(Extent(1), sum, now);
+            sent = if goes { Some(sum) } else { sent };
+            goes
+        };
+        (0..180_000).map(|tick| TICK * tick).filter(goes).collect()
+    }
+
+    #[test]
+    fn an_extent_goes_once_soon_after_its_last_store() {
+        let end = Duration::from_secs(100);
+        let times = sendings(TICK, end);
+        assert!(matches!(times[..], [time] if time > end && time <= end + 2 * LONGEST_WAIT));
+    }
+
+    #[test]
+    fn one_that_is_rewritten_now_and_then_goes_only_a_few_times() {
+        for seconds in [1, 10, 100] {
+            let times = sendings(Duration::from_secs(seconds), Duration::MAX);
+            assert!((1..=4).contains(&times.len()), "{times:?}");
+        }
+    }
+
+    #[test]
+    fn pages_go_while_cores_are_idle_or_threads_wait_for_copies_of_a_heap_that_fits() {
+        let nodes = [Capacity { cores: 8, memory_bytes: 1 << 30 }; 2];
+        let verdict = |samples: [&Sample; 2]| {
+            let now = Reading::of(0.1, &samples.map(Sample::clone), &nodes);
+            Ahead::default().on_tick(&now, samples[0], nodes[0])
+        };
+        let with = |busy, mebibytes: u64| Sample {
+            busy,
+            awake: busy,
+            owned_bytes: mebibytes << 20,
+            ..Sample::default()
+        };
+        let (idle, crowd) = (with(0, 0), with(8, 500));
+        assert_eq!(verdict([&with(1, 500), &idle]), Sending::Wanted);
+        assert_eq!(verdict([&with(1, 5), &idle]), Sending::Paused);
+        assert_eq!(verdict([&with(1, 1000), &idle]), Sending::Withdrawn);
+        assert_eq!(verdict([&crowd, &idle]), Sending::Paused);
+        let reading = Sample { copy_waits: 4.0, ..with(8, 0) };
+        assert_eq!(verdict([&crowd, &reading]), Sending::Wanted);
+        let fighting = Sample { repeat_waits: 20.0, ..reading.clone() };
+        assert_eq!(verdict([&crowd, &fighting]), Sending::Paused);
+        let owning = Sample { owned_bytes: 300 << 20, ..reading };
+        assert_eq!(verdict([&with(8, 200), &owning]), Sending::Paused);
+    }
+}
