@@ -49,7 +49,10 @@ impl LiveJob {
         let job_dir = format!("{}/{}", scratch.path().display(), "deep/".repeat(30));
         let file = |name| File::create(scratch.path().join(name)).unwrap();
         let mut command = Command::new(TESSELLATE);
-        command.args(["run", "--placement", "spread", "--job-dir", &job_dir]).args(options);
+        command.args(["run", "--job-dir", &job_dir]).args(options);
+        if !options.contains(&"--placement") {
+            command.args(["--placement", "spread"]);
+        }
         command.arg("--").arg(guest(name)).process_group(0);
         command.stdin(Stdio::piped()).stdout(file("stdout")).stderr(file("stderr"));
         let launcher = Owned(command.spawn().unwrap());
