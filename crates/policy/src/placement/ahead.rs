@@ -41,7 +41,8 @@ impl Ahead {
             *mean += (all - home - *mean) * now.seconds / (2.0 * WINDOW.as_secs_f64());
         }
         let is_serial = all.awake + all.stalled + all.calling < first.cores;
-        let is_copying = all.busy > home.busy && 2.0 * self.waits[0] > self.waits[1];
+        // Scouts may be about to come back.
+        let is_copying = 2 * all.busy > 3 * home.busy && 2.0 * self.waits[0] > self.waits[1];
         // A heap that all nodes have made is as likely to be bins, of which each needs only its share.
         let is_at_home = home.owned_bytes >= LEAST_HEAP.max(all.owned_bytes / 2);
         match () {

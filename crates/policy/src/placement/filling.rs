@@ -11,8 +11,8 @@ use super::scouts::scouts_for;
 
 /// The crowd must have made this share of the first node's memory,
 const LEAST_SHARE: f64 = 1.0 / 16.0;
-/// and this share of the heap,
-const OWN_SHARE: f64 = 0.75;
+/// and either half of it or this many times what it began with, since most heaps stop short of that,
+const GROWTH: f64 = 32.0;
 /// at a rate that would fill the node in so many seconds.
 const HORIZON: f64 = 60.0;
 /// It must have kept that up for so long, since a table is soon touched all over.
@@ -27,6 +27,8 @@ pub struct Filling {
     /// When the crowd came, or the spell began.
     bytes_before: f64,
     seconds: f64,
+    /// What the earlier phases had made, when the latest was first seen. A pool loads its input too.
+    pub input: f64,
     /// Since the heap last grew.
     idle: f64,
     state: State,
@@ -55,7 +57,9 @@ impl Filling {
         self.state = match self.state {
             State::Watching if scouts_for(now.all.busy, nodes).is_none() => State::Watching,
             State::Watching
-                if grown > (LEAST_SHARE * room).max(OWN_SHARE * bytes)
+                if grown
+                    > (GROWTH * self.bytes_before.max(self.input))
+                        .clamp(LEAST_SHARE * room, room / 2.0)
                     && rate * HORIZON > room
                     && self.seconds - self.idle > STEADY =>
             {
@@ -96,6 +100,11 @@ mod tests {
     fn a_crowd_that_fills_its_node_is_spread_while_the_heap_grows() {
         assert_eq!(spread_for(1024, 0.0, &[[1.0; 2].as_slice(), &[0.1; 39]].concat()), 44);
         assert_eq!(spread_for(1024, 0.0, &[1.0; 2]), 9);
+    }
+
+    #[test]
+    fn one_that_began_with_its_input_stays_until_it_has_made_half_a_node() {
+        assert_eq!([12, 16].map(|seconds| spread_for(1024, 1.0, &vec![1.0; seconds])), [0, 9]);
     }
 
     #[test]

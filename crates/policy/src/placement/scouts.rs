@@ -3,9 +3,9 @@
 //! To spread a thousand threads and gather them again takes many seconds. While scouts are out, the
 //! first node keeps its directory and enough threads for its cores, so a failure costs little.
 //!
-//! But a good phase that is left gathered loses far more, and a few threads warm up slowly. So the rest
-//! follow unless the scouts show one of two faults: they fight with the first node for pages, or they
-//! mostly wait to carry its pages off.
+//! The rest follow as soon as the scouts promise a gain, or have found a table. But a good phase that is left
+//! gathered loses far more than a bad one that is spread, and a few threads warm up slowly. So once a phase has lasted
+//! as long as a trial of all threads may lose, they follow unless the scouts fight for pages, or carry them off.
 
 use tessellate_types::Capacity;
 
@@ -40,8 +40,10 @@ pub struct Scouts {
     pub width: usize,
     /// Useful cores, just before they left.
     pub useful_before: f64,
-    /// The rest stay for this long, in case the phase is too short to repay their moves.
+    /// Even if they do well the rest stay for this long, in case the phase is too short to repay their moves.
     pub wait: f64,
+    /// And otherwise for this long.
+    pub patience: f64,
     pub age: f64,
     pub recent: Recent,
 }
@@ -91,7 +93,7 @@ impl Scouts {
     }
 
     /// Why the rest should follow now, if they should. The layout has `cores`, and the first node
-    /// has `first_cores` of them and a link of `link_rate`. Once their stake `is_spent`, it is now or never.
+    /// has `first_cores` of them and a link of `link_rate`. Once their stake `is_spent`, they wait no longer.
     pub fn call(
         &self,
         now: &Reading,
@@ -116,10 +118,10 @@ impl Scouts {
         let state =
             format!("the scouts keep {away:.1} cores useful on {:.0} MB/s", send_rate / 1e6);
         if is_good {
-            (is_spent || self.age > RECENT.max(self.wait / 4.0))
+            (is_spent || self.age > RECENT.max(self.wait))
                 .then(|| format!("{state}, so all threads may keep {promise:.0}"))
         } else {
-            ((is_spent || self.age > 2.0 * RECENT + self.wait) && !is_fight && !is_drain)
+            (self.age > self.patience.max(2.0 * RECENT) && !is_fight && !is_drain)
                 .then(|| format!("{state}, and neither fight for pages nor carry them off"))
         }
     }

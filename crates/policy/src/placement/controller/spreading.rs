@@ -1,6 +1,6 @@
 //! When a trial begins, and on how many nodes.
 
-use super::{BACK_OFF, Controller, MOVE, Window};
+use super::{BACK_OFF, Controller, LASTING_WEIGHT, MOVE, Window};
 use crate::placement::phases::{Phase, Start, recognise};
 use crate::placement::room::Room;
 use crate::placement::scouts::{Scouts, scouts_for};
@@ -72,6 +72,9 @@ impl Controller {
         let Some(index) = recognise(&mut self.phases, &crowded.spots, start, site) else {
             return false;
         };
+        if index > 0 && self.phases[index].lasted == 0.0 {
+            self.filling.input = all.owned_bytes as f64;
+        }
         let was_tried = |phase: &Phase| phase.start == Start::Paging && phase.tried_at.is_some();
         let is_first_overflow = start == Start::Paging && !self.phases.iter().any(was_tried);
         // Where there is much to win, one bad phase must not hold up the next for long.
@@ -103,14 +106,19 @@ impl Controller {
             }
             Some(then) => phase.age - then >= then.max(back_off * -phase.gain),
         };
+        // If scouts have failed, a phase of a few seconds is not worth the moves of all its threads.
+        phase.lasted += crowded.seconds;
+        let patience = LASTING_WEIGHT * MOVE * f64::from(all.movable) - phase.lasted;
+        let is_due = is_due && (scouts.is_some() || phase.scoutings == 0 || patience <= 0.0);
         if is_due {
             phase.scoutings = scouts.map_or(0, |_| phase.scoutings + 1);
-            let (useful_before, wait) = (self.gauge.useful(), moves(all.movable));
+            let (useful_before, wait) = (self.gauge.useful(), moves(all.movable) / 4.0);
             self.scouts = scouts.map(|threads| Scouts {
                 threads,
                 width,
                 useful_before,
                 wait,
+                patience,
                 ..Scouts::default()
             });
             self.begin_trial(index);

@@ -85,3 +85,13 @@ fn a_crowd_that_has_just_followed_its_scouts_may_fight_for_some_seconds() {
         assert_eq!(job.widths.last(), Some(&width));
     }
 }
+
+#[test]
+fn scouts_that_get_nothing_done_call_the_rest_only_in_a_long_phase() {
+    let bin = Phase { threads: 1024.0, seconds: 8.0, ..THRASH };
+    let mut job = Job::on(32);
+    let took = job.run(bin) + job.run(Phase { code: 3, ..bin });
+    assert!(took < 20.0 && job.widths.is_empty() && job.scoutings > 1, "{took} {:?}", job.widths);
+    job.run(Phase { seconds: 60.0, ..bin });
+    assert!(job.widths.starts_with(&[32, 1]), "{:?}", job.widths);
+}
