@@ -12,7 +12,7 @@ use crate::placement::{Reading, Sample, WINDOW};
 const DEBT_WEIGHT: f64 = 4.0;
 /// Any crowd is taken to have work for this many nodes.
 const FEW_NODES: usize = 4;
-/// Scouts may misjudge a phase. Each party stakes more than the last, and after so many all threads go.
+/// Scouts may misjudge a phase. Each party stakes more than the last, and after so many all threads may go.
 const MOST_SCOUTINGS: i32 = 4;
 
 impl Controller {
@@ -109,7 +109,8 @@ impl Controller {
         // If scouts have failed, a phase of a few seconds is not worth the moves of all its threads.
         phase.lasted += crowded.seconds;
         let patience = LASTING_WEIGHT * MOVE * f64::from(all.movable) - phase.lasted;
-        let is_due = is_due && (scouts.is_some() || phase.scoutings == 0 || patience <= 0.0);
+        let has_failed = scouts.is_none() && phase.scoutings > 0;
+        let is_due = if has_failed { patience <= 0.0 } else { is_due };
         if is_due {
             phase.scoutings = scouts.map_or(0, |_| phase.scoutings + 1);
             let (useful_before, wait) = (self.gauge.useful(), moves(all.movable) / 4.0);
@@ -131,6 +132,7 @@ impl Controller {
     pub(super) fn hear_scouts(&mut self, now: &Reading, room: Room) -> Option<(usize, String)> {
         let is_behind = self.shortfall.exceeds(self.stake(&now.all));
         let scouts = self.scouts.as_ref()?;
+        self.phases[self.tried?].lasted += now.seconds;
         let cores = [1, scouts.width].map(|width| self.cores(width));
         let call = match room.fits_one() {
             true => scouts.call(now, cores, self.outlay.link_rate(), is_behind),
