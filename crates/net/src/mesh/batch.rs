@@ -7,7 +7,7 @@ use serde::Serialize;
 use tessellate_types::NodeId;
 
 use super::outbox::write_unlocked;
-use super::{Lane, Mesh, Route};
+use super::{Channel, Lane, Mesh, Route, monotonic_now};
 
 const WORD: usize = u64::BITS as usize;
 
@@ -50,7 +50,10 @@ impl Mesh {
         for (word, channels) in self.0.unsent.0.iter().zip(self.0.channels.chunks(WORD)) {
             let mut bits = if word.load(SeqCst) == 0 { 0 } else { word.swap(0, SeqCst) };
             while bits != 0 {
-                write_unlocked(&channels[bits.trailing_zeros() as usize].outbox);
+                let Channel { outbox: lock, tally, .. } = &channels[bits.trailing_zeros() as usize];
+                let mut outbox = lock.lock();
+                outbox.add_timing(tally, monotonic_now());
+                write_unlocked(lock, outbox);
                 bits &= bits - 1;
             }
         }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_types::{JobTime, NodeId};
 
 use super::Lane;
+use super::queueing::Timing;
 
 /// Begins every frame of a stream.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -35,11 +36,13 @@ pub enum Kind {
     /// Some bytes of a message that is too large for a frame. After the last piece comes the frame
     /// that it would have had, with nothing in it.
     Piece,
+    /// Ends a write. It is not waited for.
+    Timing(Timing),
 }
 
 impl Kind {
     pub fn is_awaited(self) -> bool {
-        !matches!(self, Kind::Ack | Kind::Rest)
+        !matches!(self, Kind::Ack | Kind::Rest | Kind::Timing(_))
     }
 }
 

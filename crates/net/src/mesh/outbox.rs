@@ -5,15 +5,17 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use antidote::Mutex;
+use antidote::{Mutex, MutexGuard};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{SendFlags, send};
 use serde::Serialize;
+use tessellate_types::JobTime;
 
 use super::clock::Stamp;
 use super::header::{Header, Kind};
 use super::inbox::{Feed, Tally};
 use super::poller::Watch;
+use super::queueing::Queueing;
 use super::stream::{Filling, Gap, Stream};
 use crate::Session;
 use crate::bulk::credits::Credits;
@@ -45,6 +47,7 @@ pub struct Outbox {
     /// See [`Header::is_deaf`].
     pub is_deaf: bool,
     pub dial: Dial,
+    pub queueing: Queueing,
 }
 
 #[derive(Default)]
@@ -154,6 +157,16 @@ impl Outbox {
     pub fn signal(&mut self, tally: &Tally, kind: Kind) {
         self.push(tally, Stamp::default(), kind, &());
         self.write_if_room();
+    }
+
+    /// Comes just before a write.
+    pub fn add_timing(&mut self, tally: &Tally, now: JobTime) {
+        if self.credits.is_none()
+            && self.is_connected()
+            && let Some(timing) = self.queueing.timing(now)
+        {
+            self.push(tally, Stamp::default(), Kind::Timing(timing), &());
+        }
     }
 
     pub fn trim(&mut self, tally: &Tally) {
@@ -290,8 +303,7 @@ impl Outbox {
 }
 
 /// As [`Outbox::write_if_room`], but other cores can add small messages during the system call.
-pub fn write_unlocked(lock: &Mutex<Outbox>) {
-    let mut outbox = lock.lock();
+pub fn write_unlocked<'a>(lock: &'a Mutex<Outbox>, mut outbox: MutexGuard<'a, Outbox>) {
     for _ in 0..UNLOCKED_WRITES {
         let Some((socket, copy)) = outbox.begin_write() else { break };
         let number = outbox.connections;

@@ -125,7 +125,7 @@ impl Receiver {
 
         let (shared, shaper) = (&self.shared, self.shared.shaper_for(route.peer));
         let (before, mut pinged, mut parted) = (tally.received.load(Relaxed), false, false);
-        let mut rested = false;
+        let (mut rested, mut timing) = (false, None);
         let outcome = inbox.read(tally, spare, |stamp, kind, bytes| {
             shared.clock.witness(stamp);
             match (kind, shaper) {
@@ -135,6 +135,7 @@ impl Receiver {
                 }
                 (Kind::Message | Kind::Delayed(_), _) => on_message(route.peer, bytes),
                 (Kind::Ack | Kind::Piece, _) => {}
+                (Kind::Timing(it), _) => timing = Some(it),
                 (Kind::Ping, _) => pinged = true,
                 (Kind::Rest, _) => rested = true,
                 (Kind::Knock(node, lane), _) => shared.knock(node, lane),
@@ -142,6 +143,9 @@ impl Receiver {
             }
         });
 
+        if let Some(timing) = timing {
+            shared.on_timing(*route, timing);
+        }
         let after = tally.received.load(Relaxed);
         if route.lane.is_bulk() {
             outbox.lock().trim(tally);
