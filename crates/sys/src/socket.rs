@@ -78,14 +78,25 @@ pub fn new(family: c_int, kind: c_int, protocol: c_int) -> io::Result<OwnedFd> {
 pub fn is_shut_out(fd: BorrowedFd) -> bool {
     // Places of `tcpi_unacked`, `_last_data_sent`, `_notsent_bytes` and `_snd_wnd`, some of which `libc` lacks.
     const FIELDS: [usize; 4] = [6, 11, 36, 57];
+    let [in_flight, idle_ms, unsent, room] = tcp_info(fd, FIELDS);
+    in_flight == 0 && idle_ms >= 8 && unsent > 0 && room >= unsent.min(1 << 16)
+}
+
+/// How much longer a TCP connection's round trips have lately been than its shortest.
+pub fn queueing(fd: BorrowedFd) -> std::time::Duration {
+    // Places of `tcpi_rtt` and `_min_rtt`.
+    let [smoothed_us, shortest_us] = tcp_info(fd, [17, 37]);
+    std::time::Duration::from_micros(smoothed_us.saturating_sub(shortest_us).into())
+}
+
+fn tcp_info<const N: usize>(fd: BorrowedFd, places: [usize; N]) -> [u32; N] {
     let mut info = [0_u32; 58];
     let mut len = size_of_val(&info) as socklen_t;
     // SAFETY: the buffer is as long as we say. A failure leaves it zeroes.
     unsafe {
         getsockopt(fd.as_raw_fd(), IPPROTO_TCP, TCP_INFO, info.as_mut_ptr().cast(), &mut len)
     };
-    let [in_flight, idle_ms, unsent, room] = FIELDS.map(|place| info[place]);
-    in_flight == 0 && idle_ms >= 8 && unsent > 0 && room >= unsent.min(1 << 16)
+    places.map(|place| info[place])
 }
 
 pub fn bind(fd: BorrowedFd, address: &[u8]) -> io::Result<()> {

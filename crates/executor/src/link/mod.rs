@@ -38,6 +38,7 @@ pub struct Link {
 impl Link {
     pub fn new(mesh: Mesh, plan: Plan, cores: &'static Cores) -> Link {
         let (to_self, warned) = Default::default();
+        mesh.pace(|time| cores.set_alarm(time));
         Link { id: mesh.id(), plan, cores, mesh, to_self, warned }
     }
 
@@ -62,6 +63,10 @@ impl Link {
     pub fn tell(&self, to: NodeId, message: Peer) {
         if to == self.id {
             return self.to_self.wait()(message);
+        }
+        if tessellate_net::knob!("TELL", 0.0) > 0.0 {
+            self.mesh.queue(to, self.lane(to, &message), &message);
+            return self.mesh.send_queued();
         }
         self.mesh.send(to, self.lane(to, &message), &message);
     }

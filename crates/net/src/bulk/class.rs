@@ -28,7 +28,11 @@ pub enum Class {
 impl Class {
     /// Of a message with so many pages' content.
     pub fn of_pages(pages: u32) -> Class {
-        if pages > MOST_URGENT_PAGES { Class::Copy } else { Class::Miss }
+        if pages > crate::knob!("PAGES", MOST_URGENT_PAGES.into()) as u32 {
+            Class::Copy
+        } else {
+            Class::Miss
+        }
     }
 
     /// Of the reply to a system call.

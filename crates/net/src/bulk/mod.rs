@@ -21,4 +21,5 @@ mod stream;
 pub use class::Class;
 pub(crate) use packers::Packers;
 pub use packing::{Packing, pack, unpack};
+pub(crate) use stream::note_miss;
 pub use stream::{Stream, take_in};

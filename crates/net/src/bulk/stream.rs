@@ -4,7 +4,9 @@
 //! [`Receipt`] once it has dealt with it, so a slow disk there holds the sender back as a slow link does.
 
 use std::marker::PhantomData;
-use std::time::Instant;
+use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::de::DeserializeOwned;
@@ -16,6 +18,12 @@ use crate::{Error, Session};
 
 /// So much stays in a core's cache while it is copied, sealed and sent.
 const PIECE_BYTES: usize = 256 << 10;
+
+static LAST_MISS: AtomicU64 = AtomicU64::new(0);
+
+pub fn note_miss(now: tessellate_types::JobTime) {
+    LAST_MISS.store(now.0, Relaxed);
+}
 
 /// The next bytes, or `None` after the last.
 type Piece<'a> = Option<&'a Bytes>;
@@ -34,6 +42,7 @@ pub struct Stream<E> {
     session: Session,
     flow: Flow,
     frame: Vec<u8>,
+    last_piece: Instant,
     is_receiver_behind: bool,
     failure: PhantomData<E>,
 }
@@ -45,6 +54,7 @@ impl<E: DeserializeOwned + From<Error>> Stream<E> {
             session,
             flow: Flow::new(),
             frame: Vec::new(),
+            last_piece: Instant::now(),
             is_receiver_behind: false,
             failure: PhantomData,
         }
@@ -53,6 +63,16 @@ impl<E: DeserializeOwned + From<Error>> Stream<E> {
     /// Sends them at once, waiting for credit as it goes.
     pub fn write(&mut self, bytes: &[u8]) -> Result<(), E> {
         for piece in bytes.chunks(PIECE_BYTES) {
+            if crate::monotonic_now().0 < LAST_MISS.load(Relaxed) + 100_000_000 {
+                let queue = tessellate_sys::socket::queueing(self.session.as_fd());
+                let gap = queue
+                    .mul_f64(crate::knob!("K", 2.0))
+                    .min(Duration::from_micros(crate::knob!("KMOST", 40000.0) as u64));
+                let gap = gap.mul_f64(piece.len() as f64 / PIECE_BYTES as f64);
+                let start = (self.last_piece + gap).max(Instant::now());
+                std::thread::sleep(start.saturating_duration_since(Instant::now()));
+                self.last_piece = start;
+            }
             // So a failure is heard of at once.
             while has_news(&self.session) || !self.flow.has_credit() {
                 self.await_receipt()?;

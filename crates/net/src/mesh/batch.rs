@@ -1,26 +1,55 @@
-//! Several messages for the price of one system call.
+//! Several messages for the price of one system call, and of one packet.
 
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use serde::Serialize;
-use tessellate_types::NodeId;
+use tessellate_types::{JobTime, NodeId};
 
 use super::outbox::write_unlocked;
 use super::{Channel, Lane, Mesh, Route, monotonic_now};
 
 const WORD: usize = u64::BITS as usize;
+const NEVER: u64 = u64::MAX;
 
-/// A bit for each channel on which messages have been queued and not yet written.
-pub(super) struct Unsent(Vec<AtomicU64>);
+/// The channels on which messages have been queued and not yet written.
+pub(super) struct Unsent {
+    ready: Channels,
+    /// Those that wait for their [pace](super::queueing), and when the first of them is due.
+    held: Channels,
+    due: AtomicU64,
+    set_alarm: OnceLock<Box<dyn Fn(Duration) + Send + Sync>>,
+}
+
+/// A bit for each.
+struct Channels(Vec<AtomicU64>);
+
+impl Channels {
+    fn add(&self, index: usize) {
+        self.0[index / WORD].fetch_or(1 << (index % WORD), SeqCst);
+    }
+
+    fn drain(&self, mut take: impl FnMut(usize)) {
+        for (number, word) in self.0.iter().enumerate() {
+            let mut bits = if word.load(SeqCst) == 0 { 0 } else { word.swap(0, SeqCst) };
+            while bits != 0 {
+                take(number * WORD + bits.trailing_zeros() as usize);
+                bits &= bits - 1;
+            }
+        }
+    }
+}
 
 impl Unsent {
     pub fn new(channels: usize) -> Unsent {
-        Unsent((0..channels.div_ceil(WORD)).map(|_| 0.into()).collect())
+        let none = || Channels((0..channels.div_ceil(WORD)).map(|_| 0.into()).collect());
+        Unsent { ready: none(), held: none(), due: NEVER.into(), set_alarm: OnceLock::new() }
     }
 
-    fn add(&self, index: usize) {
-        self.0[index / WORD].fetch_or(1 << (index % WORD), SeqCst);
+    fn due(&self) -> Option<JobTime> {
+        Some(self.due.load(SeqCst)).filter(|&due| due != NEVER).map(JobTime)
     }
 }
 
@@ -29,33 +58,39 @@ impl Mesh {
     pub fn queue(&self, to: NodeId, lane: Lane, message: &impl Serialize) {
         let route = Route { peer: to, lane };
         drop(self.append(route, message));
-        self.0.unsent.add(self.0.index(route));
+        self.0.unsent.ready.add(self.0.index(route));
     }
 
-    /// The same, and nor need it leave before somebody has called [`Mesh::queue_held`].
-    pub fn hold(&self, to: NodeId, lane: Lane, message: &impl Serialize) {
-        let route = Route { peer: to, lane };
-        drop(self.append(route, message));
-        self.0.held.add(self.0.index(route));
+    /// From now on, what is queued on a congested route may be held for a moment. `set_alarm` must
+    /// have [`Mesh::send_queued`] called within the time that it is given.
+    pub fn pace(&self, set_alarm: impl Fn(Duration) + Send + Sync + 'static) {
+        assert!(self.0.unsent.set_alarm.set(Box::new(set_alarm)).is_ok(), "a second alarm");
     }
 
-    pub fn queue_held(&self) {
-        for (held, unsent) in self.0.held.0.iter().zip(&self.0.unsent.0) {
-            unsent.fetch_or(held.swap(0, SeqCst), SeqCst);
-        }
-    }
-
-    /// Writes once to each route on which any thread has queued anything.
+    /// Writes once to each route on which any thread has queued anything, unless that is held.
     pub fn send_queued(&self) {
-        for (word, channels) in self.0.unsent.0.iter().zip(self.0.channels.chunks(WORD)) {
-            let mut bits = if word.load(SeqCst) == 0 { 0 } else { word.swap(0, SeqCst) };
-            while bits != 0 {
-                let Channel { outbox: lock, tally, .. } = &channels[bits.trailing_zeros() as usize];
-                let mut outbox = lock.lock();
-                outbox.add_timing(tally, monotonic_now());
-                write_unlocked(lock, outbox);
-                bits &= bits - 1;
+        let unsent @ Unsent { ready, held, due, set_alarm } = &self.0.unsent;
+        if unsent.due().is_some_and(|due| due <= monotonic_now()) {
+            // Whoever holds a route sets its bit first and this afterwards, so none is forgotten.
+            due.store(NEVER, SeqCst);
+            held.drain(|index| ready.add(index));
+        }
+        ready.drain(|index| {
+            let Channel { outbox: lock, tally, .. } = &self.0.channels[index];
+            let (mut outbox, now) = (lock.lock(), monotonic_now());
+            if !outbox.has_unwritten() {
+                return;
             }
+            if let Some(until) = set_alarm.get().and_then(|_| outbox.hold_until(now)) {
+                held.add(index);
+                due.fetch_min(until.0, SeqCst);
+                return;
+            }
+            outbox.add_timing(tally, now);
+            write_unlocked(lock, outbox);
+        });
+        if let Some((due, set_alarm)) = unsent.due().zip(set_alarm.get()) {
+            set_alarm(due.since(monotonic_now()));
         }
     }
 }

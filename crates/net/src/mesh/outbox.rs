@@ -159,6 +159,22 @@ impl Outbox {
         self.write_if_room();
     }
 
+    pub fn has_unwritten(&self) -> bool {
+        self.unwritten() > 0
+    }
+
+    /// A new connection writes whatever there is.
+    fn unwritten(&self) -> u64 {
+        let both = self.connection.as_ref().zip(self.stream.as_ref());
+        both.map_or(0, |(connection, stream)| stream.end() - connection.written)
+    }
+
+    /// Until when to put off the next write. If it need not be, it counts as made.
+    pub fn hold_until(&mut self, now: JobTime) -> Option<JobTime> {
+        (self.unwritten() < crate::knob!("HELD", 49152.0) as u64)
+            .then(|| self.queueing.hold_until(now))?
+    }
+
     /// Comes just before a write.
     pub fn add_timing(&mut self, tally: &Tally, now: JobTime) {
         if self.credits.is_none()

@@ -36,6 +36,8 @@ pub struct Queueing {
     shortest_trip: Option<Duration>,
     mean: Duration,
     measured: JobTime,
+    /// When the writes so far will have had their gaps.
+    paid_until: JobTime,
 }
 
 impl Queueing {
@@ -59,6 +61,22 @@ impl Queueing {
         Some(queued)
     }
 
+    pub fn hold_until(&mut self, now: JobTime) -> Option<JobTime> {
+        let gap = self
+            .mean(now)
+            .mul_f64(crate::knob!("ALPHA", 0.5))
+            .min(Duration::from_micros(crate::knob!("MOST", 40000.0) as u64));
+        if gap < Duration::from_micros(crate::knob!("LEAST", 200.0) as u64) {
+            return None;
+        }
+        let (owed, allowed) = (self.paid_until.since(now), gap.mul_f64(crate::knob!("BURST", 1.0)));
+        if owed > allowed + gap / 4 {
+            return Some(now + (owed - allowed));
+        }
+        self.paid_until = now + owed + gap;
+        None
+    }
+
     pub fn owes_timing(&self) -> bool {
         self.unanswered >= MOST_UNANSWERED
     }
@@ -78,6 +96,7 @@ impl Shared {
             outbox.write_if_room();
         }
         drop(outbox);
+        crate::bulk::note_miss(now);
         if let Some(queued) = queued {
             let began = JobTime(self.clock.now().0.saturating_sub(queued.as_nanos() as u64));
             let text = "a round trip's wait in queues";

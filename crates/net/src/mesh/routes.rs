@@ -49,7 +49,6 @@ impl Shared {
             credentials,
             clock,
             unsent: Unsent::new(channels.len()),
-            held: Unsent::new(channels.len()),
             channels,
             newly_used: Mutex::default(),
             credits,

@@ -1,6 +1,5 @@
 //! What follows from steps of the protocol, kept until their shards are unlocked.
 
-use tessellate_net::Lane;
 use tessellate_protocol::coherence::Action;
 
 use super::Memory;
@@ -37,15 +36,8 @@ impl Actions {
                 }
                 Action::Send(to, mut message) => {
                     message.content_of_pages().into_iter().for_each(Content::pack);
-                    let deadline = memory.bulk.pacing.deadline(&message, || link.now());
                     let message = Peer::Coherence(message);
-                    match deadline {
-                        None => link.mesh.queue(to, link.lane(to, &message), &message),
-                        Some(deadline) => {
-                            link.mesh.hold(to, Lane::Urgent, &message);
-                            memory.bulk.pacing.on_held(deadline);
-                        }
-                    }
+                    link.mesh.queue(to, link.lane(to, &message), &message);
                 }
             }
         }

@@ -67,6 +67,8 @@ struct Score {
     /// How often it comes anyway.
     futile: f32,
     since_sample: u32,
+    /// How many times fewer tests it needs, for those that it has lately passed.
+    reprieve: f32,
     /// How many faults the node had taken by its last test.
     tested_at: u64,
 }
@@ -112,11 +114,13 @@ impl Accuracy {
         let score = self.score(source);
         score.since_sample += 1;
         // The more doubtful, the more often it is tested.
-        if is_accurate && score.since_sample as f32 <= 1.0 + SAMPLE as f32 * score.right.powi(2) {
+        let between_tests = SAMPLE as f32 * score.right.powi(2) * score.reprieve.max(1.0);
+        if is_accurate && score.since_sample as f32 <= 1.0 + between_tests {
             self.act(source);
             return true;
         }
         (score.since_sample, score.tested_at) = (0, faults);
+        score.reprieve *= 0.75;
         score.right -= score.right / AVERAGED;
         // Only acting on it can show that it has stopped being futile.
         score.futile -= score.futile / SAMPLE.pow(2) as f32;
@@ -210,7 +214,16 @@ impl Accuracy {
         match watch.action {
             Action::Fetched if is_here => {}
             Action::Fetched => raise(&mut score.futile),
-            Action::Distrusted | Action::HeldBack => raise(&mut score.right),
+            Action::Distrusted => raise(&mut score.right),
+            Action::HeldBack => {
+                raise(&mut score.right);
+                if watch.source.1 == Kind::Found {
+                    static G: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
+                        std::env::var("TESSELLATE_TRY_G").map_or(0.0, |it| it.parse().unwrap())
+                    });
+                    score.reprieve += *G;
+                }
+            }
         }
     }
 
@@ -246,6 +259,10 @@ impl Accuracy {
 impl Watch {
     fn is_of(&self, page: Page, now: JobTime) -> bool {
         let is_far_ahead = (self.source.1, self.action) == (Kind::Found, Action::HeldBack);
+        static LEAD: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("TESSELLATE_TRY_LEAD").is_ok());
+        let is_far_ahead = is_far_ahead
+            || *LEAD && (self.source.1, self.action) == (Kind::Found, Action::Distrusted);
         self.page == page
             && now.since(self.began) < if is_far_ahead { LONGEST_LEAD } else { RECENT }
     }

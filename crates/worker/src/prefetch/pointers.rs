@@ -2,10 +2,12 @@
 
 use tessellate_policy::prefetch::{Foreseen, PAGE_WORDS, Pointers, Words};
 use tessellate_protocol::coherence::Goal;
-use tessellate_types::{Addr, Extent, PAGE_SIZE, Page, Prot, Registers, Span};
+use tessellate_types::{Addr, Extent, PAGE_SIZE, Page, PageSet, Prot, Registers, Span};
 
 use super::arrival::by_extent;
 use crate::memory::Memory;
+
+const REMEMBERED_EXTENTS: usize = 61;
 
 /// A miss that a pointer may have led to.
 #[derive(Clone, Copy)]
@@ -18,6 +20,8 @@ pub struct Target {
 struct View {
     memory: &'static Memory,
     mapping: Span,
+    /// The pages that are away, of extents that were lately asked about. Most words point into a few.
+    away: [Option<(Extent, PageSet)>; REMEMBERED_EXTENTS],
 }
 
 pub fn follow(
@@ -29,7 +33,7 @@ pub fn follow(
     goal: Goal,
     admits: impl FnOnce(Page) -> bool,
 ) -> Foreseen {
-    let mut view = View { memory, mapping };
+    let mut view = View { memory, mapping, away: [None; REMEMBERED_EXTENTS] };
     let mut found = pointers.follow(registers, addr, trails, &mut view);
     for &input in &found.inputs {
         let len = view.block_len(input, &mut found.records).unwrap_or(1);
@@ -88,11 +92,18 @@ impl Words for View {
     }
 
     fn is_away(&mut self, page: Page) -> bool {
-        self.may_fetch(page.addr()) && {
-            let (extent, shard) = (page.extent(), self.memory.shard(page.extent()));
+        if !self.may_fetch(page.addr()) {
+            return false;
+        }
+        let extent = page.extent();
+        let known = &mut self.away[extent.0 as usize % REMEMBERED_EXTENTS];
+        known.take_if(|it| it.0 != extent);
+        let (_, away) = known.get_or_insert_with(|| {
+            let shard = self.memory.shard(extent);
             let has = shard.holdings(extent);
             // Records also point to what all tasks only read. To take that for writing would stop every node.
-            !(has.held | has.split | shard.protocol.asked(extent)).contains(page.slot())
-        }
+            (extent, PageSet::ALL - has.held - has.split - shard.protocol.asked(extent))
+        });
+        away.contains(page.slot())
     }
 }

@@ -6,13 +6,11 @@
 //! slow network. The queues are bounded by the frames that requesters have reserved.
 
 mod intake;
-mod pacing;
 
 use std::collections::VecDeque;
 
 use antidote::Mutex;
 use intake::Intake;
-use pacing::Pacing;
 use tessellate_net::Class;
 use tessellate_protocol::coherence::Message;
 use tessellate_types::NodeId;
@@ -28,7 +26,6 @@ type Received = (NodeId, Message<Content>);
 
 pub struct BulkQueue {
     pub intake: Intake,
-    pub pacing: Pacing,
     link: &'static Link,
     stats: &'static Stats,
     queues: Mutex<Queues>,
@@ -63,7 +60,6 @@ impl BulkQueue {
     pub fn new(link: &'static Link, stats: &'static Stats) -> BulkQueue {
         BulkQueue {
             intake: Intake::new(link.cores.allowed().len()),
-            pacing: Pacing::new(link.plan.nodes),
             link,
             stats,
             queues: Mutex::default(),

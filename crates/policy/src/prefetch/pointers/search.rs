@@ -84,6 +84,11 @@ pub fn find_source(
     let mut search = |page: Page, nearest: &mut (u64, Option<Addr>)| {
         let is_own = page.0.abs_diff(stack.end.page().0) <= STACK_PAGES;
         let words = (nearest.0 > 0 && !is_own).then(|| memory.read(page))??;
+        // Hardly any page has such a word, and this finds that out many words at a time.
+        let is_near = |&value: &u64| target.0.wrapping_sub(value) / PAGE_SIZE == 0;
+        if !words.iter().fold(false, |found, value| found | is_near(value)) {
+            return Some(());
+        }
         for (at, value) in placed(page, &words) {
             if target.0.wrapping_sub(value.0) < nearest.0 {
                 *nearest = (target.0 - value.0, Some(at));
