@@ -19,8 +19,12 @@ use super::{Cost, RECENT};
 
 /// Each rate is a moving average over about this many guesses: enough to tell a half from a quarter.
 const AVERAGED: f32 = 16.0;
-/// At best, one guess in this many is held back. One that is not worth making is tried as often.
+/// As a rule, one guess in this many is held back. One that is not worth making is tried as often.
 const SAMPLE: u32 = 32;
+/// A found page that is held back stalls all the threads that share it. So while such tests are passed, they
+/// become up to so many times rarer. That follows about the last few of them.
+const MOST_REPRIEVE: f32 = 16.0;
+const REPRIEVE_TESTS: f32 = 4.0;
 /// Pages that can be watched at once, and instructions that are remembered: about 300 KB in all.
 const CAPACITY: usize = 4096;
 /// A page that was found may be hundreds of misses ahead, for a thread that shares the link with many.
@@ -67,7 +71,7 @@ struct Score {
     /// How often it comes anyway.
     futile: f32,
     since_sample: u32,
-    /// How many times fewer tests it needs, for those that it has lately passed.
+    /// It is tested so many times less often, for the tests that it has lately passed.
     reprieve: f32,
     /// How many faults the node had taken by its last test.
     tested_at: u64,
@@ -120,7 +124,7 @@ impl Accuracy {
             return true;
         }
         (score.since_sample, score.tested_at) = (0, faults);
-        score.reprieve *= 0.75;
+        score.reprieve -= score.reprieve / REPRIEVE_TESTS;
         score.right -= score.right / AVERAGED;
         // Only acting on it can show that it has stopped being futile.
         score.futile -= score.futile / SAMPLE.pow(2) as f32;
@@ -214,16 +218,11 @@ impl Accuracy {
         match watch.action {
             Action::Fetched if is_here => {}
             Action::Fetched => raise(&mut score.futile),
-            Action::Distrusted => raise(&mut score.right),
-            Action::HeldBack => {
+            Action::HeldBack if watch.source.1 == Kind::Found => {
                 raise(&mut score.right);
-                if watch.source.1 == Kind::Found {
-                    static G: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
-                        std::env::var("TESSELLATE_TRY_G").map_or(0.0, |it| it.parse().unwrap())
-                    });
-                    score.reprieve += *G;
-                }
+                score.reprieve += MOST_REPRIEVE / REPRIEVE_TESTS;
             }
+            Action::Distrusted | Action::HeldBack => raise(&mut score.right),
         }
     }
 
@@ -259,10 +258,6 @@ impl Accuracy {
 impl Watch {
     fn is_of(&self, page: Page, now: JobTime) -> bool {
         let is_far_ahead = (self.source.1, self.action) == (Kind::Found, Action::HeldBack);
-        static LEAD: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("TESSELLATE_TRY_LEAD").is_ok());
-        let is_far_ahead = is_far_ahead
-            || *LEAD && (self.source.1, self.action) == (Kind::Found, Action::Distrusted);
         self.page == page
             && now.since(self.began) < if is_far_ahead { LONGEST_LEAD } else { RECENT }
     }

@@ -160,6 +160,24 @@ fn pages_that_are_found_far_ahead_stay_trusted() {
 }
 
 #[test]
+fn found_pages_are_seldom_held_back_while_they_are_right_and_soon_refused_once_not() {
+    let mut node = Node::default();
+    let mut refused = |pages: std::ops::Range<u64>, are_used: bool| {
+        let is_refused = |&page: &u64| {
+            let is_refused =
+                node.predictor.judge(load(page), true, Visit::First, IDLE, NOW).is_none();
+            node.predictor.on_fault(Page(if are_used { page } else { 0 }), !is_refused, NOW);
+            is_refused
+        };
+        pages.map(|it| it * 1000).filter(is_refused).count()
+    };
+    refused(1..5000, true);
+    assert!(refused(5000..25_000, true) < 20_000 / 300);
+    refused(25_000..27_000, false);
+    assert_eq!(refused(27_000..28_000, false), 1000);
+}
+
+#[test]
 fn a_shuffle_is_not_given_the_rest_of_a_dense_extent() {
     let mut node = Node::default();
     (1..100).for_each(|n| (node.foresee(n * 1000), node.read(n * 1000)).1);

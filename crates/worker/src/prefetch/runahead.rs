@@ -66,14 +66,7 @@ impl Runahead<'_> {
         drop(predictor);
         let Some(mut slot) = self.interpreters.take(self.link.cores.allowed()) else { return };
         let Some(interpreter) = &mut *slot else { return };
-        let mut run = interpreter.start(
-            registers,
-            Pages::new(Walk {
-                memory: self.memory,
-                last_read: Addr::NULL,
-                fetches_parts: is_shuffle && tessellate_net::knob!("PARTS", 0.0) > 0.0,
-            }),
-        );
+        let mut run = interpreter.start(registers, Pages::new(self.memory));
         if has_slices {
             run.skim_slices(instruction);
         }
@@ -178,40 +171,5 @@ impl Runahead<'_> {
             }
         }
         !self.memory.prefetch_with(actions, extent, access.into(), pages).is_empty()
-    }
-}
-
-/// An array that all threads have filled may still be split when a shuffle goes through it.
-struct Walk {
-    memory: &'static Memory,
-    /// Of a split page.
-    last_read: Addr,
-    fetches_parts: bool,
-}
-
-impl tessellate_runahead::Paged for Walk {
-    fn present(&mut self, extent: tessellate_types::Extent) -> tessellate_runahead::Present {
-        self.memory.present(extent)
-    }
-
-    fn read(&mut self, line: Addr, into: &mut [u8; tessellate_runahead::LINE_SIZE]) -> bool {
-        let is_read = self.memory.read(line, into);
-        if self.memory.window.split().contains(line.page()) {
-            let follows = std::mem::replace(&mut self.last_read, line) + into.len() as u64 == line;
-            if self.fetches_parts && follows && !is_read {
-                let rest = tessellate_types::Span { start: line, end: line.page().span().end };
-                self.memory.with_actions(|actions| {
-                    for (extent, parts) in rest.parts() {
-                        self.memory.prefetch_with(
-                            actions,
-                            extent,
-                            tessellate_protocol::coherence::Goal::Read,
-                            parts,
-                        );
-                    }
-                });
-            }
-        }
-        is_read
     }
 }
