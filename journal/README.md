@@ -16,6 +16,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [eviction](memory/eviction.md): which pages to give up, when their use cannot be seen
 - [a-full-cluster](memory/a-full-cluster.md): knowing who has room, and when to give up
 - [footprint](memory/footprint.md): what a program is told of its memory, now and at its peak
+- [a-millisecond-for-each-miss](memory/a-millisecond-for-each-miss.md): where a miss's CPU time goes in two real programs
 - [why-misses-are-slow](memory/why-misses-are-slow.md): an event trace, and what it showed about a millisecond on loopback
 - [the-pager](memory/the-pager.md): one pager for the worker and the simulator, and recalls that wait for their shootdowns
 - [unchanged-since-a-moment](memory/unchanged-since-a-moment.md): which pages have not changed, for any number of moments, at no cost to a miss
@@ -44,6 +45,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [reconnection](network/reconnection.md): a broken connection as a delay, and not a rollback
 - [launcher-and-daemon](network/launcher-and-daemon.md): one port, no strays, and one line that names the cause
 - [the-bulk-path](network/the-bulk-path.md): one way to pace bulk bytes, and saving apart from the worker
+- [queues-and-gaps](network/queues-and-gaps.md): why a miss took 18 ms on links of 2 ms, and a rule for links that have queues
 - [who-goes-first](network/who-goes-first.md): one rule for misses, files, copies and checkpoints on a link
 - [shuffles](network/shuffles.md): cohorts, packed pages and paced messages, and why not lists
 - [copying tables](network/copying-tables.md): finding a read-only table from its misses, chains, and more connections

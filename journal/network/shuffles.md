@@ -63,6 +63,8 @@ A log of each guess showed five. Counts are from small runs.
 
 ## Fewer packets
 
+[Gaps](queues-and-gaps.md) have since replaced this.
+
 While a node has 64 small transfers or more under way, it holds messages about reads for a sixth of the time that a transfer takes, and for 6 ms at most. Stores, locks and long runs are never held.
 Together with the third cure, 32 nodes on loopback went from 8.3 s (7.9-8.4) to 6.0 (6.0-6.0), and slices of 12 KiB among eight nodes from 1.46 GB/s (1.16-1.67) to 1.88 (1.74-1.94).
 

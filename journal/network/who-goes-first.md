@@ -5,7 +5,7 @@
 A checkpoint of 12 GB took 25 s on quiet links, and 90 s while an index was being copied. No one place said which should give way. The order followed from
 two thresholds, four choices of lane and a test for congestion, spread over the launcher, the executor, the pager and the worker.
 
-The aim was one rule with the same behaviour, so that another order can be tried by changing it. Nothing was timed.
+The aim was one rule with the same behaviour, so that another order can be tried by changing it. Nothing was timed. [Gaps](queues-and-gaps.md) have since been added to it.
 
 ## The order, as it was found
 

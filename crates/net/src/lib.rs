@@ -49,14 +49,3 @@ pub fn encoded_size(message: &impl serde::Serialize) -> usize {
     let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
     size.expect("every message type can be serialized")
 }
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static IT: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("TESSELLATE_TRY_", $name))
-                .map_or($default, |it| it.parse().unwrap())
-        });
-        *IT
-    }};
-}

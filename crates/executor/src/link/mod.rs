@@ -64,11 +64,7 @@ impl Link {
         if to == self.id {
             return self.to_self.wait()(message);
         }
-        if tessellate_net::knob!("TELL", 0.0) > 0.0 {
-            self.mesh.queue(to, self.lane(to, &message), &message);
-            return self.mesh.send_queued();
-        }
-        self.mesh.send(to, self.lane(to, &message), &message);
+        self.mesh.send_at_pace(to, self.lane(to, &message), &message);
     }
 
     pub fn lane(&self, to: NodeId, message: &Peer) -> Lane {

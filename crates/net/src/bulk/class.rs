@@ -2,15 +2,15 @@
 //!
 //! | Class | It queues behind | It is put off |
 //! |---|---|---|
-//! | `Miss` | Other misses | Never |
+//! | `Miss` | Other misses | For a short [gap](super::gaps), on a route that is busy and has a queue |
 //! | `File` | Files and copies that have been sent | Never: a handler may be sending it |
 //! | `Copy` | The same | While files and copies have used up the allowance |
-//! | `Checkpoint` | Nothing of ours: it has [streams](super::Stream) | Only by each stream's window |
+//! | `Checkpoint` | Nothing of ours: it has [streams](super::Stream) | By each stream's window, and for longer gaps while misses share a queue with it |
 
 use crate::Lane;
 
-/// A message with more would hold up the misses behind it.
-const MOST_URGENT_PAGES: u32 = 4;
+/// So many can share a packet with the misses behind them. More would hold those up.
+const MOST_URGENT_PAGES: u32 = 12;
 /// Larger replies would hold up pokes and small calls.
 const MOST_URGENT_REPLY_BYTES: usize = 16 << 10;
 
@@ -28,11 +28,7 @@ pub enum Class {
 impl Class {
     /// Of a message with so many pages' content.
     pub fn of_pages(pages: u32) -> Class {
-        if pages > crate::knob!("PAGES", MOST_URGENT_PAGES.into()) as u32 {
-            Class::Copy
-        } else {
-            Class::Miss
-        }
+        if pages > MOST_URGENT_PAGES { Class::Copy } else { Class::Miss }
     }
 
     /// Of the reply to a system call.
@@ -74,7 +70,7 @@ mod tests {
     #[test]
     fn nothing_large_shares_a_lane_with_misses() {
         assert_eq!(ALL.map(|class| class.lane() == Lane::Urgent), [true, false, false, false]);
-        assert_eq!([0, 4, 5, 64].map(Class::of_pages), [Miss, Miss, Copy, Copy]);
+        assert_eq!([0, 12, 13, 64].map(Class::of_pages), [Miss, Miss, Copy, Copy]);
         assert_eq!([16 << 10, (16 << 10) + 1].map(Class::of_reply), [Miss, File]);
     }
 }

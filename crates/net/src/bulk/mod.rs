@@ -14,6 +14,7 @@
 mod class;
 pub(crate) mod credits;
 mod flow;
+pub(crate) mod gaps;
 mod packers;
 mod packing;
 mod stream;
@@ -21,5 +22,4 @@ mod stream;
 pub use class::Class;
 pub(crate) use packers::Packers;
 pub use packing::{Packing, pack, unpack};
-pub(crate) use stream::note_miss;
 pub use stream::{Stream, take_in};

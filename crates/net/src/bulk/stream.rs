@@ -5,8 +5,8 @@
 
 use std::marker::PhantomData;
 use std::os::fd::AsFd;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::thread;
+use std::time::Instant;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::de::DeserializeOwned;
@@ -14,16 +14,11 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
 use super::flow::Flow;
-use crate::{Error, Session};
+use super::gaps::gap_for_stream;
+use crate::{Error, Session, monotonic_now};
 
 /// So much stays in a core's cache while it is copied, sealed and sent.
 const PIECE_BYTES: usize = 256 << 10;
-
-static LAST_MISS: AtomicU64 = AtomicU64::new(0);
-
-pub fn note_miss(now: tessellate_types::JobTime) {
-    LAST_MISS.store(now.0, Relaxed);
-}
 
 /// The next bytes, or `None` after the last.
 type Piece<'a> = Option<&'a Bytes>;
@@ -42,7 +37,9 @@ pub struct Stream<E> {
     session: Session,
     flow: Flow,
     frame: Vec<u8>,
-    last_piece: Instant,
+    /// When the last piece was due to leave.
+    last_turn: Instant,
+    has_given_way: bool,
     is_receiver_behind: bool,
     failure: PhantomData<E>,
 }
@@ -54,7 +51,8 @@ impl<E: DeserializeOwned + From<Error>> Stream<E> {
             session,
             flow: Flow::new(),
             frame: Vec::new(),
-            last_piece: Instant::now(),
+            last_turn: Instant::now(),
+            has_given_way: false,
             is_receiver_behind: false,
             failure: PhantomData,
         }
@@ -63,16 +61,7 @@ impl<E: DeserializeOwned + From<Error>> Stream<E> {
     /// Sends them at once, waiting for credit as it goes.
     pub fn write(&mut self, bytes: &[u8]) -> Result<(), E> {
         for piece in bytes.chunks(PIECE_BYTES) {
-            if crate::monotonic_now().0 < LAST_MISS.load(Relaxed) + 100_000_000 {
-                let queue = tessellate_sys::socket::queueing(self.session.as_fd());
-                let gap = queue
-                    .mul_f64(crate::knob!("K", 2.0))
-                    .min(Duration::from_micros(crate::knob!("KMOST", 40000.0) as u64));
-                let gap = gap.mul_f64(piece.len() as f64 / PIECE_BYTES as f64);
-                let start = (self.last_piece + gap).max(Instant::now());
-                std::thread::sleep(start.saturating_duration_since(Instant::now()));
-                self.last_piece = start;
-            }
+            self.await_turn(piece.len());
             // So a failure is heard of at once.
             while has_news(&self.session) || !self.flow.has_credit() {
                 self.await_receipt()?;
@@ -83,9 +72,17 @@ impl<E: DeserializeOwned + From<Error>> Stream<E> {
         Ok(())
     }
 
+    fn await_turn(&mut self, bytes: usize) {
+        let queue = || tessellate_sys::socket::queueing(self.session.as_fd());
+        let gap = gap_for_stream(queue, monotonic_now()).mul_f64(bytes as f64 / PIECE_BYTES as f64);
+        let (turn, now) = (self.last_turn + gap, Instant::now());
+        (self.last_turn, self.has_given_way) = (turn.max(now), turn > now);
+        thread::sleep(turn.saturating_duration_since(now));
+    }
+
     /// Straight after a write: whether the link is slower than both ends.
     pub fn is_link_behind(&self) -> bool {
-        !self.is_receiver_behind && self.flow.is_behind(Instant::now())
+        !self.is_receiver_behind && (self.has_given_way || self.flow.is_behind(Instant::now()))
     }
 
     pub fn is_receiver_behind(&self) -> bool {

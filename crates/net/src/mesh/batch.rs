@@ -5,10 +5,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use antidote::MutexGuard;
 use serde::Serialize;
 use tessellate_types::{JobTime, NodeId};
 
-use super::outbox::write_unlocked;
+use super::outbox::{Outbox, write_unlocked};
 use super::{Channel, Lane, Mesh, Route, monotonic_now};
 
 const WORD: usize = u64::BITS as usize;
@@ -51,6 +52,12 @@ impl Unsent {
     fn due(&self) -> Option<JobTime> {
         Some(self.due.load(SeqCst)).filter(|&due| due != NEVER).map(JobTime)
     }
+
+    fn keep_alarm_set(&self) {
+        if let Some((due, set_alarm)) = self.due().zip(self.set_alarm.get()) {
+            set_alarm(due.since(monotonic_now()));
+        }
+    }
 }
 
 impl Mesh {
@@ -67,30 +74,38 @@ impl Mesh {
         assert!(self.0.unsent.set_alarm.set(Box::new(set_alarm)).is_ok(), "a second alarm");
     }
 
+    /// As [`Mesh::send`], but it may be held as if it were queued.
+    pub fn send_at_pace(&self, to: NodeId, lane: Lane, message: &impl Serialize) {
+        let route = Route { peer: to, lane };
+        self.write_or_hold(self.0.index(route), self.append(route, message));
+        self.0.unsent.keep_alarm_set();
+    }
+
     /// Writes once to each route on which any thread has queued anything, unless that is held.
     pub fn send_queued(&self) {
-        let unsent @ Unsent { ready, held, due, set_alarm } = &self.0.unsent;
+        let unsent @ Unsent { ready, held, due, .. } = &self.0.unsent;
         if unsent.due().is_some_and(|due| due <= monotonic_now()) {
             // Whoever holds a route sets its bit first and this afterwards, so none is forgotten.
             due.store(NEVER, SeqCst);
             held.drain(|index| ready.add(index));
         }
-        ready.drain(|index| {
-            let Channel { outbox: lock, tally, .. } = &self.0.channels[index];
-            let (mut outbox, now) = (lock.lock(), monotonic_now());
-            if !outbox.has_unwritten() {
-                return;
-            }
-            if let Some(until) = set_alarm.get().and_then(|_| outbox.hold_until(now)) {
-                held.add(index);
-                due.fetch_min(until.0, SeqCst);
-                return;
-            }
-            outbox.add_timing(tally, now);
-            write_unlocked(lock, outbox);
-        });
-        if let Some((due, set_alarm)) = unsent.due().zip(set_alarm.get()) {
-            set_alarm(due.since(monotonic_now()));
+        ready.drain(|index| self.write_or_hold(index, self.0.channels[index].outbox.lock()));
+        unsent.keep_alarm_set();
+    }
+
+    fn write_or_hold<'a>(&'a self, index: usize, mut outbox: MutexGuard<'a, Outbox>) {
+        if !outbox.has_unwritten() {
+            return;
         }
+        let (Unsent { held, due, set_alarm, .. }, now) = (&self.0.unsent, monotonic_now());
+        if let Some(until) = set_alarm.get().and_then(|_| outbox.hold_until(self.nodes() - 1, now))
+        {
+            held.add(index);
+            due.fetch_min(until.0, SeqCst);
+            return;
+        }
+        let Channel { outbox: lock, tally, .. } = &self.0.channels[index];
+        outbox.add_timing(tally, now);
+        write_unlocked(lock, outbox);
     }
 }

@@ -25,6 +25,8 @@ use crate::secure::frame::Cipher;
 const UNLOCKED_WRITES: usize = 4;
 /// Any more bytes are written from where they are.
 const MOST_COPIED: usize = 64 << 10;
+/// So many bytes nearly fill the largest packet, and gain nothing by waiting for more.
+const MOST_HELD: u64 = 48 << 10;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -170,9 +172,8 @@ impl Outbox {
     }
 
     /// Until when to put off the next write. If it need not be, it counts as made.
-    pub fn hold_until(&mut self, now: JobTime) -> Option<JobTime> {
-        (self.unwritten() < crate::knob!("HELD", 49152.0) as u64)
-            .then(|| self.queueing.hold_until(now))?
+    pub fn hold_until(&mut self, peers: u16, now: JobTime) -> Option<JobTime> {
+        (self.unwritten() < MOST_HELD).then(|| self.queueing.hold_until(peers, now))?
     }
 
     /// Comes just before a write.

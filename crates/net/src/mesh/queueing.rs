@@ -2,6 +2,8 @@
 //!
 //! Now and then a write ends with a [`Timing`], and the peer's next write gives that back. What such
 //! a round trip takes beyond the shortest is queueing. The two clocks need not agree.
+//!
+//! While there is a queue, the route keeps a [gap](crate::bulk::gaps) between its writes.
 
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use tessellate_trace::{self as trace, Event};
 use tessellate_types::JobTime;
 
 use super::{Channel, Route, Shared, monotonic_now};
+use crate::bulk::gaps::{gap_for_misses, note_misses};
 
 const BETWEEN_TIMINGS: Duration = Duration::from_millis(1);
 /// What was measured longer ago says nothing of the queues now.
@@ -35,6 +38,7 @@ pub struct Queueing {
     unanswered: u32,
     shortest_trip: Option<Duration>,
     mean: Duration,
+    latest: Duration,
     measured: JobTime,
     /// When the writes so far will have had their gaps.
     paid_until: JobTime,
@@ -56,24 +60,20 @@ impl Queueing {
         let trip = now.since(echo?);
         let queued =
             trip - *self.shortest_trip.insert(self.shortest_trip.unwrap_or(trip).min(trip));
-        self.mean = (self.mean(now) * (SMOOTHING - 1) + queued) / SMOOTHING;
-        self.measured = now;
+        let before = if now.since(self.measured) < STALE { self.mean } else { Duration::ZERO };
+        self.mean = (before * (SMOOTHING - 1) + queued) / SMOOTHING;
+        (self.latest, self.measured) = (queued, now);
         Some(queued)
     }
 
-    pub fn hold_until(&mut self, now: JobTime) -> Option<JobTime> {
-        let gap = self
-            .mean(now)
-            .mul_f64(crate::knob!("ALPHA", 0.5))
-            .min(Duration::from_micros(crate::knob!("MOST", 40000.0) as u64));
-        if gap < Duration::from_micros(crate::knob!("LEAST", 200.0) as u64) {
-            return None;
+    /// Two writes may come at once, so that an exchange with an otherwise quiet peer is never held.
+    pub fn hold_until(&mut self, peers: u16, now: JobTime) -> Option<JobTime> {
+        let (gap, owed) = (gap_for_misses(self.standing(now), peers), self.paid_until.since(now));
+        // One that is nearly due goes with those that are, which saves an alarm.
+        if !gap.is_zero() && owed > gap + gap / 4 {
+            return Some(now + (owed - gap).min(gap));
         }
-        let (owed, allowed) = (self.paid_until.since(now), gap.mul_f64(crate::knob!("BURST", 1.0)));
-        if owed > allowed + gap / 4 {
-            return Some(now + (owed - allowed));
-        }
-        self.paid_until = now + owed + gap;
+        self.paid_until = now + (owed + gap).min(3 * gap);
         None
     }
 
@@ -81,8 +81,9 @@ impl Queueing {
         self.unanswered >= MOST_UNANSWERED
     }
 
-    pub fn mean(&self, now: JobTime) -> Duration {
-        if now.since(self.measured) < STALE { self.mean } else { Duration::ZERO }
+    /// One late round trip is no queue, and one quick one shows that it has gone.
+    fn standing(&self, now: JobTime) -> Duration {
+        if now.since(self.measured) < STALE { self.mean.min(self.latest) } else { Duration::ZERO }
     }
 }
 
@@ -96,7 +97,7 @@ impl Shared {
             outbox.write_if_room();
         }
         drop(outbox);
-        crate::bulk::note_miss(now);
+        note_misses(now);
         if let Some(queued) = queued {
             let began = JobTime(self.clock.now().0.saturating_sub(queued.as_nanos() as u64));
             let text = "a round trip's wait in queues";
@@ -120,6 +121,13 @@ mod tests {
     }
 
     impl Pair {
+        fn queued_for(queue: Duration) -> Pair {
+            let mut pair = Pair::default();
+            pair.trip(MS, MS);
+            (0..80).for_each(|_| _ = pair.trip(MS + queue / 2, MS));
+            pair
+        }
+
         fn trip(&mut self, each_way: Duration, at_peer: Duration) -> Option<Duration> {
             let there = self.now + Duration::from_secs(3600) + each_way;
             self.far.on_timing(self.near.timing(self.now)?, there);
@@ -138,11 +146,36 @@ mod tests {
     }
 
     #[test]
-    fn the_mean_follows_the_queue_and_is_forgotten() {
-        let mut pair = Pair::default();
+    fn a_queue_stands_only_while_it_is_seen() {
+        let mut pair = Pair::queued_for(8 * MS);
+        assert!(pair.near.standing(pair.now).abs_diff(8 * MS) < MS / 100);
+        assert!(pair.near.standing(pair.now + STALE).is_zero());
         pair.trip(MS, MS);
-        (0..40).for_each(|_| _ = pair.trip(5 * MS, MS));
-        assert!(pair.near.mean(pair.now).abs_diff(8 * MS) < MS / 100);
-        assert!(pair.near.mean(pair.now + STALE).is_zero());
+        assert!(pair.near.standing(pair.now).is_zero());
+    }
+
+    /// How many writes are made in 200 ms, if a message comes so often.
+    fn writes(queue: Duration, apart_us: usize) -> usize {
+        let Pair { mut near, now, .. } = Pair::queued_for(queue);
+        let times = (0..200_000).step_by(apart_us).map(|it| now + Duration::from_micros(it));
+        times.filter(|&time| near.hold_until(31, time).is_none()).count()
+    }
+
+    #[test]
+    fn a_route_writes_about_once_in_the_time_of_its_queue() {
+        assert_eq!(writes(Duration::ZERO, 100), 2000);
+        assert_eq!(writes(4 * MS, 100), 52);
+        assert_eq!(writes(4 * MS, 5000), 40, "it seldom writes anyway");
+    }
+
+    #[test]
+    fn a_held_write_may_be_made_when_it_is_due() {
+        let Pair { mut near, mut now, .. } = Pair::queued_for(4 * MS);
+        assert_eq!([(); 2].map(|()| near.hold_until(31, now)), [None; 2]);
+        for _ in 0..20 {
+            let due = near.hold_until(31, now).expect("it has only just written");
+            assert!(due.since(now) <= 4 * MS && near.hold_until(31, due).is_none());
+            now = due;
+        }
     }
 }

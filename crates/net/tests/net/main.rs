@@ -6,5 +6,6 @@ mod gate;
 mod limits;
 mod lines;
 mod mesh;
+mod pace;
 mod recorder;
 mod slow_link;
