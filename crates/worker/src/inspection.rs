@@ -14,6 +14,7 @@ use tessellate_wire::inspection::{Bytes, Finding, Inquiry};
 use crate::faults::{Faults, Parts, read_touched_pages};
 use crate::mailbox::Mailboxes;
 use crate::mappings::MappingClient;
+use crate::threads::remains;
 
 /// For a thread whose call cannot be interrupted.
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
@@ -32,7 +33,7 @@ impl Inspector {
     pub fn on_inquiry(&'static self, inquiry: Inquiry) {
         let (link, threads) = (self.parts.link, self.parts.origin.threads);
         if let Inquiry::Portraits(wanted) = inquiry {
-            return threads.ask_for_portraits(&wanted);
+            return remains::ask_for_portraits(threads, &wanted);
         }
         // With no thread to spare the launcher gets no answer, which is better than a halt.
         let _ = tessellate_sys::thread::try_start("inspector", move || {
@@ -56,7 +57,7 @@ impl Inspector {
                 }
             },
             Inquiry::Remains => {
-                let (states, crash) = threads.take_remains(STOP_PATIENCE);
+                let (states, crash) = remains::take(threads, STOP_PATIENCE);
                 // A checkpoint may have been begun, which nobody will end.
                 parts.memory.refuse_offers(false);
                 Finding::Remains(states, crash)

@@ -3,7 +3,7 @@
 
 mod fork;
 mod handle;
-mod remains;
+pub mod remains;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
