@@ -31,5 +31,7 @@ The manual's three longest pages were 16,300 words. Each is now a short page by 
 - `tessellate plan` has not been held against real runs. `scripts/bench-estimate` is the place for that. It needs a model of a step that outgrows its machine, and a trial's heap without copies.
 - A busy host's "no gain" is only qualified, and its "gain" stands.
 - `--stop-if-stuck` does not pass to a node that takes the job over.
+- With `--mem=0` and no cgroups, Slurm's own figure for a node's memory is not used.
+- The example was run from a built binary, and not from the wheel.
 - A halt over a child names the shell that started it, and not the program.
 - The reference pages still read as rules, and nobody new to the project has followed the short ones.
