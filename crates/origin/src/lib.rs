@@ -62,6 +62,8 @@ use crate::pool::Pool;
 pub trait Events: Observer {
     /// A signal may be pending for this thread.
     fn poke(&self, thread: Tid);
+    /// Node 0 has made it by itself, and does not say where it is.
+    fn thread_started(&self, _thread: Tid) {}
     fn thread_exited(&self, thread: Tid);
     /// The program has ended, with its exit code or 128 plus its fatal signal. Called once.
     fn finished(&self, status: u8);
@@ -107,6 +109,8 @@ pub(crate) struct OriginState {
     zombies: Mutex<HashMap<Tid, Arc<Process>>>,
     remains: process::Remains,
     newborns: process::Newborns,
+    /// How many events node 0 has reported under its deals. Its lock comes after the table's.
+    turnover_heard: Mutex<u64>,
     family: process::Family,
     senders: Mutex<Vec<process::Sender>>,
 }
@@ -150,6 +154,7 @@ impl Origin {
             zombies: Mutex::default(),
             remains: Default::default(),
             newborns: Default::default(),
+            turnover_heard: Mutex::default(),
             family: process::Family::new(mark),
             senders: Mutex::default(),
         });

@@ -3,12 +3,14 @@
 //!
 //! - The first `table` comes from the launcher's own process on this `host`, or from an `adopted` one.
 //! - A thread has `names` and `affinity`. A process has `signals`, `timers`, `semaphores`, `segments` and `stopping`.
+//! - Under `deals` a node makes and ends threads by itself.
 //! - `send` finds whom a signal is for, and `outside` repeats those that a rollback would lose.
 //! - `children` may become `separate`, and then `orphans`, for which the job has limited `patience`.
 
 mod adopted;
 mod affinity;
 mod children;
+mod deals;
 mod host;
 mod names;
 mod orphans;

@@ -76,7 +76,7 @@ pub struct Table {
     /// The thread that is working on shared mappings of files, once for each nested turn.
     turns: Vec<Tid>,
     last_id: i32,
-    threads_made: u64,
+    pub(crate) threads_made: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -285,6 +285,10 @@ impl Table {
             return Err(Errno::EAGAIN);
         }
         let tid = self.fresh_thread_id();
+        Ok(self.add_thread(creator, tid))
+    }
+
+    pub(crate) fn add_thread(&mut self, creator: Caller, tid: Tid) -> NewThread {
         let process = self.process(creator.process);
         process.threads.insert(tid, Queue::default());
         let name = process.swap_name(creator.thread, None);
@@ -295,7 +299,7 @@ impl Table {
         process.timers.values_mut().for_each(Timer::note_new_thread);
         // A child's threads are not dealt round the nodes.
         self.threads_made += u64::from(creator.process == self.job);
-        Ok(NewThread { tid, ordinal: self.threads_made, threads, affinity, pending })
+        NewThread { tid, ordinal: self.threads_made, threads, affinity, pending }
     }
 
     /// For a thread that says later when it has gone.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_linux::calls::{
     Caller, ChildEvent, Children, CpuTimes, Ending, Errand, SigAction, SigInfo, SigSet, TimerClock,
-    TimerId, TimerNotice, TimerSetting,
+    TimerId, TimerNotice, TimerSetting, Turnover,
 };
 use tessellate_linux::{Cluster, Errno};
 use tessellate_types::{CpuModel, JobTime, Tid};
@@ -198,4 +198,33 @@ fn a_stopped_thread_that_missed_its_poke_still_goes_on() {
     post(&mut table, libc::SIGCONT);
     assert!(table.has_pending(other.thread));
     assert_eq!(table.take(other, SigSet::ALL, SigSet::EMPTY).unwrap().errand, None);
+}
+
+#[test]
+fn ids_are_dealt_only_to_a_node_that_has_all_threads_and_can_know_what_they_inherit() {
+    let is_dealt = |change: fn(&mut Table, Caller)| {
+        let (mut table, other) = two_threads();
+        change(&mut table, other);
+        table.deal(Some(vec![JOB, other.thread]), u32::MAX).is_ok()
+    };
+    assert!(is_dealt(|_, _| ()));
+    assert!(!is_dealt(|table, _| drop(table.new_thread(MAIN, u32::MAX))));
+    assert!(!is_dealt(|table, _| post(table, USR1)));
+    assert!(!is_dealt(|table, other| drop(table.swap_affinity(other, Tid(0), Some(vec![1])))));
+    assert!(!is_dealt(|table, _| table.begin_exit(MAIN, 0)));
+    assert!(!is_dealt(|table, other| table.begin_exec(other.thread)));
+    assert!(two_threads().0.deal(None, 100).is_err());
+}
+
+#[test]
+fn a_thread_that_is_heard_of_late_is_told_to_go_like_the_others() {
+    let (mut table, other) = two_threads();
+    let thread = table.deal(None, u32::MAX).unwrap().ids[0];
+    table.begin_exec(JOB);
+    pokes(&mut table);
+    table.hear_of(Turnover::Born { thread, maker: other.thread });
+    table.hear_of(Turnover::Exited { thread: other.thread, code: 0 });
+    table.hear_of(Turnover::Gone);
+    assert_eq!(pokes(&mut table), [thread]);
+    assert!(table.complete_exec(JOB).is_none());
 }

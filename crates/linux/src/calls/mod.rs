@@ -1,5 +1,6 @@
 //! What a thread can ask of the origin, and what it hears back.
 
+mod births;
 mod file;
 mod layout;
 mod mapped;
@@ -12,6 +13,7 @@ mod socket;
 mod survey;
 mod terms;
 
+pub use births::*;
 pub use file::*;
 pub use layout::*;
 pub use mapped::*;

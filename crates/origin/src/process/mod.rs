@@ -25,7 +25,7 @@ pub(crate) use outside::Sender;
 pub(crate) use placeholder::Placeholder;
 pub(crate) use remains::Remains;
 use tessellate_linux::calls::{
-    Caller, ProcessCall, ProcessReply, SegmentCall, SemaphoreCall, Target, TimerId,
+    Caller, ProcessCall, ProcessReply, SegmentCall, SemaphoreCall, Target, TimerId, Turnover,
 };
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
@@ -190,6 +190,19 @@ fn serve_from_table(
     }
     match call {
         NewThread => reply(table.new_thread(caller, job.cluster.most_threads)),
+        DealIds(residents) => reply(table.deal(residents, job.cluster.most_threads)),
+        Report { first, events } => {
+            let mut heard = job.turnover_heard.lock();
+            let known = heard.checked_sub(first).expect("a report begins with what has been heard");
+            for event in events.into_iter().skip(known as usize) {
+                if let Turnover::Born { thread, .. } = event {
+                    job.events.thread_started(thread);
+                }
+                table.hear_of(event);
+                *heard += 1;
+            }
+            DONE
+        }
         ExitThread(code) => {
             table.begin_exit(caller, code);
             DONE

@@ -32,6 +32,7 @@ mod switches;
 mod tables;
 mod trace;
 mod tree;
+mod turnover;
 mod unattended;
 mod upgrade;
 mod watching;

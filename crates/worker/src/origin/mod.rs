@@ -1,18 +1,22 @@
-//! Getting a call answered by the origin: from a file on [loan](loans), over one of the [`lines`], or
-//! through the mesh.
+//! Getting a call answered by the origin: from a file on [loan](loans) or a deal for [`births`], over
+//! one of the [`lines`], or through the mesh.
 
+mod births;
 mod lines;
 mod loans;
 mod located;
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
+pub use births::Births;
+use births::Suspension;
 pub use lines::Lines;
 pub use loans::{HeldLoans, Loans};
 use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
-use tessellate_linux::calls::{Call, Caller, FileReply, Located, ProcessCall, Reply};
+use tessellate_linux::calls::{Call, Caller, FileReply, Located, ProcessCall, ProcessReply, Reply};
 use tessellate_protocol::loan::Attempt;
 use tessellate_types::{Addr, NodeId, Tid};
 use tessellate_wire::{CallId, ToLauncher};
@@ -26,6 +30,8 @@ use crate::threads::ThreadTable;
 
 /// Smaller replies cross a link in about a millisecond.
 const LEAST_BULK_BYTES: usize = 128 << 10;
+/// How far the launcher's list of threads may lag.
+const REPORT_DELAY: Duration = Duration::from_millis(10);
 
 /// What all of the node's threads call through.
 pub struct Origin {
@@ -34,13 +40,24 @@ pub struct Origin {
     pub threads: &'static ThreadTable,
     pub loans: Loans,
     pub lines: Lines,
+    pub births: Births,
+}
+
+/// For node 0, whose threads may make no call for hours.
+pub fn report_births(origin: &'static Origin, mailbox: Mailbox) {
+    let mut client = OriginClient::new(origin, mailbox.into());
+    loop {
+        origin.births.await_news();
+        std::thread::sleep(REPORT_DELAY);
+        origin.threads.unless_stopping(|| client.report());
+    }
 }
 
 /// One thread's way to the origin.
 pub struct OriginClient {
     origin: &'static Origin,
     mailbox: Rc<Mailbox>,
-    /// The last thread that this one made over a line, which the launcher takes to start here, and
+    /// The last thread that this one made over a line or under a deal, which the launcher takes to start here, and
     /// how many pokes the node had missed before that.
     announced: Option<(Tid, u64)>,
     /// A large reply has come over the network since this was last cleared.
@@ -53,8 +70,13 @@ impl OriginClient {
     }
 
     pub fn call(&mut self, caller: Caller, call: Call) -> Reply {
-        // Only an origin that has retired interrupts a call unasked. This worker is about to be ended.
-        self.call_with(caller, call, Patience::UntilDone).unwrap_or_else(|Interrupted| {
+        let answer = self.call_with(caller, call, Patience::UntilDone);
+        self.insist(answer)
+    }
+
+    /// Only an origin that has retired interrupts a call unasked. This worker is about to be ended.
+    fn insist(&self, answer: Result<Reply, Interrupted>) -> Reply {
+        answer.unwrap_or_else(|Interrupted| {
             loop {
                 let _ = self.mailbox.sleep(Patience::UntilDone, None);
             }
@@ -67,31 +89,93 @@ impl OriginClient {
         call: Call,
         patience: Patience,
     ) -> Result<Reply, Interrupted> {
-        let Origin { link, stats, threads, loans, lines } = self.origin;
-        let _shown = self.mailbox.status.show(Doing::Call, Addr::NULL);
-        // Node 0 is where threads are gathered, so its calls take no longer than they must.
-        let stall = || (link.id != NodeId(0)).then(|| self.mailbox.status.stall());
-        if let Call::File(call) = &call
-            && let Some(bytes) = loans.read_in_place(&self.mailbox, caller, call)
-        {
-            stats.calls_on_loan.add(1);
-            stats.input_bytes_read_directly.add(bytes.len() as u32);
-            return Ok(Reply::File(FileReply::Data { bytes: bytes.into(), more: false }));
+        let _suspension = match &call {
+            Call::Process(call) => match self.under_deal(caller, call) {
+                Some(reply) => return Ok(Reply::Process(reply)),
+                None => self.origin.births.suspend_for(caller, call),
+            },
+            _ => None,
+        };
+        let status = self.mailbox.status.clone();
+        let _shown = status.show(Doing::Call, Addr::NULL);
+        if let Some(reply) = self.on_loan(caller, &call) {
+            self.origin.stats.calls_on_loan.add(1);
+            return Ok(Reply::File(reply));
         }
-        while let Call::File(call) = &call {
+        self.report();
+        self.forward(caller, call, patience)
+    }
+
+    /// The origin knows of every thread, and goes on doing so while the result is kept.
+    pub fn suspend_deals(&mut self) -> Suspension<'static> {
+        let suspension = self.origin.births.suspend();
+        self.report();
+        suspension
+    }
+
+    /// The same, for a thread that is about to leave the node.
+    pub fn on_departure(&mut self, tid: Tid) -> Suspension<'static> {
+        let suspension = self.suspend_deals();
+        self.origin.births.note_departure(tid);
+        suspension
+    }
+
+    fn report(&mut self) {
+        self.origin.births.report(|main, call| {
+            let answer = self.forward(main, Call::Process(call), Patience::UntilDone);
+            self.insist(answer);
+        });
+    }
+
+    fn under_deal(&mut self, caller: Caller, call: &ProcessCall) -> Option<ProcessReply> {
+        let Origin { link, threads, births, .. } = self.origin;
+        let missed_pokes = matches!(call, ProcessCall::NewThread).then(|| threads.missed_pokes());
+        let mut reply = births.answer(caller, call);
+        if reply.is_none() && missed_pokes.is_some() && link.id == NodeId(0) {
+            let ask = births.ask(|| threads.all().iter().map(|it| it.0).collect())?;
+            let deal = unpack!(self.call(caller, Call::Process(ask)), Reply::Process(it) => it);
+            births.on_deal(deal.try_into().ok());
+            reply = births.answer(caller, call);
+        }
+        if let Some(ProcessReply::NewThread(new)) = &reply {
+            self.announced = missed_pokes.map(|missed| (new.tid, missed));
+        }
+        reply
+    }
+
+    /// Node 0 is where threads are gathered, so its calls take no longer than they must.
+    fn is_far(&self) -> bool {
+        self.origin.link.id != NodeId(0)
+    }
+
+    fn on_loan(&self, caller: Caller, call: &Call) -> Option<FileReply> {
+        let (Call::File(call), Origin { stats, loans, .. }) = (call, self.origin) else {
+            return None;
+        };
+        if let Some(bytes) = loans.read_in_place(&self.mailbox, caller, call) {
+            stats.input_bytes_read_directly.add(bytes.len() as u32);
+            return Some(FileReply::Data { bytes: bytes.into(), more: false });
+        }
+        loop {
             match loans.try_on_loan(&self.mailbox, caller, call) {
-                Attempt::Served(reply) => {
-                    stats.calls_on_loan.add(1);
-                    return Ok(Reply::File(reply));
-                }
+                Attempt::Served(reply) => return Some(reply),
                 Attempt::Wait => {
-                    let _stalled = stall();
+                    let _stalled = self.is_far().then(|| self.mailbox.status.stall());
                     self.mailbox.wait();
                 }
-                Attempt::Forward => break,
+                Attempt::Forward => return None,
             }
         }
-        let _stalled = stall();
+    }
+
+    fn forward(
+        &mut self,
+        caller: Caller,
+        call: Call,
+        patience: Patience,
+    ) -> Result<Reply, Interrupted> {
+        let Origin { link, stats, threads, lines, .. } = self.origin;
+        let _stalled = self.is_far().then(|| self.mailbox.status.stall());
         stats.origin_calls.add(1);
         let id = CallId(self.mailbox.ticket().0);
         let cancel = || link.tell_launcher(&ToLauncher::Cancel(id));
@@ -137,6 +221,10 @@ impl OriginClient {
 
     /// A thread that this one has made is about to be sent to `to`.
     pub fn on_spawn(&mut self, tid: Tid, to: NodeId) {
+        match to == self.origin.link.id {
+            true => self.origin.births.note_made_here(tid),
+            false => drop(self.suspend_deals()),
+        }
         if let Some((announced, missed_pokes)) = self.announced.take()
             && (announced, to) == (tid, self.origin.link.id)
         {

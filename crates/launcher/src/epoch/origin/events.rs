@@ -9,7 +9,7 @@ use tessellate_net::Mesh;
 use tessellate_origin::Events;
 use tessellate_rollback::Observer;
 use tessellate_sys::child::Sent;
-use tessellate_types::{JobTime, Tid};
+use tessellate_types::{JobTime, NodeId, Tid};
 use tessellate_wire::ToWorker;
 
 use crate::board::Board;
@@ -72,6 +72,10 @@ impl Events for OriginEvents {
             let node = job.roster.lock().node_of(thread);
             node.inspect(|&node| job.tell(node, ToWorker::Poke(thread)));
         });
+    }
+
+    fn thread_started(&self, thread: Tid) {
+        self.with_job(|job| job.roster.lock().arrived(thread, NodeId(0), 0));
     }
 
     fn thread_exited(&self, thread: Tid) {
