@@ -17,6 +17,9 @@ use tessellate_sys::{Kicker, interrupt};
 use super::idle::{LONG_SPIN, SPIN};
 use super::{Cores, Wake};
 
+/// A loose thread that has been awake for so long is taken to compute.
+const LONGEST_LOOSE: Duration = Duration::from_millis(2);
+
 /// A guest thread, as those who wake or preempt it see it.
 pub struct Task {
     thread: Thread,
@@ -26,6 +29,10 @@ pub struct Task {
     /// Its lock comes after the scheduler's.
     sleep: Mutex<Sleep>,
     has_core: AtomicBool,
+    /// The scheduler does not know that it runs.
+    is_loose: AtomicBool,
+    /// It may have been so while it was loose, when it was in no queue.
+    was_hurried: AtomicBool,
     affinity: Mutex<Affinity>,
     is_victim: AtomicBool,
 }
@@ -86,6 +93,15 @@ impl Task {
         self.thread.unpark();
     }
 
+    pub(super) fn let_loose(&self) {
+        self.is_loose.store(true, SeqCst);
+        self.admit(None);
+    }
+
+    pub(super) fn mark_hurried(&self) {
+        self.was_hurried.store(true, SeqCst);
+    }
+
     fn steer(&self, core: usize) {
         let (mut affinity, wanted) = (self.affinity.lock(), Affinity::Steered(core));
         if ![Affinity::Confined, wanted].contains(&affinity) && self.host.pin(&[core]).is_ok() {
@@ -124,7 +140,9 @@ pub struct Admission {
     task: Arc<Task>,
     /// Spent on the node's work and on spinning, and not on the thread's own.
     borrowed: Cell<Duration>,
-    began_late: Cell<bool>,
+    has_queued: Cell<bool>,
+    /// While it is loose: since when it has run.
+    loose_since: Cell<Option<Instant>>,
     last_reply_was_quick: Cell<bool>,
     /// The one core that the program lets it use, by the program's number.
     only_core: Cell<Option<u32>>,
@@ -151,6 +169,8 @@ impl Admission {
             kicker,
             sleep: Mutex::new(Sleep { asleep: Some(why), ..Sleep::default() }),
             has_core: false.into(),
+            is_loose: false.into(),
+            was_hurried: false.into(),
             affinity: Mutex::new(Affinity::Anywhere),
             is_victim: false.into(),
         });
@@ -158,7 +178,8 @@ impl Admission {
             cores,
             task,
             borrowed: Cell::default(),
-            began_late: Cell::default(),
+            has_queued: Cell::default(),
+            loose_since: Cell::default(),
             last_reply_was_quick: Cell::default(),
             only_core: Cell::default(),
         }
@@ -204,6 +225,8 @@ impl Admission {
                 self.note_section(Section::Inside);
             }
             self.give_way(false);
+        } else if self.loose_since.get().is_some_and(|it| it.elapsed() >= LONGEST_LOOSE) {
+            self.take_turns();
         }
     }
 
@@ -233,7 +256,10 @@ impl Admission {
 
     /// For a thread that is only waiting for another.
     pub fn yield_now(&self) {
-        match self.cores.is_crowded() {
+        if self.cores.is_crowded() {
+            self.take_turns();
+        }
+        match self.loose_since.get().is_none() && self.cores.waiting.load(Relaxed) > 0 {
             true => self.give_way(true),
             false => thread::yield_now(),
         }
@@ -277,13 +303,17 @@ impl Admission {
 
     /// For a wait that is not ended through the task.
     pub fn without_core<T>(&self, why: Wake, wait: impl FnOnce() -> T) -> T {
+        let stays_loose = why == Wake::Reply && self.loose_since.get().is_some();
         self.unsteer();
         self.release(None);
         self.leave_interrupts();
         let result = wait();
         self.task.sleep.lock().is_away = false;
         self.note_core();
-        self.cores.request(&self.task, why);
+        match stays_loose {
+            true => self.cores.start(&self.task, Wake::Signal),
+            false => self.cores.request(&self.task, why),
+        }
         self.await_core();
         result
     }
@@ -302,9 +332,9 @@ impl Admission {
         });
     }
 
-    /// Whether it was kicked before it could begin a turn, since this was last asked.
+    /// Whether a kick may have come while it was queued, since this was last asked.
     pub fn take_late_start(&self) -> bool {
-        self.began_late.take()
+        self.has_queued.take()
     }
 
     pub fn take_borrowed_time(&self) -> Duration {
@@ -313,13 +343,18 @@ impl Admission {
 
     /// Returns false, and keeps the core, if the thread was to sleep and has been woken already.
     fn release(&self, asleep: Option<Wake>) -> bool {
-        let mut scheduler = self.cores.scheduler.lock();
+        let scheduler = self.loose_since.get().is_none().then(|| self.cores.scheduler.lock());
         let mut sleep = self.task.sleep.lock();
         if asleep.is_some() && std::mem::take(&mut sleep.is_notified) {
             return false;
         }
+        (sleep.asleep, sleep.is_away) = (asleep, asleep.is_none());
+        let Some(mut scheduler) = scheduler else {
+            self.end_looseness();
+            return true;
+        };
         let (history, next) = scheduler.release(&self.task, self.cores.here(), monotonic_now());
-        (sleep.asleep, sleep.is_away, sleep.history) = (asleep, asleep.is_none(), history);
+        sleep.history = history;
         self.task.has_core.store(false, SeqCst);
         self.task.is_victim.store(false, SeqCst);
         drop(sleep);
@@ -327,7 +362,33 @@ impl Admission {
         true
     }
 
+    /// From now until it sleeps, it runs only when the scheduler says so.
+    fn take_turns(&self) {
+        if self.loose_since.get().is_some() {
+            self.end_looseness();
+            self.note_core();
+            self.cores.request(&self.task, Wake::Signal);
+            if self.task.was_hurried.swap(false, SeqCst) {
+                let mut scheduler = self.cores.scheduler.lock();
+                scheduler.hurry(&self.task);
+                self.cores.carry_out(scheduler, None);
+            }
+            self.leave_interrupts();
+            self.await_core();
+            self.has_queued.set(true);
+        }
+    }
+
+    fn end_looseness(&self) {
+        self.loose_since.set(None);
+        self.task.is_loose.store(false, SeqCst);
+        self.task.has_core.store(false, SeqCst);
+        self.cores.loose.fetch_sub(1, Relaxed);
+    }
+
     fn give_way(&self, is_idle: bool) {
+        // A spinner is kicked only once it runs again.
+        self.has_queued.set(self.has_queued.get() || !is_idle);
         let mut scheduler = self.cores.scheduler.lock();
         let next = scheduler.preempt(&self.task, self.cores.here(), is_idle, monotonic_now());
         self.task.has_core.store(next.is_none(), SeqCst);
@@ -361,13 +422,14 @@ impl Admission {
         while !self.task.has_core() {
             thread::park();
         }
+        self.loose_since.set(self.task.is_loose.load(SeqCst).then(Instant::now));
         // On a host that is slow to wake threads, each in turn would give way without having run.
         if self.task.is_victim.load(SeqCst) {
             let mut scheduler = self.cores.scheduler.lock();
             scheduler.begin_late(&self.task, monotonic_now());
             self.task.is_victim.store(false, SeqCst);
             self.cores.carry_out(scheduler, None);
-            self.began_late.set(true);
+            self.has_queued.set(true);
         }
     }
 
@@ -382,5 +444,51 @@ impl Drop for Admission {
     fn drop(&mut self) {
         self.release(None);
         self.leave_interrupts();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cores::LOOSE_PER_CORE;
+
+    /// No thread comes to queue, so the numbers need not be those of real cores.
+    fn cores(is_gathered: bool) -> &'static Cores {
+        let cores = Box::leak(Box::new(Cores::new(vec![1000, 1001]).unwrap()));
+        cores.set_gathered(is_gathered);
+        cores
+    }
+
+    fn woken(cores: &'static Cores, why: Wake) -> Admission {
+        let admission = Admission::asleep(cores, None, why);
+        admission.start();
+        admission
+    }
+
+    fn loose_and_free(cores: &Cores) -> [usize; 2] {
+        [&cores.loose, &cores.free].map(|it| it.load(SeqCst))
+    }
+
+    #[test]
+    fn a_thread_is_loose_only_when_gathered_and_until_it_has_computed() {
+        let (spread, gathered) = (cores(false), cores(true));
+        let threads = [woken(spread, Wake::Signal), woken(gathered, Wake::Signal)];
+        assert_eq!([spread, gathered].map(loose_and_free), [[0, 1], [1, 2]]);
+        threads[1].without_core(Wake::Reply, || assert_eq!(loose_and_free(gathered), [0, 2]));
+        assert_eq!(loose_and_free(gathered), [1, 2]);
+        thread::sleep(LONGEST_LOOSE);
+        threads[1].pause(|| false);
+        threads[1].without_core(Wake::Reply, || ());
+        assert_eq!(loose_and_free(gathered), [0, 1]);
+        drop(threads);
+        assert_eq!([spread, gathered].map(loose_and_free), [[0, 2]; 2]);
+    }
+
+    #[test]
+    fn only_so_many_are_loose_and_they_count_as_a_crowd() {
+        let (cores, most) = (cores(true), 2 * LOOSE_PER_CORE);
+        let _threads = Vec::from_iter((0..=most).map(|_| woken(cores, Wake::Signal)));
+        assert_eq!((loose_and_free(cores), cores.waiting()), ([most, 1], most - 1));
+        assert!(!cores.has_free());
     }
 }

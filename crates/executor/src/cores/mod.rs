@@ -1,9 +1,12 @@
-//! Who runs on the node's cores: the guest threads that the [`Scheduler`] admits, and nobody else.
+//! Who runs on the node's cores: the guest threads that the [`Scheduler`] admits, and a few loose ones.
 //!
 //! No thread is woken to handle a message while any core is busy. An [`interrupt`] borrows a running
 //! guest thread for it, and a thread that waits for a reply looks for it on the core that it has
 //! given up. Only [`idle`] cores run threads of the runtime's own. A saturated node does without most
 //! interrupts, by [`coalescing`] them, and a large one with many messages leaves them to [`service`] cores.
+//!
+//! While the job is gathered here, a thread that wakes is *loose*: it runs at once, wherever the kernel
+//! puts it, and asks the scheduler for a core only if it goes on computing or yields.
 //!
 //! A guest thread holds an [`Admission`], and others wake it through its [`Task`].
 
@@ -34,6 +37,9 @@ use tessellate_sys::interrupt;
 use tessellate_sys::thread::current_core;
 use tessellate_types::JobTime;
 
+/// More would keep the runtime's own threads, and the holders of its locks, waiting for the kernel's turns.
+const LOOSE_PER_CORE: usize = 4;
+
 /// What there is to do when an interrupt comes.
 pub trait Service: Sync {
     /// Serves those that have expired, and sets the alarm for the next.
@@ -60,6 +66,8 @@ pub struct Cores {
     free: AtomicUsize,
     is_taken: Vec<AtomicBool>,
     waiting: AtomicUsize,
+    is_gathered: AtomicBool,
+    loose: AtomicUsize,
     batch: Batch,
     confinements: Confinements,
     alarm: Alarm,
@@ -76,6 +84,8 @@ impl Cores {
             free: allowed.len().into(),
             is_taken: allowed.iter().map(|_| false.into()).collect(),
             waiting: 0.into(),
+            is_gathered: false.into(),
+            loose: 0.into(),
             batch: Batch::default(),
             confinements: Confinements::default(),
             alarm: Alarm::new()?,
@@ -104,8 +114,13 @@ impl Cores {
         self.steers.store(count == self.allowed.len() && count > 1, SeqCst);
     }
 
+    /// Whether all of the job's threads are meant to be on this node.
+    pub fn set_gathered(&self, is_gathered: bool) {
+        self.is_gathered.store(is_gathered, Relaxed);
+    }
+
     pub fn has_free(&self) -> bool {
-        self.free.load(SeqCst) > 0
+        self.free.load(SeqCst) > self.loose.load(Relaxed)
     }
 
     /// Whether interrupts are left to the listener. While any thread computes, the kernel may wake
@@ -121,7 +136,8 @@ impl Cores {
     }
 
     pub fn waiting(&self) -> usize {
-        self.waiting.load(Relaxed)
+        let beyond_free = self.loose.load(Relaxed).saturating_sub(self.free.load(Relaxed));
+        self.waiting.load(Relaxed) + beyond_free
     }
 
     /// If so, the service will be polled soon. Whoever has queued a message must ask afterwards.
@@ -154,18 +170,31 @@ impl Cores {
 
     pub fn wake(&self, task: &Arc<Task>) {
         if let Some(why) = task.notify() {
-            self.request(task, why);
+            self.start(task, why);
         }
     }
 
     /// The same, and the thread need not wait its turn.
     pub fn hurry(&self, task: &Arc<Task>) {
+        task.mark_hurried();
         self.wake(task);
         if !task.has_core() {
             let mut scheduler = self.scheduler.lock();
             scheduler.hurry(task);
             self.carry_out(scheduler, None);
         }
+    }
+
+    /// For a thread that has been asleep. One that is new queues, so that its maker can go on. So does
+    /// one with a reply, which may hold a lock for which all that have cores are spinning.
+    fn start(&self, task: &Arc<Task>, why: Wake) {
+        let most = LOOSE_PER_CORE * self.allowed.len();
+        let count_in = |count| (count < most).then_some(count + 1);
+        let is_loose = matches!(why, Wake::Signal | Wake::Lock)
+            && self.is_gathered.load(Relaxed)
+            && self.steers.load(Relaxed)
+            && self.loose.try_update(Relaxed, Relaxed, count_in).is_ok();
+        if is_loose { task.let_loose() } else { self.request(task, why) }
     }
 
     fn request(&self, task: &Arc<Task>, why: Wake) {

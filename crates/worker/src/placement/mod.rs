@@ -82,6 +82,8 @@ impl Placer {
         threads: &'static ThreadTable,
     ) -> Placer {
         let plan = &link.plan;
+        let is_spread = plan.placement == Placement::Spread && plan.nodes > 1;
+        link.cores.set_gathered(link.id == DIRECTOR && !is_spread);
         Placer {
             link,
             memory,
@@ -163,6 +165,7 @@ impl Placer {
                 self.meter.iter().for_each(Meter::forget_fetches);
                 self.census.forget_hands();
                 let before = self.width.swap(width, SeqCst);
+                self.link.cores.set_gathered(self.link.id == DIRECTOR && width == 1);
                 if width < before {
                     self.gathered_in.store(era, SeqCst);
                     self.send_strays_home();
