@@ -22,7 +22,8 @@ There is no deal while a signal is pending, a timer is set, a thread is pinned o
 
 ## What it gains
 
-FIGURES
+Making and joining 1,024 empty threads took 75 µs for each before, and takes 24. Natively it takes 38. That is one run each, on four busy cores.
+With 1,024 threads on 8 quiet cores, hifiasm went from 11.1 s to 9.4. minimap2's index did not gain. [The table](gathered.md) has every run.
 
 ## Wrong guesses
 
