@@ -4,7 +4,7 @@ use tessellate_net::{Packing, pack, unpack};
 use tessellate_store::{Buffer, Error};
 use tessellate_types::{Block, Extent, PAGE_SIZE, Page, PageSet};
 
-use crate::index::{Chunk, SavedBlock, bytes_of};
+use crate::index::{Chunk, SavedBlock, bytes_of, sum_of};
 
 const PAGE: usize = PAGE_SIZE as usize;
 /// So much fits a core's cache, and is likely to be all of one kind.
@@ -29,7 +29,7 @@ impl Batch {
                 self.bytes.advance(PAGE);
             }
         }
-        self.chunks.push(Chunk { extent, pages, stored });
+        self.chunks.push(Chunk { extent, pages, stored, sum: None });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -47,6 +47,10 @@ impl Batch {
         may_pack: bool,
         append: impl FnOnce(&[u8]) -> Result<Block, Error>,
     ) -> Result<SavedBlock, Error> {
+        let mut rest = &self.bytes[..];
+        for chunk in &mut self.chunks {
+            chunk.sum = rest.split_off(..bytes_of(chunk.stored) as usize).map(sum_of);
+        }
         let (mut slices, mut end) = (Vec::new(), 0);
         // No slice grows, so they are packed in place.
         for start in (0..self.bytes.len()).step_by(SLICE_BYTES) {

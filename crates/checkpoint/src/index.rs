@@ -30,6 +30,19 @@ pub struct Chunk {
     pub pages: PageSet,
     /// The pages that are in the block. The others are all zeroes.
     pub stored: PageSet,
+    /// Of the stored pages' bytes. Older formats have none.
+    pub sum: Option<[u8; 16]>,
+}
+
+impl Chunk {
+    /// Whether these are its stored pages, wherever they have come from.
+    pub fn has_bytes(&self, bytes: &[u8]) -> bool {
+        self.sum == Some(sum_of(bytes))
+    }
+}
+
+pub(crate) fn sum_of(bytes: &[u8]) -> [u8; 16] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer")
 }
 
 pub(crate) fn bytes_of(pages: PageSet) -> u64 {

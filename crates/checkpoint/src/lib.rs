@@ -19,6 +19,6 @@ pub use backlog::Position;
 pub use blocks::Batch;
 pub use changes::{Base, Changes};
 pub use index::{Chunk, Index, SavedBlock};
-pub use load::load;
+pub use load::{load, read_index};
 pub use parallel::{in_parallel, try_in_parallel};
 pub use save::{Node, Saving};

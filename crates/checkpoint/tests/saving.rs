@@ -112,11 +112,11 @@ fn assert_holds(site: &Site, part: &SavedPages, heap: &Heap) {
                 let (pages, version) = left.lock().remove(&chunk.extent).expect("it comes once");
                 let all = pages.slots().map(|slot| content(chunk.extent.page(slot), version));
                 let stored = Vec::from_iter(all.filter(|it| *it != [0; 4096])).concat();
-                assert!(chunk.pages == pages && *bytes == stored);
+                assert!(chunk.pages == pages && *bytes == stored && chunk.has_bytes(bytes));
             }
         },
     );
-    assert_eq!((loaded, left.into_inner().len()), (Ok(()), 0));
+    assert_eq!((loaded.map(drop), left.into_inner().len()), (Ok(()), 0));
 }
 
 #[test]

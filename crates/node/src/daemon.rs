@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::net::TcpListener;
+use std::os::fd::{AsFd, OwnedFd};
 use std::process::{self, Child};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -20,6 +21,7 @@ use tessellate_store::Store;
 use tessellate_sys::process::{Handle, can_free_the_killed, is_stuck, pid_space};
 
 use crate::tenancy::{Claim, Ending, GRACE, Processes, SILENCE_LIMIT, Started};
+use crate::trustees::Trustees;
 use crate::wards::Wards;
 use crate::{child, lifeline};
 
@@ -38,6 +40,7 @@ struct Daemon {
     workers: Mutex<HashMap<Seat, Arc<Tenant>>>,
     /// For a launcher that asks only afterwards, since another held the connection.
     endings: Mutex<VecDeque<(Seat, String)>>,
+    trustees: Trustees,
 }
 
 /// A worker.
@@ -48,6 +51,8 @@ struct Tenant {
     pidfd: Handle,
     process: Mutex<Child>,
     hatch: Hatch,
+    /// Leads to the trustee that it may leave.
+    to_trustee: Mutex<Option<OwnedFd>>,
     wards: Wards,
     /// How many levels of the tree are below it.
     levels: u32,
@@ -71,8 +76,8 @@ pub fn serve(
     // And this. A write beyond `ulimit -f` must fail its checkpoint, and not kill the writer.
     tessellate_sys::outsiders::ignore(&[rustix::process::Signal::XFSZ.as_raw()]);
     tessellate_sys::thread::be_patient();
-    let (workers, endings) = Default::default();
-    let daemon = Arc::new(Daemon { credentials, store, workers, endings });
+    let (workers, endings, trustees) = Default::default();
+    let daemon = Arc::new(Daemon { credentials, store, workers, endings, trustees });
     loop {
         match gate.admit().context("cannot listen")? {
             (Purpose::Mesh(call), session) => {
@@ -148,15 +153,26 @@ impl Daemon {
         let is_outdated =
             |old: &&Arc<Tenant>| old.seat.job == seat.job && old.seat.epoch < seat.epoch;
         let outdated: Vec<_> = self.workers.lock().values().filter(is_outdated).cloned().collect();
-        outdated.iter().for_each(|tenant| _ = tenant.put_down(EXIT_PATIENCE));
+        for tenant in outdated {
+            tenant.put_down(EXIT_PATIENCE);
+            self.receive_trustee(&tenant);
+        }
+    }
+
+    fn receive_trustee(&self, tenant: &Tenant) {
+        // Held meanwhile, so that a successor waits for it.
+        let mut socket = tenant.to_trustee.lock();
+        socket.take().into_iter().for_each(|it| self.trustees.receive(tenant.seat, it));
     }
 
     /// Also says whether it is new.
     fn find_or_start(&self, claim: &Claim) -> Result<(Arc<Tenant>, bool)> {
         let &Claim { ref assignment, token, may_start } = claim;
         let seat = assignment.membership.seat(assignment.node);
+        let mut trustee = None;
         if may_start {
             self.end_predecessors(seat);
+            trustee = self.trustees.hand_over(seat);
         }
         let mut workers = self.workers.lock();
         match workers.get(&seat) {
@@ -174,8 +190,11 @@ impl Daemon {
         // Otherwise it uses the disk through us, since one thread that stuck there would keep its heap.
         let store = self.store.as_ref().filter(|_| can_free_the_killed());
         let store = store.map(|store| store.path().as_os_str());
-        let (mut worker, hatch) =
-            child::spawn(command, &(assignment, &self.credentials, store), None)?;
+        let (Hatch(to_trustee), Hatch(for_trustee)) = Hatch::pair()?;
+        let orders = (assignment, &self.credentials, store);
+        let (mut worker, hatch) = child::spawn(command, &orders, Some(for_trustee.as_fd()))?;
+        // A worker that has died already is found out as any other is.
+        let _ = hatch.send(&true, trustee.as_ref().map(AsFd::as_fd));
         let pidfd = Handle::open(Pid::from_child(&worker))
             .inspect_err(|_| drop(child::end(&mut worker)))?;
         let (pid, process) = (worker.id(), Mutex::new(worker));
@@ -187,6 +206,7 @@ impl Daemon {
             pidfd,
             process,
             hatch,
+            to_trustee: Mutex::new(Some(to_trustee)),
             wards: Wards::default(),
             levels: assignment.membership.tree().height(seat.node),
             connections,
@@ -226,6 +246,7 @@ impl Daemon {
             false => child::end(&mut process),
         };
         drop(process);
+        self.receive_trustee(tenant);
         let mut endings = self.endings.lock();
         endings.push_front((tenant.seat, how.clone()));
         endings.truncate(REMEMBERED_ENDINGS);

@@ -16,6 +16,7 @@ mod daemon;
 pub mod lifeline;
 mod local;
 mod tenancy;
+mod trustees;
 mod wards;
 mod worker;
 

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_net::{Credentials, Membership, Mesh};
 use tessellate_store::{Client, Home};
+use tessellate_sys::process::trustee;
 use tessellate_sys::{outsiders, reserve_inherited};
 use tessellate_types::{JobTime, NodeId, Span};
 
@@ -27,8 +28,10 @@ pub fn join_mesh() -> Result<(Mesh, Home)> {
     // A scheduler signals every process of a job, and the last checkpoint comes after that.
     outsiders::ignore(&outsiders::SIGNALS);
     let reserved = reserve_inherited();
-    let (orders, _, hatch) =
+    let (orders, for_trustee, hatch) =
         child::report_to_parent::<(Assignment, Credentials, Option<OsString>)>()?;
+    let (_, predecessors): (bool, _) = hatch.receive()?;
+    trustee::set_sockets(for_trustee, predecessors);
     let (Assignment { node, membership, launched, .. }, credentials, directory) = orders;
     reserved.context("cannot reserve the addresses of the adopted process")?;
     membership.is_durable.then(tessellate_sys::thread::be_patient);

@@ -11,7 +11,7 @@ use tessellate_types::{Extent, NodeId, PageSet, Span};
 
 use crate::link::Link;
 use crate::memory::{Memory, starts_centralized};
-use crate::messages::{DirectoryMessage, Peer, PeerReply, SHARDS, Search};
+use crate::messages::{DirectoryMessage, Peer, PeerReply, SHARDS, Search, shard_index};
 
 /// Once a message has this many, the next shard's go in another.
 const ENTRIES_PER_MESSAGE: usize = 4096;
@@ -70,6 +70,26 @@ impl Directory {
             }
             DirectoryMessage::ListTouched(asker, span, search) => {
                 self.list_touched(asker, span, vec![search]);
+            }
+            DirectoryMessage::ListSharer(asker, copies) => {
+                let list = |(extent, pages)| {
+                    let owners = self.memory.with_shard(shard_index(extent), |it| {
+                        it.list_sharer(extent, asker.node, pages)
+                    });
+                    owners.into_iter().map(move |(owner, pages)| (owner, extent, pages))
+                };
+                self.link
+                    .reply(asker, PeerReply::Owners(copies.into_iter().flat_map(list).collect()));
+            }
+            DirectoryMessage::Share(asker, copies) => {
+                self.memory.as_handler(|actions| {
+                    for (extent, pages) in copies {
+                        self.memory
+                            .shard(extent)
+                            .step(actions, |shard, host| shard.share(host, extent, pages));
+                    }
+                });
+                self.link.reply(asker, PeerReply::Ack);
             }
             DirectoryMessage::Discard(asker, pages) => {
                 self.discards.0.send((asker, pages)).expect("it holds both ends");

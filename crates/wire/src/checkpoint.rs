@@ -13,7 +13,8 @@
 //! `Resume` lets the threads go on, and is not answered. It comes straight after `Save`, unless they are
 //! to stay stopped. Before `Cut` it gives the round up. One round ends before the next begins.
 //!
-//! A job is restored by `Shares` and `Load`, answered by `Loaded`, and then `Start`.
+//! A job is restored by `Shares` and `Load`, answered by `Loaded`, and then `Start`. If any node has
+//! kept pages, `Quiesce` and `RestoreCopies` come before that, and are answered in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -60,6 +61,9 @@ pub enum Step {
     /// What this node is to load. What does not fit its budget is passed on to others.
     Shares(Vec<Share>),
     Load(Box<Load>),
+    /// Start no more transfers, and see the last ones through.
+    Quiesce,
+    RestoreCopies,
     Start(Vec<ThreadImage>),
 }
 
@@ -76,8 +80,16 @@ pub enum Progress {
     /// With the bytes of the pages that are to be saved, and the homes of the threads that have only come for a lock.
     Cut(NodeImage, u64, BTreeMap<Tid, NodeId>),
     Saved(Result<SavedPages, StoreError>),
-    /// Also names the copies that turned out to be damaged, each with its store.
-    Loaded(Result<BTreeSet<(Segment, String)>, String>),
+    Loaded(Result<Loaded, String>),
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Loaded {
+    /// The copies that turned out to be damaged, each with its store.
+    pub damaged: BTreeSet<(Segment, String)>,
+    /// From the stores, and from what the last worker had left.
+    pub read_bytes: u64,
+    pub kept_bytes: u64,
 }
 
 /// A thread has not stopped, because its call cannot be interrupted.
@@ -143,6 +155,8 @@ pub struct Load {
     pub cpu_time: Duration,
     pub peak_bytes: u64,
     pub catalog: Catalog,
+    /// Those of all the nodes that were saved, if kept pages are to be used.
+    pub indexes: Option<Vec<Block>>,
 }
 
 /// Share `number` of a part that is cut into `of` about equal shares.

@@ -14,8 +14,8 @@ pub mod tree;
 use std::time::Duration;
 
 pub use checkpoint::{
-    Busy, DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, Load, NodeImage, Progress, SavedPages,
-    Share, Step, ThreadImage,
+    Busy, DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, Load, Loaded, NodeImage, Progress,
+    SavedPages, Share, Step, ThreadImage,
 };
 use serde::{Deserialize, Serialize};
 pub use shortcuts::{Consistency, Lending, Placement, Shortcuts, Visiting};
@@ -98,6 +98,8 @@ pub struct NodeReport {
     /// The cores that the worker may run on.
     pub cores: u32,
     pub available_memory_bytes: u64,
+    /// What the last worker here has left. It is not among the available bytes, but soon will be.
+    pub kept_bytes: u64,
     /// How many guest threads the host's limits leave room for.
     pub most_threads: u32,
     pub most_children: u32,

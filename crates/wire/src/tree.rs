@@ -27,6 +27,10 @@ pub enum Order {
         term: Duration,
     },
     Checkpoint(Step),
+    /// Before `Finish`, if another epoch is to follow: leave the pages to the next worker, if they are so many.
+    KeepPages {
+        least_bytes: u64,
+    },
     /// The program has ended: stop its threads, answer `Finished`, and wait to be killed. A worker
     /// that left at once would look lost to those that have not yet heard.
     Finish,

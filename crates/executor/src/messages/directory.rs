@@ -23,6 +23,10 @@ pub enum DirectoryMessage {
     ListTouched(Asker, Span, Search),
     /// To the home of all these: destroy them. Answered by `Ack`.
     Discard(Asker, Vec<(Extent, PageSet)>),
+    /// To the home of all these, during a recovery: the asker has copies. Answered by `Owners`.
+    ListSharer(Asker, Vec<(Extent, PageSet)>),
+    /// Then to their owner. Answered by `Ack`.
+    Share(Asker, Vec<(Extent, PageSet)>),
 }
 
 /// The shards in which one home's entries have yet to be looked through, a bit for each.

@@ -17,6 +17,7 @@ pub const STEPS: &[Step] = &[
     // Standard error.
     Zeroes("ProcessImage", &["line"]),
     // Memory.
+    Zeroes("Chunk", &["sum"]),
     Step::Remove("MemoryTerms", &["has_pinned"]),
     // Processes and signals.
 ];

@@ -117,6 +117,10 @@ pub fn run(course: &mut Course, opened: Opened) -> Result<End> {
     }
     if has_started {
         course.board.watch.note_files(job.origin.get());
+        let is_deposed = end.as_ref().is_err_and(|it| it.is::<Deposed>());
+        if !has_exited && !is_deposed && course.can_recover() && !course.board.is_stopping() {
+            start::order_keeping(&job);
+        }
         let figures = supervisor.finish(if has_exited { FIGURES_PATIENCE } else { FIGURES_HASTE });
         course.board.tally.lock().add(members.iter().map(|member| &member.name).zip(figures));
     }

@@ -6,7 +6,6 @@
 mod leases;
 mod roster;
 
-use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
@@ -20,7 +19,7 @@ use tessellate_net::{Class, Handler, Lane, Loss, Mesh, decode, encoded_size};
 use tessellate_origin::{CallKey, Origin};
 use tessellate_policy::slowness::Echoes;
 use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
-use tessellate_types::{NodeId, Segment, Tid, Usage};
+use tessellate_types::{NodeId, Tid, Usage};
 use tessellate_wire::inspection::Finding;
 use tessellate_wire::tree::{self, Answer, Beat, Down, Up};
 use tessellate_wire::{
@@ -39,7 +38,7 @@ pub enum Event {
     Hello(NodeId, NodeReport),
     Ready(NodeId),
     Heartbeats(Vec<NodeId>),
-    Loaded(NodeId, Result<BTreeSet<(Segment, String)>, String>),
+    Loaded(NodeId, Result<tessellate_wire::Loaded, String>),
     Committed,
     /// It is the [steward](crate::steward)'s turn.
     Tend,

@@ -4,6 +4,8 @@
 //! node. Unpopulated and clean pages need no saving. Whatever is about to change or drop a page of the cut has it
 //! preserved first, and the next checkpoint skips the extents that are unchanged since its [`Moment`].
 
+mod copies;
+
 use tessellate_types::{Extent, PageSet};
 
 use super::extent_state::{ExtentState, StableState};

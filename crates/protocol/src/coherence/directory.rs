@@ -299,6 +299,20 @@ impl Entry {
         &self.active[start..end]
     }
 
+    /// See [`Shard::list_sharer`](super::Shard::list_sharer).
+    pub fn list_sharer(&mut self, sharer: NodeId, pages: PageSet) -> Vec<(NodeId, PageSet)> {
+        let owners = self.holders.owners().map(|(owner, owns)| (owner, owns & pages));
+        let owners = Vec::from_iter(owners.filter(|it| self.is_settled() && !it.1.is_empty()));
+        for &(_, gained) in &owners {
+            self.holders.record(
+                sharer,
+                Goal::Read,
+                Done { need: gained, gained, sole: PageSet::EMPTY },
+            );
+        }
+        owners
+    }
+
     pub fn is_settled(&self) -> bool {
         self.active.is_empty() && self.queued.is_empty() && self.futex_requests.is_empty()
     }

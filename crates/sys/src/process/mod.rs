@@ -7,6 +7,7 @@ mod handle;
 pub mod keys;
 mod segment_keys;
 mod semaphore_keys;
+pub mod trustee;
 
 use std::fmt::Display;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};

@@ -14,6 +14,7 @@ mod help;
 mod host_limits;
 mod hosts;
 mod hot_pages;
+mod kept_pages;
 mod latent_damage;
 mod launching;
 mod lines;

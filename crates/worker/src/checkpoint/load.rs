@@ -3,28 +3,28 @@
 //! Pages are acquired and filled as if they were being touched for the first time. So the directory
 //! is rebuilt by the protocol itself, for any number of nodes, and the evictor deals with overflow.
 
-use std::collections::BTreeSet;
 use std::thread;
 
 use tessellate_checkpoint::Chunk;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
 use tessellate_protocol::mapping::Regions;
 use tessellate_store::Home;
-use tessellate_types::{Extent, NodeId, PageSet, Segment, Sharing};
-use tessellate_wire::{Load, Share};
+use tessellate_types::{Extent, NodeId, PageSet, Sharing};
+use tessellate_wire::{Load, Loaded, Share};
 
 use super::Parts;
+use super::remains::Remains;
 use crate::mailbox::{Mail, Mailbox};
 use crate::memory::{MOST_NEEDED_PAGES, Memory, ROOM_RETRY};
 use crate::messages::{Content, unpack};
 
-/// Returns the copies that were found damaged.
 pub fn load(
     parts: &Parts,
     store: &Home,
     load: Load,
     shares: Vec<Share>,
-) -> Result<BTreeSet<(Segment, String)>, String> {
+    kept: &mut Option<Remains>,
+) -> Result<Loaded, String> {
     let Parts { link, memory, mailboxes, .. } = *parts;
     parts.mappings.authority.lock().restore(&load.regions, load.heap);
     load.huge.iter().for_each(|&span| parts.huge.advice.set(span, true));
@@ -34,30 +34,54 @@ pub fn load(
         // Every node is about to touch pages.
         parts.directory.keep_here(false);
     }
+    *kept = Remains::take(load.indexes.is_some());
     let reader = store.reader(load.catalog);
     let mut regions = Regions::default();
     load.regions.iter().for_each(|&region| regions.insert(region));
     // The homes answer while the block is being read.
-    let foresee = |chunks: &[Chunk]| {
+    let foresee = |chunks: &mut Vec<Chunk>| {
         memory.with_actions(|actions| {
             let wanted = chunks.iter().map(|&chunk| (chunk.extent, to_install(chunk, &regions)));
             for (extent, pages) in wanted.filter(|(_, pages)| !pages.is_empty()) {
                 memory.prefetch_with(actions, extent, Goal::Write, pages);
             }
         });
-    };
-    tessellate_checkpoint::load(&reader, shares, link.cores.allowed().len(), foresee, |chunks| {
-        for &(chunk, bytes) in chunks {
-            let content = Content::from_parts(chunk.stored, bytes.into());
+        chunks.retain(|&chunk| {
+            let Some(content) = kept.as_ref().and_then(|it| it.take_chunk(&chunk)) else {
+                return true;
+            };
             install(memory, mailboxes.open(), chunk.extent, to_install(chunk, &regions), &content);
-        }
-    })?;
-    Ok(reader.damaged())
+            false
+        });
+    };
+    let read_bytes = tessellate_checkpoint::load(
+        &reader,
+        shares,
+        link.cores.allowed().len(),
+        foresee,
+        |chunks| {
+            for &(chunk, bytes) in chunks {
+                let content = Content::from_parts(chunk.stored, bytes.into());
+                install(
+                    memory,
+                    mailboxes.open(),
+                    chunk.extent,
+                    to_install(chunk, &regions),
+                    &content,
+                );
+            }
+        },
+    )?;
+    kept.iter_mut().for_each(|it| {
+        it.find_copies(memory, &reader, load.indexes.as_deref().unwrap_or_default())
+    });
+    let kept_bytes = kept.as_ref().map_or(0, Remains::used_bytes);
+    Ok(Loaded { damaged: reader.damaged(), read_bytes, kept_bytes })
 }
 
 /// Zeroes are left out where their mapping supplies them again. A child's snapshot is the exception:
 /// there a page of zeroes differs from one that was never touched.
-fn to_install(Chunk { extent, pages, stored }: Chunk, regions: &Regions) -> PageSet {
+fn to_install(Chunk { extent, pages, stored, .. }: Chunk, regions: &Regions) -> PageSet {
     let anonymous = regions
         .within(extent.span())
         .filter(|it| it.mapping.file().is_none() && it.mapping.sharing != Sharing::Forked);

@@ -7,10 +7,10 @@
 # Limit: 300
 . "$lib/common/one-drive.sh"
 if [ -z "${CONTROL:-}" ]; then
-  for ((n = 0; n < 48; n++)); do dd if=/dev/zero of="$dir/shared/other$n" bs=1M count=3 oflag=direct status=none; done
+  for ((n = 0; n < 48; n++)); do dd if=/dev/zero of="$dir/shared/other$n" bs=1M count=4 oflag=direct status=none; done
   sync -f "$dir/shared"; echo 2 >"$dir/speed0"
   (
-    for ((n = 0; n < 48; n++)); do dd if=/dev/zero of="$dir/shared/other$n" bs=1M count=3 oflag=direct conv=notrunc status=none & done
+    for ((n = 0; n < 48; n++)); do dd if=/dev/zero of="$dir/shared/other$n" bs=1M count=4 oflag=direct conv=notrunc status=none & done
     wait; : >"$dir/speed0"
   ) &
   sleep 1

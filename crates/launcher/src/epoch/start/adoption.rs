@@ -34,7 +34,8 @@ pub fn adopt(
     coordinator: &mut Coordinator,
 ) -> Result<(Plan, Vec<Hand>)> {
     ensure!(coordinator.check_machines()?, "a checkpoint needs nodes on two machines");
-    let (mut plan, models) = plan::gather(course, job, supervisor, coordinator, None)?;
+    let (mut plan, reports) = plan::gather(course, job, supervisor, coordinator, None)?;
+    let models = Vec::from_iter(reports.into_iter().map(|it| it.cpu_model));
     fit(&mut plan.cluster, &image, &models)?;
     let (needed, room) = (image.pages.resident_bytes(), plan::room(&plan));
     ensure!(needed <= room, "it has {}, and the nodes have room for {}", Size(needed), Size(room));
@@ -42,8 +43,14 @@ pub fn adopt(
     plan::announce(&plan, job, supervisor)?;
 
     let nodes = save(image, &plan, coordinator)?;
-    let hands =
-        begin_loading(job, nodes.clone(), &coordinator.members, &plan, &coordinator.catalog()?);
+    let hands = begin_loading(
+        job,
+        nodes.clone(),
+        (&coordinator.members, &[]),
+        &plan,
+        &coordinator.catalog()?,
+    )
+    .0;
     await_loaded(supervisor)?;
 
     let origin = make_origin(course, job, coordinator.client.epoch, None, &plan.cluster)?;

@@ -14,7 +14,7 @@ const MOST_SHARES: usize = 32;
 pub struct Hand {
     pub shares: Vec<Share>,
     pub threads: Vec<ThreadImage>,
-    bytes: u64,
+    pub bytes: u64,
 }
 
 impl Hand {

@@ -3,6 +3,7 @@
 mod adoption;
 mod deal;
 mod disks;
+mod keeping;
 mod plan;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use std::{mem, thread};
 
 use anyhow::{Error, Result, ensure};
+use serde_json::json;
 use tessellate_linux::calls::SigSet;
 use tessellate_linux::{Cluster, Program};
 use tessellate_origin::{Origin, OriginImage};
@@ -21,9 +23,10 @@ use tessellate_rollback::Source;
 use tessellate_store::{Catalog, Reader};
 use tessellate_sys::thread::try_start;
 use tessellate_types::{Epoch, NodeId, Segment, Tid};
-use tessellate_wire::{Load, Order, Plan, Step, ToWorker};
+use tessellate_wire::{Load, Loaded, Order, Plan, Step, ToWorker};
 
 use self::deal::{Hand, deal};
+pub use self::keeping::order_keeping;
 use super::origin::events::OriginEvents;
 use super::rounds::Rounds;
 use super::supervisor::Supervisor;
@@ -32,7 +35,7 @@ use crate::Recipe;
 use crate::commit::{Manifest, Opened, SavedNode, Stored, Unrestorable, absent_stores};
 use crate::course::Course;
 use crate::live::{Event, LiveEpoch};
-use crate::log::end_stage;
+use crate::log::{end_stage, log};
 use crate::pool::Member;
 
 /// Copies that were found damaged, each with its store.
@@ -64,7 +67,10 @@ pub fn start(
     course.begin_running(job)?;
     end_stage("recording");
     match hands {
-        None => job.tell(NodeId(0), ToWorker::Launch(first_program(pid, &course.recipe))),
+        None => {
+            job.tell_all(Order::Checkpoint(Step::Start(Vec::new())));
+            job.tell(NodeId(0), ToWorker::Launch(first_program(pid, &course.recipe)));
+        }
         Some(mut hands) => {
             if let Some(manifest) = &opened.manifest {
                 let gap = job.mesh.now().since(manifest.time);
@@ -97,7 +103,7 @@ fn restore(
 ) -> Result<(Plan, Option<Vec<Hand>>, Damaged)> {
     course.board.keeper.check_directory()?;
     let former = manifest.as_ref().map(|manifest| &manifest.cluster);
-    let (plan, _) = plan::gather(course, job, supervisor, coordinator, former)?;
+    let (plan, reports) = plan::gather(course, job, supervisor, coordinator, former)?;
     if let Some(manifest) = &manifest {
         check_room(manifest, &coordinator.members, &plan)?;
     }
@@ -106,7 +112,10 @@ fn restore(
     end_stage("starting_workers");
 
     let saved = manifest.as_mut().map(|manifest| mem::take(&mut manifest.nodes));
-    let hands = saved.map(|saved| begin_loading(job, saved, &coordinator.members, &plan, catalog));
+    let kept_bytes = Vec::from_iter(reports.iter().map(|it| it.kept_bytes));
+    let loading =
+        |saved| begin_loading(job, saved, (&coordinator.members, &kept_bytes), &plan, catalog);
+    let (hands, uses_kept) = saved.map(loading).unzip();
     let mut source = Stored(Reader::new(coordinator.client.clone(), mem::take(catalog)));
     manifest.iter_mut().for_each(|it| it.origin.hold_timers());
     let from = manifest.as_ref().map(|it| (&it.origin, &mut source as &mut dyn Source));
@@ -115,8 +124,22 @@ fn restore(
     damaged.extend(source.0.damaged());
     end_stage("restoring_files");
     if hands.is_some() {
-        damaged.extend(await_loaded(supervisor)?);
+        let loaded = await_loaded(supervisor)?;
+        damaged.extend(loaded.damaged);
         end_stage("loading");
+        let mut copies = Loaded::default();
+        if uses_kept == Some(true) {
+            for step in [Step::Quiesce, Step::RestoreCopies] {
+                job.tell_all(Order::Checkpoint(step));
+                copies = await_loaded(supervisor)?;
+            }
+            end_stage("restoring_copies");
+        }
+        let Loaded { read_bytes, kept_bytes, .. } = loaded;
+        log(
+            "loaded",
+            json!({ "read_bytes": read_bytes, "kept_bytes": kept_bytes, "copy_bytes": copies.kept_bytes }),
+        );
     }
     Ok((plan, hands, mem::take(damaged)))
 }
@@ -176,14 +199,14 @@ fn make_origin<'a>(
     Ok(origin)
 }
 
-/// The workers load their pages while the origin restores the files.
+/// The workers load their pages while the origin restores the files. Also returns whether they use kept ones.
 fn begin_loading(
     job: &LiveEpoch,
     saved: Vec<SavedNode>,
-    members: &[Member],
+    (members, kept_bytes): (&[Member], &[u64]),
     plan: &Plan,
     catalog: &Catalog,
-) -> Vec<Hand> {
+) -> (Vec<Hand>, bool) {
     let regions: Vec<_> = saved.iter().flat_map(|node| &node.image.regions).copied().collect();
     let huge = saved.iter().flat_map(|node| &node.image.huge).copied().collect();
     let heap = saved[0].image.heap;
@@ -191,25 +214,32 @@ fn begin_loading(
     let peak_bytes = saved.iter().map(|node| node.image.peak_bytes).sum();
     let peak_bytes =
         saved.iter().map(|node| node.image.earlier_peak_bytes).fold(peak_bytes, u64::max);
+    let indexes = saved.iter().map(|node| node.part.index).collect();
     let hands = deal(saved, members, &plan.capacities, catalog);
+    let uses_kept = keeping::are_usable(kept_bytes, &hands, &plan.capacities);
+    let indexes = uses_kept.then_some(indexes);
     job.tell_each(hands.iter().map(|hand| Step::Shares(hand.shares.clone())));
-    let load = Load { regions, huge, heap, cpu_time, peak_bytes, catalog: catalog.clone() };
+    let load =
+        Load { regions, huge, heap, cpu_time, peak_bytes, catalog: catalog.clone(), indexes };
     job.tell_all(Order::Checkpoint(Step::Load(Box::new(load))));
-    hands
+    (hands, uses_kept)
 }
 
-fn await_loaded(supervisor: &mut Supervisor) -> Result<Damaged> {
+/// All nodes' answers, as one.
+fn await_loaded(supervisor: &mut Supervisor) -> Result<Loaded> {
     let outcomes = supervisor.gather(|event| match event {
         Event::Loaded(node, outcome) => Some((node, outcome)),
         _ => None,
     })?;
-    let mut damaged = BTreeSet::new();
+    let mut all = Loaded::default();
     for (node, outcome) in (0..).map(NodeId).zip(outcomes) {
         // A store may have failed since the roll call.
-        damaged
-            .extend(outcome.map_err(|why| Mishap::of(node, format!("{node} cannot load: {why}")))?);
+        let one = outcome.map_err(|why| Mishap::of(node, format!("{node} cannot load: {why}")))?;
+        all.damaged.extend(one.damaged);
+        all.read_bytes += one.read_bytes;
+        all.kept_bytes += one.kept_bytes;
     }
-    Ok(damaged)
+    Ok(all)
 }
 
 fn first_program(pid: Tid, recipe: &Recipe) -> Program {

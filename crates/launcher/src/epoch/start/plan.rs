@@ -9,7 +9,7 @@ use tessellate_linux::Cluster;
 use tessellate_policy::{Urgency, Watermarks};
 use tessellate_sys::cpu;
 use tessellate_sys::memory::guest_share;
-use tessellate_types::{Capacity, CpuModel, JobTime, PAGE_SIZE};
+use tessellate_types::{Capacity, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, Lending, NodeReport, Order, Plan};
 
 use crate::commit::Coordinator;
@@ -18,14 +18,14 @@ use crate::epoch::supervisor::Supervisor;
 use crate::live::{Event, LiveEpoch};
 use crate::{Nodes, Recipe, tell_user};
 
-/// Waits to hear what each node offers. Also returns their CPUs.
+/// Waits to hear what each node offers. Also returns that.
 pub fn gather(
     Course { recipe, pool, .. }: &Course,
     job: &LiveEpoch,
     supervisor: &mut Supervisor,
     coordinator: &Coordinator,
     former: Option<&Cluster>,
-) -> Result<(Plan, Vec<CpuModel>)> {
+) -> Result<(Plan, Vec<NodeReport>)> {
     let reports = supervisor.gather(|event| match event {
         Event::Hello(node, report) => Some((node, report)),
         _ => None,
@@ -44,7 +44,7 @@ pub fn gather(
             ));
         }
     }
-    Ok((plan, reports.into_iter().map(|report| report.cpu_model).collect()))
+    Ok((plan, reports))
 }
 
 /// Returns once every worker can serve its peers.
@@ -84,9 +84,15 @@ fn make(
         Nodes::Hired(venue) => venue.memory_bytes.map(guest_share),
         _ => None,
     };
+    let kept_beside = |address: &str| -> u64 {
+        let neighbours = addresses.iter().zip(reports).filter(|it| host(it.0) == host(address));
+        neighbours.map(|(_, report)| report.kept_bytes).sum()
+    };
     let budgets: Vec<u64> = (addresses.iter().zip(reports).zip(grants))
         .map(|((address, report), grant)| {
-            let fair = || fair_share(report.available_memory_bytes, address, addresses);
+            let fair = || {
+                fair_share(report.available_memory_bytes + kept_beside(address), address, addresses)
+            };
             let allowed = grant.map(guest_share).or(allowed);
             recipe.memory_per_node.or(allowed).unwrap_or_else(fair) / PAGE_SIZE * PAGE_SIZE
         })
@@ -164,11 +170,12 @@ fn warn_of_overreach(recipe: &Recipe, addresses: &[String], reports: &[NodeRepor
 
 /// Nodes with the same host name all report the same free memory.
 fn fair_share(available_bytes: u64, address: &str, everyone: &[String]) -> u64 {
-    fn host(address: &str) -> Option<&str> {
-        address.rsplit_once(':').map(|(host, _port)| host)
-    }
     let neighbours = everyone.iter().filter(|other| host(other) == host(address)).count();
     guest_share(available_bytes) / neighbours as u64
+}
+
+fn host(address: &str) -> Option<&str> {
+    address.rsplit_once(':').map(|(host, _port)| host)
 }
 
 #[cfg(test)]

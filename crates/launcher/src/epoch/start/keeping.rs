@@ -1,0 +1,27 @@
+//! When the nodes keep their pages from one epoch to the next.
+
+use tessellate_policy::Watermarks;
+use tessellate_types::Capacity;
+use tessellate_wire::Order;
+
+use super::deal::Hand;
+use crate::live::LiveEpoch;
+
+/// Less is loaded and copied in a moment.
+const LEAST_BYTES: u64 = 64 << 20;
+
+/// For an epoch that another is to follow. `TESSELLATE_KEEP_FROM` gives another least number of bytes, for tests.
+pub fn order_keeping(job: &LiveEpoch) {
+    let least_bytes = std::env::var("TESSELLATE_KEEP_FROM").ok().and_then(|it| it.parse().ok());
+    job.tell_all(Order::KeepPages { least_bytes: least_bytes.unwrap_or(LEAST_BYTES) });
+}
+
+/// Kept pages are outside the budget, where no evictor sees them. So they are used only if every node has
+/// room for them beside all that it is to load. Then none evicts, and none is offered another's pages.
+pub fn are_usable(kept_bytes: &[u64], hands: &[Hand], capacities: &[Capacity]) -> bool {
+    let has_room = |((kept, hand), capacity): ((&u64, &Hand), &Capacity)| {
+        kept + hand.bytes <= Watermarks { budget: capacity.memory_bytes }.low()
+    };
+    kept_bytes.iter().any(|&it| it > 0)
+        && kept_bytes.iter().zip(hands).zip(capacities).all(has_room)
+}

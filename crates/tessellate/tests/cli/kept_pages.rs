@@ -1,0 +1,111 @@
+//! Nodes keep their pages through a recovery, but only those that are as the checkpoint has them.
+
+use std::fs;
+use std::io::Write;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::NamedTempFile;
+
+use crate::live::{DAEMON, LiveJob, signal};
+use crate::support::{eventually, is_alive, tessellate};
+
+const TABLE_BYTES: u64 = 80 << 20;
+
+/// `guests/shared-table.c` on four nodes.
+struct Table {
+    job: LiveJob,
+    log: NamedTempFile,
+    output: String,
+}
+
+impl Table {
+    fn start(options: &[&str]) -> Table {
+        let log = NamedTempFile::new().unwrap();
+        let usual =
+            ["--nodes", "4", "--checkpoint-every", "1000h", "--log", log.path().to_str().unwrap()];
+        let job = LiveJob::of("shared-table", &[&usual, options].concat());
+        Table { job, log, output: "ready\n".into() }
+    }
+
+    fn change_a_quarter(&mut self) {
+        self.job.launcher.0.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        self.output += &format!("{}\n", self.output.lines().count());
+        self.job.await_output(&self.output);
+    }
+
+    fn order(&self, verb: &str, words: &[&str]) {
+        let outcome = tessellate([&[verb, &self.job.job_dir], words].concat());
+        assert_eq!(outcome.stderr, "", "{outcome}");
+    }
+
+    /// The bytes that were read, kept by their owners and kept as copies, once threads run after that many loads.
+    fn await_load(&self, count: usize) -> [u64; 3] {
+        let loaded = eventually("a load", || {
+            let log = fs::read_to_string(&self.log).unwrap();
+            let events = log.lines().flat_map(serde_json::from_str::<Value>);
+            events.filter(|it| it["event"] == "loaded").nth(count - 1)
+        });
+        eventually("threads", || (self.job.status()["state"] == "running").then_some(()));
+        ["read_bytes", "kept_bytes", "copy_bytes"].map(|it| loaded[it].as_u64().unwrap())
+    }
+
+    /// Every piece of the table is written once more.
+    fn finish(mut self) {
+        (0..4).for_each(|_| self.change_a_quarter());
+        drop(self.job.launcher.0.stdin.take());
+        assert_eq!((self.job.await_exit(), self.job.read("stdout")), (0, self.output + "agreed\n"));
+    }
+
+    fn lose_node_after_a_change(&mut self) -> [u64; 3] {
+        self.change_a_quarter();
+        self.order("checkpoint", &[]);
+        self.change_a_quarter();
+        signal(self.job.pids[3][DAEMON], Signal::KILL);
+        self.await_load(1)
+    }
+}
+
+#[test]
+fn survivors_keep_their_pages_and_copies_unless_those_have_changed() {
+    let mut table = Table::start(&[]);
+    let [_, kept, copies] = table.lose_node_after_a_change();
+    // A quarter has changed since the checkpoint. Each of the other pieces has an owner and two sharers.
+    assert!(
+        kept + copies > 2 * TABLE_BYTES && kept + copies < 3 * TABLE_BYTES * 7 / 8,
+        "{kept} {copies}"
+    );
+    table.finish();
+}
+
+#[test]
+fn a_drain_keeps_all_and_leaves_no_process_behind() {
+    let mut table = Table::start(&[]);
+    table.change_a_quarter();
+    table.order("drain", &["3"]);
+    let [_, kept, copies] = table.await_load(1);
+    assert!(kept + copies > 3 * TABLE_BYTES * 7 / 8, "{kept} {copies}");
+    for daemon in table.job.pids.iter().map(|it| it[DAEMON]).filter(|&it| is_alive(it)) {
+        let children = |thread: fs::DirEntry| fs::read_to_string(thread.path().join("children"));
+        let count = || {
+            let threads =
+                fs::read_dir(format!("/proc/{daemon}/task")).into_iter().flatten().flatten();
+            threads.flat_map(children).map(|it| it.split_whitespace().count()).sum::<usize>()
+        };
+        eventually("the trustee's end", || {
+            (count() <= usize::from(daemon != table.job.pids[3][DAEMON])).then_some(())
+        });
+    }
+    table.finish();
+}
+
+#[test]
+fn nodes_that_are_nearly_full_use_no_kept_page() {
+    // The first cannot keep them. The second can, but has no room to load its shares beside them.
+    for memory in ["96M", "116M"] {
+        let mut table = Table::start(&["--memory-per-node", memory]);
+        let [read, kept, copies] = table.lose_node_after_a_change();
+        assert!(read > TABLE_BYTES / 2 && kept + copies == 0, "{memory}: {read} {kept} {copies}");
+        table.finish();
+    }
+}

@@ -1,0 +1,185 @@
+//! The pages that this node had when the last epoch ended. They spare it reading its part again, and
+//! copying the tables that it had copied.
+//!
+//! They are only a cache. Nobody knows when one was last written, so its bytes count only if they have
+//! the sum that the checkpoint gives them. That is why memory from before and after cannot mix.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tessellate_checkpoint::{Chunk, in_parallel, read_index, try_in_parallel};
+use tessellate_store::Reader;
+use tessellate_sys::HUGE_PAGE_SIZE;
+use tessellate_sys::process::trustee::{self, Trustee};
+use tessellate_types::{Addr, Block, Extent, NodeId, PAGE_SIZE, PageSet, WINDOW};
+
+use super::Parts;
+use crate::huge::collapse_copy;
+use crate::mailbox::Mailbox;
+use crate::memory::Memory;
+use crate::messages::{Content, DirectoryMessage, Peer, PeerReply, unpack};
+
+/// Finding out whose pages we have copies of takes a read of every index. The call for one counts as so
+/// many bytes, and the copies must be this many times as large as all that.
+const CALL_BYTES: u64 = 16 << 10;
+const WORTH: u64 = 4;
+const INDEX_READERS: usize = 4;
+/// Each thread that restores copies takes so many neighbours at a time.
+const CHUNKS_AT_ONCE: usize = 32;
+const EXTENTS_PER_MESSAGE: usize = 2048;
+
+type Copies = Vec<(Extent, PageSet)>;
+
+/// For a worker that is about to be killed. A node that is nearly full would have no room for its successor.
+pub fn leave(memory: &Memory, least_bytes: u64) {
+    let frames = &memory.frames;
+    if frames.reserved() * PAGE_SIZE >= least_bytes && frames.reserved() <= frames.marks.tight() {
+        // Without a trustee, the next worker only has more to read.
+        let _ = trustee::leave(&memory.survey(|extent, has, _| Some((extent, has.framed()))));
+    }
+}
+
+pub struct Remains {
+    trustee: Trustee,
+    pages: FxHashMap<Extent, PageSet>,
+    used_bytes: AtomicU64,
+    /// Other nodes' chunks, of which we may have copies.
+    copies: Vec<Chunk>,
+}
+
+impl Remains {
+    /// If they may not be used, their memory is free when this returns.
+    pub fn take(may_be_used: bool) -> Option<Remains> {
+        let trustee = Trustee::take()?;
+        let pages =
+            FxHashMap::from_iter(may_be_used.then(|| trustee.pages()).into_iter().flatten());
+        if pages.is_empty() {
+            trustee.end(WINDOW);
+            return None;
+        }
+        Some(Remains { trustee, pages, used_bytes: 0.into(), copies: Vec::new() })
+    }
+
+    /// The chunk's stored pages, if we have just those bytes. They can be had only once.
+    pub fn take_chunk(&self, chunk: &Chunk) -> Option<Content> {
+        self.may_have(chunk).then_some(())?;
+        let mut bytes = vec![0; (u64::from(chunk.stored.count()) * PAGE_SIZE) as usize];
+        let mut rest = &mut bytes[..];
+        let is_read = chunk.extent.guest_spans(chunk.stored).all(|span| {
+            let into = rest.split_off_mut(..span.len() as usize).expect("there is room for all");
+            self.trustee.read(span.start, into)
+        });
+        chunk.extent.guest_spans(chunk.pages).for_each(|span| self.trustee.free(span));
+        (is_read && chunk.has_bytes(&bytes)).then(|| {
+            self.used_bytes.fetch_add(bytes.len() as u64, Relaxed);
+            Content::from_parts(chunk.stored, bytes)
+        })
+    }
+
+    fn may_have(&self, chunk: &Chunk) -> bool {
+        chunk.sum.is_some()
+            && !chunk.pages.is_empty()
+            && !chunk.stored.is_empty()
+            && self.pages.get(&chunk.extent).is_some_and(|it| it.covers(chunk.stored))
+    }
+
+    /// Since the last call.
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes.swap(0, Relaxed)
+    }
+
+    /// For when this node's own shares are loaded. An index that cannot be read only costs those copies.
+    pub fn find_copies(&mut self, memory: &'static Memory, reader: &Reader, indexes: &[Block]) {
+        let left = self.trustee.bytes().saturating_sub(self.used_bytes.load(Relaxed));
+        if left < WORTH * indexes.iter().map(|it| it.len + CALL_BYTES).sum::<u64>() {
+            return;
+        }
+        let found = Mutex::new(Vec::new());
+        let is_copy =
+            |it: &Chunk| self.may_have(it) && !memory.holdings(it.extent).held.overlaps(it.stored);
+        let _ = try_in_parallel(INDEX_READERS, indexes, |index| {
+            let chunks = read_index(reader, index)?.blocks.into_iter().flat_map(|it| it.chunks);
+            let mut copies = Vec::from_iter(chunks.filter(is_copy));
+            found.lock().append(&mut copies);
+            Ok::<(), String>(())
+        });
+        self.copies = found.into_inner();
+        self.copies.sort_unstable_by_key(|it| it.extent);
+    }
+
+    /// Every node has loaded its shares, and none starts a transfer. Returns the bytes of the copies.
+    pub fn restore_copies(self, parts: &Parts) -> u64 {
+        let Parts { link, memory, mailboxes, .. } = *parts;
+        let (installed, frames) = (Mutex::new(Copies::new()), &memory.frames);
+        let runs = Vec::from_iter(self.copies.chunks(CHUNKS_AT_ONCE));
+        in_parallel(link.cores.allowed().len(), &runs, |run| {
+            for chunk @ &Chunk { extent, stored, .. } in *run {
+                let has_room =
+                    frames.reserved() + u64::from(stored.count()) <= frames.marks.tight();
+                if let Some(content) = has_room.then(|| self.take_chunk(chunk)).flatten() {
+                    let pages = memory
+                        .step(extent, |it, host| it.restore_copy(host, extent, stored, &content));
+                    installed.lock().push((extent, pages));
+                }
+            }
+        });
+        self.trustee.free(WINDOW);
+        let (installed, mailbox) = (installed.into_inner(), mailboxes.open());
+        let at_homes =
+            installed.iter().map(|&(extent, pages)| (extent.home(link.plan.nodes), extent, pages));
+        let replies = ask_each(parts, &mailbox, at_homes, DirectoryMessage::ListSharer);
+        let listed = replies.into_iter().flat_map(|it| unpack!(it, PeerReply::Owners(all) => all));
+        let listed = Vec::from_iter(listed);
+        ask_each(parts, &mailbox, listed.iter().copied(), DirectoryMessage::Share);
+
+        let mut unlisted = FxHashMap::<Extent, PageSet>::default();
+        installed
+            .into_iter()
+            .for_each(|(extent, pages)| *unlisted.entry(extent).or_default() |= pages);
+        listed
+            .iter()
+            .for_each(|(_, extent, pages)| *unlisted.entry(*extent).or_default() -= *pages);
+        for (extent, pages) in unlisted.into_iter().filter(|it| !it.1.is_empty()) {
+            let dropped = memory.step(extent, |it, host| it.drop_spares(host, extent, pages));
+            assert_eq!(dropped, pages, "a copy stays that its home does not know of");
+        }
+        if link.plan.shortcuts.huge_pages {
+            let block =
+                |it: &(_, Extent, _)| Addr(it.1.span().start.0 / HUGE_PAGE_SIZE * HUGE_PAGE_SIZE);
+            let blocks = BTreeSet::from_iter(listed.iter().map(block));
+            link.spawn("huge-copies", move || give_huge_frames(memory, blocks));
+        }
+        listed.iter().map(|it| u64::from(it.2.count()) * PAGE_SIZE).sum()
+    }
+}
+
+/// Sends each node its extents, and waits for all the replies.
+fn ask_each(
+    parts: &Parts,
+    mailbox: &Mailbox,
+    all: impl Iterator<Item = (NodeId, Extent, PageSet)>,
+    message: fn(tessellate_protocol::mapping::Asker, Copies) -> DirectoryMessage,
+) -> Vec<PeerReply> {
+    let mut lists = BTreeMap::<NodeId, Copies>::new();
+    all.for_each(|(node, extent, pages)| lists.entry(node).or_default().push((extent, pages)));
+    let (asker, mut sent) = (mailbox.asker(), 0);
+    for (node, list) in lists {
+        for piece in list.chunks(EXTENTS_PER_MESSAGE) {
+            parts.link.tell(node, Peer::Directory(message(asker, piece.into())));
+            sent += 1;
+        }
+    }
+    (0..sent).map(|_| mailbox.peer_reply()).collect()
+}
+
+/// As the copier would have. A block can have one only once the threads run, and have asked for their rights.
+fn give_huge_frames(memory: &'static Memory, blocks: BTreeSet<Addr>) {
+    tessellate_sys::thread::mark_batch();
+    while memory.is_refusing_offers() {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    }
+    blocks.into_iter().for_each(|block| collapse_copy(memory, block));
+}
