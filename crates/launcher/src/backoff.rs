@@ -10,14 +10,12 @@ use tessellate_hosts::{Access, slurm};
 
 use crate::board::Board;
 use crate::commit::Patience;
-use crate::options::Name;
+use crate::options::{LONGEST_WAIT, Name};
 use crate::order::Operation;
 use crate::pool::Pool;
 use crate::steward::enlist_applicants;
 use crate::{Nodes, tell_user};
 
-/// Unless the user says otherwise. A job that waits holds its other machines, and nobody may be watching.
-pub const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 /// Someone who has just given a command would rather be told what is wrong.
 const PATIENCE_OF_A_COMMAND: Duration = Duration::from_secs(60);
 /// A shorter wait is not worth a line. Any other is told of again each time that it has doubled.

@@ -62,7 +62,6 @@ mod watch;
 mod witness;
 
 pub use adoptee::Adoptee;
-pub use backoff::LONGEST_WAIT;
 pub use client::{
     can_list_jobs, checkpoint, drain, is_own_job, join, known_jobs, last_status, live, migrate,
     place, report, stacks, status,
@@ -72,7 +71,7 @@ pub use deputy::{await_standby, serve_deputy};
 pub use earlier::{is_kept_for_retry, refuse_other_format};
 pub use job_dir::{DEFAULT_JOB_DIRS, DEPUTY_LOG, check_job_dir, is_job};
 pub use namesakes::{find_again, program_of_unknown_script, without_pids};
-pub use options::{Nodes, Recipe, Site, Watching, standing_address, without_scratch};
+pub use options::{LONGEST_WAIT, Nodes, Recipe, Site, Watching, standing_address, without_scratch};
 pub use parameters::{may_be_parameter, without_jobserver};
 pub use pool::hidden_on_loopback;
 pub use remove::remove;

@@ -16,6 +16,8 @@ use tessellate_wire::{Consistency, Placement, Shortcuts};
 use crate::Pace;
 
 const DEFAULT_PORT: u16 = 7740;
+/// For nodes, unless the user says otherwise. A job that waits holds its other machines, and nobody may be watching.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 
 /// What to run, and how. It is in the job's record, so that any launcher can go on with it.
 #[derive(Clone, Serialize, Deserialize)]
