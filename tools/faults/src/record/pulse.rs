@@ -24,8 +24,10 @@ struct Worker {
 impl Worker {
     fn read(&mut self, address: u64) {
         let (before, mut bytes) = (now(), [0; 8]);
-        // It fails if the page is not on this node.
-        if self.memory.as_ref().is_none_or(|it| it.read_exact_at(&mut bytes, address).is_err()) {
+        // It fails if the page is not on this node. Once a trustee has the memory, such a page has zeroes.
+        let is_read =
+            self.memory.as_ref().is_some_and(|it| it.read_exact_at(&mut bytes, address).is_ok());
+        if !is_read || bytes == [0; 8] {
             self.readings.remove(&address);
             return;
         }
