@@ -16,7 +16,20 @@ pub fn send_all(blocks: &[usize]) {
     if by_owner(blocks).nth(FEW_OWNERS).is_none() || layout::is_forked_child() {
         return by_owner(blocks).for_each(|blocks| heap::send(label(blocks[0]), blocks));
     }
-    spans::fetch(by_owner(blocks).flat_map(|blocks| label(blocks[0]).owner.inbox().heads()));
+    // Pages that were fetched much earlier would have been taken away again.
+    let mut rest = blocks;
+    while !rest.is_empty() {
+        let (some, later) = rest.split_at(by_owner(rest).take(MOST_SPANS).map(<[_]>::len).sum());
+        send_some(some);
+        rest = later;
+    }
+}
+
+/// For no more owners than one call can name.
+fn send_some(blocks: &[usize]) {
+    let inboxes = || by_owner(blocks).map(|it| (label(it[0]).owner.inbox(), it.len()));
+    spans::fetch(inboxes().map(|(inbox, _)| inbox.head()));
+    spans::fetch(inboxes().filter_map(|(inbox, count)| inbox.next_slots(count)));
     let (mut full, mut count) = ([HeapId::FIRST; MOST_SPANS], 0);
     for blocks in by_owner(blocks) {
         // Once its blocks have gone, a segment may get another.
@@ -24,9 +37,6 @@ pub fn send_all(blocks: &[usize]) {
         if heap::post(label, blocks) {
             full[count] = label.owner;
             count += 1;
-        }
-        if count == full.len() {
-            help(&full[..core::mem::take(&mut count)]);
         }
     }
     help(&full[..count]);
@@ -36,7 +46,7 @@ pub fn send_all(blocks: &[usize]) {
 fn help(owners: &[HeapId]) {
     spans::fetch(owners.iter().flat_map(|&owner| {
         let segments = Tier::all().map(move |tier| owner.segment(tier).records());
-        segments.chain([owner.heap().records()])
+        segments.chain([owner.heap().records()]).chain(owner.inbox().heads())
     }));
     let mut surplus = Spans::new();
     for owner in owners {

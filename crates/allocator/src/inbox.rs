@@ -95,6 +95,8 @@ pub struct Inbox {
     is_deserted: AtomicBool,
     /// For each tray, the threads that have yet to fill their slots.
     writers: [AtomicU32; 2],
+    /// The address of the slot after the last that was reserved, or zero. It is only a hint.
+    next_slot: AtomicUsize,
     trays: Lock<Trays>,
     blocks: [[Cell<usize>; USUAL_BLOCKS]; 2],
 }
@@ -120,6 +122,8 @@ impl Inbox {
                 (trays.open.get(), self.tolerated_bytes.load(Relaxed).max(from_crowd));
             let range = trays.both[open].reserve(count)?;
             self.writers[open].fetch_add(1, Relaxed);
+            let next = self.blocks[open].get(range.end).map_or(0, |it| it.as_ptr() as usize);
+            self.next_slot.store(next, Relaxed);
             let bytes = self.bytes.load(Relaxed) + count * tier.largest();
             self.bytes.store(bytes, Relaxed);
             let most_blocks = tolerated / TOLERATED_SHARE / size_of::<usize>();
@@ -147,6 +151,17 @@ impl Inbox {
         self.blocks[tray].iter().chain(spilled).skip(range.start).take(range.len())
     }
 
+    /// The page that every posting writes to.
+    pub fn head(&self) -> [usize; 2] {
+        [&raw const *self as usize, PAGE]
+    }
+
+    /// Where so many blocks are likely to go, if that is known.
+    pub fn next_slots(&self, count: usize) -> Option<[usize; 2]> {
+        let next = self.next_slot.load(Relaxed);
+        (next != 0).then(|| [next, (count * size_of::<usize>()).min(4 * PAGE)])
+    }
+
     /// The pages that a posting is likely to write to.
     pub fn heads(&self) -> [[usize; 2]; 2] {
         self.blocks.each_ref().map(|blocks| [blocks.as_ptr() as usize / PAGE * PAGE, 4 * PAGE])
@@ -172,6 +187,7 @@ impl Inbox {
         }
         let close = |trays: &Trays| {
             let tray = trays.open.replace(trays.open.get() ^ 1);
+            self.next_slot.store(self.blocks[tray ^ 1].as_ptr() as usize, Relaxed);
             let (range, spilled) = (0..trays.both[tray].len.take(), trays.both[tray].spilled());
             (Slots { tray, range, spilled }, self.bytes.swap(0, Relaxed))
         };

@@ -178,6 +178,8 @@ pub fn pool(node: usize, is_stage: bool) -> Option<&'static Pool> {
     Some(&pools[usize::from(is_stage)])
 }
 
+pub const RELAY_PLACES: usize = HEAP_SPAN / EXTENT;
+
 /// Where a relay for remote frees is, with as much room as an inbox. A heap must have been claimed.
 pub fn relay(index: usize) -> usize {
     BASE.0.load(Relaxed) + index * EXTENT + INBOX_AT

@@ -50,6 +50,11 @@ pub fn collected_bytes(node_pages: usize) -> usize {
     node_pages / 16 * PAGE
 }
 
+/// How much of other heaps' memory may wait in one tray of a node's relay. Natively there are no nodes.
+pub fn relayed_bytes(node_pages: usize) -> usize {
+    (if node_pages == 0 { pages() } else { node_pages }) / 128 * PAGE
+}
+
 pub const MOST_WAITING_BYTES: usize = 8 << 20;
 
 /// How much of other heaps' memory a thread may have freed and not yet sent back, in each tier.

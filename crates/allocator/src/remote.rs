@@ -4,7 +4,7 @@
 //! them to each owner's inbox, which costs it one miss for each owner, and the owner one later.
 //!
 //! With hundreds of owners that would be a miss for nearly every block. Then they go in two steps:
-//! first to a *relay*, which collects all threads' blocks for a group of owners.
+//! first to a *relay*, which collects those of all the threads of one node, and so costs no miss.
 
 use core::cell::{Cell, RefCell};
 
@@ -13,6 +13,8 @@ use crate::classes::LARGEST_SMALL;
 use crate::layout::{self, HeapId, Label, Segment, TIERS, Tier};
 use crate::limits::{self, MOST_WAITING_BYTES};
 use crate::lock::Lock;
+use crate::system::Situation;
+use crate::thread;
 
 /// By tier, how many blocks make a batch if they have few owners.
 const USUAL_BATCH: [usize; TIERS] = [2048, 128, 8, 1];
@@ -23,12 +25,12 @@ const MEASURED: usize = 32;
 const SEVERAL_OWNERS: usize = 3;
 /// With fewer heaps, a thread that collects from all of them loses little by doing so in turn.
 const MANY_HEAPS: u16 = 64;
-/// For each tier. With a thousand owners, both steps then have as many destinations.
-const RELAYS: usize = 32;
-/// A short batch goes to fewer of them, so that each gets about this many blocks.
-const LEAST_RELAYED: usize = 12;
-/// The most blocks that a relay holds.
-const RELAYED: usize = 4096;
+/// A batch for more owners than this goes by the relay.
+const FEW_OWNERS: usize = 12;
+/// Any further nodes share theirs.
+const NODES_WITH_RELAYS: usize = 128;
+/// The most blocks that one tray of a relay holds.
+const RELAYED: usize = 31 << 10;
 
 /// Is given blocks of one tier, each owner's in a row.
 type Send = fn(&[usize]);
@@ -73,8 +75,6 @@ pub struct Outbox {
     large: RefCell<Batch<[usize; BATCH[2]]>>,
     medium: RefCell<Batch<[usize; BATCH[1]]>>,
     small: RefCell<Batch<[usize; BATCH[0]]>>,
-    /// Room for the blocks of a full relay, so that its lock is not held while they are sent on.
-    relayed: RefCell<[usize; RELAYED]>,
 }
 
 pub fn label(block: usize) -> Label {
@@ -82,7 +82,7 @@ pub fn label(block: usize) -> Label {
 }
 
 fn group(block: usize) -> usize {
-    usize::from(label(block).owner.0) % RELAYS
+    usize::from(label(block).owner.0) % u32::BITS as usize
 }
 
 pub fn by_owner(blocks: &[usize]) -> impl Iterator<Item = &[usize]> {
@@ -134,78 +134,54 @@ impl Outbox {
     fn flush(&self, batch: &mut Batch<[usize]>, tier: Tier, send: Send) {
         batch.measure(tier);
         let blocks = &mut batch.blocks[..core::mem::take(&mut batch.len)];
-        let relays = RELAYS.min(1 << (blocks.len() / LEAST_RELAYED).max(1).ilog2());
-        let group = |block| group(block) % relays;
-        blocks.sort_unstable_by_key(|&block| (group(block), label(block).owner));
+        blocks.sort_unstable_by_key(|&block| label(block).owner);
         batch.owners_last_time = by_owner(blocks).count();
         // A collector deals with larger blocks' owners all at once.
         let is_worker = self.collected_bytes.get() == 0;
         let are_small = tier.largest() <= LARGEST_SMALL
             || is_worker && tier.largest() >> batch.halvings <= 2 * LARGEST_SMALL;
-        let is_scattered = batch.owners_last_time > LEAST_RELAYED.max(2 * relays)
-            && HeapId::next().0 > MANY_HEAPS
-            && are_small;
+        let is_scattered =
+            batch.owners_last_time > FEW_OWNERS && HeapId::next().0 > MANY_HEAPS && are_small;
         if !is_scattered || layout::is_forked_child() {
             return send(blocks);
         }
-        // What waits in the relays is then no more than what may wait in the owners' own outboxes.
-        let most = RELAYED.min(batch.most * usize::from(HeapId::next().0) / relays);
-        let relayed = &mut *self.relayed.borrow_mut();
-        for blocks in blocks.chunk_by(|&a, &b| group(a) == group(b)) {
-            if blocks.len() <= most / 4 {
-                let full = Relay::of(tier, group(blocks[0])).add(blocks, most, relayed);
-                full.sort_unstable_by_key(|&block| label(block).owner);
-                send(full);
-            } else {
-                send(blocks);
-            }
-        }
+        let Situation { node, node_pages, .. } = thread::situation();
+        let most = limits::relayed_bytes(node_pages) / (tier.largest() >> batch.halvings);
+        Tray::relay(node, tier, |tray| tray.add(blocks, most, send));
     }
 }
 
+/// A relay has two, so that threads can fill one while the other is sent on.
 #[repr(C)]
-struct List<const ROOM: usize> {
+struct Tray {
     len: Cell<usize>,
-    blocks: [Cell<usize>; ROOM],
+    blocks: RefCell<[usize; RELAYED]>,
 }
 
-impl<const ROOM: usize> List<ROOM> {
-    fn extend(&self, blocks: &[usize]) {
-        let slots = &self.blocks[self.len.get()..][..blocks.len()];
-        slots.iter().zip(blocks).for_each(|(slot, &block)| slot.set(block));
-        self.len.update(|len| len + blocks.len());
-    }
+const _: () = assert!(size_of::<Lock<Tray>>() <= layout::INBOX_ROOM);
+const _: () =
+    assert!(NODES_WITH_RELAYS * TIERS * 2 <= layout::RELAY_PLACES && BATCH[0] <= RELAYED / 2);
 
-    fn drain(&self) -> impl Iterator<Item = usize> {
-        self.blocks[..self.len.take()].iter().map(Cell::get)
-    }
-}
-
-struct Relay(Lock<List<RELAYED>>);
-
-const _: () = assert!(size_of::<Relay>() <= layout::INBOX_ROOM);
-
-impl Relay {
-    fn of(tier: Tier, group: usize) -> &'static Relay {
-        // SAFETY: that place is mapped for good, is used for nothing else, and is valid as zeroes.
-        unsafe { &*(layout::relay(tier.index() * RELAYS + group) as *const Relay) }
-    }
-
-    /// If it would then hold more than `most`, what it had is first moved to `room`, and returned.
-    fn add<'a>(
-        &'static self,
-        blocks: &[usize],
-        most: usize,
-        room: &'a mut [usize; RELAYED],
-    ) -> &'a mut [usize] {
-        let moved = self.0.with(|list| {
-            let moved = match list.len.get() + blocks.len() > most {
-                true => list.drain().zip(&mut *room).map(|(block, to)| *to = block).count(),
-                false => 0,
-            };
-            list.extend(blocks);
-            moved
+impl Tray {
+    /// A tray's lock is taken before any other.
+    fn relay(node: usize, tier: Tier, work: impl Fn(&'static Tray) + Copy) {
+        let [first, second] = [0, 1].map(|nth| {
+            let index = (node % NODES_WITH_RELAYS * TIERS + tier.index()) * 2 + nth;
+            // SAFETY: that place is mapped for good, is used for nothing else, and is valid as zeroes.
+            unsafe { &*(layout::relay(index) as *const Lock<Tray>) }
         });
-        &mut room[..moved]
+        first.try_with(work).or_else(|| second.try_with(work)).unwrap_or_else(|| first.with(work));
+    }
+
+    /// It always keeps room for one more batch.
+    fn add(&self, blocks: &[usize], most: usize, send: Send) {
+        let (all, mut len) = (&mut *self.blocks.borrow_mut(), self.len.get());
+        all[len..][..blocks.len()].copy_from_slice(blocks);
+        len += blocks.len();
+        if len >= most.min(RELAYED - BATCH[0]) {
+            all[..len].sort_unstable_by_key(|&block| label(block).owner);
+            send(&all[..core::mem::take(&mut len)]);
+        }
+        self.len.set(len);
     }
 }

@@ -82,6 +82,14 @@ pub fn access() -> Option<Access> {
     }
 }
 
+/// Where it is now.
+pub fn situation() -> system::Situation {
+    let local = local();
+    let word = if local.only_borrows.get() { 0 } else { local.ready.as_ptr() as usize };
+    // SAFETY: it is the word that is watched already, if any is.
+    unsafe { system::watch_thread(word) }
+}
+
 pub fn heap_for_free() -> Option<&'static Heap> {
     let local = local();
     if local.only_borrows.get() {
