@@ -70,6 +70,7 @@ nav:
       - docs/control.md
       - docs/split-pages.md
       - docs/tables.md
+      - docs/bins.md
       - docs/tracing.md
       - docs/glossary.md
       - CONTRIBUTING.md

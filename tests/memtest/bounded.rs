@@ -129,3 +129,9 @@ fn cluster_splitting_pages_at_random() {
         passes_on_cluster(&format!("--nodes 4 --placement spread --split-at-random {churn}"));
     assert!(stats.part_misses > 0 && stats.checkpoints_committed > 0, "{stats:?}");
 }
+
+#[test]
+fn cluster_with_turns_and_excerpts_at_random() {
+    let options = "--nodes 4 --placement spread --bins random --checkpoint-every 500ms";
+    assert!(passes_on_cluster(options).excerpts > 0);
+}

@@ -23,6 +23,8 @@ pub struct LineEntry {
     pub distance: AtomicU64,
     /// Each check that passes sets it.
     pub is_used: AtomicBool,
+    /// The next line may be read too, at the same distance.
+    pub goes_on: AtomicBool,
 }
 
 /// One thread's scratch memory, which must be at the base of GS.

@@ -32,12 +32,11 @@ pub fn check(
     };
     a.load(result, at(result, tag as i64));
     // The entry is the first byte's, so it never has the last byte's line if that is another.
-    a.load(RCX, slot::hazard());
-    a.lea(RCX, at(RCX, len as i64 - 1));
-    a.rotate_right(RCX, RCX, LINE_BITS);
-    a.lea(RCX, times_eight(RCX));
-    a.lea(RCX, MemoryOperand::with_base_index_scale_displ_size(result, RCX, 8, 1, 1));
-    let is_absent = jump_unless_rcx_is_zero(a);
+    compare_line(a, len - 1, result);
+    let is_absent = match access == Access::Read && len > 1 {
+        true => allow_two_lines(a, result),
+        false => vec![jump_unless_rcx_is_zero(a)],
+    };
 
     a.load(result, slot::loaded());
     let used = at(result, offset_of!(LineEntry, is_used) as i64);
@@ -47,7 +46,7 @@ pub fn check(
     a.lea(result, MemoryOperand::with_base_index(result, RCX));
     let is_found = a.refer_forward(&[JUMP]);
 
-    a.aim(is_absent, a.offset());
+    is_absent.into_iter().for_each(|link| a.aim(link, a.offset()));
     a.load(RCX, slot::hazard());
     a.rotate_right(RCX, RCX, PAGE_SIZE.ilog2());
     a.emit(Instruction::with2(Code::Mov_r32_rm32, ECX, ECX));
@@ -66,6 +65,29 @@ pub fn check(
     a.load(RCX, slot::hazard());
     find_shadow(a, operand, len, access, result);
     a.aim(is_found, a.offset());
+}
+
+/// Leaves zero in `rcx` if `tag` is that of the line of the operand's `nth` byte.
+fn compare_line(a: &mut Assembler, nth: u64, tag: Register) {
+    a.load(RCX, slot::hazard());
+    a.lea(RCX, at(RCX, nth as i64));
+    a.rotate_right(RCX, RCX, LINE_BITS);
+    a.lea(RCX, times_eight(RCX));
+    a.lea(RCX, MemoryOperand::with_base_index_scale_displ_size(tag, RCX, 8, 1, 1));
+}
+
+/// A load that has failed that comparison still passes if its first line's copy goes on. Returns the jumps for when not.
+fn allow_two_lines(a: &mut Assembler, tag: Register) -> Vec<u32> {
+    let is_in_one = a.jump_forward(&[JUMP_IF_RCX_IS_ZERO]);
+    compare_line(a, 0, tag);
+    let is_another = jump_unless_rcx_is_zero(a);
+    a.load(RCX, slot::loaded());
+    let goes_on = at(RCX, offset_of!(LineEntry, goes_on) as i64);
+    a.emit(Instruction::with2(Code::Movzx_r32_rm8, ECX, goes_on));
+    a.lea(RCX, at(RCX, -1));
+    let ends = jump_unless_rcx_is_zero(a);
+    a.land(is_in_one);
+    vec![is_another, ends]
 }
 
 /// For the address in `rcx`, which is ruined.

@@ -18,7 +18,7 @@ pub use checkpoint::{
     SavedPages, Share, Step, ThreadImage,
 };
 use serde::{Deserialize, Serialize};
-pub use shortcuts::{Consistency, Lending, Placement, Shortcuts, Visiting};
+pub use shortcuts::{Binning, Consistency, Lending, Placement, Shortcuts, Visiting};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted, Program};
 use tessellate_net::{Loss, Packing};
@@ -165,6 +165,12 @@ pub struct NodeStats {
     pub lines_lent: u64,
     pub line_misses: u64,
     pub line_visits: u64,
+    /// With a set of locks.
+    pub turns: u64,
+    /// Those that it lent, and what was in them.
+    pub excerpts: u64,
+    pub excerpt_blocks: u64,
+    pub excerpt_bytes: u64,
     /// Pages whose lines it began to lend, and those that were then needed whole.
     pub pages_kept: u64,
     pub pages_closed: u64,

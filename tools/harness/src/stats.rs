@@ -28,6 +28,12 @@ pub struct Stats {
     #[serde(default)]
     pub line_visits: u64,
     #[serde(default)]
+    pub turns: u64,
+    #[serde(default)]
+    pub excerpts: u64,
+    #[serde(default)]
+    pub excerpt_blocks: u64,
+    #[serde(default)]
     pub pages_kept: u64,
     #[serde(default)]
     pub pages_closed: u64,

@@ -75,6 +75,11 @@ fn cluster_lending_lines_at_random_is_sequentially_consistent() {
 }
 
 #[test]
+fn cluster_lending_excerpts_at_random_is_sequentially_consistent() {
+    obeys("sequential consistency", "--trials 1000 -- --nodes 4 --placement spread --bins random");
+}
+
+#[test]
 fn cluster_with_shared_nodes_obeys_tso() {
     obeys("x86-TSO", "--trials 2000 -- --nodes 2 --placement spread");
 }

@@ -129,6 +129,10 @@ pub enum Mark {
     PartsPrefetched,
     FilledToSplit,
 
+    ExcerptLent,
+    ExcerptRecalled,
+    SealedPageCopied,
+
     HeldUpByPause,
     HeldUpByBrokenLink,
 }

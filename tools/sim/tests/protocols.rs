@@ -1,11 +1,16 @@
 //! A share of the checks that takes seconds. `scripts/campaign-protocol` runs the rest.
 
+use tessellate_sim::coverage::Mark;
+use tessellate_sim::simulate::WITH_EXCERPTS;
 use tessellate_sim::{exhaust, simulate};
 
 #[test]
 fn simulated_clusters_keep_the_promises_and_take_every_rare_path() {
-    let coverage = simulate::run_all(0..5_000).unwrap_or_else(|failure| panic!("{failure}"));
-    assert_eq!(coverage.missed(), []);
+    let run = |seeds| simulate::run_all(seeds).unwrap_or_else(|failure| panic!("{failure}"));
+    let of_excerpts = [Mark::ExcerptLent, Mark::ExcerptRecalled, Mark::SealedPageCopied];
+    assert_eq!(run(0..5_000).missed(), of_excerpts);
+    let coverage = run(WITH_EXCERPTS..WITH_EXCERPTS + 2_000);
+    assert!(of_excerpts.iter().all(|&mark| coverage.count(mark) > 0));
 }
 
 #[test]

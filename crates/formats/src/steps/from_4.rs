@@ -18,6 +18,7 @@ pub const STEPS: &[Step] = &[
     Zeroes("ProcessImage", &["line"]),
     // Memory.
     Zeroes("Chunk", &["sum"]),
+    Step::Add("Shortcuts", "bins", || crate::value::variant("Auto", [])),
     Step::Remove("MemoryTerms", &["has_pinned"]),
     // Processes and signals.
 ];

@@ -6,7 +6,7 @@ use super::Memory;
 use super::arrivals::Shootdowns;
 use super::copies::Stepper;
 use crate::mailbox::Mail;
-use crate::messages::{Content, LinesMessage, Peer};
+use crate::messages::{Content, ExcerptMessage, LinesMessage, Peer};
 
 /// See [`Memory::with_actions`](super::Memory::with_actions).
 #[derive(Default)]
@@ -33,6 +33,9 @@ impl Actions {
                 Action::Shootdown(shootdown) => shootdowns.push(shootdown),
                 Action::Close(extent, pages) => {
                     link.tell(link.id, Peer::Lines(LinesMessage::Close(extent, pages)))
+                }
+                Action::RecallExcerpt(reader) => {
+                    link.tell(reader.node, Peer::Excerpts(ExcerptMessage::Recall(reader.ticket)))
                 }
                 Action::Send(to, mut message) => {
                     message.content_of_pages().into_iter().for_each(Content::pack);

@@ -8,6 +8,7 @@ use super::holder::PendingRecall;
 use super::message::{Goal, Need, Recall};
 use super::moments::Watch;
 use super::requester::Transfer;
+use super::seals::Seal;
 use super::tree::PendingBranch;
 use super::withdrawn::Withdrawn;
 use super::{Context, Host, NoRoom, Revocation, Shootdown};
@@ -95,6 +96,7 @@ pub(super) struct ExtentState<C> {
     pub forwarded_recalls: Vec<Recall>,
     pub pending_branches: Vec<PendingBranch>,
     pub withdrawn: Withdrawn<C>,
+    pub seals: Vec<Seal>,
     pub watch: Watch,
     pub last_cut: LastCut,
 }
@@ -112,6 +114,7 @@ impl<C> Default for ExtentState<C> {
             forwarded_recalls: Vec::new(),
             pending_branches: Vec::new(),
             withdrawn: Withdrawn::default(),
+            seals: Vec::new(),
             watch: Watch::default(),
             last_cut: LastCut::default(),
         }
@@ -181,7 +184,7 @@ impl<C> ExtentState<C> {
 
     pub fn in_use(&self) -> PageSet {
         let pinned = self.pins.iter().map(|pin| pin.pages).collect();
-        self.asked() | pinned | self.departing() | self.withdrawn.all()
+        self.asked() | pinned | self.departing() | self.withdrawn.all() | self.sealed()
     }
 
     /// Puts content in held pages, using frames that the caller has reserved.
@@ -213,6 +216,8 @@ impl<C> ExtentState<C> {
 
     pub fn allow_writes<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
         let protected = (pages - self.has.writable) & self.has.framed();
+        self.watch.write_tracked |= protected & self.sealed();
+        let protected = protected - self.sealed();
         if !protected.is_empty() {
             self.before_change(cx, protected);
             cx.host.unprotect(cx.extent, protected);
@@ -305,10 +310,12 @@ impl<C> ExtentState<C> {
             forwarded_recalls: _,
             pending_branches: _,
             withdrawn,
+            seals,
         } = self;
         self.is_settled()
             && pins.is_empty()
             && withdrawn.all().is_empty()
+            && seals.is_empty()
             && *queue == Queue::default()
     }
 

@@ -90,7 +90,8 @@ impl<C> ExtentState<C> {
 
     fn pinned_against(&self, goal: Goal) -> PageSet {
         let pins = self.pins.iter().filter(|pin| goal != Goal::Read || pin.goal == Goal::Write);
-        self.withdrawn.all() | pins.map(|pin| pin.pages).collect()
+        let sealed = if goal == Goal::Read { PageSet::EMPTY } else { self.sealed() };
+        sealed | self.withdrawn.all() | pins.map(|pin| pin.pages).collect()
     }
 
     fn serve<H: Host<Content = C>>(

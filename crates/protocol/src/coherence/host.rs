@@ -5,6 +5,7 @@ use tessellate_types::{Access, Addr, Extent, NodeId, PART_EXTENTS, Page, PageSet
 use super::{Goal, Message};
 use crate::Ticket;
 use crate::futex::Answer;
+use crate::mapping::Asker;
 
 /// What the protocol needs from the node that runs it. No method blocks, or calls back in.
 ///
@@ -81,6 +82,8 @@ pub enum Action<C> {
     Shootdown(Shootdown),
     /// Have the keeper of these pages recall their lines, and then call [`Shard::end_loan`](super::Shard::end_loan).
     Close(Extent, PageSet),
+    /// Have that reader give its excerpt back, and then call [`Shard::unseal`](super::Shard::unseal).
+    RecallExcerpt(Asker),
 }
 
 /// A change to the page tables that every core must have seen before it counts as done.

@@ -86,7 +86,8 @@ impl<C> Shard<C> {
     /// The writable pages that are protected only so that the next store to them is noticed.
     pub fn tracked_and_preserved(&self, extent: Extent) -> PageSet {
         let stable = self.stable_states.get(&extent).filter(|it| !it.last_cut.owed);
-        stable.map(|it| it.watch.write_tracked & it.has.writable).unwrap_or_default()
+        let tracked = stable.map(|it| it.watch.write_tracked & it.has.writable);
+        tracked.unwrap_or_default() - self.sealed(extent)
     }
 
     /// All of the extent was such, and the host has unprotected it by itself. It counts as changed.
@@ -105,7 +106,8 @@ impl<C> ExtentState<C> {
 
     /// All at once, so that an extent which is written again costs one fault.
     pub fn stop_tracking<H: Host>(&mut self, cx: &mut Context<H>) {
-        let write_tracked = std::mem::take(&mut self.watch.write_tracked);
+        let write_tracked = self.watch.write_tracked - self.sealed();
+        self.watch.write_tracked -= write_tracked;
         if !write_tracked.is_empty() {
             self.before_change(cx, write_tracked);
             cx.host.unprotect(cx.extent, write_tracked);

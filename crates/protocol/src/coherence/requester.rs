@@ -44,6 +44,10 @@ impl<C> ExtentState<C> {
         let mut waiting = std::mem::take(&mut self.waiting);
         waiting.retain(|&(ticket, need)| {
             let Need { goal, pages, .. } = need;
+            if goal == Goal::Write && self.sealed().overlaps(pages) {
+                blocked |= pages;
+                return true;
+            }
             if (self.has.meeting(goal) - leaving).covers(pages) {
                 if goal == Goal::Write {
                     self.stop_tracking(cx);

@@ -7,6 +7,7 @@ mod deadline;
 mod decode;
 mod detached;
 mod emulate;
+mod excerpts;
 mod frame;
 #[cfg(test)]
 mod fuzz;
@@ -73,6 +74,7 @@ pub struct Vcpu {
     /// Where a detached instruction runs.
     workbench: Option<Mapped>,
     lines: Option<Arc<LineTable>>,
+    excerpt: Option<Arc<crate::ExcerptTable>>,
 }
 
 impl Vcpu {
@@ -94,6 +96,7 @@ impl Vcpu {
             was_in_gate: false,
             workbench: None,
             lines: None,
+            excerpt: None,
         };
         vcpu.set_vector_state(&VectorState::initial()).expect("every CPU has the initial state");
         if host::set_cpuid_trapped(model.can_mask) || !model.can_mask {
@@ -118,7 +121,7 @@ impl Vcpu {
     pub fn start_afresh(&mut self) {
         std::mem::replace(&mut self.kicker, Kicker::for_this_thread()).retire();
         self.pace = Pace::default();
-        self.lines = None;
+        (self.lines, self.excerpt) = (None, None);
     }
 
     /// Runs the guest from `registers` until it traps, and leaves them as they then were.

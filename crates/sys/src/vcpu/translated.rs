@@ -117,6 +117,11 @@ impl Vcpu {
         is_step: bool,
     ) -> Next {
         let split = window.split();
+        let trap = match if is_step { Err(trap) } else { self.use_excerpt(window, registers, trap) }
+        {
+            Ok(next) => return next,
+            Err(trap) => trap,
+        };
         if let Trap::Fault(fault) = trap
             && let Some(next) = self.use_lines(window, registers, fault, is_step)
         {
@@ -173,6 +178,7 @@ impl Vcpu {
 
     fn is_translating(&self, window: &Window) -> bool {
         self.lines.is_some()
+            || self.excerpt.is_some()
             || self.pace.is_fast(window.split().reviews())
             || window.split().translates_always()
     }
@@ -202,9 +208,15 @@ impl Vcpu {
         };
         let runner = self.frame.runner();
         runner.slots.fs_base.store(registers.fs_base, Ordering::Relaxed);
-        runner.slots.lines.store(lines::table_address(self.lines.as_deref()), Ordering::Relaxed);
+        let excerpt = self.excerpt.clone().filter(|_| self.lines.is_none());
+        let lines = || lines::table_address(self.lines.as_deref());
+        runner
+            .slots
+            .lines
+            .store(excerpt.as_ref().map_or_else(lines, |it| it.address()), Ordering::Relaxed);
         runner.slots.call.store(call::address(), Ordering::Relaxed);
         self.lines.iter().for_each(|it| it.enter());
+        excerpt.iter().for_each(|it| it.enter());
         runner.slots.is_inside.store(true, Ordering::SeqCst);
         let stay = match code.is_stale() {
             true => Stay::Exit(entrance),
@@ -212,6 +224,7 @@ impl Vcpu {
         };
         self.frame.runner().slots.is_inside.store(false, Ordering::Release);
         self.lines.iter().for_each(|it| it.leave());
+        excerpt.iter().for_each(|it| it.leave());
         stay
     }
 

@@ -3,6 +3,7 @@
 mod adopt;
 mod bad_input;
 mod bank;
+mod bins;
 mod capacity;
 mod control;
 mod debugging;

@@ -8,16 +8,18 @@ use tessellate_sys::{PageFault, Trap};
 use tessellate_types::Region;
 
 use super::{Guest, telltales};
-use crate::faults::{Miss, Wait, note_lock_wait, steps, take_stripe};
+use crate::faults::{Miss, Wait, note_lock_wait, steps, take_pages, take_stripe};
 use crate::lines::Borrowed;
 use crate::mailbox::Patience;
 
 /// A fault that none of them serves gets its [`whole_page`].
 const WAYS: &[Way] = &[
     pass_gate,
+    borrow_excerpt,
     borrow_line,
     sit_out_lull,
     await_cohort,
+    take_turn,
     fetch_stripe,
     heed_unsaved_stores,
     watch_producer,
@@ -82,6 +84,15 @@ fn pass_gate(guest: &mut Guest, fault: &mut Fault, rest: Rest) -> Result<Served,
     }
 }
 
+fn borrow_excerpt(guest: &mut Guest, fault: &mut Fault, rest: Rest) -> Result<Served, Miss> {
+    let may_borrow = !guest.faults.is_forked_child() && fault.thread.separate_child.is_none();
+    let (vcpu, registers) = (&mut guest.host.vcpu, &fault.thread.registers);
+    match may_borrow && guest.reader.on_fault(vcpu, registers, fault.at)? {
+        true => Ok(Served::Ready),
+        false => rest.serve(guest, fault),
+    }
+}
+
 fn borrow_line(guest: &mut Guest, fault: &mut Fault, rest: Rest) -> Result<Served, Miss> {
     let (vcpu, may_borrow) = (&mut guest.host.vcpu, !guest.faults.is_forked_child());
     match guest.borrowing.on_fault(vcpu, &mut fault.thread.registers, fault.at, may_borrow) {
@@ -103,6 +114,29 @@ fn sit_out_lull(guest: &mut Guest, fault: &mut Fault, rest: Rest) -> Result<Serv
 fn await_cohort(guest: &mut Guest, fault: &mut Fault, rest: Rest) -> Result<Served, Miss> {
     guest.faults.await_cohort(&fault.thread.registers, fault.at)?;
     rest.serve(guest, fault)
+}
+
+/// One that has gone to a lock in person, or that plays a child, holds others up and so does not wait.
+fn take_turn(guest: &mut Guest, fault: &mut Fault, rest: Rest) -> Result<Served, Miss> {
+    let may_wait = guest.traveller.stay.is_none() && !guest.faults.is_forked_child();
+    let lock = guest.taker.lock_at(&fault.thread.registers, fault.at).filter(|_| may_wait);
+    if let Some(lock) = lock
+        && guest.taker.take(&mut guest.faults, lock)?
+    {
+        return Ok(Served::Ready);
+    }
+    let PageFault { addr, access, .. } = fault.at;
+    if may_wait
+        && guest.taker.must_stay_whole(addr.page())
+        && fault.region(guest)?.mapping.is_plain()
+    {
+        return take_pages(&mut guest.faults, addr, access, &[]).map(|()| Served::Ready);
+    }
+    let Some(lock) = lock else { return rest.serve(guest, fault) };
+    let before = guest.thread_cpu_time();
+    let served = rest.serve(guest, fault);
+    guest.taker.on_served(lock, [before, guest.thread_cpu_time()]);
+    served
 }
 
 fn fetch_stripe(guest: &mut Guest, fault: &mut Fault, rest: Rest) -> Result<Served, Miss> {

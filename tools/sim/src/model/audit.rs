@@ -94,6 +94,9 @@ impl Cluster {
             if !node.accounts.is_empty() || !node.keeper.is_at_rest() {
                 return Err(format!("a loan of a line at node {index} never ends"));
             }
+            if node.excerpts.keys().any(|it| node.pager.protocol.sealed(it.1).is_empty()) {
+                return Err(format!("node {index} has forgotten a seal"));
+            }
             if node.memory.reserved as usize != node.memory.residents().count() {
                 return Err(format!("node {index} has leaked frames"));
             }

@@ -5,6 +5,7 @@ use tessellate_protocol::coherence::{HomeEntries, Message, Need, Shootdown};
 use tessellate_protocol::mapping::{Asker, Reply, Request};
 use tessellate_types::{Extent, NodeId, Page, PageSet, Span};
 
+use super::excerpts::Loan;
 use super::keeping::Lending;
 use super::page::Content;
 use super::visit::Stage;
@@ -43,6 +44,8 @@ pub enum Event {
     Run(ThreadId),
     Visit(NodeId, Stage),
     Lending(NodeId, Lending),
+    /// Its lender hears that this reader has given an excerpt back.
+    ExcerptBack(NodeId, Asker),
     /// A thread that has run gets round to releasing a pin.
     Unpin(NodeId, Ticket),
     /// The protocol asked for it.
@@ -70,6 +73,7 @@ pub enum Disturbance {
     Prefetch(NodeId, Need),
     CopyAlongChain(NodeId, Extent, PageSet),
     ProtectAhead(NodeId, Extent),
+    Excerpt(NodeId, Loan),
     DropSpares(NodeId, Extent, PageSet),
     ForgetRights(NodeId),
     Split(NodeId, Page),

@@ -5,6 +5,7 @@
 mod audit;
 mod borrowing;
 mod event;
+mod excerpts;
 mod futex;
 mod keeping;
 mod machine;
@@ -24,6 +25,7 @@ mod visit;
 use std::collections::BTreeMap;
 
 pub use event::{Disturbance, Driver, Event, Note, ThreadId};
+pub use excerpts::Loan;
 pub use keeping::Lending;
 use machine::{Arbitrary, ModelMachine};
 pub use memo::Memo;
@@ -122,6 +124,7 @@ impl Cluster {
         step.apply(event);
         step.answer_if_ready(scene);
         step.check_moments(scene);
+        step.check_excerpts(scene);
     }
 
     /// The first promise that was broken.
@@ -142,6 +145,7 @@ impl Cluster {
             Event::Unpin(node, _)
             | Event::Visit(node, _)
             | Event::Lending(node, _)
+            | Event::ExcerptBack(node, _)
             | Event::Timer(node, _)
             | Event::ShootDown(node, _)
             | Event::ShotDown(node, _)
@@ -152,6 +156,7 @@ impl Cluster {
                 Prefetch(node, ..)
                 | Disturbance::CopyAlongChain(node, ..)
                 | Disturbance::ProtectAhead(node, _)
+                | Disturbance::Excerpt(node, ..)
                 | DropSpares(node, ..)
                 | ForgetRights(node)
                 | HandOver(node)
@@ -183,6 +188,8 @@ impl Step<'_> {
             Event::Run(id) => self.run(id),
             Event::Visit(node, stage) => self.on_stage(node, stage),
             Event::Lending(node, event) => self.on_lending(node, event),
+            Event::ExcerptBack(node, reader) => self.end_excerpt(node, reader),
+            Event::Disturb(Disturbance::Excerpt(node, loan)) => self.lend_excerpt(node, loan),
             Event::Unpin(node, ticket) => self.release(node, ticket, true),
             Event::Timer(node, extent) => {
                 self.enter(node, &[extent], |pager, cx| pager.on_timer(cx, extent));
@@ -358,6 +365,7 @@ impl Step<'_> {
             Action::Close(extent, pages) => {
                 self.driver.post(Event::Lending(me, Lending::Close(extent, pages)))
             }
+            Action::RecallExcerpt(reader) => self.recall_excerpt(me, reader),
             Action::SetTimer(extent, _) => {
                 self.driver.note(Mark::RecallHeldByPolicy);
                 self.driver.post(Event::Timer(me, extent));

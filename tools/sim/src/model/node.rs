@@ -11,6 +11,7 @@ use tessellate_protocol::mapping::{Authority, Regions};
 use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page};
 
 use super::borrowing::Account;
+use super::excerpts::Excerpts;
 use super::keeping::KeptFrames;
 use super::machine::Arbitrary;
 use super::moments::Memories;
@@ -35,6 +36,7 @@ pub struct Node {
     pub converter: Converter,
     pub reliances: Reliances,
     pub keeper: Keeper,
+    pub excerpts: Excerpts,
     /// Only those that have a loan or a need.
     pub accounts: BTreeMap<ThreadId, Account>,
 }
@@ -52,6 +54,7 @@ impl Node {
             converter: Converter::default(),
             reliances: Reliances::default(),
             keeper: Keeper::default(),
+            excerpts: Excerpts::new(),
             accounts: BTreeMap::new(),
         });
         nodes.map(Memo::new).collect()

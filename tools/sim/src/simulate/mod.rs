@@ -22,6 +22,9 @@ use crate::model::{Cluster, Driver, Plan};
 /// going round in circles.
 const PATIENCE: usize = 2_000;
 
+/// From this seed on, nodes also lend excerpts.
+pub const WITH_EXCERPTS: u64 = 1 << 40;
+
 /// Runs the seeds side by side, and stops at a failure.
 pub fn run_all(seeds: Range<u64>) -> Result<Coverage, Failure> {
     let runs = seeds.into_par_iter().map(|seed| run(seed, false));
@@ -40,12 +43,19 @@ pub fn run(seed: u64, trace: bool) -> Result<Coverage, Failure> {
     if trace {
         println!("{plan:?}");
     }
-    run_plan(plan, random, trace).map_err(|violation| Failure { violation, replay })
+    run_plan(plan, random, seed >= WITH_EXCERPTS, trace)
+        .map_err(|violation| Failure { violation, replay })
 }
 
-fn run_plan(plan: Plan, random: Random, trace: bool) -> Result<Coverage, String> {
+fn run_plan(
+    plan: Plan,
+    random: Random,
+    lends_excerpts: bool,
+    trace: bool,
+) -> Result<Coverage, String> {
     let instructions: usize = plan.threads.iter().map(|(_, program)| program.len()).sum();
     let mut weather = Weather::new(&plan, instructions, random);
+    weather.lends_excerpts = lends_excerpts;
     plan.first_events().for_each(|event| weather.post(event));
     // A round is worth an instruction on each node, and a restart repeats everything.
     let work = (instructions + plan.rounds.len() * plan.budgets.len()) * (1 + plan.restarts.len());

@@ -14,7 +14,7 @@ use super::Random;
 use super::schedule::{Entry, Schedule, Time};
 use crate::coverage::{Coverage, Mark};
 use crate::model::page::PARTS;
-use crate::model::{Cluster, Disturbance, Driver, Event, Lending, Plan};
+use crate::model::{Cluster, Disturbance, Driver, Event, Lending, Loan, Plan};
 
 /// The usual time that a message takes.
 const HOP: Time = 100;
@@ -30,6 +30,8 @@ pub struct Weather {
     nodes: u16,
     threads: usize,
     pages: Vec<Page>,
+    /// Only later seeds do, so that the earlier ones run as they always have.
+    pub lends_excerpts: bool,
 }
 
 /// The longest times, and the chances at each opportunity.
@@ -105,6 +107,7 @@ impl Weather {
             nodes: plan.budgets.len() as u16,
             threads: plan.threads.len(),
             pages: plan.pages.clone(),
+            lends_excerpts: false,
             random,
         }
     }
@@ -152,6 +155,12 @@ impl Weather {
     }
 
     fn storm(&mut self) {
+        if self.lends_excerpts && self.random.random_bool(0.2) {
+            let (page, reader) = (self.any_page(), self.pick(3) as u64);
+            let loan = Loan { reader, extent: page.extent(), pages: page.as_set() | self.want() };
+            let lender = self.any_node();
+            self.post(Event::Disturb(Disturbance::Excerpt(lender, loan)));
+        }
         if self.random.random_bool(self.climate.migrate) {
             let migrate = Disturbance::Migrate(self.pick(self.threads), self.any_node());
             self.post(Event::Disturb(migrate));

@@ -6,7 +6,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use tessellate_types::{Access, Addr, PAGE_SIZE, Page, Span};
 
-use crate::{LineTable, PART_SIZE, Window, expect_whole};
+use crate::{ExcerptTable, LineTable, PART_SIZE, Window, expect_whole};
 
 const PART: usize = PART_SIZE as usize;
 const LINE: usize = 64;
@@ -42,6 +42,25 @@ impl<'a> Data<'a> {
                 }
             }
         }
+        table
+    }
+
+    /// Blocks of any length in the pages that are kept, in any order, and some in the same lines.
+    pub fn excerpt_at_random(&self, rng: &mut StdRng) -> Arc<ExcerptTable> {
+        let lines = self.span.len() / LINE as u64;
+        let block = |_| {
+            let len = LINE as u64 * rng.random_range(1..=lines.min(96));
+            let start = self.span.start + LINE as u64 * rng.random_range(0..lines);
+            Span::at(start, len).intersect(self.span)
+        };
+        let is_kept = |it: &Span| {
+            (it.start.page().0..=(it.end - 1).page().0).all(|it| self.is_kept(Page(it)))
+        };
+        let blocks = Vec::from_iter((0..16).map(block).filter(is_kept));
+        let bytes = Vec::from_iter(blocks.iter().flat_map(|&it| self.original_of(it)).copied());
+        let table = Arc::new(ExcerptTable::new().unwrap());
+        table.open();
+        assert!(table.fill(&blocks, &bytes));
         table
     }
 

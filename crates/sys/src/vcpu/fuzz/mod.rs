@@ -165,20 +165,26 @@ fn try_case(
     if expected == Trap::Stepped { outcome } else { "trapped" }
 }
 
-/// Returns how many cases had an outcome, among string instructions or among the rest.
-fn try_cases(lends: bool) -> impl Fn(&'static str, bool) -> u64 {
-    static ARENAS_IN_USE: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
-    let _alone = ARENAS_IN_USE.lock();
-    let usual = if lends { "0..2500" } else { USUAL_SEEDS };
-    let seeds = std::env::var("TRANSLATION_SEEDS").unwrap_or(usual.into());
-    let (from, to) = seeds.split_once("..").expect("a range");
-    let (window, mut vcpu) = (window(), Vcpu::new(&cpu::detect()));
+static ARENAS_IN_USE: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+
+fn prepare() -> (&'static Window, Vcpu) {
+    let (window, vcpu) = (window(), Vcpu::new(&cpu::detect()));
     for arena in ARENAS {
         window.set_prot(arena.page().span(), Prot::EXEC).unwrap();
         window.set_prot(case::data_of(arena), Prot::READ_WRITE).unwrap();
     }
     window.split().add(ARENAS[0].page()).unwrap();
     window.split().remove(ARENAS[0].page());
+    (window, vcpu)
+}
+
+/// Returns how many cases had an outcome, among string instructions or among the rest.
+fn try_cases(lends: bool) -> impl Fn(&'static str, bool) -> u64 {
+    let _alone = ARENAS_IN_USE.lock();
+    let usual = if lends { "0..2500" } else { USUAL_SEEDS };
+    let seeds = std::env::var("TRANSLATION_SEEDS").unwrap_or(usual.into());
+    let (from, to) = seeds.split_once("..").expect("a range");
+    let (window, mut vcpu) = prepare();
 
     let (mut tally, mut forms) = (BTreeMap::<_, u64>::new(), HashSet::new());
     for seed in from.parse().unwrap()..to.parse().unwrap() {
@@ -202,6 +208,56 @@ fn try_cases(lends: bool) -> impl Fn(&'static str, bool) -> u64 {
 fn instructions_that_borrow_lines_do_what_the_cpu_does() {
     let count = try_cases(true);
     assert!(count("missed", false) * 6 >= count("held", false), "too few borrow a line");
+}
+
+/// The guest runs freely, so only the outcome is compared. Whatever it cannot do in the excerpt it does in the page.
+#[test]
+fn instructions_that_load_from_an_excerpt_do_what_the_cpu_does() {
+    let _alone = ARENAS_IN_USE.lock();
+    let (window, mut vcpu) = prepare();
+    let (mut loads, mut straddles, mut copies) = (0, 0, 0);
+    for seed in 0..12000 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let case = Case::draw(&mut rng);
+        window.drop_pages(case.code);
+        window.install(case.code.start, &case.code_bytes, false);
+        let Reference { after, trap, .. } = Reference::of(&mut vcpu, window, &case);
+        if trap != Trap::Stepped || case.instruction.flow_control() != FlowControl::Next {
+            continue;
+        }
+        let (mut data, mut registers) =
+            (Data::whole(window, case.data, &case.data_bytes), case.registers);
+        data.lend_at_random(&mut rng);
+        let excerpt = data.excerpt_at_random(&mut rng);
+        vcpu.set_excerpt(Some(excerpt.clone()));
+        vcpu.set_vector_state(&case.vectors).unwrap();
+        let mut used = None;
+        loop {
+            match vcpu.run_with(window, &mut registers) {
+                Trap::Fault(it) if it.fetch => break,
+                Trap::Fault(it) if data.is_kept(it.addr.page()) => {
+                    used.get_or_insert(excerpt.close());
+                    data.make_whole(it.addr.page());
+                }
+                Trap::Fault(it) => expect_whole(it.addr.page(), true),
+                // It is the `int3` that follows.
+                _ => break registers.rip -= 1,
+            }
+        }
+        vcpu.set_excerpt(None);
+        let now = State::of(&vcpu, &registers, &data);
+        assert_eq!(now.registers, after.registers, "seed {seed}: {:?}", case.instruction.code());
+        assert!(now == after, "seed {seed}: memory or vector registers differ");
+        if used.unwrap_or_else(|| excerpt.close()) > 0 {
+            let code = &case.code_bytes[(case.registers.rip - case.code.start.0) as usize..];
+            let operand = tessellate_translate::sole_operand(code, &case.registers);
+            loads += 1;
+            straddles += u32::from(operand.is_some_and(|it| !it.0.is_in_one_line()));
+            copies += u32::from(case.instruction.is_string_instruction());
+        }
+    }
+    println!("{loads} loads, {straddles} in two lines, {copies} copies");
+    assert!(loads > 100 && straddles > 0 && copies > 0);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 
 mod checkpoints;
 mod crowds;
+mod excerpts;
 mod lines;
 mod shootdowns;
 mod split_pages;
@@ -42,6 +43,7 @@ pub fn scenarios() -> Vec<Scenario> {
         split_pages::all(),
         visits::all(),
         lines::all(),
+        excerpts::all(),
     ]
     .concat()
 }
