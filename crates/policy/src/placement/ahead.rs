@@ -2,7 +2,8 @@
 //!
 //! What a program loads or builds by itself, a team then reads. Until then the links and most cores are idle.
 //! So an extent that is *quiet*, with the same sum at two looks, goes ahead. A look costs the program nothing,
-//! and the copies are ordinary ones, so a wrong guess costs it one miss. That extent must then be quiet for longer.
+//! and the copies are ordinary ones, so a wrong guess costs it one miss. That extent must then be quiet for longer,
+//! and all sending rests, so that such misses take a small share of the time.
 
 use std::time::Duration;
 
@@ -10,11 +11,14 @@ use rustc_hash::FxHashMap;
 use tessellate_types::{Capacity, Extent, JobTime};
 
 use super::{Reading, Sample, WINDOW};
+use crate::trial::{Backoff, Rest};
 
 /// A smaller heap comes in a few misses.
 const LEAST_HEAP: u64 = 32 << 20;
-/// Between two looks at an extent that has never gone ahead.
-const LONGEST_WAIT: Duration = Duration::from_millis(1600);
+/// Between the first two looks at an extent. A pipeline's buffers are quiet for less.
+const FIRST_WAIT: Duration = Duration::from_millis(500);
+/// What it costs the program to have an extent back, or to free it.
+const WASTE: Duration = Duration::from_micros(250);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Sending {
@@ -55,34 +59,47 @@ impl Ahead {
 
 /// What was last seen of each extent.
 #[derive(Default)]
-pub struct Looks(FxHashMap<Extent, Look>);
+pub struct Looks {
+    looks: FxHashMap<Extent, Look>,
+    rest: Rest,
+}
 
 struct Look {
     sum: u64,
     wait: Duration,
-    next: JobTime,
+    at: JobTime,
+    /// It went ahead then, and has not been charged for.
+    has_gone: bool,
 }
 
 impl Looks {
     pub fn is_due(&self, extent: Extent, now: JobTime) -> bool {
-        self.0.get(&extent).is_none_or(|it| now >= it.next)
+        self.rest.is_over(now) && self.looks.get(&extent).is_none_or(|it| now >= it.at + it.wait)
     }
 
     /// Returns whether the extent is quiet, and so goes ahead now.
     pub fn on_look(&mut self, extent: Extent, sum: u64, now: JobTime) -> bool {
-        let last = self.0.get(&extent);
+        let last = self.looks.get(&extent);
         let is_quiet = last.is_some_and(|it| it.sum == sum);
         let wait = match last.map(|it| it.wait) {
-            None => WINDOW / 2,
+            None => FIRST_WAIT,
             Some(wait) if is_quiet => wait.saturating_mul(8),
-            Some(wait) => LONGEST_WAIT.min(2 * wait).max(wait),
+            Some(wait) => wait.max(2 * FIRST_WAIT),
         };
-        self.0.insert(extent, Look { sum, wait, next: now + wait });
+        self.looks.insert(extent, Look { sum, wait, at: now, has_gone: is_quiet });
         is_quiet
     }
 
-    pub fn retain(&mut self, is_here: impl Fn(Extent) -> bool) {
-        self.0.retain(|&extent, _| is_here(extent));
+    /// `is_only_here` says whether an extent has no copies, unless it is not here at all.
+    pub fn review(&mut self, is_only_here: impl Fn(Extent) -> Option<bool>, now: JobTime) {
+        self.looks.retain(|&extent, look| {
+            let state = is_only_here(extent);
+            let is_back = state.is_none_or(|it| it && now >= look.at + FIRST_WAIT);
+            if is_back && std::mem::take(&mut look.has_gone) {
+                self.rest.begin(Backoff::THRIFTY, WASTE, now);
+            }
+            state.is_some()
+        });
     }
 }
 
@@ -109,7 +126,7 @@ mod tests {
     fn an_extent_goes_once_soon_after_its_last_store() {
         let end = Duration::from_secs(100);
         let times = sendings(TICK, end);
-        assert!(matches!(times[..], [time] if time > end && time <= end + 2 * LONGEST_WAIT));
+        assert!(matches!(times[..], [time] if time > end && time <= end + 4 * FIRST_WAIT));
     }
 
     #[test]
@@ -118,6 +135,20 @@ mod tests {
             let times = sendings(Duration::from_secs(seconds), Duration::MAX);
             assert!((1..=4).contains(&times.len()), "{times:?}");
         }
+    }
+
+    #[test]
+    fn buffers_that_are_freed_once_they_have_gone_cost_a_small_share() {
+        let (mut looks, mut sent) = (Looks::default(), 0);
+        for second in 0..1000 {
+            let now = JobTime(0) + Duration::from_secs(second);
+            for now in [now, now + FIRST_WAIT] {
+                let goes = |&it: &Extent| looks.is_due(it, now) && looks.on_look(it, 0, now);
+                sent += (0..1000).map(Extent).filter(goes).count() as u32;
+            }
+            looks.review(|_| None, now + FIRST_WAIT);
+        }
+        assert!((10..=31).contains(&(WASTE * sent).as_secs()), "{sent}");
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use rustc_hash::{FxHashSet, FxHasher};
+use rustc_hash::{FxHashMap, FxHasher};
 use tessellate_policy::placement::{Looks, Sending, TICK};
 use tessellate_protocol::coherence::Holdings;
 use tessellate_types::{EXTENT_PAGES, Extent, JobTime, PAGE_SIZE, PageSet};
@@ -17,7 +17,6 @@ use crate::huge::collapse_copy;
 use crate::link::Link;
 use crate::memory::{Memory, block_of};
 use crate::messages::PlacementMessage;
-use crate::prefetch::copy_along_chain;
 
 /// An extent with fewer is likely to be a stack, or some records.
 const LEAST_PAGES: u32 = 16;
@@ -77,8 +76,8 @@ fn is_only_here(has: Holdings) -> bool {
 fn due(memory: &Memory, looks: &mut Looks) -> Vec<Extent> {
     let (began, now) = (Instant::now(), memory.now());
     let all = memory.survey(|extent, has, _| Some((extent, is_only_here(has))));
-    let here = FxHashSet::from_iter(all.iter().map(|it| it.0));
-    looks.retain(|extent| here.contains(&extent));
+    let here = FxHashMap::from_iter(all.iter().copied());
+    looks.review(|extent| here.get(&extent).copied(), now);
     let mut due =
         Vec::from_iter(all.iter().filter(|it| it.1 && looks.is_due(it.0, now)).map(|it| it.0));
     due.sort_unstable();
@@ -189,7 +188,7 @@ fn ask(memory: &'static Memory, batch: &[(Extent, PageSet, JobTime)]) -> Vec<(Ex
     let fresh = batch.iter().filter(|it| memory.now() < it.2 && has_room());
     memory.with_actions(|actions| {
         let ask = |&(extent, pages, _): &_| {
-            Some((extent, copy_along_chain(memory, actions, extent, pages)?))
+            Some((extent, memory.copy_along_chain(actions, extent, pages)?))
         };
         fresh.filter_map(ask).filter(|it| !it.1.is_empty()).collect()
     })

@@ -15,7 +15,7 @@ use tessellate_types::{Addr, EXTENT_PAGES, Extent, JobTime, PageSet};
 
 use crate::huge::collapse_copy;
 use crate::link::Link;
-use crate::memory::{Actions, Memory, block_of};
+use crate::memory::{Memory, block_of};
 
 /// 16 MiB. Misses soon fetch less than this by themselves.
 const LEAST_PAGES: u64 = 4096;
@@ -81,19 +81,6 @@ impl Copier {
             }
         }
     }
-}
-
-/// Returns the pages that it asked for, or `None` while a checkpoint is being prepared.
-pub fn copy_along_chain(
-    memory: &'static Memory,
-    actions: &mut Actions,
-    extent: Extent,
-    pages: PageSet,
-) -> Option<PageSet> {
-    let mut shard = memory.shard(extent);
-    // No stop waits for the copier, so it must look for a cut under the shard's lock.
-    let may_ask = !memory.is_draining() && !memory.is_refusing_offers();
-    may_ask.then(|| shard.step(actions, |it, host| it.copy_along_chain(host, extent, pages)))
 }
 
 struct Copy<'a> {
@@ -182,7 +169,7 @@ impl Copy<'_> {
         memory.with_actions(|actions| {
             while self.asked.len() < window
                 && let Some(&extent) = self.wanted.first()
-                && let Some(asked) = copy_along_chain(memory, actions, extent, self.lacking(extent))
+                && let Some(asked) = memory.copy_along_chain(actions, extent, self.lacking(extent))
             {
                 self.asked.extend((!asked.is_empty()).then_some((extent, asked)));
                 self.wanted.pop_first();
