@@ -39,10 +39,11 @@ pub struct Stats {
     pub calls_on_lines: Counter,
     pub migrations: Counter,
     pub postponed: Counter,
-    /// These three are as in [`tessellate_figures::Totals`].
+    /// These four are as in [`tessellate_figures::Totals`].
     pub useful_micros: Counter,
     pub wasted_micros: Counter,
     pub transfers: Counter,
+    pub refetches: Counter,
     fault_us: PerCore<Mutex<Waits>>,
 }
 

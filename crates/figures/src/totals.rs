@@ -56,6 +56,9 @@ pub struct Totals {
     /// Calls that read or wrote something.
     #[serde(default)]
     pub transfers: u64,
+    /// Misses of pages that the node had evicted.
+    #[serde(default)]
+    pub refetches: u64,
 }
 
 impl Totals {
@@ -85,6 +88,7 @@ impl AddAssign for Totals {
         self.remote_faults += other.remote_faults;
         self.pages_sent += other.pages_sent;
         self.transfers += other.transfers;
+        self.refetches += other.refetches;
         self.useful_micros += other.useful_micros;
         self.wasted_micros += other.wasted_micros;
     }

@@ -79,8 +79,18 @@ pub fn advice(run: &Run, machines: Machines) -> Vec<String> {
     if run.timeline.is_empty() || run.children.outweigh(run.cpu_s).is_some() {
         return Vec::new();
     }
-    let rules =
-        [unsaved, trust, serial_walk, parallelism, fights, fetches, locks, calls, checkpoints];
+    let rules = [
+        unsaved,
+        trust,
+        turnover,
+        serial_walk,
+        parallelism,
+        fights,
+        fetches,
+        locks,
+        calls,
+        checkpoints,
+    ];
     let first = Outlook::of(run, machines).sentences(machines).chain(lately(run, machines));
     first.chain(rules.iter().filter_map(|rule| rule(run))).chain(threads(run, machines)).collect()
 }
@@ -133,6 +143,29 @@ fn trust(run: &Run) -> Option<String> {
             "Threads got only {} of the cores that they seemed to have, so the host was busy or \
              nodes shared cores. Waits look longer here than they would be.",
             percent(run.share_of_host(), 1.0)
+        )
+    })
+}
+
+/// Threads mostly wait, and many of their misses are for pages that their nodes had no room to keep.
+fn turnover(run: &Run) -> Option<String> {
+    let is_turning = |slice: &&Totals| {
+        slice.seconds(&[Doing::Page]) > 0.5 * slice.seconds(&BUSY)
+            && 3 * slice.refetches > slice.remote_faults
+    };
+    let slices = Vec::from_iter(run.timeline.iter().filter(is_turning).copied());
+    let (seconds, sum) = (slices.len() as f64 * run.slice_s, slices.into_iter().sum::<Totals>());
+    let working = sum.seconds(&[Doing::Computing, Doing::Page]);
+    let memory = run.nodes.iter().map(|node| node.memory_bytes).min()?;
+    (seconds >= f64::max(1.0, NOTABLE * run.wall_s)).then(|| {
+        format!(
+            "For {} what the threads shared did not fit a node of {}, so pages were evicted and fetched \
+             again. Larger nodes would cure that, and none need be over {}. Otherwise about {:.0} \
+             threads for each core would hide the waits, as far as the network allows.",
+            time(seconds),
+            bytes(memory as f64),
+            bytes(run.peak_guest_bytes() as f64),
+            ratio(working, sum.seconds(&[Doing::Computing])).max(2.0).ceil()
         )
     })
 }

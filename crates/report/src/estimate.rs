@@ -352,6 +352,18 @@ mod tests {
     }
 
     #[test]
+    fn a_shared_part_that_fits_no_node_is_named_with_the_threads_that_would_hide_it() {
+        let advice = |refetches| {
+            let mut totals = second(&[(Doing::Page, 30), (Doing::Computing, 2)], 4000, 0);
+            totals.refetches = refetches;
+            crate::advice::advice(&Run { slice_s: 1.0, ..trial(&[totals; 8]) }, MACHINES).concat()
+        };
+        assert!(advice(3000).contains("did not fit a node"));
+        assert!(advice(3000).contains("about 16 threads for each core"));
+        assert!(!advice(100).contains("did not fit a node"));
+    }
+
+    #[test]
     fn a_lone_threads_misses_count_as_sharing_and_not_as_serial_work() {
         let mut totals = second(&[(Doing::Computing, 1)], 1000, 0);
         (totals[Doing::Computing], totals[Doing::Page]) = (250_000, 750_000);

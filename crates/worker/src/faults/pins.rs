@@ -252,15 +252,14 @@ impl Pinner {
                 pins.waited += ended.since(began);
                 pins.are_fought |= is_fought;
                 let has_content = || memory.holdings(need.extent).resident.overlaps(need.pages);
-                let was_evicted = || {
-                    stats.evicted_pages.get() > 0
-                        && memory
-                            .shard(need.extent)
-                            .policy
-                            .extents
-                            .was_evicted(need.extent, need.pages)
-                };
-                self.meter.iter().for_each(|it| match was_evicted() {
+                let was_evicted = stats.evicted_pages.get() > 0
+                    && memory
+                        .shard(need.extent)
+                        .policy
+                        .extents
+                        .was_evicted(need.extent, need.pages);
+                stats.refetches.add(was_evicted.into());
+                self.meter.iter().for_each(|it| match was_evicted {
                     true => it.on_refetch(ended.since(began)),
                     false => it.on_fetch(need, [began, ended], has_content),
                 });

@@ -53,6 +53,7 @@ struct Told {
     useful_micros: u64,
     wasted_micros: u64,
     transfers: u64,
+    refetches: u64,
     bytes: Vec<u64>,
     traffic_at: JobTime,
 }
@@ -95,6 +96,7 @@ impl Sampler {
         totals.useful_micros = gain(&mut told.useful_micros, stats.useful_micros.get());
         totals.wasted_micros = gain(&mut told.wasted_micros, stats.wasted_micros.get());
         totals.transfers = gain(&mut told.transfers, stats.transfers.get());
+        totals.refetches = gain(&mut told.refetches, stats.refetches.get());
         let mut traffic = Vec::new();
         if now.since(told.traffic_at) >= traffic_period {
             told.traffic_at = now;
