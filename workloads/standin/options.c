@@ -14,7 +14,8 @@ static const struct profile {
     const char *name;
     unsigned depth;
     bool only_overlaps;
-} PROFILES[] = {{"lean", 1, false}, {"larkspur", 1000, false}, {"binning", 50, true}};
+} PROFILES[] = {{"lean", 1, false}, {"larkspur", 1000, false}, {"binning", 50, true},
+                {"index", 4, true}};
 
 static const char USAGE[] =
     "usage: standin [OPTIONS] READS.fq...       (- is standard input)\n"
@@ -23,6 +24,7 @@ static const char USAGE[] =
     "  -t, --threads N        worker threads (one for each CPU)\n"
     "  -p, --profile NAME     lean or larkspur: a preset for --depth (lean)\n"
     "                         binning: write each read's best overlaps, and no contigs\n"
+    "                         index: the same in a narrow band, so that look-ups weigh more\n"
     "  -d, --depth N          alignments kept alive at each base of a read; for overlaps, the band\n"
     "  -k, --correction-k K   odd, 15 to 61 (31)\n"
     "  -K, --assembly-k K     odd, 15 to 61 (61)\n"

@@ -83,7 +83,7 @@ fn announce(options: &Options) {
     let counts = Vec::from_iter(options.native_threads().iter().map(ToString::to_string));
     println!("Native: {} threads on {cores} cores.", counts.join(" or "));
     if !native.native_only {
-        println!("Tessellate: {threads} threads, {}.", cluster.run_options(None).join(" "));
+        println!("Tessellate: {threads} threads, {}.", cluster.run_options(None, None).join(" "));
     }
     if jobs.get() > 1 {
         println!("{jobs} workloads run side by side: do not quote these times.");

@@ -206,8 +206,8 @@ impl Cluster {
         }
     }
 
-    /// The options of `tessellate run`. `placement` counts if the command line has none.
-    pub fn run_options(&self, placement: Option<&str>) -> Vec<String> {
+    /// The options of `tessellate run`. `placement` and `memory` count if the command line has none.
+    pub fn run_options(&self, placement: Option<&str>, memory: Option<&str>) -> Vec<String> {
         let key = self.key.as_ref().map(|key| key.to_string_lossy());
         let (delay, rate) = self.link();
         let delay = delay.map(|it| humantime::format_duration(it).to_string().replace(' ', ""));
@@ -219,7 +219,7 @@ impl Cluster {
             ("--key", key.as_deref()),
             ("--placement", self.placement.as_deref().or(placement)),
             ("--migrate-every", self.migrate_every.as_deref()),
-            ("--memory-per-node", self.memory_per_node.as_deref()),
+            ("--memory-per-node", self.memory_per_node.as_deref().or(memory)),
             ("--link-delay", delay.as_deref()),
             ("--link-rate", rate.as_deref()),
         ];
@@ -234,8 +234,9 @@ mod tests {
 
     #[test]
     fn cluster_options_reach_the_runtime() {
-        let passed =
-            |line: &str| Options::parse_from(line.split(' ')).cluster.run_options(None).join(" ");
+        let passed = |line: &str| {
+            Options::parse_from(line.split(' ')).cluster.run_options(None, None).join(" ")
+        };
         assert_eq!(
             passed("bench bwa --slow-link -- --consistency sequential"),
             "--nodes 4 --link-delay 1ms --link-rate 200M --consistency sequential"

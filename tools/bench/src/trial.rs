@@ -188,7 +188,8 @@ impl Bench<'_> {
         known: &mut Vec<Answer>,
     ) -> Result<ClusterRun> {
         let binary = words[0].clone();
-        words.extend(self.options.cluster.run_options(self.workload.placement.as_deref()));
+        let memory = self.input.memory_per_node.as_deref();
+        words.extend(self.options.cluster.run_options(self.workload.placement.as_deref(), memory));
         if self.options.phases {
             let job = self.root.join(format!("{name}.job")).display().to_string();
             words.extend(["--job-dir", &job, "--report", REPORT_FILE].map(String::from));

@@ -25,7 +25,7 @@ pub fn append(path: &Path, trials: &[Trial], options: &Options) -> io::Result<()
 
         for (contender, runs) in options.cluster.contenders().iter().zip(&trial.tessellate) {
             let (binary, variant, threads) = (&contender[0], &contender[2..], options.threads);
-            let setup = [variant, &options.cluster.run_options(None)].concat().join(" ");
+            let setup = [variant, &options.cluster.run_options(None, None)].concat().join(" ");
             let cells = CELLS.map(|figure| cell(runs, figure)).join("\t");
             writeln!(file, "{binary}\t{workload}\t{genome}\t{threads}\t{setup}\t{unit}\t{cells}")?;
         }

@@ -69,6 +69,8 @@ pub struct Input {
     /// Further arguments of the command.
     #[serde(default)]
     pub arguments: String,
+    /// Unless the command line names another.
+    pub memory_per_node: Option<String>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -154,6 +156,6 @@ mod tests {
             |chosen: Vec<Workload>| chosen.iter().filter(|it| it.requires.is_none()).count();
         let count = |name: &str| select(&[name.into()]).map(in_debian).ok();
         let counts = ["all", "real", "megahit", "minimap2", "rehearsal", "velvet"].map(count);
-        assert_eq!(counts, [Some(25), Some(21), Some(2), Some(1), Some(6), None]);
+        assert_eq!(counts, [Some(26), Some(21), Some(2), Some(1), Some(7), None]);
     }
 }
