@@ -2,10 +2,10 @@
 OUT ?= ../target/workloads
 CFLAGS ?= -O2 -g
 
-all: $(OUT)/simreads $(OUT)/bins $(OUT)/shelves $(OUT)/dial $(OUT)/table $(OUT)/shuffle $(OUT)/scatter $(OUT)/buckets $(OUT)/crowd $(OUT)/hot-page $(OUT)/tasks $(OUT)/teams $(OUT)/results $(OUT)/lookups $(OUT)/queries $(OUT)/rewrite $(OUT)/ring $(OUT)/filecalls $(OUT)/output $(OUT)/digest.py standin paths
+all: $(OUT)/simreads $(OUT)/bins $(OUT)/shelves $(OUT)/dial $(OUT)/table $(OUT)/shuffle $(OUT)/scatter $(OUT)/shards $(OUT)/buckets $(OUT)/crowd $(OUT)/hot-page $(OUT)/tasks $(OUT)/teams $(OUT)/results $(OUT)/lookups $(OUT)/queries $(OUT)/rewrite $(OUT)/ring $(OUT)/filecalls $(OUT)/output $(OUT)/digest.py standin paths
 
 $(OUT)/hot-page $(OUT)/tasks $(OUT)/results: work.h
-$(OUT)/bins $(OUT)/dial $(OUT)/table $(OUT)/scatter $(OUT)/buckets $(OUT)/queries $(OUT)/shuffle: parallel.h
+$(OUT)/bins $(OUT)/dial $(OUT)/table $(OUT)/scatter $(OUT)/buckets $(OUT)/queries $(OUT)/shards $(OUT)/shuffle: parallel.h
 
 $(OUT)/%: %.c
 	mkdir -p $(OUT)

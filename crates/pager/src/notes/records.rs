@@ -67,6 +67,11 @@ impl Records {
         worth.into_iter().for_each(|worth| worth.on_evicted(pages));
     }
 
+    pub fn evicted(&self, extent: Extent) -> PageSet {
+        let worth = self.0.get(&extent).and_then(|record| record.worth.as_ref());
+        worth.map_or(PageSet::EMPTY, |worth| worth.absent())
+    }
+
     /// See [`Worth::on_miss`].
     pub fn was_evicted(&mut self, extent: Extent, pages: PageSet) -> bool {
         let worth = self.0.get_mut(&extent).and_then(|record| record.worth.as_mut());

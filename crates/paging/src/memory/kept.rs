@@ -7,7 +7,7 @@ use antidote::{Mutex, MutexGuard, RwLock};
 use crossbeam_queue::SegQueue;
 use rustc_hash::FxHashMap;
 use tessellate_lines::{Bytes, Frames, Keeper, LINE_SIZE, Line};
-use tessellate_types::{Extent, JobTime, PAGE_SIZE, Page, PageSet, Span};
+use tessellate_types::{Addr, Extent, JobTime, PAGE_SIZE, Page, PageSet, Span};
 
 use crate::messages::{Content, SHARDS, shard_index};
 
@@ -24,8 +24,9 @@ static COUNT: AtomicU64 = AtomicU64::new(0);
 pub struct KeptPages {
     /// Their locks come after the pagers'. A page comes or goes only under both.
     shards: Vec<Mutex<KeptShard>>,
-    /// The areas in which this node's threads borrow lines, and until when that holds.
-    pub tables: RwLock<(Vec<Span>, JobTime)>,
+    /// The areas in which this node's threads borrow lines, the instructions that do so anywhere, and until
+    /// when that holds.
+    pub tables: RwLock<(Vec<Span>, Vec<Addr>, JobTime)>,
 }
 
 #[derive(Default)]
@@ -53,8 +54,14 @@ impl KeptPages {
 
     /// If so, to fetch it on a guess would only take it from its keeper.
     pub fn is_in_table(&self, page: Page, now: JobTime) -> bool {
-        let (tables, end) = &*self.tables.read();
+        let (tables, _, end) = &*self.tables.read();
         now < *end && tables.iter().any(|it| it.contains(page.addr()))
+    }
+
+    /// The same for whatever this instruction reads.
+    pub fn is_reader(&self, instruction: Addr, now: JobTime) -> bool {
+        let (_, readers, end) = &*self.tables.read();
+        now < *end && readers.contains(&instruction)
     }
 
     pub fn shard(&self, extent: Extent) -> MutexGuard<'_, KeptShard> {

@@ -66,6 +66,10 @@ impl Worth {
         self.absent |= pages;
     }
 
+    pub fn absent(&self) -> PageSet {
+        self.absent
+    }
+
     /// A thread has missed these. Returns whether that is for want of room, and not for another node's use.
     pub fn on_miss(&mut self, pages: PageSet) -> bool {
         let was_evicted = self.absent.overlaps(pages);

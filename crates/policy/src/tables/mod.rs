@@ -6,12 +6,15 @@
 //!
 //! That only starts a trial: the [`Judge`] has lines lent for as long as they are measured to beat pages.
 //! Every instruction in a table then borrows, unless its [`Gait`] shows that it streams.
+//! A table that is strewn over many heaps has no area, and is known by its [`Readers`] instead.
 
 mod judge;
+mod readers;
 
 use std::time::Duration;
 
 pub use judge::{Judge, REPORT_EVERY, Report, Tally, Verdict};
+pub use readers::{Filler, Finding, Readers};
 use rustc_hash::FxHashMap;
 use tessellate_types::{Access, Addr, JobTime, PAGE_SIZE, Span};
 
@@ -20,6 +23,7 @@ const SAMPLES: usize = 128;
 /// Sharing in less is left to split pages and visits, unless it goes with a table, as an array of its locks does.
 const SMALLEST: u64 = 16 << 20;
 const SMALLEST_COMPANION: u64 = 128 << 10;
+const FEWEST_PAGES: usize = 4;
 const LINE: u64 = 64;
 /// A gap of so many times the median ends an area. One in 65,000 does so by chance.
 const WIDEST_GAP: u64 = 16;
@@ -125,8 +129,18 @@ impl Suspect {
 
     /// If it was worth a look.
     pub fn is_table(&self, room: u64, outlook: Outlook) -> bool {
-        let Outlook { lines, pages, missing_pages, is_written } = outlook;
-        (self.span.len() > room || is_written) && lines <= 4 * pages && 4 * missing_pages > pages
+        (self.span.len() > room || outlook.is_written) && outlook.wastes_pages()
+    }
+}
+
+impl Outlook {
+    /// A list that is walked shows only its next block, and may be about to be freed.
+    pub fn suits_a_reader(self) -> bool {
+        !self.is_written && self.pages >= FEWEST_PAGES && self.wastes_pages()
+    }
+
+    pub fn wastes_pages(self) -> bool {
+        self.lines <= 4 * self.pages && 4 * self.missing_pages > self.pages
     }
 }
 

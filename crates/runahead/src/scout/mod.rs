@@ -1,7 +1,8 @@
 //! Running ahead in compiled code, to list the lines of a table that a thread will use.
 //!
 //! Nothing is unknown here: an absent line reads as zeroes. To a hash table that is an empty slot, so the
-//! run finds each key's first probe. The next run has that line, and finds the second.
+//! run finds each key's first probe. The next run has that line, and finds the second. For tables in which
+//! zero means a full slot, the terrain can give another filler.
 
 mod overlay;
 
@@ -35,6 +36,10 @@ pub trait Terrain {
     fn read(&mut self, from: Addr, into: &mut [u8]) -> bool;
     /// A line of any other page.
     fn line(&mut self, line: Addr, sight: Sight) -> Option<[u8; LINE_SIZE]>;
+    /// Each byte of a line that is not to be had, if its first use is of four bytes.
+    fn filler(&self) -> u8 {
+        0
+    }
     /// It is told how many lines have been listed.
     fn goes_on(&mut self, listed: usize) -> bool;
 }
@@ -75,7 +80,7 @@ impl Scout {
         sandbox.bank().clone_from(cpu.bank());
         sandbox.jump(registers.rip);
         *sandbox.budget() = STRETCH;
-        let mut view = View { overlay, sandbox, terrain, instruction: Addr::NULL };
+        let mut view = View { overlay, sandbox, terrain, instruction: Addr::NULL, len: 0 };
         while view.overlay.listed.len() <= most && view.overlay.has_room() {
             let exit = view.sandbox.run(&mut |at, into| fetch(view.terrain, at, into));
             view.finish_straddle();

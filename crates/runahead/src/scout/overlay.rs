@@ -69,12 +69,15 @@ pub struct View<'a, T> {
     pub sandbox: &'a mut Sandbox,
     pub terrain: &'a mut T,
     pub instruction: Addr,
+    /// Of its access.
+    pub len: u64,
 }
 
 impl<T: Terrain> View<'_, T> {
     /// Serves a miss of compiled code.
     pub fn supply(&mut self, addr: Addr, len: u64, access: Access) {
         let lines = [addr.0, addr.0.wrapping_add(len - 1)].map(|it| Addr(it / LINE * LINE));
+        self.len = len;
         let skew = (addr.0 % LINE) as usize;
         if lines[0] == lines[1] {
             let offset = self.locate(lines[0], access, STRADDLE);
@@ -155,7 +158,9 @@ impl<T: Terrain> View<'_, T> {
             self.read(line, offset, LINE_SIZE);
         } else {
             let bytes = USER_SPACE.contains(line).then(|| self.terrain.line(line, sight));
-            let bytes = bytes.flatten().unwrap_or([0; LINE_SIZE]);
+            let is_flag = self.len == 4 && sight == Sight::Table;
+            let filler = if is_flag { self.terrain.filler() } else { 0 };
+            let bytes = bytes.flatten().unwrap_or([filler; LINE_SIZE]);
             self.sandbox.arena()[offset..][..LINE_SIZE].copy_from_slice(&bytes);
         }
         let listed = (sight == Sight::Table).then_some(self.overlay.listed.len() as u16);
@@ -182,6 +187,7 @@ impl<T: Terrain> View<'_, T> {
         mut each: impl FnMut(usize, &mut u8),
     ) {
         let mut line = 0;
+        self.len = len as u64;
         for nth in 0..len {
             let at = addr.wrapping_add(nth as u64);
             if nth == 0 || at.is_multiple_of(LINE) {

@@ -8,8 +8,11 @@ use crate::live::{DAEMON, signal};
 use crate::policy;
 
 fn scatter(options: &str, arguments: &str) -> Stats {
-    let program =
-        Build::new(repository().join("workloads/scatter.c")).flags(["-lm"]).compile().unwrap();
+    run("workloads/scatter.c", options, arguments)
+}
+
+fn run(source: &str, options: &str, arguments: &str) -> Stats {
+    let program = Build::new(repository().join(source)).flags(["-lm"]).compile().unwrap();
     let options = "--nodes 4 --placement spread".split(' ').chain(options.split(' '));
     let outcome = Run::tessellate(options, program).args(arguments.split(' ')).finish().unwrap();
     assert!(outcome.succeeded(), "{outcome}");
@@ -39,4 +42,11 @@ fn a_job_that_lends_lines_goes_on_without_a_node() {
 fn a_table_that_fits_no_node_is_used_in_lines() {
     let stats = scatter("--memory-per-node 32M", "count 64 8 1 uniform");
     policy::expect(stats.lines_lent > 20 * (stats.line_misses + stats.remote_faults), stats);
+}
+
+#[test]
+fn an_index_in_many_heaps_is_read_in_lines_through_cuts() {
+    let stats =
+        run("workloads/shards.c", "--memory-per-node 24M --checkpoint-every 300ms", "48 8 30000");
+    policy::expect(stats.lines_lent > 10 * stats.line_misses, stats);
 }

@@ -196,7 +196,7 @@ impl Borrowing {
         };
         match mode {
             Lending::Random => rand::random_ratio(7, 8) && !is_here(),
-            _ => self.foresight.wants_line(vcpu, registers, fault.addr),
+            _ => self.foresight.wants_line(vcpu, registers, fault, is_here),
         }
     }
 

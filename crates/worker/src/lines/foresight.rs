@@ -4,15 +4,15 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tessellate_lines::{Bytes, LINE_SIZE, Line, MOST_GUESSES};
-use tessellate_policy::tables::{Gaits, LIFE, Outlook, Reach, Tempo};
+use tessellate_policy::tables::{Filler, Finding, Gaits, LIFE, Outlook, Reach, Tempo};
 use tessellate_runahead::Paged;
 use tessellate_runahead::scout::{Scout, Sight, Terrain};
-use tessellate_sys::{LineTable, Vcpu};
+use tessellate_sys::{LineTable, PageFault, Vcpu};
 use tessellate_types::{Access, Addr, Extent, JobTime, PAGE_SIZE, Page, PageSet, Registers, Span};
 
-use super::tables::{Known, Tables, hull, touched_bytes};
+use super::tables::{ANYWHERE, Known, Tables, hull, touched_bytes};
 use crate::faults::Parts;
 use crate::mailbox::Mailbox;
 use crate::memory::Memory;
@@ -35,8 +35,12 @@ pub struct Foresight {
     tempo: Tempo,
     gaits: Gaits,
     reach: Reach,
+    filler: Filler,
     /// In tables, since the last look.
     misses: usize,
+    /// Half of the lines to be read that the last two looks have both listed. In a table of several levels,
+    /// most lists find the next level before any line is used.
+    pending: usize,
     /// It has lately taken a page of a table.
     on_trial_until: JobTime,
     /// What the last look found, in order.
@@ -45,8 +49,21 @@ pub struct Foresight {
 
 impl Foresight {
     pub fn new(parts: &'static Parts, shared: &'static Tables, mailbox: Rc<Mailbox>) -> Foresight {
-        let (tempo, gaits, reach, misses, on_trial_until, listed) = Default::default();
-        Foresight { parts, shared, mailbox, tempo, gaits, reach, misses, on_trial_until, listed }
+        let (tempo, gaits, reach, filler, misses, pending, on_trial_until, listed) =
+            Default::default();
+        Foresight {
+            parts,
+            shared,
+            mailbox,
+            tempo,
+            gaits,
+            reach,
+            filler,
+            misses,
+            pending,
+            on_trial_until,
+            listed,
+        }
     }
 
     pub fn on_resume(&mut self) {
@@ -72,8 +89,14 @@ impl Foresight {
     }
 
     /// For every miss in memory that could be lent.
-    pub fn wants_line(&mut self, vcpu: &Vcpu, registers: &Registers, addr: Addr) -> bool {
-        let (instruction, now) = (Addr(registers.rip), self.parts.link.now());
+    pub fn wants_line(
+        &mut self,
+        vcpu: &Vcpu,
+        registers: &Registers,
+        fault: PageFault,
+        is_here: impl Fn() -> bool,
+    ) -> bool {
+        let (instruction, addr, now) = (Addr(registers.rip), fault.addr, self.parts.link.now());
         let known = self.shared.known.read();
         // A sample falls short of its table's ends, which its borrowers then push out.
         let has_borrowed = known.borrowers.contains(&instruction);
@@ -83,7 +106,12 @@ impl Foresight {
         };
         let table = known.living(now).find(|it| is_near(it.0));
         let gait = self.gaits.on_miss(instruction, addr, table.map(|it| it.0));
-        let is_scattered = gait.is_scattered(has_borrowed) && !self.parts.directory.is_here();
+        let is_reader = known.readers.contains(&instruction) && known.has_readers(now);
+        let is_scattered =
+            gait.is_scattered(has_borrowed || is_reader) && !self.parts.directory.is_here();
+        if is_reader && is_scattered {
+            known.last_read.store(now.0, Relaxed);
+        }
         let table = table.inspect(|it| _ = is_scattered.then(|| it.1.store(now.0, Relaxed)));
         let table = table.map(|it| it.0);
         drop(known);
@@ -94,9 +122,17 @@ impl Foresight {
                 self.shared.review(self.parts, instruction, span, now)
             }
             Some(span) => self.shared.add(self.parts, instruction, hull(span, addr.page().span())),
+            None if is_reader && is_here() => return false,
+            None if is_reader => {
+                if let Some(mut readers) = self.shared.readers.try_lock() {
+                    readers.on_reader(instruction, addr.page().extent());
+                }
+                self.shared.review(self.parts, instruction, ANYWHERE, now)
+            }
             None if gait.has_leapt && is_frequent && !self.shared.is_banned(instruction, now) => {
                 let link = self.parts.link;
-                let Some(span) = self.find_table(vcpu, registers, addr, last_wait) else {
+                let found = self.find_table(vcpu, registers, addr, last_wait);
+                let Some(span) = found.or_else(|| self.find_reader(vcpu, registers, fault)) else {
                     return false;
                 };
                 link.all().for_each(|to| {
@@ -141,27 +177,86 @@ impl Foresight {
         let has_table = self.shared.known.read().living(now).next().is_some();
         suspect.is_worth_a_look(room, has_table).then_some(())?;
 
-        self.look_in(suspect.span, vcpu, registers);
+        let outlook = self.outlook(suspect.span, suspect.span.len() > room, vcpu, registers);
+        self.vote(instruction, suspect.is_table(room, outlook)).then_some(suspect.span)
+    }
+
+    fn find_reader(
+        &mut self,
+        vcpu: &Vcpu,
+        registers: &Registers,
+        fault: PageFault,
+    ) -> Option<Span> {
+        let (Parts { link, memory, stats, .. }, page) = (self.parts, fault.addr.page());
+        (fault.access == Access::Read && stats.evicted_pages.get() > 0).then_some(())?;
+        let (instruction, extent, now) = (Addr(registers.rip), page.extent(), link.now());
+        let has_readers = self.shared.known.read().has_readers(now);
+        let was_evicted = memory.shard(extent).policy.extents.evicted(extent).contains(page.slot());
+        // A node that owns nearly all that it holds is about to give some away.
+        let marks = memory.frames.marks;
+        let room =
+            || PAGE_SIZE * marks.low().saturating_sub(memory.dirty_frames()).max(marks.budget / 4);
+        let mut readers = self.shared.readers.try_lock()?;
+        if !has_readers {
+            readers.forget_table();
+        }
+        if readers.on_leap(instruction, extent, was_evicted, room, now)? == Finding::Kin {
+            return Some(ANYWHERE);
+        }
+        drop(readers);
+        let outlook = self.outlook(ANYWHERE, true, vcpu, registers);
+        // Each instruction has one tally of votes, so this one gets another name.
+        self.vote(instruction.in_parts(), outlook.suits_a_reader()).then_some(ANYWHERE)
+    }
+
+    fn vote(&self, instruction: Addr, is_table: bool) -> bool {
+        self.shared.finder.lock().vote(instruction, is_table)
+    }
+
+    /// A look that stays in a few pages may have been misled by its filler.
+    fn outlook(
+        &mut self,
+        span: Span,
+        is_too_large: bool,
+        vcpu: &Vcpu,
+        registers: &Registers,
+    ) -> Outlook {
+        let first = self.outlook_as_filled(span, is_too_large, vcpu, registers);
+        if first.wastes_pages() || !is_too_large {
+            return first;
+        }
+        self.filler.try_other();
+        let second = self.outlook_as_filled(span, is_too_large, vcpu, registers);
+        if !second.wastes_pages() {
+            self.filler.try_other();
+        }
+        second
+    }
+
+    fn outlook_as_filled(
+        &mut self,
+        span: Span,
+        is_too_large: bool,
+        vcpu: &Vcpu,
+        registers: &Registers,
+    ) -> Outlook {
+        let (memory, now) = (self.parts.memory, self.parts.link.now());
+        self.look_in(span, vcpu, registers);
         let lines = std::mem::take(&mut self.listed);
         let pages = FxHashMap::from_iter(lines.iter().map(|&(line, access)| (line.page(), access)));
         let is_missing = |&(page, &access): &(&Page, &Access)| {
             let (shard, extent) = (memory.shard(page.extent()), page.extent());
             !shard.holdings(extent).meeting(access.into()).contains(page.slot())
-                || access == Access::Write
-                    && suspect.span.len() > room
+                || (access == Access::Write || span == ANYWHERE)
+                    && is_too_large
                     && shard.policy.extents.heat(extent).was_foreseen(page.slot(), now)
         };
-        let outlook = Outlook {
+        Outlook {
             lines: lines.len(),
             pages: pages.len(),
             missing_pages: pages.iter().filter(is_missing).count(),
             is_written: lines.iter().any(|it| it.1 == Access::Write),
-        };
-        self.shared
-            .finder
-            .lock()
-            .vote(instruction, suspect.is_table(room, outlook))
-            .then_some(suspect.span)
+        }
     }
 
     /// Makes a new list, for the miss that last wanted a line. `held` has the lines of the last.
@@ -171,16 +266,23 @@ impl Foresight {
         drop(lines);
         let missed = std::mem::take(&mut self.misses).min(self.listed.len()).saturating_sub(1);
         if !self.listed.is_empty() {
+            self.filler.on_list(used);
             self.shared.trial.lines.add(used as u32);
             self.shared.trial.on_wait(self.listed.len().min(1 + used + missed));
         }
-        let (most, gait) = (self.reach.next(used, missed, MOST_GUESSES), *self.gaits.latest());
+        let (most, gait) = (
+            self.reach.next(used + std::mem::take(&mut self.pending), missed, MOST_GUESSES),
+            *self.gaits.latest(),
+        );
         if let Some(access) = gait.access.filter(|_| most == 1) {
             self.listed.clear();
             return self.listed.push((Line::of(gait.last), access));
         }
         let known = self.shared.known.read().clone();
+        let is_load = |it: &&(Line, Access)| it.1 == Access::Read;
+        let before = FxHashSet::from_iter(self.listed.iter().filter(is_load).map(|it| it.0));
         self.scout(vcpu, registers, &known, Source::Lines(held), most);
+        self.pending = self.listed.iter().skip(1).filter(|it| before.contains(&it.0)).count() / 2;
         self.gaits.latest().access = self.listed.first().map(|it| it.1);
     }
 
@@ -204,6 +306,7 @@ impl Foresight {
             mailbox: &self.mailbox,
             known,
             source,
+            filler: self.filler.byte(),
             has_missed: false,
             readable: FxHashMap::default(),
             patience: most.min(MOST_PATIENCE),
@@ -229,6 +332,7 @@ struct Ground<'a> {
     mailbox: &'a Mailbox,
     known: &'a Known,
     source: Source<'a>,
+    filler: u8,
     has_missed: bool,
     readable: FxHashMap<Extent, PageSet>,
     patience: usize,
@@ -240,7 +344,10 @@ struct Ground<'a> {
 impl Ground<'_> {
     fn is_readable(&mut self, page: Page) -> bool {
         let (mut memory, extent) = (self.memory, page.extent());
-        let pages = self.readable.entry(extent).or_insert_with(|| memory.present(extent).readable);
+        let pages = self.readable.entry(extent).or_insert_with(|| {
+            let lent = memory.shard(extent).protocol.lent(extent);
+            memory.present(extent).readable - lent
+        });
         pages.contains(page.slot()) && !self.memory.window.split().contains(page)
     }
 }
@@ -248,11 +355,14 @@ impl Ground<'_> {
 impl Terrain for Ground<'_> {
     fn sight(&mut self, instruction: Addr, page: Page) -> Sight {
         let is_in_table = self.known.tables.iter().any(|it| it.0.contains(page.addr()));
+        let is_reader = self.known.readers.contains(&instruction);
         match () {
             () if self.has_missed => Sight::Absent,
+            // Only a survey counts the lines of pages that are here.
+            () if is_reader && !matches!(self.source, Source::Lines(_)) => Sight::Table,
             () if is_in_table && self.known.borrowers.contains(&instruction) => Sight::Table,
             () if self.is_readable(page) => Sight::Readable,
-            () if is_in_table => Sight::Table,
+            () if is_in_table || is_reader => Sight::Table,
             () => Sight::Absent,
         }
     }
@@ -269,12 +379,17 @@ impl Terrain for Ground<'_> {
             _ => self.memory.window.split().contains(line.page()),
         };
         self.has_missed = !may_be_here && matches!(self.source, Source::PagesUntilMiss);
+        may_be_here.then_some(())?;
         let mut bytes = [0; LINE_SIZE as usize];
         // Of a split page, the node may have only some words.
-        for (nth, word) in (0..).zip(bytes.chunks_mut(8)).filter(|_| may_be_here) {
+        for (nth, word) in (0..).zip(bytes.chunks_mut(8)) {
             self.read(line + 8 * nth, word);
         }
         Some(bytes)
+    }
+
+    fn filler(&self) -> u8 {
+        self.filler
     }
 
     fn goes_on(&mut self, listed: usize) -> bool {

@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessellate_policy::tables::{Finder, LIFE, Report, Suspect, Verdict};
+use tessellate_policy::tables::{Finder, LIFE, Readers, Report, Suspect, Verdict};
 use tessellate_runahead::scout::Scout;
 use tessellate_sys::per_core::PerCore;
-use tessellate_types::{Addr, Extent, JobTime, PAGE_SIZE, Span};
+use tessellate_types::{Addr, Extent, JobTime, PAGE_SIZE, Span, USER_SPACE};
 
 use super::trial::{JUDGE, Trial};
 use crate::faults::Parts;
@@ -18,6 +18,8 @@ use crate::messages::{LinesMessage, Peer, SHARDS};
 
 /// A mapping this large is a reservation, in which threads' heaps lie far apart.
 const SPARSE_BYTES: u64 = 1 << 40;
+/// In place of a table's area, this says that the instruction is one of the [`Readers`].
+pub const ANYWHERE: Span = USER_SPACE;
 /// A ban holds for other instructions too, but for one part in so many of its time.
 const GENERAL_BAN: u32 = 8;
 
@@ -26,6 +28,7 @@ const GENERAL_BAN: u32 = 8;
 pub struct Tables {
     pub known: RwLock<Arc<Known>>,
     pub finder: Mutex<Finder>,
+    pub readers: Mutex<Readers>,
     pub scouts: PerCore<Mutex<Option<Scout>>>,
     pub trial: Trial,
     /// Until when no instruction may find a table, and until when each of these may not.
@@ -39,6 +42,9 @@ pub struct Known {
     /// Each with the time at which it was last borrowed from.
     pub tables: Vec<(Span, Arc<AtomicU64>)>,
     pub borrowers: FxHashSet<Addr>,
+    pub readers: FxHashSet<Addr>,
+    /// When any of them last missed.
+    pub last_read: Arc<AtomicU64>,
 }
 
 impl Known {
@@ -46,12 +52,30 @@ impl Known {
         self.tables.iter().filter(move |it| now <= JobTime(it.1.load(Relaxed)) + LIFE)
     }
 
+    pub fn has_readers(&self, now: JobTime) -> bool {
+        !self.readers.is_empty() && now <= JobTime(self.last_read.load(Relaxed)) + LIFE
+    }
+
+    pub fn has_any(&self, now: JobTime) -> bool {
+        self.has_readers(now) || self.living(now).next().is_some()
+    }
+
     /// Tables that overlap become one.
     pub fn with(&self, instruction: Addr, span: Span, now: JobTime) -> Known {
+        let mut known = self.clone();
+        if !self.has_readers(now) {
+            known.readers.clear();
+        }
+        if span == ANYWHERE {
+            known.readers.insert(instruction);
+            known.last_read.store(now.0, Relaxed);
+            return known;
+        }
         let (met, mut tables): (Vec<_>, _) =
             self.living(now).cloned().partition(|it| it.0.overlaps(span));
         tables.push((met.iter().map(|it| it.0).fold(span, hull), Arc::new(now.0.into())));
-        Known { tables, borrowers: self.borrowers.iter().copied().chain([instruction]).collect() }
+        known.borrowers.insert(instruction);
+        Known { tables, ..known }
     }
 }
 
@@ -69,7 +93,7 @@ pub fn touched_bytes(Parts { link, memory, .. }: &Parts, area: Span) -> u64 {
 impl Tables {
     pub fn add(&self, parts: &Parts, instruction: Addr, span: Span) {
         let (mut known, now) = (self.known.write(), parts.link.now());
-        if known.living(now).next().is_none() {
+        if !known.has_any(now) {
             if now < self.bans.read().0 {
                 return;
             }
@@ -83,8 +107,8 @@ impl Tables {
             let (mut known, mut bans, now) =
                 (self.known.write(), self.bans.write(), parts.link.now());
             bans.0 = now + length / GENERAL_BAN;
-            bans.1
-                .extend(std::mem::take(&mut *known).borrowers.iter().map(|&it| (it, now + length)));
+            let known = std::mem::take(&mut *known);
+            bans.1.extend(known.borrowers.union(&known.readers).map(|&it| (it, now + length)));
         }
         self.trial.begin(parts, verdict == Verdict::Lines);
     }
@@ -116,15 +140,19 @@ impl Tables {
     pub fn review(&self, parts: &Parts, instruction: Addr, table: Span, now: JobTime) {
         let Parts { link, memory, .. } = parts;
         let Some(tally) = self.trial.take(parts, now) else { return };
-        let tables = Vec::from_iter(self.known.read().living(now).map(|it| it.0));
+        let known = self.known.read().clone();
+        let (tables, has_readers) =
+            (Vec::from_iter(known.living(now).map(|it| it.0)), known.has_readers(now));
         let bytes: u64 =
             tables.iter().filter(|it| self.trusts_size(parts, **it)).map(|it| it.len()).sum();
         let has_borrowed = self.trial.lends();
         if has_borrowed {
-            *memory.kept.tables.write() = (tables, now + LIFE / 2);
+            *memory.kept.tables.write() =
+                (tables, known.readers.iter().copied().collect(), now + LIFE / 2);
         }
-        let could_copy = bytes == 0
-            || memory.frames.reserved() + bytes / PAGE_SIZE < memory.frames.marks.tight();
+        let could_copy = !has_readers
+            && (bytes == 0
+                || memory.frames.reserved() + bytes / PAGE_SIZE < memory.frames.marks.tight());
         let tell = |to, message| link.tell(to, Peer::Lines(message));
         // In case its threads have been held up for so long that it has forgotten.
         let reminded = link.all().choose(&mut rand::rng()).expect("there is this node");

@@ -118,7 +118,8 @@ impl Runahead<'_> {
         let here = shard.holdings(extent).meeting(access.into()) | shard.protocol.asked(extent);
         let mut pages = pages - here - hot;
         let Some(page) = pages.slots().next().map(|slot| extent.page(slot)) else { return false };
-        if !is_stream && self.memory.kept.is_in_table(page, now) {
+        let kept = &self.memory.kept;
+        if kept.is_reader(instruction, now) || !is_stream && kept.is_in_table(page, now) {
             return false;
         }
         let visit = shard.foresee(page, access, now);
