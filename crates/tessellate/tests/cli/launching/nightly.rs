@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -22,10 +24,19 @@ fn desk() -> Desk {
     desk
 }
 
+/// One wait may take in a whole night of several runs, and the rounds of Slurm's scheduler.
+#[track_caller]
+fn await_that(what: &str, is_so: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < Duration::from_secs(300), "waited five minutes for {what}");
+        sleep(Duration::from_millis(50));
+    }
+}
+
 #[track_caller]
 fn await_text(desk: &Desk, name: &str, text: &str, count: usize) {
-    let has = || desk.read(name).matches(text).count() >= count;
-    eventually(&format!("{text} in {name}"), || has().then_some(()));
+    await_that(&format!("{text} in {name}"), || desk.read(name).matches(text).count() >= count);
 }
 
 fn ask(desk: &Desk, words: &[&str]) -> String {
@@ -169,7 +180,7 @@ impl Nights {
     }
 
     fn await_morning(&self) {
-        eventually("an empty queue", || self.slurm.ask("squeue -h").is_empty().then_some(()));
+        await_that("an empty queue", || self.slurm.ask("squeue -h").is_empty());
     }
 
     /// Its status, once it has a checkpoint.
