@@ -63,6 +63,10 @@ and each test stalled a whole cohort for a round trip. Tests that keep being pas
 
 Two more changes gained nothing that we could tell by themselves, and were left out: fetching the rest of a split array that running ahead walks through (7.7 s), and letting a distrusted guess's test last 4 s (6.0 s).
 
+**The first round was the slowest by far.** The array of runs had been split while all threads filled it, and running ahead cannot follow pointers through absent parts. So each run cost three or four misses in turn,
+until the page's term ended. A thread that waits for parts in order, and for a shuffle's pages in between, now has the page joined. On six nodes 12 ms apart, on a busy host, `shuffle 192 1024 384 700 384`
+took 2.9 to 3.5 s in five runs, against 4.1 and 5.4. Other work landed between those builds. Telling all nodes to keep the page whole gave 2.9 to 3.3, and was left out.
+
 ## What is left
 
 - **None of this has run on separate machines.** The switch has no stolen time, and its price for a packet is inferred from one figure. A trace there now shows the queues by peer.

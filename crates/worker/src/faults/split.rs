@@ -147,7 +147,12 @@ pub fn pin_parts(
         let is_sweep = !ahead.is_some_and(|it| it.stride.is_interleaved)
             && faults.sweep.on_wait(span.start, pins.waited, memory.now())
             && (accesses[1] == Access::Write || has_many_readers(faults, page));
-        if faults.has_lull() || is_sweep {
+        let was_last_swept = || {
+            let last = Page(page.0.saturating_sub(1));
+            memory.shard(last.extent()).policy.splitting.was_swept(last, memory.now())
+        };
+        let is_followed = faults.sweep.is_followed(span.start, accesses[1], was_last_swept);
+        if faults.has_lull() || is_sweep || is_followed {
             splitter.on_swept(page);
         }
     }
