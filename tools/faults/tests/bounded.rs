@@ -65,6 +65,15 @@ fn the_stand_in_gives_its_native_answer_though_nodes_die() {
     passes(&format!("{PLAIN} --workloads standin --trials 1 {faults}"));
 }
 
+/// The ledger has a timer, so only the stand-in is dealt thread ids.
+#[test]
+fn so_it_does_when_gathered_or_restless() {
+    let faults = "--faults-per-trial 2 --kinds kill-worker,stop";
+    passes(&format!(
+        "--placements auto,restless --trees flat --workloads standin --trials 2 {faults}"
+    ));
+}
+
 #[test]
 fn state_of_every_kind_and_sqlite_survive() {
     if lacks(&["python3"]) {
