@@ -91,6 +91,8 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [brief threads](one-node/brief-threads.md): what a team of 1,024 for each batch costs, natively and here
 - [code-as-linked](one-node/code-as-linked.md): why the loader no longer rewrites any code, and what split pages needed to make up for it
 - [lending-files](one-node/lending-files.md): reading ahead and writing behind, without losing the shared offset
+- [gathered](one-node/gathered.md): reads in place and loose threads, and what each change to a gathered job gains
+- [dealt-thread-ids](one-node/dealt-thread-ids.md): making and ending threads without waiting for the origin
 - [reading-input-directly](one-node/reading-input-directly.md): knowing that a node sees the same file as the launcher
 
 ## Speed on several

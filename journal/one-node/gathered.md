@@ -62,3 +62,5 @@ The false verdict had one cause. A kick that came while a thread was queued was 
 - **The kernel filling fresh memory.** A prototype gained up to 18% for hifiasm, and 4% for minimap2's index. But the budget, the evictor, checkpoints and copying ahead all trust the pager to know each page.
 - **Writes by the node itself,** and **untrapped futexes.** A wake that finds nobody takes 2.2 µs, against 0.15.
 - **Shasta with its arrays in mapped files** still crawls. On 3 MB of reads it maps a file shared 1,560 times, 1,395 of them at 256 KiB or less, where each access is a call.
+  By our reading, quicker copying would not be enough: each `open` and `ftruncate` saves every touched page of every copy. It needs to know which pages have been stored to since the last save.
+- **One testing option that enters and leaves a mode.** No single mode was built. Deals and loose threads are on from the start of every gathered job, so `--placement restless`, `--migrate-every` and checkpoints end them at random.

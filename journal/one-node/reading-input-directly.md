@@ -49,7 +49,7 @@ The first gain is small because the launcher compresses what it sends, and becau
 
 ## What is left
 
-Mapped files, and a lent file's pieces, still come from the launcher. So a program whose threads each read a file of their own in small pieces gains nothing.
+Large reads in order are now [lent in place](gathered.md#reads-in-place). Mapped files, and the pieces that are read ahead, still come from the launcher. So a program whose threads each read a file of their own in small pieces gains nothing.
 
 The 75 s that the 240 GB run spent loading were not the link's fault, and those machines share no file system. The threads were kept on one node, because
 the stand-in takes two global locks for each piece of 900 KB.
