@@ -52,7 +52,7 @@ pub fn collected_bytes(node_pages: usize) -> usize {
 
 /// How much of other heaps' memory may wait in one tray of a node's relay. Natively there are no nodes.
 pub fn relayed_bytes(node_pages: usize) -> usize {
-    (if node_pages == 0 { pages() } else { node_pages }) / 128 * PAGE
+    ((if node_pages == 0 { pages() } else { node_pages }) / 128 * PAGE).max(MOST_WAITING_BYTES)
 }
 
 pub const MOST_WAITING_BYTES: usize = 8 << 20;

@@ -147,7 +147,7 @@ impl Outbox {
         }
         let Situation { node, node_pages, .. } = thread::situation();
         let most = limits::relayed_bytes(node_pages) / (tier.largest() >> batch.halvings);
-        Tray::relay(node, tier, |tray| tray.add(blocks, most, send));
+        Tray::relay(node, tier, |tray| tray.add(blocks, most, node, send));
     }
 }
 
@@ -174,12 +174,17 @@ impl Tray {
     }
 
     /// It always keeps room for one more batch.
-    fn add(&self, blocks: &[usize], most: usize, send: Send) {
+    fn add(&self, blocks: &[usize], most: usize, node: usize, send: Send) {
         let (all, mut len) = (&mut *self.blocks.borrow_mut(), self.len.get());
         all[len..][..blocks.len()].copy_from_slice(blocks);
         len += blocks.len();
         if len >= most.min(RELAYED - BATCH[0]) {
-            all[..len].sort_unstable_by_key(|&block| label(block).owner);
+            // Nodes that began with the same owners would keep taking those inboxes from each other.
+            let heaps = usize::from(HeapId::next().0);
+            let first = (usize::from((node as u16).reverse_bits()) * heaps) >> u16::BITS;
+            all[..len].sort_unstable_by_key(|&block| {
+                usize::from(label(block).owner.0).wrapping_sub(first)
+            });
             send(&all[..core::mem::take(&mut len)]);
         }
         self.len.set(len);

@@ -14,10 +14,10 @@ use crate::prefetch::PAGE_WORDS;
 /// A block is first touched no further than this from where it is pointed to.
 const MOST_SKEW: u64 = 2048;
 /// In misses. An excerpt takes more messages than a page, and the page might have been used again.
-const PRICE: i64 = 3;
+const PRICE: i64 = 2;
 const MOST_CREDIT: i64 = 96;
 /// Misses that are let pass after a search has failed, and after a list has not paid.
-const LONGEST_PAUSES: [u32; 2] = [64, 16384];
+const LONGEST_PAUSES: [u32; 2] = [64, 256];
 const LEAST_BYTES: u64 = 16 << 10;
 /// An excerpt keeps its pages from changing, and others from being lent.
 const LONGEST_USE: Duration = Duration::from_millis(100);

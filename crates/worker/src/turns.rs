@@ -22,11 +22,12 @@ use tessellate_protocol::mapping::Asker;
 use tessellate_sys::{Cause, PageFault};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, NodeId, PAGE_SIZE, Page, Registers};
-use tessellate_wire::Binning;
+use tessellate_wire::{Binning, Placement};
 
 use crate::faults::{Faults, Miss, Parts, take_pages};
 use crate::mailbox::{Mailbox, Mailboxes, Patience};
 use crate::messages::{Peer, PeerReply, TurnMessage};
+use crate::placement::Placer;
 
 const QUEUE_KEEPER: NodeId = NodeId(0);
 /// A load that leads to a lock is of a field that lies at most so far into the mutex.
@@ -36,6 +37,7 @@ const LINE: usize = 64;
 pub struct Turns {
     parts: Parts,
     mailboxes: &'static Mailboxes,
+    placer: &'static Placer,
     /// No other lock is taken while either of these is held.
     state: Mutex<State>,
     queue: Mutex<Queue<Asker>>,
@@ -59,10 +61,10 @@ struct State {
 struct Watch(BTreeMap<Page, ([u8; PAGE_SIZE as usize], u64)>);
 
 impl Turns {
-    pub fn new(parts: Parts, mailboxes: &'static Mailboxes) -> Turns {
+    pub fn new(parts: Parts, mailboxes: &'static Mailboxes, placer: &'static Placer) -> Turns {
         let (state, queue, is_on, is_wanted, fetching, threads) = Default::default();
         let usher = Once::new();
-        Turns { parts, mailboxes, state, queue, is_on, is_wanted, usher, fetching, threads }
+        Turns { parts, mailboxes, placer, state, queue, is_on, is_wanted, usher, fetching, threads }
     }
 
     pub fn on_message(&'static self, message: TurnMessage) {
@@ -270,7 +272,9 @@ impl Taker {
         let (turns, link) = (self.turns, self.turns.parts.link);
         let now = link.now();
         let Some(sample) = self.pace.on_miss(lock, cpu, now) else { return };
-        let threads = turns.threads.load(Relaxed) * u32::from(link.plan.nodes);
+        let is_placed = link.plan.placement != Placement::Spread;
+        let nodes = if is_placed { turns.placer.width().max(2) } else { link.plan.nodes };
+        let threads = turns.threads.load(Relaxed) * u32::from(nodes);
         let crowd = Crowd { threads, cores: link.plan.capacities[link.id.index()].cores.max(1) };
         if !turns.is_on.load(Relaxed) && turns.state.lock().evidence.on_miss(sample, crowd, now) {
             let news = turns.state.lock().evidence.news();

@@ -23,8 +23,8 @@ use crate::visits::approaches_lock;
 
 /// How far dense misses must outnumber the others.
 const ENOUGH: u32 = 32;
-/// What the way into the runtime and back adds to a thread's work.
-const TRAP: Duration = Duration::from_micros(10);
+/// Traps, other faults and cold caches make the work between two misses seem up to so many times what it is.
+const INFLATION: f64 = 6.0;
 /// Fewer locks are better visited.
 const LEAST_LOCKS: usize = 12;
 /// They are all sent at each turn.
@@ -34,11 +34,12 @@ const NEAR_PAGES: u64 = 16;
 const SHORTEST_RECORD: u64 = 8;
 /// Evidence, and turns that nobody has asked for, end after this.
 pub const MEMORY: Duration = Duration::from_secs(1);
+/// The first rests are short, since misses may be a hundred times as slow as the turns that would have followed.
 const BACKOFF: Backoff = Backoff {
-    per_loss: 10,
-    least: Duration::from_millis(100),
-    growth: 2,
-    most: Duration::from_secs(30),
+    per_loss: 2,
+    least: Duration::ZERO,
+    growth: 3,
+    most: Duration::from_secs(60),
     memory: Duration::from_secs(2),
 };
 
@@ -148,7 +149,7 @@ impl Evidence {
             let rate = best.max(f64::from(crowd.threads) / self.usual_time.as_secs_f64());
             self.misses = Misses { rate, has_settled: now.since(self.first) > MEMORY };
         }
-        let cores_needed = worked.saturating_sub(TRAP).as_secs_f64() * self.misses.rate;
+        let cores_needed = worked.as_secs_f64() / INFLATION * self.misses.rate;
         if !is_in_set || cores_needed >= f64::from(crowd.cores) {
             self.level = self.level.saturating_sub(1);
             return false;
@@ -212,7 +213,9 @@ impl Evidence {
 
     pub fn on_end(&mut self, loss: Duration, now: JobTime) {
         self.forget();
-        self.rest.begin(BACKOFF, loss, now);
+        if !loss.is_zero() {
+            self.rest.begin(BACKOFF, loss, now);
+        }
     }
 
     fn forget(&mut self) {

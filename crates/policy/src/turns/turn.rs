@@ -41,6 +41,7 @@ pub struct Turn {
     began: JobTime,
     looked_at: JobTime,
     changed_at: JobTime,
+    missed_at: JobTime,
     misses: Misses,
     fetched: Duration,
     term: Option<Duration>,
@@ -56,6 +57,7 @@ impl Turn {
             began: now,
             looked_at: now,
             changed_at: now,
+            missed_at: now,
             misses,
             fetched,
             term,
@@ -78,7 +80,7 @@ impl Turn {
         if changes < by_misses {
             self.slow_time += gap;
         }
-        if look.changed_lines > 0 || look.is_fetching || look.has_missed {
+        if look.changed_lines > 0 || look.is_fetching {
             self.changed_at = now;
         }
         if self.term.is_none() && !look.is_fetching {
@@ -86,7 +88,10 @@ impl Turn {
             self.term = Some((TERM.0 * age).clamp(TERM.1[0], TERM.1[1]));
         }
         let term = self.term.unwrap_or(TERM.1[1]);
-        let is_idle = now.since(self.changed_at) > 2 * self.fetched.min(term / TERM.0) + 2 * POLL;
+        self.missed_at = if look.has_missed { now } else { self.missed_at };
+        let patience = 2 * self.fetched.min(term / TERM.0) + 2 * POLL;
+        let is_idle = now.since(self.changed_at.max(self.missed_at)) > patience
+            || now.since(self.changed_at) > term / 2;
         let is_warming_up = self.term.is_none()
             || 4 * self.slow_time > age && (look.has_missed || changes >= by_misses);
         let is_over = is_idle || age >= term && (!is_warming_up || age >= LONGEST_TERMS * term);
@@ -108,6 +113,8 @@ pub struct Queue<A> {
     losses: u32,
     lost: Duration,
     narrow: Duration,
+    /// After several, the losses are only those of a phase's last threads, and the next phase may be as dense.
+    paid: u32,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -120,8 +127,8 @@ pub enum Next<A> {
 
 impl<A> Default for Queue<A> {
     fn default() -> Queue<A> {
-        let (waiting, is_taken, losses, lost, narrow) = Default::default();
-        Queue { waiting, is_taken, losses, lost, narrow }
+        let (waiting, is_taken, losses, lost, narrow, paid) = Default::default();
+        Queue { waiting, is_taken, losses, lost, narrow, paid }
     }
 }
 
@@ -133,6 +140,7 @@ impl<A> Queue<A> {
 
     pub fn on_done(&mut self, verdict: Verdict) -> Next<A> {
         self.is_taken = false;
+        self.paid = self.paid.saturating_add((verdict == Verdict::Paid).into());
         (self.losses, self.lost, self.narrow) = match verdict {
             Verdict::Paid => Default::default(),
             Verdict::Narrow(time) => (0, Duration::ZERO, self.narrow + time),
@@ -141,7 +149,8 @@ impl<A> Queue<A> {
         if self.losses < LOSSES && self.narrow < MEMORY {
             return self.next();
         }
-        let Queue { waiting, lost, narrow, .. } = std::mem::take(self);
+        let Queue { waiting, lost, narrow, paid, .. } = std::mem::take(self);
+        let lost = if paid >= LOSSES { Duration::ZERO } else { lost };
         Next::End(lost.max(2 * narrow / BACKOFF.per_loss), waiting.into())
     }
 

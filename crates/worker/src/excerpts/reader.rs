@@ -103,7 +103,7 @@ impl Reader {
         self.end_loan(true);
         self.tried = Some(page);
         if self.all.beginnings.lock().is_repeat(first) {
-            (0..8).for_each(|_| self.lists.on_used(Usage::default()));
+            (0..16).for_each(|_| self.lists.on_used(Usage::default()));
             return Ok(false);
         }
         let threads = u64::from(self.all.threads.load(Relaxed));

@@ -107,6 +107,11 @@ impl Placer {
         }
     }
 
+    /// How many nodes the threads belong on.
+    pub fn width(&self) -> u16 {
+        self.width.load(SeqCst)
+    }
+
     pub fn is_spread(&self) -> bool {
         self.width.load(SeqCst) > 1
     }
