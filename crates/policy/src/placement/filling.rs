@@ -27,7 +27,7 @@ pub struct Filling {
     /// When the crowd came, or the spell began.
     bytes_before: f64,
     seconds: f64,
-    /// What the earlier phases had made, when the latest was first seen. A pool loads its input too.
+    /// The heap when its threads were last mostly in calls, or began a new phase. A pool loads its input too.
     pub input: f64,
     /// Since the heap last grew.
     idle: f64,
@@ -54,6 +54,9 @@ impl Filling {
         self.seconds += now.seconds;
         self.idle = if now.all.is_growing { 0.0 } else { self.idle + now.seconds };
         let rate = grown / self.seconds;
+        if 2 * now.all.calling > now.all.movable {
+            self.input = bytes;
+        }
         self.state = match self.state {
             State::Watching if scouts_for(now.all.busy, nodes).is_none() => State::Watching,
             State::Watching
@@ -105,6 +108,19 @@ mod tests {
     #[test]
     fn one_that_began_with_its_input_stays_until_it_has_made_half_a_node() {
         assert_eq!([12, 16].map(|seconds| spread_for(1024, 1.0, &vec![1.0; seconds])), [0, 9]);
+    }
+
+    #[test]
+    fn what_a_crowd_has_loaded_is_its_input_too() {
+        let nodes = [Capacity { cores: 8, memory_bytes: 30_000_000_000 }; 32];
+        let (mut filling, mut now) = (Filling::default(), Reading::default());
+        (now.seconds, now.all.busy, now.all.movable, now.all.is_growing) = (1.0, 1024, 1024, true);
+        let leaves = |&second: &u64| {
+            now.all.calling = if second == 1 { 900 } else { 0 };
+            now.all.owned_bytes = second * 1_000_000_000;
+            filling.on_tick(&now, &nodes, 0.0)
+        };
+        assert_eq!((1..30).find(leaves), Some(16));
     }
 
     #[test]
