@@ -1,7 +1,6 @@
 //! The system calls that a visitor can make. They take effect only when it commits.
 
 use tessellate_interpreter::Refused;
-use tessellate_policy::contention::CONTENDED;
 use tessellate_types::{Access, Addr, Registers, Span};
 
 use crate::bytes::Bytes;
@@ -37,11 +36,21 @@ impl Calls {
     ) -> Result<Option<u64>, Obstacle> {
         let &Registers { rax, rdi, rsi, rdx, r10: timeout, .. } = registers;
         let (word, is_inside) = (Addr(rdi), bytes.locks.is_inside);
-        let awaits_mutex =
-            bytes.locks.last == Some(word) && (rdx as u32, timeout) == (CONTENDED, 0);
-        match (rax as i64, rsi as i32 & !libc::FUTEX_PRIVATE_FLAG) {
+        let awaits_mutex = bytes.locks.lost == Some(word) && rdx as u32 != 0 && timeout == 0;
+        let (call, operation) = (rax as i64, rsi as i32 & libc::FUTEX_CMD_MASK);
+        let waits = match call {
+            libc::SYS_futex => matches!(operation, libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET),
+            _ => [libc::SYS_sched_yield, libc::SYS_nanosleep, libc::SYS_clock_nanosleep]
+                .contains(&call),
+        };
+        if waits {
+            bytes.locks.on_wait();
+        }
+        match (call, rsi as i32 & !libc::FUTEX_PRIVATE_FLAG) {
             (libc::SYS_futex, libc::FUTEX_WAKE) => self.wake(word, rdx as i32, bytes).map(Some),
-            (libc::SYS_futex, _) if awaits_mutex && !self.may_sleep => Err(Obstacle::Locked(word)),
+            (libc::SYS_futex, _) if waits && awaits_mutex && !self.may_sleep => {
+                Err(Obstacle::Locked(word))
+            }
             (libc::SYS_futex, _) => Ok(None),
             (libc::SYS_write, _) if is_inside => {
                 self.write(rdi as i32, &[[rsi, rdx]], bytes).map(Some)

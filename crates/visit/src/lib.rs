@@ -21,12 +21,14 @@ mod footprint;
 mod lent;
 mod locks;
 mod patch;
+mod rehearsal;
 mod replay;
 mod run;
 mod sweep;
 mod text;
 
 pub use patch::{LINE, Patch};
+pub use rehearsal::{Lock, Rehearser, Script, Stage};
 pub use run::Runner;
 use serde::{Deserialize, Serialize};
 pub use sweep::Sweep;

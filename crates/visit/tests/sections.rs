@@ -72,7 +72,7 @@ fn host() -> OnePage {
 }
 
 /// It lends these `lines` of its own page.
-fn visit(host: &mut OnePage, lines: u64, may_be_long: bool) -> Result<Commit, Obstacle> {
+fn visitor(lines: u64, may_be_long: bool) -> (Visitor, Terms) {
     let (rip, rbx, rsi, rax) = (CODE.0, LOCK.0, OWN.0, libc::SYS_write as u64);
     let visitor = Visitor {
         registers: Registers { rip, rbx, rsi, rax, rdx: 1, ..Registers::default() },
@@ -89,6 +89,11 @@ fn visit(host: &mut OnePage, lines: u64, may_be_long: bool) -> Result<Commit, Ob
         may_be_long,
         sweep,
     };
+    (visitor, terms)
+}
+
+fn visit(host: &mut OnePage, lines: u64, may_be_long: bool) -> Result<Commit, Obstacle> {
+    let (visitor, terms) = visitor(lines, may_be_long);
     let mut runner = Runner::new().unwrap();
     // From this it learns that the exchange takes a lock.
     assert_eq!(runner.run(&mut self::host(), &visitor, terms).is_ok(), lines & 1 == 1);
@@ -141,4 +146,28 @@ fn an_addition_on_the_way_to_a_lock_that_is_held_commits() {
     host.bytes[0] = 1;
     assert_eq!(visit(&mut host, 1, false).unwrap().visitor.registers.rip, CODE.0 + 4);
     assert_eq!([host.bytes[0], host.bytes[16]], [1, 1]);
+}
+
+/// Like libgomp's lock, with a section that is too long for a visit.
+#[test]
+fn a_word_that_threads_sleep_on_is_a_lock_however_long_its_sections_are() {
+    const PRELUDE: &[&[u8]] = &[
+        &[0x83, 0xca, 0xff],   // or edx, -1
+        &[0x89, 0xd1],         // mov ecx, edx
+        &[0x87, 0x0b],         // xchg [rbx], ecx
+        &[0x85, 0xc9],         // test ecx, ecx
+        &[0x74, 0xfe],         // jz to itself
+        &[0x48, 0x89, 0xdf],   // mov rdi, rbx
+        &[0x31, 0xf6],         // xor esi, esi
+        &[0xb8, 202, 0, 0, 0], // mov eax, SYS_futex
+        &[0x0f, 0x05],         // syscall
+    ];
+    let (mut host, mut runner) = (OnePage { prelude: PRELUDE, ..host() }, Runner::new().unwrap());
+    let (visitor, terms) = visitor(0, false);
+    // It may be a slot of a table, so the visitor goes home with it.
+    assert!(runner.run(&mut host, &visitor, terms).is_ok());
+    assert_eq!(runner.run(&mut host, &visitor, terms).err(), Some(Obstacle::Locked(LOCK)));
+    host.bytes.fill(0);
+    assert_eq!(runner.run(&mut host, &visitor, terms).err(), Some(Obstacle::Unsuitable));
+    assert_eq!((runner.outer_lock(), host.bytes[0]), (Some(LOCK), 0));
 }

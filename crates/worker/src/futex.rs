@@ -3,7 +3,7 @@
 use tessellate_figures::Doing;
 use tessellate_linux::calls::DirectAccess;
 use tessellate_linux::{Errno, Interrupted, WaitEnd, WakeStep};
-use tessellate_policy::contention::CONTENDED;
+use tessellate_policy::contention::marks_waiters;
 use tessellate_policy::producer::Producer;
 use tessellate_policy::scheduler::Section;
 use tessellate_protocol::Ticket;
@@ -49,28 +49,29 @@ impl Futexes<'_> {
             Err(Declined::Interrupted) => return Ok(WaitEnd::Interrupted),
             Err(Declined::NotDirect) => {}
         }
-        self.faults.on_sleep(expected == CONTENDED);
+        let is_lock = marks_waiters(expected);
+        self.faults.on_sleep(is_lock);
         let mut pins = None;
         loop {
             let ticket = self.mailbox.ticket();
             self.send_futex(ticket, word, Op::Wait { expected, bitset });
             drop(pins);
-            let doing = if expected == CONTENDED { Doing::Lock } else { Doing::Threads };
+            let doing = if is_lock { Doing::Lock } else { Doing::Threads };
             let shown = self.mailbox.status.show(doing, word);
             let span =
                 trace::span(|| Event::FutexWait { thread: self.tid, word, ticket: ticket.0 });
             let began = self.link.now();
             // Every node that wants a mutex waits while the thread that is to take it waits for a core.
-            let is_shared = expected == CONTENDED && self.sections.on_futex(word);
+            let is_shared = is_lock && self.sections.on_futex(word);
             let why = if is_shared { Wake::Lock } else { Wake::Signal };
             let outcome = self.sleep_in_queue(ticket, why, deadline, can_stay);
-            if expected == CONTENDED {
+            if is_lock {
                 self.faults.on_lock_wait(word, self.link.now().since(began));
             }
             drop((shown, span));
             match outcome {
                 (End::Woken, _) => {
-                    if expected != CONTENDED {
+                    if !is_lock {
                         // It has been woken, even if it is wanted meanwhile.
                         let _ = self.faults.sit_out_lull();
                     }

@@ -57,8 +57,12 @@ pub struct Summons {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Leg {
     Out(Pass),
-    /// With the pages that are to follow it.
-    Home(Vec<Page>),
+    Home {
+        /// The pages that are to follow it.
+        own: Vec<Page>,
+        /// The split pages that its section has stored to.
+        guarded: Vec<Page>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

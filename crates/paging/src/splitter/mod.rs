@@ -141,6 +141,10 @@ impl Splitter {
         self.memory.shard(page.extent()).policy.splitting.on_visit(page, self.link.now());
     }
 
+    pub fn on_stay(&self, page: Page) {
+        self.memory.shard(page.extent()).policy.splitting.on_stay(page, self.link.now());
+    }
+
     pub fn on_swept(&self, page: Page) {
         if self.memory.shard(page.extent()).policy.splitting.on_swept(page, self.link.now()) {
             self.suggest(Join(page));

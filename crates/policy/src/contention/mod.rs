@@ -20,7 +20,7 @@ pub use streak::Streak;
 use tessellate_types::{Access, Addr, Extent, JobTime, Page, PageSet, Span};
 
 pub const FREE: u32 = 0;
-pub const CONTENDED: u32 = 2;
+const CONTENDED: u32 = 2;
 /// glibc's, which starts with that word.
 const MUTEX_SIZE: u64 = 40;
 
@@ -46,6 +46,12 @@ const TRACKED_PAGES: usize = 16;
 /// A prime, because words share the count: if two are woken in turn, an even number would give
 /// every fair wake to the same one.
 const LOCAL_WAKES_IN_A_ROW: u8 = 127;
+
+/// Whether a thread that sleeps while a word has this value is waiting for a lock. libgomp, musl and
+/// robust mutexes set the sign for that.
+pub fn marks_waiters(value: u32) -> bool {
+    value == CONTENDED || value.cast_signed() < 0
+}
 
 /// The pages of one shard that this node has lately missed.
 #[derive(Default)]
@@ -146,7 +152,7 @@ impl Contention {
 
     /// A thread is about to wait for `word` to change from `value`.
     pub fn on_wait(&mut self, word: Addr, value: u32, now: JobTime) {
-        let is_trusted = |it: &&mut Record| value == CONTENDED && now >= it.distrusted_until;
+        let is_trusted = |it: &&mut Record| marks_waiters(value) && now >= it.distrusted_until;
         let Some(record) = self.find(word.page()).filter(is_trusted) else { return };
         if !matches!(record.visit, Visit::Left(at) if now.since(at) >= AT_ONCE) {
             record.slept_at = now;

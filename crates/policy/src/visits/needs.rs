@@ -46,6 +46,8 @@ pub struct Needs {
     list: Vec<Need>,
     /// Each thread's misses that no pointer led to.
     unexplained: FxHashMap<Tid, Vec<(Span, Access)>>,
+    /// How often the list has grown.
+    pub lessons: u64,
 }
 
 /// One thread's pointers, as they were when it came.
@@ -61,6 +63,11 @@ impl Pointers {
         let registers =
             [&registers.general()[..], &[registers.fs_base.wrapping_sub(RECORD / 2)]].concat();
         Pointers { thread, registers, targets: FxHashMap::default() }
+    }
+
+    /// All will be sent for again.
+    pub fn forget_targets(&mut self) {
+        self.targets.clear();
     }
 
     fn value(&self, pointer: Pointer) -> Option<Addr> {
@@ -127,7 +134,7 @@ impl Default for Needs {
         let list = [(STACK_POINTER, RECORD), (THREAD_POINTER, 0)].map(|(number, below)| {
             Need::new(Pointer::Register(number), Access::Write, [below, RECORD])
         });
-        Needs { list: list.into(), unexplained: FxHashMap::default() }
+        Needs { list: list.into(), unexplained: FxHashMap::default(), lessons: 0 }
     }
 }
 
@@ -194,6 +201,7 @@ impl Needs {
         let reach = &mut self.list[index].reach[usize::from(addr >= target)];
         if addr.0.abs_diff(target.0) >= *reach {
             *reach = with_margin(addr.0.abs_diff(target.0));
+            self.lessons += 1;
         }
     }
 

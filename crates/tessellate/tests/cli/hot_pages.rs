@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use tempfile::TempDir;
-use tessellate_harness::{Build, Run, Stats, repository};
+use tessellate_harness::{Build, Run, Stats, lacks, repository};
 
 use crate::live::{LiveJob, WORKER, signal};
 use crate::policy;
@@ -91,6 +91,22 @@ fn visitors_write_a_file_in_order_through_cuts_and_migrations() {
     assert!(stats.visits > 0, "{stats:?}");
     let stats = spread("--link-delay 1ms", &command);
     policy::expect(stats.visits > 16 * 40 / 2, stats);
+}
+
+#[test]
+fn stays_at_two_locks_in_a_row_survive_cuts_and_migrations() {
+    if lacks(&["g++"]) {
+        return;
+    }
+    let (directory, source) = (TempDir::new().unwrap(), repository().join("workloads/tally.cc"));
+    let (program, out) = (Build::new(source).compile().unwrap(), directory.path().join("out"));
+    let options = "--nodes 4 --placement spread --visits random --checkpoint-every 200ms --migrate-every 20ms";
+    for lock in ["mutex", "spin-futex", "ticket"] {
+        let run =
+            Run::tessellate(options.split(' '), &program).env("LOCK", lock).env("CHATTY", "1");
+        let outcome = run.args(["32", "4", "5", "2", out.to_str().unwrap()]).finish().unwrap();
+        assert!(outcome.succeeded(), "{outcome}");
+    }
 }
 
 #[test]

@@ -284,6 +284,7 @@ impl<H: Host> Pass<'_, H> {
     }
 
     fn into_commit(mut self, vectors: &VectorState, stop: Option<Obstacle>) -> Commit {
+        self.bytes.locks.on_commit();
         self.stretches.on_visit(!self.swept.is_empty());
         let (registers, lent) = (self.save(), self.bytes.patches());
         Commit {

@@ -80,7 +80,10 @@ impl HostThreads {
                 self.services.visits.expect(image.thread.tid, pass);
                 self.admit(image, Vec::new());
             }
-            Leg::Home(pages) => self.admit(image, pages),
+            Leg::Home { own, guarded } => {
+                self.services.visits.on_guarded(&guarded);
+                self.admit(image, own);
+            }
         }
     }
 
