@@ -89,7 +89,6 @@ impl Director {
         let reading = Reading::of(seconds, &self.latest, &link.plan.capacities);
         self.latest.iter_mut().for_each(|sample| sample.brief_exits = 0);
         trace::emit(|| Event::Placement { nodes: self.width, reading: reading.to_string().into() });
-        placer.progress.lock().blend(reading.all.progress(), seconds / WINDOW.as_secs_f64());
         let ordered = *placer.ordered_width.lock();
         let layout = match (ordered, &mut self.policy) {
             // Until threads run, some nodes may not be ready for orders.

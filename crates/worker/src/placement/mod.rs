@@ -24,7 +24,6 @@ use parking_lot::Mutex;
 pub use profile::Profile;
 use reclaim::Reclaimer;
 use tessellate_policy::placement::{self as policy, Move, Sample, Site, TICK, Team};
-use tessellate_policy::trial::Progress;
 use tessellate_protocol::coherence::Goal;
 use tessellate_types::{Extent, JobTime, NodeId, PAGE_SIZE, PageSet};
 use tessellate_wire::{Decision, Placement};
@@ -57,7 +56,6 @@ pub struct Placer {
     /// Known only to the director's node, which makes nearly all threads meanwhile.
     has_scouts_out: AtomicBool,
     held_until: AtomicU64,
-    progress: Mutex<Progress>,
     /// What a test has put in the place of the controller's choice.
     pub ordered_width: Mutex<Option<u16>>,
     /// How often the width has changed.
@@ -93,7 +91,6 @@ impl Placer {
             width: AtomicU16::new(1),
             has_scouts_out: AtomicBool::new(false),
             held_until: AtomicU64::new(0),
-            progress: Mutex::default(),
             ordered_width: Mutex::default(),
             era: AtomicU32::new(0),
             gathered_in: AtomicU32::new(0),
@@ -114,11 +111,6 @@ impl Placer {
 
     pub fn is_spread(&self) -> bool {
         self.width.load(SeqCst) > 1
-    }
-
-    /// The whole job's of late, while it is spread. Only the director's node knows of any.
-    pub fn progress(&self) -> Progress {
-        if self.is_spread() { *self.progress.lock() } else { Progress::default() }
     }
 
     fn may_widen(&self) -> bool {
