@@ -116,6 +116,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [placement](several-nodes/placement.md): finding out by trial whether a phase gains from being spread
 - [gathered-jobs](several-nodes/gathered-jobs.md): custody of the directory, and scouts
 - [one-rule-for-placement](several-nodes/one-rule-for-placement.md): what replaced scouts and credit, judged by replaying real programs
+- [quiet pages](several-nodes/quiet-pages.md): copying a load ahead of its team, and a collector's lag that was taken out
 - [one-trial-and-one-judge](several-nodes/one-trial-and-one-judge.md): the trial, rest and measure of progress that mechanisms share, and what still goes round them
 - [scorecard](several-nodes/scorecard.md): the figures against the targets, most of which were missed
 - [earlier speeds](several-nodes/earlier-speeds.md): runs of a minute on four nodes and on one, before 0.3.0
@@ -157,6 +158,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [where the time goes](scale/where-the-time-goes.md): each phase of the main job beside its limit, and what its machines wait for
 - [the runs on machines](scale/main-job-runs.md): the rehearsal on 32 machines, phase by phase
 - [service cores](scale/service-cores.md): polling against signals, and shared shootdowns
+- [short phases](scale/short-phases.md): when a crowd follows its scouts, when a slow node is worth a restart, and each mechanism timed by itself
 - [teams of a thousand](scale/teams-of-a-thousand.md): scouts, the thread that collects results, held starts, and work stealing
 - [one-thread-after-a-team](scale/one-thread-after-a-team.md): a lone thread's misses buy the areas around them
 - [placement on many nodes](scale/placement-on-many-nodes.md): first copies as an investment, teams placed at birth, and lone threads

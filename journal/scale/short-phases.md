@@ -1,0 +1,68 @@
+# Short phases of a large crowd, and what does not pay
+
+**The problem.** An overlapper that natively bins and indexes in 11 s took 91 s for that on 32 machines. Scouts that kept "0.0 cores useful" had called the other threads.
+And [trying without two slow machines](where-the-time-goes.md) once cost 135 s. **Nothing here has been timed on machines.**
+
+## Placement
+
+An earlier attempt put one rule with one stake in the controller's place. It wrongly gathered racon in two runs of three, and its code is lost. So the controller stays, with these changes.
+The stand-in that bins showed each fault on 32 nodes that shared four cores.
+
+| Fault | Now |
+|---|---|
+| Scouts whose stake was spent called the rest, unless they had done clear harm. That took 0.3 s. After four parties all went anyway | Unless they promise a gain or find a table, the rest stay until the phase has lasted what a trial of all may lose: 12 ms for each thread |
+| A crowd that was making a heap left at a sixteenth of a node, though most heaps never fill one | It stays until it has made 32 times its input, or half a node. One with no input still leaves at a sixteenth |
+
+The stand-in that bins, with 800 kb and 1,024 threads, on 16 nodes of 2 cores of a quiet host, 1 ms apart at 160 MB/s. The old rules and the new ran in turn, and each run was stopped at 40 s.
+
+| Seconds | Native, 32 cores | Old | New |
+|---|--:|--:|--:|
+| Binning and indexing | 0.8 | 19.7, 24.7, 16.6 | 3.9, **17.0**, 3.0 |
+| Overlaps | 12.3 | stopped, stopped, 21.2 | **33.0**, stopped, **28.6** |
+| In all | 13.6 | stopped three times, once as it was ending | 39.0, stopped, 33.9 |
+
+The runs that ended gave the native answer. The two changes were not timed apart.
+
+- **The good phase pays for it,** 7 to 12 s here. Its scouts warm up slowly on a small index, which no survey outlines, and they slow a first node of few cores.
+- One new run was spread while it binned, and we have no log of why. The likely cause is that its load had not been seen as a phase, so that it had no input. A load in calls now counts too, which only a unit test checks.
+- A heap that does outgrow its node now has up to half a node to send over one link: 80 s more on those machines, by arithmetic.
+
+## A slow node
+
+A try now waits until the node has cost as much as two restarts, at 100 MB/s for the fullest node. So it at worst doubles the loss. The node is named as early as before.
+The rate is from the 110 s above, and is too low for quick disks. The last checkpoint's own rate would be better. Only a unit test has had a heap large enough to wait.
+
+## Each mechanism by itself
+
+A scratch build of `d4266ff5` had a switch for each. hifiasm had 500 kb on four nodes of 2 cores of a quiet host, 1 ms apart. The others are single runs on four busy cores, as four nodes, so trust only their misses.
+
+| Without | hifiasm, s | racon, 64 threads: s; thousands of misses | Other | Verdict |
+|---|--:|--:|---|---|
+| Nothing | 19.2, 19.5, 20.7 | 17.5, 17.9; 36, 38 | minimap2's overlaps, 256 threads: 74,000 misses | |
+| Leaps | 19.4, 17.9, 19.8 | | `openmp`: 18.4 operations a round trip, for 4.5 | **Deleted** |
+| The search for a width | | | Only a model ever gained by it | **Deleted** |
+| Pointers | 18.6, 17.3, 18.3 | 18.1; 47 | | Kept: they cost hifiasm 6%, and save a fifth of racon's misses |
+| Pointers for stores | 17.7, 18.6, 18.8 | | hifiasm on nodes of 8 cores: 18.5, 19.3, 18.9 s, for 19.9, 18.8, 19.0 | Kept |
+| Gleaning | 19.5, 21.0, 18.5 | 19.9; 47 | | Kept |
+| Sweeps of split pages | 19.4, 18.1, 19.4 | 19.8; 40 | minimap2: 79,000. `steal` and `queues`: the same | In doubt |
+| Running ahead | 19.3, 18.1, 18.3 | 18.0; 38 | minimap2: 85,000 | Kept |
+| Strides | 19.4, 18.5, 19.4 | 16.7; 36 | | In doubt |
+| Legacies; small blocks | 19.1, 20.9, 21.0; 17.8, 20.0, 20.4 | Both: 18.0, 18.1; 35, 34 | | In doubt |
+| Lulls | | 18.5; 33 | | In doubt |
+| Teams' sites | 19.0, 19.2, 18.0 | | | In doubt |
+| Stripes | | | `striped`: the same | Kept for [bins](bins.md) |
+
+Those in doubt gain little or nothing at this size. But most were made for 1,024 threads on machines, where we could not time them, so they stay. `policy` is therefore nowhere near half of its constants.
+The quiet runs of racon, minimap2 and the stand-in overran their limit, and their figures were lost. Cohorts, visits and lines were not timed.
+
+## Translated code
+
+The stand-in's long phase runs translated because each `memset` goes through a jump slot in a split page, about every 50 us. On one Intel core, side by side, translation without checks took 4.99 and 5.37 s, for 4.80 and 5.18: **4%**.
+A fault at each call would cost 6%, by arithmetic. So leaving sooner gains nothing, and nothing was changed. **A wrong guess** was that translation explained the third more CPU time that the phase took on machines. We have not timed it on AMD.
+
+## Next
+
+- Let scouts tell a small table from bins, so that a good phase need not wait.
+- Time the mechanisms in doubt on machines, and delete those that do not pay.
+- racon's first trial fails in most runs, 0.3 s after it begins, which costs about a second. A first thread that is still handing out tasks may be the cause.
+- Placement remembers nothing across a recovery or from night to night. It is not on `Trial`, it takes CPU time for progress, and its lost trials are not held to 3%.
