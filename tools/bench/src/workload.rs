@@ -59,7 +59,7 @@ pub struct Workload {
 }
 
 /// One size of a workload.
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Input {
     pub genome: String,
@@ -71,6 +71,15 @@ pub struct Input {
     pub arguments: String,
     /// Unless the command line names another.
     pub memory_per_node: Option<String>,
+}
+
+/// A kept native run is named by a hash of this, so it has only what bears on such a run.
+impl std::fmt::Debug for Input {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Input { genome, reads, arguments, memory_per_node: _ } = self;
+        let mut all = f.debug_struct("Input");
+        all.field("genome", genome).field("reads", reads).field("arguments", arguments).finish()
+    }
 }
 
 #[derive(Debug, Deserialize)]
