@@ -24,17 +24,17 @@ pub struct Trustees(Arc<Mutex<Vec<Waiting>>>);
 struct Waiting {
     seat: Seat,
     socket: OwnedFd,
+    has_pages: bool,
     process: Arc<Handle>,
 }
 
 impl Trustees {
     /// For the worker that had the other end of `socket`, once it has been killed.
     pub fn receive(&self, seat: Seat, socket: OwnedFd) {
-        let pid = |patience| Pid::from_raw(await_pid(&socket, patience)? as i32);
-        let Some(pid) = pid(Some(GREETING_PATIENCE)) else {
+        let Some((pid, has_pages)) = await_pid(&socket, Some(GREETING_PATIENCE)) else {
             // One that is only late ends as soon as it has greeted, and must be reaped.
             let reap_late = move || {
-                let pid = await_pid(&socket, None).and_then(|it| Pid::from_raw(it as i32));
+                let pid = await_pid(&socket, None).map(|it| it.0);
                 drop(socket);
                 pid.map(reap)
             };
@@ -44,9 +44,13 @@ impl Trustees {
             drop(socket);
             return reap(pid);
         };
-        self.0.lock().push(Waiting { seat, socket, process: process.clone() });
+        self.0.lock().push(Waiting { seat, socket, has_pages, process: process.clone() });
         let trustees = self.clone();
         let watch = move || {
+            if !has_pages {
+                // It stays listed meanwhile, so that a new worker waits for the memory.
+                let _ = process.kill_and_free();
+            }
             has_ended(&process, &UNCLAIMED);
             trustees.take(|it| it == seat).into_iter().for_each(Waiting::end);
             reap(pid);
@@ -60,7 +64,10 @@ impl Trustees {
     /// For a new worker. It measures the free memory as it starts, so any other trustee must go first.
     pub fn hand_over(&self, seat: Seat) -> Option<OwnedFd> {
         let mut all = self.take(|_| true);
-        let own = all.iter().rposition(|it| it.seat.job == seat.job).map(|it| all.remove(it));
+        let own = all
+            .iter()
+            .rposition(|it| it.seat.job == seat.job && it.has_pages)
+            .map(|it| all.remove(it));
         all.into_iter().for_each(Waiting::end);
         own.map(|it| it.socket)
     }

@@ -31,6 +31,10 @@ pub enum Order {
     KeepPages {
         least_bytes: u64,
     },
+    /// Before `Finish`, at the job's end: if there are so many, let the daemon free them after the worker has gone.
+    AbandonPages {
+        least_bytes: u64,
+    },
     /// The program has ended: stop its threads, answer `Finished`, and wait to be killed. A worker
     /// that left at once would look lost to those that have not yet heard.
     Finish,

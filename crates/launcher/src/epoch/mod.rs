@@ -118,7 +118,9 @@ pub fn run(course: &mut Course, opened: Opened) -> Result<End> {
     if has_started {
         course.board.watch.note_files(job.origin.get());
         let is_deposed = end.as_ref().is_err_and(|it| it.is::<Deposed>());
-        if !has_exited && !is_deposed && course.can_recover() && !course.board.is_stopping() {
+        if has_exited {
+            start::order_abandoning(&job, &course.pool.nodes());
+        } else if !is_deposed && course.can_recover() && !course.board.is_stopping() {
             start::order_keeping(&job);
         }
         let figures = supervisor.finish(if has_exited { FIGURES_PATIENCE } else { FIGURES_HASTE });

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustix::io::retry_on_intr;
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{RecvFlags, SendFlags, Shutdown, recv, send, shutdown};
+use rustix::process::Pid;
 use tessellate_types::{Addr, Extent, PAGE_SIZE, PageSet, Span};
 
 use crate::checked;
@@ -102,9 +103,11 @@ unsafe fn call(number: i64, [first, second, third]: [u64; 3]) -> i64 {
     result
 }
 
-/// The pid of the trustee at the other end, once it has greeted. `None` if there will be none, or it is late.
-pub fn await_pid(socket: &OwnedFd, patience: Option<Duration>) -> Option<u32> {
-    await_greeting(socket, patience).map(|it| it[0] as u32)
+/// The pid of the trustee at the other end once it has greeted, and whether it lists any page. `None` if
+/// there will be none, or it is late.
+pub fn await_pid(socket: &OwnedFd, patience: Option<Duration>) -> Option<(Pid, bool)> {
+    let [pid, _, _, bytes] = await_greeting(socket, patience)?;
+    Some((Pid::from_raw(pid as i32)?, bytes > 0))
 }
 
 /// It is left for the next to read.

@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::NamedTempFile;
 
+use crate::bank::Machines;
 use crate::live::{DAEMON, LiveJob, signal};
 use crate::support::{eventually, is_alive, tessellate};
 
@@ -66,6 +67,16 @@ impl Table {
     }
 }
 
+/// Zombies count too.
+fn await_children(daemon: u32, most: usize) {
+    let children = |thread: fs::DirEntry| fs::read_to_string(thread.path().join("children"));
+    eventually("the trustee's end", || {
+        let threads = fs::read_dir(format!("/proc/{daemon}/task")).into_iter().flatten().flatten();
+        let count: usize = threads.flat_map(children).map(|it| it.split_whitespace().count()).sum();
+        (count <= most).then_some(())
+    });
+}
+
 #[test]
 fn survivors_keep_their_pages_and_copies_unless_those_have_changed() {
     let mut table = Table::start(&[]);
@@ -86,17 +97,18 @@ fn a_drain_keeps_all_and_leaves_no_process_behind() {
     let [_, kept, copies] = table.await_load(1);
     assert!(kept + copies > 3 * TABLE_BYTES * 7 / 8, "{kept} {copies}");
     for daemon in table.job.pids.iter().map(|it| it[DAEMON]).filter(|&it| is_alive(it)) {
-        let children = |thread: fs::DirEntry| fs::read_to_string(thread.path().join("children"));
-        let count = || {
-            let threads =
-                fs::read_dir(format!("/proc/{daemon}/task")).into_iter().flatten().flatten();
-            threads.flat_map(children).map(|it| it.split_whitespace().count()).sum::<usize>()
-        };
-        eventually("the trustee's end", || {
-            (count() <= usize::from(daemon != table.job.pids[3][DAEMON])).then_some(())
-        });
+        await_children(daemon, usize::from(daemon != table.job.pids[3][DAEMON]));
     }
     table.finish();
+}
+
+#[test]
+fn standing_nodes_free_a_finished_jobs_memory_by_themselves() {
+    let machines = Machines::start(2);
+    let options = machines.hosts(0..2);
+    let mut job = LiveJob::of("shared-table", &Vec::from_iter(options.split(' ')));
+    job.assert_finishes();
+    job.pids.iter().for_each(|it| await_children(it[DAEMON], 0));
 }
 
 #[test]

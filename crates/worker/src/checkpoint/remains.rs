@@ -42,6 +42,13 @@ pub fn leave(memory: &Memory, least_bytes: u64) {
     }
 }
 
+/// The same, where no worker will follow. Its end then need not wait until the kernel has freed them.
+pub fn abandon(memory: &Memory, least_bytes: u64) {
+    if memory.frames.reserved() * PAGE_SIZE >= least_bytes {
+        let _ = trustee::leave(&[]);
+    }
+}
+
 pub struct Remains {
     trustee: Trustee,
     pages: FxHashMap<Extent, PageSet>,

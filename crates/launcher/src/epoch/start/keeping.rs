@@ -5,15 +5,28 @@ use tessellate_types::Capacity;
 use tessellate_wire::Order;
 
 use super::deal::Hand;
+use crate::Nodes;
 use crate::live::LiveEpoch;
 
 /// Less is loaded and copied in a moment.
 const LEAST_BYTES: u64 = 64 << 20;
 
-/// For an epoch that another is to follow. `TESSELLATE_KEEP_FROM` gives another least number of bytes, for tests.
+/// For an epoch that another is to follow.
 pub fn order_keeping(job: &LiveEpoch) {
-    let least_bytes = std::env::var("TESSELLATE_KEEP_FROM").ok().and_then(|it| it.parse().ok());
-    job.tell_all(Order::KeepPages { least_bytes: least_bytes.unwrap_or(LEAST_BYTES) });
+    job.tell_all(Order::KeepPages { least_bytes: least_bytes() });
+}
+
+/// For the program's end. A standing daemon starts no worker until the memory is free, so we need not wait
+/// for that. One that ends with the job would leave the next to find its machine full.
+pub fn order_abandoning(job: &LiveEpoch, nodes: &Nodes) {
+    if matches!(nodes, Nodes::Hosts { .. }) {
+        job.tell_all(Order::AbandonPages { least_bytes: least_bytes() });
+    }
+}
+
+/// Tests may give another.
+fn least_bytes() -> u64 {
+    std::env::var("TESSELLATE_KEEP_FROM").ok().and_then(|it| it.parse().ok()).unwrap_or(LEAST_BYTES)
 }
 
 /// Kept pages are outside the budget, where no evictor sees them. So they are used only if every node has

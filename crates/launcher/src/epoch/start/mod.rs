@@ -26,7 +26,7 @@ use tessellate_types::{Epoch, NodeId, Segment, Tid};
 use tessellate_wire::{Load, Loaded, Order, Plan, Step, ToWorker};
 
 use self::deal::{Hand, deal};
-pub use self::keeping::order_keeping;
+pub use self::keeping::{order_abandoning, order_keeping};
 use super::origin::events::OriginEvents;
 use super::rounds::Rounds;
 use super::supervisor::Supervisor;
