@@ -29,6 +29,46 @@ simreads -s 9 -o s -g 300k -c 30;  soapdenovo2-63mer all -s soap.cfg -K 31 -p T 
 simreads -s 9 -o b -g 600k -c 20; bowtie2-build-s b.ref.fa b;  bowtie2-align-s -p T -x b -1 b_1.fq -2 b_2.fq
 ```
 
+## The whole table
+
+The same kind of machine, with 32 threads on one node of 8 cores, and no checkpoints. Seconds, **one run each,** in the order of the columns. Every answer was right.
+The newer build is all of `bf28edc8`, so it has other changes too. Shasta was cut off by our limit of 85 s for its four runs, of which the native two had taken 65.
+
+```sh
+taskset -c 0-7 scripts/bench NAME --genome GENOME --seed 5601 --threads 32 --nodes 1 --native-threads 8,32 --repeats 1 --tessellate OLD --tessellate NEW
+```
+
+| Program | Genome | Native, 8 threads | Native, 32 | `d4266ff5` | `bf28edc8` | Over the best native | Over native with 32 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| zstd | 700k | 17.5 | 16.3 | 10.2 | 9.5 | 0.58 | 0.58 |
+| kmc | 12m | 8.1 | 5.7 | 5.7 | 4.7 | 0.83 | 0.83 |
+| minimap2-align | 3m | 8.1 | 8.6 | 8.0 | 6.7 | 0.84 | 0.78 |
+| standin-lean | 4m | 7.2 | 7.7 | 7.0 | 6.2 | 0.86 | 0.81 |
+| flye | 150k | 11.8 | 13.2 | 12.3 | 10.7 | 0.91 | 0.81 |
+| racon | 1m | 6.4 | 6.6 | 6.5 | 6.0 | 0.94 | 0.92 |
+| standin-larkspur | 20k | 7.8 | 8.9 | 7.8 | 7.5 | 0.96 | 0.85 |
+| wtdbg2 | 1500k | 7.4 | 7.5 | 9.8 | 7.2 | 0.97 | 0.95 |
+| wtpoa-cns | 500k | 6.5 | 6.4 | 7.3 | 6.2 | 0.98 | 0.98 |
+| megahit-read2sdbg | 2m | 6.5 | 7.1 | 8.0 | 6.6 | 1.01 | 0.93 |
+| bwa | 3m | 5.9 | 5.5 | 6.0 | 5.7 | 1.05 | 1.05 |
+| minimap2 | 3m | 10.3 | 8.0 | 9.3 | 8.4 | 1.05 | 1.05 |
+| skesa | 400k | 9.8 | 9.7 | 10.6 | 10.3 | 1.06 | 1.06 |
+| pigz | 14m | 6.5 | 6.2 | 16.2 | 6.8 | 1.09 | 1.09 |
+| xz | 3m | 4.9 | 5.0 | 6.0 | 5.4 | 1.10 | 1.08 |
+| standin-writing | 200k | 5.4 | 5.8 | 6.6 | 6.0 | 1.10 | 1.03 |
+| bowtie2 | 1m | 4.8 | 19.8 | 7.1 | 5.3 | 1.11 | 0.27 |
+| hifiasm | 800k | 9.5 | 9.9 | 10.8 | 10.9 | 1.15 | 1.10 |
+| soapdenovo2 | 600k | 6.9 | 7.9 | 10.8 | 8.3 | 1.21 | 1.05 |
+| abyss | 1500k | 6.9 | 7.9 | 9.7 | 9.4 | 1.36 | 1.19 |
+| megahit-assemble | 3m | 3.7 | 10.3 | 5.5 | 5.3 | 1.41 | 0.51 |
+| bcalm | 4m | 6.6 | 14.8 | 13.3 | 10.7 | 1.63 | 0.72 |
+| minia | 4m | 6.4 | 14.3 | 13.6 | 11.8 | 1.84 | 0.83 |
+
+Over the best native time, the geometric mean fell from **1.24 to 1.06**, for an aim of 1.03. Without zstd it is 1.09. Over native with 32 threads it fell from 1.00 to 0.85, and the worst from 2.60 to 1.19, for an aim of 1.10.
+Nearly every program seems to have gained, even those that none of this should touch, so some of the gain may be the order of the runs. The aims are for runs of a minute with checkpoints, which were not made.
+
+The three that lose most are natively slower still with 32 threads. ABySS is the one to look at next: [an earlier run](direct-calls-and-open-heaps.md) made 420,000 calls of `lseek`, each a trap.
+
 ## Reads in place
 
 A read of 128 KiB took two trips to the launcher, and its thread gave up its core. Once pigz's reader fell behind, it stayed behind.
