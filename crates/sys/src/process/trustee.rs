@@ -119,14 +119,13 @@ fn await_greeting(socket: &OwnedFd, patience: Option<Duration>) -> Option<Greeti
     (len == size_of::<Greeting>()).then(|| bytes.map(u64::from_ne_bytes))
 }
 
-/// How much memory the predecessor's trustee has, until it is [taken](Trustee::take).
+/// How much memory the predecessor's trustee has, until it is [taken](Trustee::take). That may be far more
+/// than it lists, as when a checkpoint's copies were waiting for a disk.
 pub fn kept_bytes() -> u64 {
-    SOCKETS
-        .lock()
-        .1
-        .as_ref()
-        .and_then(|it| await_greeting(it, Some(PATIENCE)))
-        .map_or(0, |it| it[3])
+    let greeting = SOCKETS.lock().1.as_ref().and_then(|it| await_greeting(it, Some(PATIENCE)));
+    let Some([pid, _, _, listed]) = greeting else { return 0 };
+    let resident = super::status(pid).ok().and_then(|it| it.rssanon);
+    listed.max(resident.unwrap_or(0) << 10)
 }
 
 /// The predecessor's. It ends when this is dropped. What it has is only a hint: the bytes may be of any moment.
