@@ -28,3 +28,17 @@ So there is no one cause. What a trace does not show is of three kinds.
 - **A miss is two to three transfers.** racon made two requests for each, with guesses and parts, and each pays for sockets and shootdowns again.
 - **An interrupt is paid for by the core that takes it,** which is in no span. On a virtual machine that is as much as sending it.
 - **Guessing runs while the thread waits,** so it seemed free. It is, unless another thread wants the core or the page comes first. In racon the search locked a shard for every word that it read.
+
+## What was changed
+
+The search for pointers now asks about each extent once, and passes over a page that has no near word many words at a time. In two runs of each build in turn, on the busy host, racon used 54.0 and 54.5 s of CPU time
+against 56.9 and 55.3, where natively it uses 45. Those builds also differ by [gaps](../network/queues-and-gaps.md). That leaves about 0.3 ms for each miss by this count, and **the aim of 0.2 is missed.**
+
+## What is left
+
+None of these was built.
+
+- **One core for a node's shootdowns.** Sending and taking them is about 100 us of the budget. A prototype that lifted pages through a pipe made 40% fewer, and no real program was faster for it.
+  It needs a state in the protocol, a test under compaction, and a way to give lifted pages up on a full node.
+- **Bulk without its two copies.** A page is copied into a buffer and then into its frame, and the other way round on arrival. On links of 100 to 300 MB/s that is not the limit.
+- **A short path for one page,** with flat tables and fewer visits to the shard, might save 15 us.

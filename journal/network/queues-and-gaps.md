@@ -27,7 +27,7 @@ for 12 on average, and the median of all was 1.6. Every node is a home, so all w
 ## What it gives
 
 A quiet host of 32 cores, as 32 nodes on the switch: 2 ms, 100 MB/s and 70 us a packet. "Uneven" has ports that are 3, 2 and 2 times slower. `zipf` is thousands of accesses in 3 s, by 1,024 threads
-over 100,000 full pages, half of them stores. `shuffle 1024 1024 2048 700 2048` is in seconds. Each figure is one run of the prototype `738486aa`, and repeats differ by a fifth.
+over 100,000 full pages, half of them stores. `shuffle 1024 1024 2048 700 2048` is in seconds. The shuffle is nearly bound by CPU time there, which hides some of any gain. Each figure is one run of the prototype `738486aa`, and repeats differ by a fifth.
 
 | | `zipf`, uneven | Even | Loopback | `shuffle`, uneven | Even | Loopback |
 |---|--:|--:|--:|--:|--:|--:|
@@ -47,7 +47,7 @@ For the same reason a gap ends at the first quick round trip, and is at most 0.5
 ## A checkpoint beside misses
 
 Its streams each kept 2 MiB or more on their way. They now leave three times TCP's own measure of the queue between pieces, while misses are passing.
-On eight nodes at 40 MB/s and 4 ms, eight threads missed for 8 s, beside checkpoints of 800 MB. One run each, on a busy host:
+On eight nodes at 40 MB/s and 4 ms, eight threads missed for 8 s, beside checkpoints of 800 MB. One run each, on a busy host. The factor of three was chosen between these, and a checkpoint's own time was not measured.
 
 | Gap, in queues | Accesses | Slowest 1% of misses, ms | All that the links carried, MB |
 |---|--:|--:|--:|
@@ -69,7 +69,8 @@ took 2.9 to 3.5 s in five runs, against 4.1 and 5.4. Other work landed between t
 
 ## What is left
 
-- **None of this has run on separate machines.** The switch has no stolen time, and its price for a packet is inferred from one figure. A trace there now shows the queues by peer.
+- **None of this has been timed by itself on separate machines.** The switch has no stolen time, and its price for a packet is inferred from one figure. A trace there now shows the queues by peer.
 - A shuffle still takes several times its bytes' floor. It asks for nearly every page by itself, spends a second learning to trust its guesses, and ends with whole cohorts idle.
+- A table's chain takes all its bytes from one peer, at what one pair of machines carries. That was about 105 MB/s where a machine has taken in 325 from many. Chains in a different order for each extent might use that.
 - Copies do not give way. They may have 8 MiB on their way, which is 50 ms on those links.
 - A quarter of all packets are still bare acknowledgements.
