@@ -33,7 +33,7 @@ use crate::restart::Restart;
 use crate::{Errno, Machine, files};
 
 crate::table::syscall_table! {
-    partial mmap => populate::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable. A shared mapping of up to 256 KiB, of a file that is open for writing, is coherent with other processes, [slowly](children.md#files-that-other-programs-map). Any other is a copy. Its stores are saved before any call that could tell another process of them, and the job halts if another process changes a page that it holds. A private mapping shows later changes to its file. To use it by turns with a writable shared mapping of the same bytes is slow. Children that have not called `execve` do share memory and mapped files, [slowly](children.md#shared-memory). Pages of a writable shared mapping that have been touched count against the cluster's memory until they are unmapped or dropped with `MADV_DONTNEED`, even if they are unchanged.";
+    partial mmap => populate::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable. A shared mapping of up to 256 KiB, of a file that is open for writing, is coherent with other processes, [slowly](child-rules.md#files-that-other-programs-map). Any other is a copy. Its stores are saved before any call that could tell another process of them, and the job halts if another process changes a page that it holds. A private mapping shows later changes to its file. To use it by turns with a writable shared mapping of the same bytes is slow. Children that have not called `execve` do share memory and mapped files, [slowly](children.md#shared-memory). Pages of a writable shared mapping that have been touched count against the cluster's memory until they are unmapped or dropped with `MADV_DONTNEED`, even if they are unchanged.";
     full munmap => map::munmap;
     partial mremap => remap::mremap, "A move copies the pages that have been touched. Other threads wait during a move to a fixed address. It cannot make a second view of a shared mapping, or grow one that has no file.";
     full mprotect => protect::mprotect;
@@ -49,7 +49,7 @@ crate::table::syscall_table! {
     partial madvise => advice::madvise, "`MADV_FREE` discards at once, and hints other than `MADV_HUGEPAGE` are ignored. `MADV_WIPEONFORK` and guard advice fail as on an older kernel. `MADV_DONTFORK` is refused, and so is `MADV_REMOVE` for files.";
     full msync => advice::msync;
     partial mincore => advice::mincore, "Every mapped page counts as resident.";
-    partial mlock => locks::mlock, "Locked pages still move between nodes. A child's lock is not remembered until it [has its own copy](children.md#what-a-forked-child-costs), nor is one that was taken before an adoption.";
+    partial mlock => locks::mlock, "Locked pages still move between nodes. A child's lock is not remembered until it [has its own copy](child-rules.md#what-a-forked-child-costs), nor is one that was taken before an adoption.";
     partial mlock2 => locks::mlock2, "As `mlock`.";
     full munlock => locks::munlock;
     partial mlockall => locks::mlockall, "As `mlock`. The blocks of our allocator are locked only by both flags together.";
