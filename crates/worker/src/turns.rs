@@ -195,7 +195,6 @@ impl Taker {
         if fault.fetch
             || !matches!(fault.cause, Cause::Absent | Cause::Parts { .. })
             || link.plan.shortcuts.bins == Binning::Never
-            || crate::excerpts::trying("no-turns")
             || directory.is_here()
         {
             return None;

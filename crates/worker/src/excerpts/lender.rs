@@ -90,8 +90,6 @@ impl Lender {
             let mut extents = Vec::new();
             let excerpt =
                 memory.as_handler(|actions| self.follow(actions, reader, walk, &mut extents));
-            let bytes = if super::trying("pages") { Vec::new() } else { excerpt.bytes };
-            let excerpt = Excerpt { bytes, ..excerpt };
             extents.sort_unstable();
             extents.dedup();
             stats.excerpts.add((!excerpt.blocks.is_empty()).into());

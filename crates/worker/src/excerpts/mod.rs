@@ -30,13 +30,6 @@ use crate::faults::Parts;
 use crate::mailbox::{Mail, Mailboxes};
 use crate::messages::{ExcerptMessage, Peer, PeerReply};
 
-/// For comparing designs: `TESSELLATE_TRY=pages,no-excerpts,no-turns`.
-pub fn trying(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TESSELLATE_TRY").unwrap_or_default());
-    NAMES.split(',').any(|it| it == name)
-}
-
 pub struct Excerpts {
     parts: Parts,
     mailboxes: &'static Mailboxes,

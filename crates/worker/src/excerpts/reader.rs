@@ -17,7 +17,7 @@ use tessellate_types::{
 };
 use tessellate_wire::Binning;
 
-use super::{Borrowed, Excerpts, trying};
+use super::{Borrowed, Excerpts};
 use crate::faults::Parts;
 use crate::mailbox::{Mail, Mailbox, Patience};
 use crate::messages::{ExcerptMessage, PeerReply, unpack};
@@ -68,7 +68,6 @@ impl Reader {
         let (Parts { link, memory, directory, .. }, page) = (self.all.parts, fault.addr.page());
         let mode = link.plan.shortcuts.bins;
         if mode == Binning::Never
-            || trying("no-excerpts")
             || fault.fetch
             || !matches!(fault.cause, Cause::Absent | Cause::Line { .. })
             || directory.is_here() && memory.frames.reserved() < memory.frames.marks.roomy()
@@ -86,15 +85,7 @@ impl Reader {
         let Some(region) = memory.cached_mappings.region(fault.addr).filter(is_plain) else {
             return Ok(false);
         };
-        let is_away = || {
-            let shard = memory.shard(page.extent());
-            let coming = if trying("pages") {
-                shard.protocol.asked(page.extent())
-            } else {
-                Default::default()
-            };
-            !(shard.holdings(page.extent()).held | coming).contains(page.slot())
-        };
+        let is_away = || !memory.holdings(page.extent()).held.contains(page.slot());
         if mode == Binning::Random && rand::random_ratio(1, 2) {
             let walk = walk_at_random(fault.addr, region.span);
             let can = is_away() && vcpu.can_use_excerpt(memory.window, registers, fault);
@@ -183,26 +174,6 @@ impl Reader {
         meter.inspect(|meter| meter.on_repeat(now.since(self.asked_at)));
         self.asked_at = now;
         assert!(excerpt.blocks.iter().all(|it| within.covers(*it)), "an excerpt is out of bounds");
-        if trying("pages") && !excerpt.blocks.is_empty() {
-            // The owner has only named the blocks, and their pages come by the usual protocol.
-            memory.with_actions(|actions| {
-                for span in excerpt.blocks.iter().map(|it| it.page_aligned()) {
-                    for extent in tessellate_types::Extent::covering(span) {
-                        memory.prefetch_with(
-                            actions,
-                            extent,
-                            Access::Read.into(),
-                            extent.pages_in(span),
-                        );
-                    }
-                }
-            });
-            self.lists.on_lent(excerpt.next, excerpt.block_len);
-            let bytes = excerpt.blocks.iter().map(|it| it.len()).sum();
-            self.lists.on_used(Usage { blocks: excerpt.blocks.len(), bytes, took: Duration::ZERO });
-            self.give_back(vcpu);
-            return Ok(true);
-        }
         if excerpt.blocks.is_empty() || !table.fill(&excerpt.blocks, &excerpt.bytes) {
             self.end_loan(true);
             return Ok(false);
