@@ -50,7 +50,7 @@ pub fn collected_bytes(node_pages: usize) -> usize {
     node_pages / 16 * PAGE
 }
 
-/// How much of other heaps' memory may wait in one tray of a node's relay. Natively there are no nodes.
+/// How much of other heaps' memory may wait in a node's relay, in each tier. Natively there are no nodes.
 pub fn relayed_bytes(node_pages: usize) -> usize {
     ((if node_pages == 0 { pages() } else { node_pages }) / 128 * PAGE).max(MOST_WAITING_BYTES)
 }

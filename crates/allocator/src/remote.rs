@@ -10,10 +10,10 @@ use core::cell::{Cell, RefCell};
 
 use crate::blocks;
 use crate::classes::LARGEST_SMALL;
-use crate::layout::{self, HeapId, Label, Segment, TIERS, Tier};
+use crate::layout::{self, HeapId, Label, OwnPage, Segment, TIERS, Tier};
 use crate::limits::{self, MOST_WAITING_BYTES};
 use crate::lock::Lock;
-use crate::system::Situation;
+use crate::system::{self, Situation};
 use crate::thread;
 
 /// By tier, how many blocks make a batch if they have few owners.
@@ -27,9 +27,11 @@ const SEVERAL_OWNERS: usize = 3;
 const MANY_HEAPS: u16 = 64;
 /// A batch for more owners than this goes by the relay.
 const FEW_OWNERS: usize = 12;
+/// A thread that exits with no more than this in its outbox need not send it.
+const RELAYED_BATCH_BYTES: usize = 1 << 20;
 /// Any further nodes share theirs.
 const NODES_WITH_RELAYS: usize = 128;
-/// The most blocks that one tray of a relay holds.
+/// The most blocks that a relay holds.
 const RELAYED: usize = 31 << 10;
 
 /// Is given blocks of one tier, each owner's in a row.
@@ -40,6 +42,8 @@ struct Batch<Blocks: ?Sized> {
     /// How many make it full, as of its first.
     most: usize,
     owners_last_time: usize,
+    /// Then the next need not be long.
+    was_relayed: bool,
     /// Its blocks are taken to be as large as the tier's largest, halved so many times.
     halvings: u32,
     /// Since one was measured: how many blocks were sent, and a bit for each group of their owners.
@@ -75,6 +79,8 @@ pub struct Outbox {
     large: RefCell<Batch<[usize; BATCH[2]]>>,
     medium: RefCell<Batch<[usize; BATCH[1]]>>,
     small: RefCell<Batch<[usize; BATCH[0]]>>,
+    /// Room for the blocks of a full relay, so that its lock is not held while they are sent on.
+    relayed: RefCell<OwnPage<[usize; RELAYED]>>,
 }
 
 pub fn label(block: usize) -> Label {
@@ -113,6 +119,10 @@ impl Outbox {
         let batch = &mut *self.batch(label.tier).borrow_mut();
         if batch.len == 0 {
             batch.most = self.batch_blocks(label.tier, batch.owners_last_time, batch.halvings);
+            if batch.was_relayed {
+                batch.most =
+                    batch.most.min(RELAYED_BATCH_BYTES / (label.tier.largest() >> batch.halvings));
+            }
         }
         batch.blocks[batch.len] = block;
         batch.len += 1;
@@ -142,51 +152,55 @@ impl Outbox {
             || is_worker && tier.largest() >> batch.halvings <= 2 * LARGEST_SMALL;
         let is_scattered =
             batch.owners_last_time > FEW_OWNERS && HeapId::next().0 > MANY_HEAPS && are_small;
+        batch.was_relayed = is_scattered;
         if !is_scattered || layout::is_forked_child() {
             return send(blocks);
         }
         let Situation { node, node_pages, .. } = thread::situation();
         let most = limits::relayed_bytes(node_pages) / (tier.largest() >> batch.halvings);
-        Tray::relay(node, tier, |tray| tray.add(blocks, most, node, send));
+        let OwnPage(room) = &mut *self.relayed.borrow_mut();
+        let len = Relay::of(node, tier).add(blocks, most, room);
+        if len > 0 {
+            // Nodes that began with the same owners would keep taking those inboxes from each other.
+            let heaps = usize::from(HeapId::next().0);
+            let first = (usize::from((node as u16).reverse_bits()) * heaps) >> u16::BITS;
+            let place = |&block: &usize| usize::from(label(block).owner.0).wrapping_sub(first);
+            room[..len].sort_unstable_by_key(place);
+            send(&room[..len]);
+            // SAFETY: those are whole pages of the room, which is valid as zeroes.
+            unsafe { system::discard(room.as_mut_ptr() as usize, size_of_val(room)) };
+        }
     }
 }
 
-/// A relay has two, so that threads can fill one while the other is sent on.
 #[repr(C)]
-struct Tray {
+struct List {
     len: Cell<usize>,
     blocks: RefCell<[usize; RELAYED]>,
 }
 
-const _: () = assert!(size_of::<Lock<Tray>>() <= layout::INBOX_ROOM);
-const _: () =
-    assert!(NODES_WITH_RELAYS * TIERS * 2 <= layout::RELAY_PLACES && BATCH[0] <= RELAYED / 2);
+struct Relay(Lock<List>);
 
-impl Tray {
-    /// A tray's lock is taken before any other.
-    fn relay(node: usize, tier: Tier, work: impl Fn(&'static Tray) + Copy) {
-        let [first, second] = [0, 1].map(|nth| {
-            let index = (node % NODES_WITH_RELAYS * TIERS + tier.index()) * 2 + nth;
-            // SAFETY: that place is mapped for good, is used for nothing else, and is valid as zeroes.
-            unsafe { &*(layout::relay(index) as *const Lock<Tray>) }
-        });
-        first.try_with(work).or_else(|| second.try_with(work)).unwrap_or_else(|| first.with(work));
+const _: () = assert!(size_of::<Relay>() <= layout::INBOX_ROOM);
+const _: () = assert!(size_of::<[usize; RELAYED]>().is_multiple_of(crate::PAGE));
+const _: () = assert!(NODES_WITH_RELAYS * TIERS <= layout::RELAY_PLACES && BATCH[0] <= RELAYED / 2);
+
+impl Relay {
+    fn of(node: usize, tier: Tier) -> &'static Relay {
+        let index = node % NODES_WITH_RELAYS * TIERS + tier.index();
+        // SAFETY: that place is mapped for good, is used for nothing else, and is valid as zeroes.
+        unsafe { &*(layout::relay(index) as *const Relay) }
     }
 
-    /// It always keeps room for one more batch.
-    fn add(&self, blocks: &[usize], most: usize, node: usize, send: Send) {
-        let (all, mut len) = (&mut *self.blocks.borrow_mut(), self.len.get());
-        all[len..][..blocks.len()].copy_from_slice(blocks);
-        len += blocks.len();
-        if len >= most.min(RELAYED - BATCH[0]) {
-            // Nodes that began with the same owners would keep taking those inboxes from each other.
-            let heaps = usize::from(HeapId::next().0);
-            let first = (usize::from((node as u16).reverse_bits()) * heaps) >> u16::BITS;
-            all[..len].sort_unstable_by_key(|&block| {
-                usize::from(label(block).owner.0).wrapping_sub(first)
-            });
-            send(&all[..core::mem::take(&mut len)]);
-        }
-        self.len.set(len);
+    /// If it then has `most`, or no room for another batch, all are moved to `room`. Returns how many were.
+    fn add(&'static self, blocks: &[usize], most: usize, room: &mut [usize; RELAYED]) -> usize {
+        self.0.with(|list| {
+            let (all, len) = (&mut *list.blocks.borrow_mut(), list.len.get() + blocks.len());
+            all[list.len.get()..len].copy_from_slice(blocks);
+            let moved = if len >= most.min(RELAYED - BATCH[0]) { len } else { 0 };
+            room[..moved].copy_from_slice(&all[..moved]);
+            list.len.set(len - moved);
+            moved
+        })
     }
 }
