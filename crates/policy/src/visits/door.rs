@@ -86,11 +86,13 @@ impl<T> Door<T> {
 
     /// Returns whom to call. If it `has_taught` more needs, that is all who have fetched theirs.
     pub fn leave(&mut self, thread: Tid, has_taught: bool, now: JobTime) -> Vec<T> {
+        // Even if it had been given up on. Otherwise a queue at the lock itself would keep letting more in.
+        (self.stalls, self.moved_at) = (0, now);
         let Some(place) = self.place_of(thread) else { return Vec::new() };
         self.queue.remove(place);
         self.ready -= usize::from(place < self.ready);
         self.running -= usize::from(place < self.running);
-        (self.passed, self.stalls, self.moved_at) = (self.passed + 1, 0, now);
+        self.passed += 1;
         let (running, ready, preparing) = (self.most_running(), self.ready, self.preparing());
         let near = self.queue.iter_mut().take(preparing).enumerate();
         let due = near.filter(|&(place, _)| place < running || place >= ready || has_taught);
@@ -172,6 +174,22 @@ mod tests {
         (0..5).for_each(|thread| _ = runs(&mut door, thread, START));
         assert!(runs(&mut door, 1, later));
         assert_eq!(door.leave(Tid(1), false, later), [2]);
+    }
+
+    #[test]
+    fn no_more_are_let_in_while_those_of_a_stall_get_through() {
+        let (mut door, mut waiting, mut now) = (door(120), Vec::from_iter(0..120), START);
+        let mut inside = Vec::new();
+        for _ in 0..5 {
+            inside.extend(waiting.extract_if(.., |&mut thread| runs(&mut door, thread, now)));
+            now = now + STALL;
+        }
+        assert!(inside.len() > 20, "{inside:?}");
+        for &thread in &inside[..20] {
+            door.leave(Tid(thread), false, now);
+            now = now + STALL / 2;
+            assert!(!waiting.iter().any(|&thread| runs(&mut door, thread, now)));
+        }
     }
 
     #[test]

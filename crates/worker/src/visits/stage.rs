@@ -50,6 +50,8 @@ impl Rehearsers {
         }
         drop(spares);
         fetch_early(fetcher.faults, &script.needs);
+        let stores = script.needs.iter().filter(|it| it.1 == Access::Write);
+        stores.for_each(|it| fetcher.withhold(it.0));
         script
     }
 }
@@ -70,6 +72,21 @@ fn may_fetch(region: Region, access: Access) -> bool {
 impl<'a> Fetcher<'a> {
     pub fn new(parts: &'static Parts, faults: &'a mut Faults, mailbox: &'a Mailbox) -> Self {
         Fetcher { parts, faults, mailbox, fetches: 0, run: Span::at(Addr::NULL, 0) }
+    }
+
+    /// Its neighbours' guesses would take these parts back before the thread had its turn.
+    fn withhold(&self, span: Span) {
+        let (memory, page) = (self.parts.memory, span.start.page());
+        if memory.window.split().contains(page) {
+            for (extent, parts) in span.intersect(page.span()).parts() {
+                memory
+                    .shard(extent)
+                    .policy
+                    .part_use(extent)
+                    .into_iter()
+                    .for_each(|it| it.expected |= parts);
+            }
+        }
     }
 
     fn fetch(&mut self, span: Span, access: Access) -> bool {
