@@ -56,6 +56,8 @@ A stay took 0.3 ms from the first, but only 10 to 250 ended in a second. These w
 
 ## What is left
 
+How stays queue and fetch their data has [since changed](queues-at-a-lock.md).
+
 - Everything goes to node 0, so its link bounds the output. More than six such locks are taken for an array, and tour as before.
 - The first two or three seconds are slow, until the pages of jump slots and of libc's data have been split. With lazy binding, a thousand threads that leave a barrier together spend two more in the dynamic linker.
 - A thread misses once more at home, to write a buffer that node 0 has read.

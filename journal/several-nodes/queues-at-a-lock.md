@@ -1,0 +1,81 @@
+# A queue should not make a lock slower
+
+## The problem
+
+On 32 machines with 1,024 threads, one checkpoint left an output's mutex at an eighth of its pace for 90 s, and Canu's overlapper passed 12 sections a second with no checkpoint at all.
+Both show on one host. `scripts/knock` runs `workloads/tally.cc`, whose threads ask for about 410 writes a second. Canu's overlapper shows it with 256 threads on 16 nodes that are 2 ms apart.
+
+## A visited page stays split
+
+`tally`'s mutex shares a page with settings that all threads read. Time asleep on the mutex counted as waiting for the page's parts, so a queue joined the page. Readers then took the whole page from the visitors,
+which kept the queue. Now no wait joins a page that has been visited in the last 20 s, and such a page is split again as a checkpoint ends. So is one with jump slots.
+
+Writes a second in the 8 s that begin 2 s after the knock. One run each, on four cores of a busy host, 6 ms apart. The two changes were not timed apart.
+
+| Knock | Before | After |
+|---|--:|--:|
+| A checkpoint | 118, 45, 21, 70 | 421, 437, 416, 416 |
+| A holder sleeps for 1 s | 0, 44, 11, 271 | 348, 434, 432, 415 |
+| Sections are long for 2 s | 22, 95, 91, 215 | 424, 410, 414, 415 |
+
+## Canu: a lock that was not known for one
+
+We first blamed its stays, but those were for two `fprintf`s to standard error around the section. libgomp's lock names no holder, sleeps on -1 and not on 2, and its section was too long to end within a visit.
+So the word passed for a table's slot. Each visitor took it and went home, and missed 19 times with it held.
+
+| Step | What the trace then showed | Sections a second |
+|---|---|--:|
+| Before | | 17 |
+| A word is a lock once a thread waits for it after an exchange, or comes back to free it. Stays queue at a door | Each holder missed about five times. Its data was behind a pointer 10 KB up the stack, where learnt needs do not look | 16 to 100 |
+| A stay rehearses its section | A `FILE` lock's count was the real holder's, so the rehearsal never unlocked, and was given up for good. A stay for one lock went home holding the next | 10 to 135 |
+| It follows into the next lock, and takes a held lock's count and owner for zero | Learnt needs had grown to 50 pages of the threads' own work, since a stay cannot tell who holds such a lock | 45 to 125 |
+| Needs are learnt only with a lock held, and only without a rehearsal. Pages that a section stores to stay split | Four cores were now the limit | 65 to 190 |
+
+Those are single runs on a busy host, each with the steps above it. On a quiet host of 32 cores, three runs each in turn, against the commit that has only the first section's change:
+
+| | Before | With the door, and a rehearsal for every stay |
+|---|--:|--:|
+| Canu, 512 threads, 16 nodes of 2 cores, 2 ms apart: sections of 3,720 done in about 26 s | 857, 882, 1,207 | all, three times, with the native overlaps |
+| Its sections a second, once started | mostly 15 to 20 | 80 to 300 |
+| `LOCK=spin-futex CHATTY=1 DELAY=2ms scripts/knock checkpoint`: mean writes a second from 2 s after it | 105, 59, 55 | 235, 213, 227 |
+| `sections fprintf 1024 6 400 4`, asleep between rounds: rounds a second | 442, 485, no end in 11 s | 581, 628, 816 |
+| The same with 200 records | 559, and twice no end | **no end, three times** |
+| `scripts/knock long-for-good`, as above | 409, 406, 414 | **287, 312, 297** |
+
+The last three shared 10 or 12 cores among 32 nodes, so node 0 had a small part of one. We take the losses to be the rehearsals' own time there, up to a millisecond or two each.
+So a section is now rehearsed only while stays that go without keep missing (`policy/src/visits/foresight.rs`). That has been run only on the busy host, where `long-for-good` gave 321 against 346.
+
+On 32 machines of 8 cores, with every stay rehearsed, Canu's overlapper took 156 s for 1,979 natively, with the native answer. It had not ended after 330 s in an earlier attempt. All 256 cores were busy through two checkpoints.
+For the last 10 s, when tasks are short, 668 threads queued at the lock. That is one run.
+
+## How a stay comes by its data
+
+| Design | Verdict |
+|---|---|
+| Follow the pointers that led to earlier misses | Kept. It is cheap, asks for everything at once, and suits a section of any length. It fails for data that is far from any register |
+| **Interpret the section first, with its stores thrown away and every lock taken for free** | Built. It needs no history, and also says which locks follow. It misses one page after another, but with no lock held |
+| Rehearse as a visit, and undo that | Reasoned only. It withdraws pages from the real holder, and starts again at each miss |
+| Let visits write to standard error | Reasoned only. The lock would be held for a trip home and back, since the result cannot be guessed |
+
+## The door
+
+Stays polled for their turn, 96 were let in at once, and a checkpoint let in all. Now the runtime keeps the queue and calls each thread twice: to prepare, and to run. The lock sees one thread, or two if it names its holder.
+
+| First design | What happened | Change |
+|---|---|---|
+| 48 prepare, and run in the order in which they came | Preparing took 160 ms on a slow link, so 300 passed in a second | 128 prepare, and run as they are ready |
+| The longer nobody leaves, the more are let in | By reasoning: a checkpoint's pause would let in all | Any pause counts as one stall |
+| A thread keeps its place until it is found outside | One that went to sleep outside kept it, and the rest passed at 20 a second | A stall gives up on those that were let in |
+| Only those in the queue end a stall | Those of a stall queued at the lock itself, for longer than a stall, which let in more | Any stay that leaves ends it |
+
+## What is left
+
+- **All contended locks are still served by node 0, one visit at a time,** and each visitor is a message of its own. A hot counter costs a trip for each thread. Neither was begun. `meeting.rs` is the place for the first; locks that
+  nest, or that write one file, must share a host, and a rehearsal's list of locks could say which.
+- Two later changes were not timed, since the host was overloaded: the door's last row, and keeping a rehearsal's parts from their neighbours' guesses. Before those, seven holders in ten missed their own record.
+- `output` over native, and locked writes a second on many machines, were not measured again.
+- Stays pass some hundreds a second when node 0 has under a core. Each costs two migrations, and each migration asks the launcher for the thread's affinity.
+- Each write to standard error is a trip to the launcher with its lock held.
+- A ticket lock, or one whose waiters sleep on words of their own, is not known for a lock, so its threads never go in person. `LOCK=ticket` is tested for its answer, but has not been timed.
+- Stripes and the replay of sweeps were not weighed.
+- No simulation shows that every knock wears off. The door's tests show it for a pause, a stuck front and a queue at the lock itself.
