@@ -132,6 +132,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [in-person](several-nodes/in-person.md): a thread migrates to its lock for a section that cannot visit
 - [pools](several-nodes/pools.md): an idle worker's sweep of a thousand queues, by visits and replay
 - [producers](several-nodes/producers.md): a producer that stays ahead, a task's blocks in one page, lists of pointers, and packed DNA
+- [queues at a lock](several-nodes/queues-at-a-lock.md): why a queue made a lock slower, and the door and rehearsal of a stay
 - [visits](several-nodes/visits.md): running a critical section where its lock is
 - [ways-and-meeting-places](several-nodes/ways-and-meeting-places.md): one list of the ways to serve a fault, hosts on any node, and where spinners are told
 
