@@ -45,7 +45,8 @@ pub struct Phase {
     /// How long its threads have queued for one node's cores, since a trial of it last gained,
     /// times the urgency of spreading them.
     pub age: f64,
-    /// How long they have queued in all.
+    /// How long they have queued in all, times the useful share of the first node's cores. What cannot
+    /// use those is unlikely to use more.
     pub lasted: f64,
     /// Its age at its last trial.
     pub tried_at: Option<f64>,

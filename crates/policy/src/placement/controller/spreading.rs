@@ -72,13 +72,14 @@ impl Controller {
         let Some(index) = recognise(&mut self.phases, &crowded.spots, start, site) else {
             return false;
         };
-        if index > 0 && self.phases[index].lasted == 0.0 {
+        if index > 0 && self.phases[index].age == 0.0 && self.phases[index].tried_at.is_none() {
             self.filling.input = all.owned_bytes as f64;
         }
         let was_tried = |phase: &Phase| phase.start == Start::Paging && phase.tried_at.is_some();
         let is_first_overflow = start == Start::Paging && !self.phases.iter().any(was_tried);
         // Where there is much to win, one bad phase must not hold up the next for long.
         let haste = if self.tried.is_some() { (urgency / 2.0).max(1.0) } else { 1.0 };
+        let work = crowded.seconds * self.gauge.useful() / self.cores(1);
         let phase = &mut self.phases[index];
         let has_gained = phase.savings / 2.0 + phase.gain > 0.0;
         let is_known = has_gained && phase.scoutings == 0;
@@ -107,7 +108,7 @@ impl Controller {
             Some(then) => phase.age - then >= then.max(back_off * -phase.gain),
         };
         // If scouts have failed, a phase of a few seconds is not worth the moves of all its threads.
-        phase.lasted += crowded.seconds;
+        phase.lasted += work;
         let patience = LASTING_WEIGHT * MOVE * f64::from(all.movable) - phase.lasted;
         let has_failed = scouts.is_none() && phase.scoutings > 0;
         let is_due = if has_failed { patience <= 0.0 } else { is_due };
@@ -132,7 +133,7 @@ impl Controller {
     pub(super) fn hear_scouts(&mut self, now: &Reading, room: Room) -> Option<(usize, String)> {
         let is_behind = self.shortfall.exceeds(self.stake(&now.all));
         let scouts = self.scouts.as_ref()?;
-        self.phases[self.tried?].lasted += now.seconds;
+        self.phases[self.tried?].lasted += now.seconds * scouts.useful_before / self.cores(1);
         let cores = [1, scouts.width].map(|width| self.cores(width));
         let call = match room.fits_one() {
             true => scouts.call(now, cores, self.outlay.link_rate(), is_behind),

@@ -95,3 +95,11 @@ fn scouts_that_get_nothing_done_call_the_rest_only_in_a_long_phase() {
     job.run(Phase { seconds: 60.0, ..bin });
     assert!(job.widths.starts_with(&[32, 1]), "{:?}", job.widths);
 }
+
+#[test]
+fn a_crowd_that_cannot_use_one_node_is_slow_to_overrule_its_scouts() {
+    let bin = Phase { threads: 1024.0, spins: true, paging_efficiency: 0.2, ..THRASH };
+    let mut job = Job::on(32);
+    let took = job.run(Phase { seconds: 8.0, ..bin });
+    assert!(took > 30.0 && job.widths.is_empty() && job.scoutings > 1, "{took} {:?}", job.widths);
+}
