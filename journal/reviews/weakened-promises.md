@@ -42,3 +42,9 @@ Each is how 0.2.0 says that it works, and what follows those documents must keep
 | `as-linux` | `MADV_DONTFORK` is accepted, and threads have one limit | It is refused, and `vm.max_map_count` limits them too | Neither changes a result |
 | `stop` | Only time, a child or a pipe loses work | So does a disk that stands still for 34 s | Nothing can be saved on it |
 | `slurm` | Nodes need no disks | One does, or `--job-dir-is-replicated` | Otherwise there is one copy |
+
+## Weakened in 0.4.0
+
+| Promise | It was | It is | Why |
+|---|---|---|---|
+| `slow-node` | A node that is named is then drained | It is drained once it has cost 20 s for each GB on the fullest node. With 8 GB that takes 5 minutes at half pace, and 16 if the pace has not fallen | [Two drains cost 135 s](../scale/short-phases.md#a-slow-node), far more than the nodes had |

@@ -1,7 +1,7 @@
 # Short phases of a large crowd, and what does not pay
 
 **The problem.** An overlapper that natively bins and indexes in 11 s took 91 s for that on 32 machines. Scouts that kept "0.0 cores useful" had called the other threads.
-And [trying without two slow machines](where-the-time-goes.md) once cost 135 s. **Nothing here has been timed on machines.**
+And [trying without two slow machines](where-the-time-goes.md) once cost 135 s.
 
 ## Placement
 
@@ -26,6 +26,19 @@ The runs that ended gave the native answer. The two changes were not timed apart
 - **The good phase pays for it,** 7 to 12 s here. Its scouts warm up slowly on a small index, which no survey outlines, and they slow a first node of few cores.
 - One new run was spread while it binned, and we have no log of why. The likely cause is that its load had not been seen as a phase, so that it had no input. A load in calls now counts too, which only a unit test checks.
 - A heap that does outgrow its node now has up to half a node to send over one link: 80 s more on those machines, by arithmetic.
+
+### On 32 machines
+
+One run each at `4e346c94`, among much other work, with 8 cores a node and 1,024 threads. Both answers were right.
+
+| | What placement did |
+|---|---|
+| The stand-in that bins, 213 s | Binning took 33 s and indexing 38, for 10 and 13 natively. Eight parties of scouts took 8 s in all. Between them the gathered node kept only 1 to 2 cores useful. After 12 s all threads went against the scouts' advice, and lost 11 s. The overlaps waited 14 s for three more parties |
+| The stand-in that writes, 200 s through a lost machine | It stayed gathered until its shuffle. The scouts took that for a table, and called the rest. They were gathered after 29 s, as the phase was ending, and spread again 14 s later. **So this program probably lost by the change:** its second shuffle, left spread, took 13 s |
+
+The wait now counts only the useful share of the first node's cores, so that binning phase would have had a minute. Only a model checks that. The second fault is not mended.
+
+We also tried calling scouts back at once if they took the job below 30% of its speed, and then resting ten times as long. On eight local nodes the good phase's scouts did that too, and it was still gathered 15 s after it began. It was not committed.
 
 ## A slow node
 
@@ -62,7 +75,8 @@ A fault at each call would cost 6%, by arithmetic. So leaving sooner gains nothi
 
 ## Next
 
-- Let scouts tell a small table from bins, so that a good phase need not wait.
+- Let scouts tell a table from a shuffle or from bins, so that a good phase need not wait, and a bad one is not called.
+- Find why a gathered node keeps so few cores useful while 1,024 threads bin. It may be what the scouts leave behind.
 - Time the mechanisms in doubt on machines, and delete those that do not pay.
 - racon's first trial fails in most runs, 0.3 s after it begins, which costs about a second. A first thread that is still handing out tasks may be the cause.
 - Placement remembers nothing across a recovery or from night to night. It is not on `Trial`, it takes CPU time for progress, and its lost trials are not held to 3%.

@@ -3,7 +3,7 @@
 **The problem.** Copying began only when threads missed, though the links had been idle for all of a serial load. And racon's first thread missed 1.5 times for each result.
 
 *Quiet* figures are from 32 AMD EPYC cores as four nodes of 8, with 32 threads: three runs in turn, of one build with switches. *Busy* ones are single runs on four cores of a loaded host.
-A slow link is 1 ms and 160 MB/s. Every run that ended gave the same answer as the native one, or as its fellows. **Nothing here has been timed on machines.**
+A slow link is 1 ms and 160 MB/s. Every run that ended gave the same answer as the native one, or as its fellows. On 32 machines it was not timed apart. Canu's overlapper still copied its index for 20 s there once its team had begun, probably since that is written all over until then.
 
 ## Finding quiet pages
 
