@@ -43,6 +43,9 @@ class Recorder:
             node.limit(plan['link'])
         self.front = self.nodes[0] if plan['near'] and self.nodes else Machine(100, folder)
         self.fronts = [self.front, Machine(101, folder)]  # A standby may wait on either.
+        if drive and plan['adopt']:  # FUSE would refuse the adoption, and a real drive has none. The loop devices keep theirs.
+            for node in self.nodes:
+                sh('nsenter', '-t', self.front.holder.pid, '-m', 'umount', '--lazy', node.disk.door)
         self.disk = Disk(folder / 'front', folder / 'front.img')
         self.job_disk = Disk(folder / 'jobs', folder / 'jobs.img') if plan['apart'] else self.disk
         self.addresses = sorted({m.ip for m in self.nodes + self.fronts})
