@@ -10,6 +10,6 @@
 . "$lib/common/allocation.sh"; needs strace
 wrapper='strace -f -c -o calls'; [ -z "${CONTROL:-}" ] || wrapper=
 printf '#!/bin/bash\n#SBATCH --nodes=2 --output=%s\n%s "%s" run -- seq 60 >out\ntouch after\n' "$dir/said" "$wrapper" "$ts" >job
-id=$(sbatch --parsable job) && within 60 grep -q 'the job used' "$dir/said" || unsure "the run did not finish: $(cat "$dir/said")"
+id=$(sbatch --parsable job) && within 60 grep -sqx 60 out || unsure "the run did not finish: $(cat "$dir/said")"
 within 20 test -e after || bug "20 s after its run's end the script still waits, for: $(squeue -hs -o %j | xargs)"
 holds "the script went on"
