@@ -23,7 +23,8 @@ const SAMPLES: usize = 128;
 /// Sharing in less is left to split pages and visits, unless it goes with a table, as an array of its locks does.
 const SMALLEST: u64 = 16 << 20;
 const SMALLEST_COMPANION: u64 = 128 << 10;
-const FEWEST_PAGES: usize = 4;
+/// A reader's look must find so many. With a dozen for each wait, lines halved an overlapper's pace.
+const FEWEST_PAGES: usize = 32;
 const LINE: u64 = 64;
 /// A gap of so many times the median ends an area. One in 65,000 does so by chance.
 const WIDEST_GAP: u64 = 16;
@@ -134,7 +135,7 @@ impl Suspect {
 }
 
 impl Outlook {
-    /// A list that is walked shows only its next block, and may be about to be freed.
+    /// Only look-ups that come in long batches do. A list that is walked shows just its next block.
     pub fn suits_a_reader(self) -> bool {
         !self.is_written && self.pages >= FEWEST_PAGES && self.wastes_pages()
     }
@@ -279,6 +280,14 @@ mod tests {
         assert_eq!([false, true].map(|it| young.is_worth_a_look(large, it)), [false, true]);
         assert!(!old.is_table(small, Outlook { missing_pages: 2, ..written }));
         assert!(!old.is_table(small, Outlook { pages: 4, missing_pages: 4, ..written }));
+    }
+
+    #[test]
+    fn only_long_batches_of_loads_suit_a_reader() {
+        let (short, walk) =
+            (Outlook { pages: 16, ..SPARSE }, Outlook { lines: 1, pages: 1, ..SPARSE });
+        let all = [SPARSE, short, walk, Outlook { is_written: true, ..SPARSE }];
+        assert_eq!(all.map(Outlook::suits_a_reader), [true, false, false, false]);
     }
 
     #[test]
