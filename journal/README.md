@@ -14,6 +14,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [futex-queues](memory/futex-queues.md): why a queue of waiters travels with its page
 - [mappings](memory/mappings.md): `mmap` and `mprotect` that seldom need a message
 - [eviction](memory/eviction.md): which pages to give up, when their use cannot be seen
+- [the shared part](memory/the-shared-part.md): placing a heap that fits no node, even shares, and pages that are still being written
 - [a-full-cluster](memory/a-full-cluster.md): knowing who has room, and when to give up
 - [footprint](memory/footprint.md): what a program is told of its memory, now and at its peak
 - [a-millisecond-for-each-miss](memory/a-millisecond-for-each-miss.md): where a miss's CPU time goes in two real programs
@@ -127,6 +128,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [hand-overs](several-nodes/hand-overs.md): a core at once for a mutex's next thread, and its pages and file with it
 - [interpreter](several-nodes/interpreter.md): letting the CPU do the arithmetic, and a loss that was not its own
 - [lent lines](several-nodes/lent-lines.md): the prototype, kept pages, hot lines, why parts stay, and arrays of locks
+- [readers](several-nodes/readers.md): lines for an index that lies in many heaps, and the program that they slowed
 - [scout](several-nodes/scout.md): running ahead in compiled code, and five wrong guesses about what a table is
 - [teams](several-nodes/teams.md): making and joining them, lulls for a thread that hands out tasks, and the allocator's inbox
 - [in-person](several-nodes/in-person.md): a thread migrates to its lock for a section that cannot visit
