@@ -32,7 +32,7 @@ So there is no one cause. What a trace does not show is of three kinds.
 ## What was changed
 
 The search for pointers now asks about each extent once, and passes over a page that has no near word many words at a time. In two runs of each build in turn, on the busy host, racon used 54.0 and 54.5 s of CPU time
-against 56.9 and 55.3, where natively it uses 45. Those builds also differ by [gaps](../network/queues-and-gaps.md). That leaves about 0.3 ms for each miss by this count, and **the aim of 0.2 is missed.**
+against 56.9 and 55.3, where natively it uses 45. Those builds also differ by [gaps](../network/queues-and-gaps.md). Misses fell as much, so by this count each costs about 0.3 ms before and after, and **the aim of 0.2 is missed.** That is under half of the budget above, which was taken under a profiler, at another time.
 
 ## What is left
 
