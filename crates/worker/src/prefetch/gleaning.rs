@@ -38,38 +38,3 @@ pub fn fetch(
         }
     });
 }
-
-/// The same, for the place of the miss in other heaps. A store there is most often to a record of the heap's
-/// own, so it buys only its page.
-pub fn fetch_from_other_heaps(
-    memory: &'static Memory,
-    gleaning: &mut Gleaning,
-    stretch: u32,
-    Need { extent, goal, pages, .. }: Need,
-    mapping: Span,
-    admits: impl FnOnce(Page) -> bool,
-) {
-    if memory.frames.reserved() >= memory.frames.marks.tight() {
-        return;
-    }
-    let Some(page) = pages.slots().next().map(|it| extent.page(it)) else { return };
-    let (access, pages) =
-        if goal == Goal::Read { (Access::Read, PageSet::ALL) } else { (Access::Write, pages) };
-    let lacking = |extent: Extent| {
-        let shard = memory.shard(extent);
-        let has = shard.holdings(extent);
-        (extent.pages_in(mapping) & pages)
-            - has.meeting(goal)
-            - has.split
-            - shard.protocol.asked(extent)
-    };
-    let bought = gleaning.in_other_heaps(stretch, page, access, |it| !lacking(it).is_empty());
-    let sample = bought.iter().find_map(|&it| Some(it.page(lacking(it).slots().next()?)));
-    if sample.is_some_and(admits) {
-        memory.with_actions(|actions| {
-            bought
-                .into_iter()
-                .for_each(|it| _ = memory.prefetch_with(actions, it, goal, lacking(it)));
-        });
-    }
-}
