@@ -13,6 +13,9 @@ So the log came first: each stage of the launcher's work, the bytes that were lo
 | After, with one from after it | 8.3 | 0.2 | 1.1 | 0.3 | 0.6 | 1.2 | 12.3 |
 | After, with one from before it, 1,024 threads and 96 MiB | 8.7 | 0.3 | 1.1 | 0.5 | 0.2 | 1.6 | 13.1 |
 
+On 32 machines of 8 cores, the stand-in that writes was back at full pace 13 s after a machine was destroyed, of which 8 were silence. It kept 41 GB of copies and read 1.3 GB. That is one run, and its copies were about 1.3 GB a node:
+12 GB on each has not been tried. With 128 local nodes on four cores and 32 MiB each, it took 24 s.
+
 **Forming the epoch and loading were never the cost. Copying again was.** It also misled placement: with all threads stalled, it gathered them on one node, and then sent scouts twice.
 With the copies in place it did not gather.
 
@@ -55,6 +58,26 @@ What is left of the exit is mostly the kernel's freeing of the worker's pages, o
 ending two workers of 2.3 GiB each took 0.27, 0.21 and 0.37 s before, and 0.11, 0.16 and 0.12 s after.
 On nodes that end with the job we still wait, or the next job would find its machines full.
 
+## A thread that destroys what a crowd has made
+
+On 32 machines Canu's overlapper spent its last 22 s of 156 in one thread, which deletes 1,024 work areas. We took that for the cost of `free`. A trace of 128 threads on 8 nodes, 2 ms apart, says that most of it is not:
+
+| Of 2.25 s, or 18 ms for each area | Share | |
+|---|--:|---|
+| The program's own loads | 54% | It reads one object and scans two arrays of 1 MB in each area. Each is a miss or two, one after another |
+| Discards | 25% | One call for three to five heaps, of 17 to 22 ms: a search, a count of the footprint, and the owners' freeing, in turn |
+| The allocator's records | 16% | |
+
+Every area is at the same offsets of its own heap. So we tried having a lone thread's miss at the same page of many heaps buy that extent in 32 more. It is the commit "Try fetching one place in many heaps for a thread that runs alone".
+
+| Seconds, in turn, on four cores | Without | With |
+|---|---|---|
+| Canu, 512 threads, 8 nodes, 2 ms: in all | 19.1, 19.7, 18.4 | 17.5, 17.5, 17.8 |
+| Its last phase | 6.4, 7.3, 6.1 | 5.1, 4.8, 5.9 |
+| hifiasm, 64 threads, 4 nodes, 1 ms: median and range of eight | 10.2 (10.0 to 10.7) | 10.5 (9.9 to 11.9) |
+
+One program gains and one seems to lose, so it was taken out. Two earlier forms, which began at the third heap, left racon as it was or 4% slower, and cost hifiasm as much. We did not find out why hifiasm loses.
+
 ## What a checkpoint costs a split page
 
 We meant to keep all pages split through a cut. With one every second, on four nodes 1 ms apart, `hot-page counters` lost 6% and `tasks` 4% (one run each), which is 0.1% at one a minute. So only
@@ -64,6 +87,7 @@ We meant to keep all pages split through a cut. With one every second, on four n
 
 - The fault campaign said that old threads ran in the next epoch. Its watcher holds the worker's `/proc/PID/mem`, which now outlives the worker, and took a freed counter's zero for a store.
 - Nothing else failed, so we broke it on purpose: without the check of the sums one of the new tests fails, and without the message to the owners two do.
+- At first only the program's pages counted as a trustee's memory, and not the copies of a checkpoint that was being saved. That was found by reading, and has no test.
 - The first case of a busy disk held on the old build. Its busy spell was shorter than the old deadline.
 
 ## Next
@@ -73,4 +97,5 @@ We meant to keep all pages split through a cut. With one every second, on four n
 3. What policy had learnt is still lost: which pages to split, which locks to visit, and each team's site.
 4. A drain now costs mostly its checkpoint, so the steward's price of trying without a slow node is too high.
 5. Restored copies get huge frames only afterwards, one block at a time.
-6. Not begun: committing on the nodes' own disks with the shared copy behind; input and output that bypass the launcher; more than 9,556 threads; counting page tables in the budget; choosing the faster network.
+6. For that lone thread: mirror only loads, and time it with 1,024 threads on two programs. Let a collector's batch of the largest blocks be four times as long, and count the footprint during the search.
+7. Not begun: committing on the nodes' own disks with the shared copy behind; input and output that bypass the launcher; more than 9,556 threads; counting page tables in the budget; choosing the faster network.
