@@ -43,10 +43,18 @@ Those are single runs on a busy host, each with the steps above it. On a quiet h
 | `scripts/knock long-for-good`, as above | 409, 406, 414 | **287, 312, 297** |
 
 The last three shared 10 or 12 cores among 32 nodes, so node 0 had a small part of one. We take the losses to be the rehearsals' own time there, up to a millisecond or two each.
-So a section is now rehearsed only while stays that go without keep missing (`policy/src/visits/foresight.rs`). That has been run only on the busy host, where `long-for-good` gave 321 against 346.
+So a section is now rehearsed only while stays that go without keep missing (`policy/src/visits/foresight.rs`). That and the later changes were run only on four cores of a shared host, in turn:
+
+| | Before | In the end |
+|---|--:|--:|
+| `scripts/knock long-for-good` | 396, 410 | 405, 409 |
+| `sections fprintf 1024 8 400 200`, which asks for 2,560 | 1,495, 1,820, 2,086 | **1,018, 1,022, 1,071** |
+| `LOCK=spin-futex`: a checkpoint; a sleeping holder | | 422; 421 |
+
+So one loss is gone, and one is not. We have not found why. The door's hand-over waits for a thread to wake, and a stay that misses outside its section now goes home sooner, so fewer threads linger on node 0.
 
 On 32 machines of 8 cores, with every stay rehearsed, Canu's overlapper took 156 s for 1,979 natively, with the native answer. It had not ended after 330 s in an earlier attempt. All 256 cores were busy through two checkpoints.
-For the last 10 s, when tasks are short, 668 threads queued at the lock. That is one run.
+For the last 10 s, when tasks are short, 668 threads queued at the lock. That is one run. In another, the stand-in that writes kept all cores busy between checkpoints, for half before. The first cut still cost about 5 s.
 
 ## How a stay comes by its data
 
@@ -76,6 +84,7 @@ Stays polled for their turn, 96 were let in at once, and a checkpoint let in all
 - `output` over native, and locked writes a second on many machines, were not measured again.
 - Stays pass some hundreds a second when node 0 has under a core. Each costs two migrations, and each migration asks the launcher for the thread's affinity.
 - Each write to standard error is a trip to the launcher with its lock held.
-- A ticket lock, or one whose waiters sleep on words of their own, is not known for a lock, so its threads never go in person. `LOCK=ticket` is tested for its answer, but has not been timed.
+- **A ticket lock still collapses.** `LOCK=ticket scripts/knock none` gives 7 writes a second, as it did before. It is taken by an addition, so it is not known for a lock, and every unlock wakes all its waiters.
+  A lock whose waiters sleep on words of their own is not known either. To try next: summon at any word whose sleepers keep being woken only to sleep again, so that the door keeps the queue.
 - Stripes and the replay of sweeps were not weighed.
 - No simulation shows that every knock wears off. The door's tests show it for a pause, a stuck front and a queue at the lock itself.
