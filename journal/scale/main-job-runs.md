@@ -22,3 +22,21 @@ and was not kept. So these figures cannot be repeated. They are here because the
 | `shelves` | Filled in 17 s | Draining had not ended at 100 s |
 
 A miss took 18 ms, of which 12.4 were in transit.
+
+## The first run of what was kept
+
+One run each, with a checkpoint each 30 s, on 32 machines of 8 cores, 1.7 ms apart at about 105 MB/s. The build was `4e346c94` with an early form of the cure for long queues at locks. Every answer was the native one.
+
+| Program | Native, s | Took, s | Phases, s |
+|---|--:|--:|---|
+| The stand-in that bins | 1,233 | 213, 5.8x | Start and load 9; bin 33; index 38; overlaps 118, for a floor of 37 by cores and 92 by links; end 15 |
+| Canu's overlapper | 1,979 | 156, 12.7x | Start 4; its serial index 40; overlaps 111, for a floor of 59 |
+| The stand-in that writes, through a destroyed machine | 1,600 | 200, 8.0x | Start and load 7; partition 9; graph 38; correct 118, for a floor of 50; the rest 28 |
+
+- **Both collapses had gone.** Canu kept all 256 cores busy through two checkpoints.
+- **The destroyed machine cost 13 s until full pace,** 8 of them its silence. The survivors kept 41 GB of copies, and 1.3 GB was read.
+- **One thread freeing its team's memory** took Canu's last 22 s, a trip at a time.
+- **Copying the index is most of the overlaps** of the stand-in that bins: 305 GB, at the links' rate.
+- **Placement** changed the layout 18 times while that binned and indexed, and [gathered the one that writes](short-phases.md#on-32-machines) just as a shuffle was ending.
+
+A first try ran natively for 330 s on the launcher's machine while the other 32 stood idle. A new field of the benchmark's table had changed the names of the kept native runs.
