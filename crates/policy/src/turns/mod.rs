@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, JobTime, Page};
 pub use turn::{Look, Next, POLL, Queue, Turn, Verdict};
 
+use crate::splitting::leads_to_lock;
 use crate::trial::{Backoff, Rest};
-use crate::visits::approaches_lock;
 
 /// How far dense misses must outnumber the others.
 const ENOUGH: u32 = 32;
@@ -44,17 +44,16 @@ const BACKOFF: Backoff = Backoff {
 };
 
 /// Whether the code seems about to take a lock. A thread that would release one must not wait for a turn.
+/// Nor must one that adds to a counter: work stealers do that in bursts, between long tasks.
 pub fn takes_lock(code: &[u8], registers: &[u64; 16]) -> bool {
     let is_zero =
         |rex: u8, form: u8| registers[usize::from(rex << 1 & 8 | form >> 3 & 7)] as u32 == 0;
-    approaches_lock(code)
-        && match *code {
-            [0x86 | 0x87, form, ..] => !is_zero(0, form),
-            [rex @ 0x40..=0x4f, 0x86 | 0x87, form, ..] => !is_zero(rex, form),
-            [0xf0, 0x0f, ..] | [0xf0, 0x40..=0x4f, 0x0f, ..] => true,
-            [first, ..] => first != 0xf0,
-            [] => false,
-        }
+    match *code {
+        [0x86 | 0x87, form, ..] => !is_zero(0, form),
+        [rex @ 0x40..=0x4f, 0x86 | 0x87, form, ..] => !is_zero(rex, form),
+        [0xf0, ..] => leads_to_lock(&code[..code.len().min(4)]),
+        _ => leads_to_lock(code),
+    }
 }
 
 /// How one thread's recent time was spent. Averages keep a burst of locks between long tasks from counting.
