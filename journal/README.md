@@ -147,6 +147,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [checkpoints-of-a-large-heap](scale/checkpoints-of-a-large-heap.md): where a pause of seconds went, and pacing checkpoints by what they cost
 - [capacity](scale/capacity.md): a 240 GB heap
 - [bins](scale/bins.md): its floor, leaving a node early, a part that lost its residence, and batches of frees
+- [turns-and-excerpts](scale/turns-and-excerpts.md): filling and draining bins many chunks to a trip, and a relay of frees for each node
 - [large-heaps](scale/large-heaps.md): why `bins` stood still, gathering on a few nodes, half a heap in each node, and a 240 GB run that did not finish
 - [wide-invalidation](scale/wide-invalidation.md): pages that hundreds of nodes read
 - [directory-rate](scale/directory-rate.md): how many faults the directory can serve, and passing a page straight down a queue
