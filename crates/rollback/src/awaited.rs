@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -33,11 +33,21 @@ pub(crate) struct PutBy {
     pub attributes: BTreeSet<String>,
 }
 
+impl PutBy {
+    /// Removing a directory moves it up. The user may have removed it, as a file that was set aside.
+    fn find(&self) -> Option<PathBuf> {
+        let last = self.place.file_name()?;
+        self.place.ancestors().skip(1).map(|it| it.join(last)).find(|it| it.exists())
+    }
+
+    fn discard(self) {
+        let _ = self.find().map(fs::remove_file);
+    }
+}
+
 impl Awaited {
     pub(crate) fn put_by(&self, name: &Location, file: PutBy) {
-        if let Some(older) = self.put_by.lock().insert(name.clone(), file) {
-            let _ = fs::remove_file(&*older.place);
-        }
+        self.put_by.lock().insert(name.clone(), file).into_iter().for_each(PutBy::discard);
     }
 
     pub(crate) fn note_reader_of_closed(&self, name: &Location, inode: Inode, reader: Descriptor) {
@@ -46,20 +56,17 @@ impl Awaited {
 
     /// The job has just `made` a file at `path`, by an `open` with `flags`. Returns the one to give it.
     pub fn bring_back(&self, made: OwnedFd, path: &Path, flags: OFlags) -> Result<OwnedFd> {
-        let Some(PutBy { place, attributes }) = take(&self.put_by, &made) else { return Ok(made) };
-        // The user may have removed it, as a file that was set aside.
-        if place.status()?.is_none() {
-            return Ok(made);
-        }
+        let found = take(&self.put_by, &made).and_then(|it| Some((it.find()?, it.attributes)));
+        let Some((place, attributes)) = found else { return Ok(made) };
         let mut fresh =
             Attributes::of(&examine(&made)?, &Translation::default()).with_acls(&made)?;
         fresh.changed = attributes;
-        fs::set_permissions(&*place, Permissions::from_mode(0o600))?;
-        File::options().write(true).truncate(true).open(&*place)?;
+        fs::set_permissions(&place, Permissions::from_mode(0o600))?;
+        File::options().write(true).truncate(true).open(&place)?;
         let former =
-            rustix::fs::open(&*place, flags - OFlags::CREATE - OFlags::EXCL, Mode::empty())?;
+            rustix::fs::open(&place, flags - OFlags::CREATE - OFlags::EXCL, Mode::empty())?;
         fresh.apply(&former)?;
-        fs::rename(&*place, path)?;
+        fs::rename(&place, path)?;
         Ok(former)
     }
 
@@ -79,9 +86,7 @@ impl Awaited {
 
     /// For the end of the job, which has not made these again.
     pub(crate) fn discard(&self) {
-        for PutBy { place, .. } in std::mem::take(&mut *self.put_by.lock()).into_values() {
-            let _ = fs::remove_file(&*place);
-        }
+        std::mem::take(&mut *self.put_by.lock()).into_values().for_each(PutBy::discard);
     }
 }
 

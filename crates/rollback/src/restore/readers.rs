@@ -1,6 +1,6 @@
 //! Finds which of the job's new files are [awaited](crate::awaited).
 
-use std::fs;
+use std::fs::File;
 use std::io::{self, ErrorKind, Seek};
 use std::os::fd::AsFd;
 
@@ -45,7 +45,10 @@ impl Plan<'_> {
             && !Lease::take(file.as_fd()).is_err_and(|it| it.kind() == ErrorKind::WouldBlock);
         let has_namesake = || {
             let mut all = self.files.iter().chain(&self.new_files);
-            all.any(|(other, it)| *other != key && it.last_name.as_ref() == Some(name))
+            // Those of earlier epochs are this very file's earlier lives.
+            all.any(|(other, it)| {
+                *other != key && other.epoch == key.epoch && it.last_name.as_ref() == Some(name)
+            })
         };
         // Another machine may yet append to it, and it will be emptied.
         let is_log = wanted.is_remote && wanted.is_appended;
@@ -53,7 +56,7 @@ impl Plan<'_> {
             return Ok(false);
         }
         if status.stx_size > 0 && !self.is_proven(&file, key, wanted) {
-            let copy = |mut to: &fs::File| {
+            let copy = |mut to: &File| {
                 (&*file).rewind()?;
                 io::copy(&mut &*file, &mut to).map(drop)
             };
@@ -61,9 +64,8 @@ impl Plan<'_> {
                 self.copy_aside(name, self.label_of_new(name), Whose::LikelyOurs, copy)?;
             self.warn_of_new(&aside, observer);
         }
-        // Only beside its directory is it sure to stay on its file system.
-        let place = self.hidden_place(name, format!("awaited-{}", self.scratch.next_label()));
-        fs::rename(self.fence.through(name), self.fence.through(&place))?;
+        let place =
+            self.move_out_of_sight(name, format!("awaited-{}", self.scratch.next_label()))?;
         let attributes = wanted.saved.attributes.changed.clone();
         self.launch.awaited.put_by(name, PutBy { place, attributes });
         Ok(true)

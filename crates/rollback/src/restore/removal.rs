@@ -125,14 +125,7 @@ impl Plan<'_> {
         {
             return Ok(());
         }
-        let label = self.label_of_new(name);
-        let move_to = |aside: Location| {
-            fs::rename(self.fence.through(name), self.fence.through(&aside)).map(|()| aside)
-        };
-        let in_job_dir = (self.fence.is_durable)
-            .then(|| move_to(self.scratch.aside(&self.fence.directory().into(), &label)).ok());
-        let aside =
-            (in_job_dir.flatten()).map_or_else(|| move_to(self.hidden_place(name, label)), Ok)?;
+        let aside = self.move_out_of_sight(name, self.label_of_new(name))?;
         self.warn_of_new(&aside, observer);
         Ok(())
     }
@@ -150,8 +143,8 @@ impl Plan<'_> {
         format!("new-{last}-{}", self.scratch.next_label())
     }
 
-    /// One near the name, that keeps no directory from going.
-    pub(super) fn hidden_place(&self, name: &Location, label: String) -> Location {
+    /// To the job's directory, or else near the name, where it keeps no directory from going.
+    pub(super) fn move_out_of_sight(&self, name: &Location, label: String) -> io::Result<Location> {
         let goes = |it: &&Path| {
             it.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(DRAFT.as_bytes()))
                 || self
@@ -160,7 +153,14 @@ impl Plan<'_> {
                     .is_some_and(|it| !matches!(it, Entry::Directory(_)))
         };
         let top = name.ancestors().filter(goes).last().map_or(name.clone(), Location::from);
-        with_dot(&self.scratch.aside(&top, label))
+        let move_to = |aside: Location| {
+            fs::rename(self.fence.through(name), self.fence.through(&aside)).map(|()| aside)
+        };
+        let in_job_dir = (self.fence.is_durable)
+            .then(|| move_to(self.scratch.aside(&self.fence.directory().into(), &label)).ok());
+        in_job_dir
+            .flatten()
+            .map_or_else(|| move_to(with_dot(&self.scratch.aside(&top, &label))), Ok)
     }
 
     pub(super) fn warn_of_new(&self, aside: &Location, observer: &dyn Observer) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_policy::spin::{Spinning, has_pause, stood_still};
 use tessellate_sys::Window;
-use tessellate_types::{Addr, Registers};
+use tessellate_types::{Addr, Registers, VectorState};
 
 /// Of CPU time. The kernel rounds this up to its own tick, and each kick costs a few microseconds.
 pub const PERIOD: Duration = Duration::from_millis(2);
@@ -14,6 +14,8 @@ const NEARBY_BYTES: usize = 8;
 #[derive(Default)]
 pub struct SpinDetector {
     last_found: Registers,
+    /// Known if the general registers stood still at the last kick.
+    last_vectors: Option<VectorState>,
     spinning: Spinning,
     /// Since the last kick.
     has_waited: bool,
@@ -33,6 +35,7 @@ impl SpinDetector {
         &mut self,
         window: &Window,
         [let_go, found]: [&Registers; 2],
+        vectors: impl FnOnce() -> VectorState,
         is_crowded: bool,
     ) -> Verdict {
         // The kick came while it waited for a page or a core. If it gave way now, it would lose that unused.
@@ -42,7 +45,11 @@ impl SpinDetector {
         let mut code = [0; 2 * NEARBY_BYTES];
         let from = Addr(found.rip.saturating_sub(NEARBY_BYTES as u64));
         let pauses = window.try_read(from, &mut code).is_ok() && has_pause(&code);
-        let stood_still = stood_still(let_go, found);
+        let vectors = stood_still(let_go, found).then(vectors);
+        let last_vectors = std::mem::replace(&mut self.last_vectors, vectors);
+        // A loop may count in floating point alone.
+        let stood_still = (self.last_vectors.as_ref())
+            .is_some_and(|now| last_vectors.is_none_or(|last| last == *now));
         // After a trap, standing still may only mean that the runtime took the time.
         let spins = pauses || (stood_still && self.last_found == *let_go);
         self.last_found = *found;
