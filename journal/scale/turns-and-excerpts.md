@@ -24,7 +24,7 @@ The main case is `GOODS=58 shelves 256 256 1500` on 16 nodes at 160 MB/s: 450,00
 | Turns and excerpts, with the old relays | 2.0 | 1.8 | not ended at 12 | 34,000 by then | 49,000 | 214 |
 | Turns and each node's relay | 2.1 | 4.9 | 10.0 | 79,000 | 1,006,000 | |
 | Those, and the owner names a list's pages for prefetching (`3f7b0315`, `TESSELLATE_TRY=pages`) | 1.3 | 5.4 | 9.7 | 35,000 | 386,000 | |
-| **Those, and excerpts** | 1.3 to 1.7 | 0.9 to 1.6 | 4.9 to 6.2 | 25,000 to 29,000 | 33,000 to 50,000 | 215 |
+| **Those, and excerpts** | 1.6 to 1.7 | 0.9 to 1.7 | 4.9 to 7.4 | 25,000 to 31,000 | 33,000 to 52,000 | 215 |
 
 An excerpt brings 48 parcels there, and its bytes are within 3% of the floor. Naming the pages saves the trips, but still moves seven times the bytes, and fills the reader with copies. It was taken out.
 
@@ -59,7 +59,7 @@ Four nodes of 8 cores and 32 threads, at `addabfac`, with `--bins never` and `au
 | Its draining | 0.4 | not ended at 5, thrice | not ended at 7, thrice |
 | The stand-in's binning of 0.9 GB; 1,024 threads, 32 one-core nodes of 500 MB, 2 ms apart | 0.5 | not ended at 17, thrice | 12.9; not ended at 17, twice |
 
-minimap2 took 14 to 26 turns, presumably at its work stealers' counters. `fe3288e0` takes none at a locked addition. That has not been timed on a quiet host, and hifiasm's gain may have gone with it.
+minimap2 took 14 to 26 turns, presumably at its work stealers' counters. `fe3288e0` takes none at a locked addition, and one run of minimap2 then had none. That has not been timed on a quiet host, and hifiasm's gain may have gone with it.
 
 **So the targets are missed with default placement.** It gathered and spread the threads again and again in those runs. A heap that was filled on one node is then scattered by eviction,
 so that an excerpt of `shelves` had 12 parcels. On 32 machines with room for the heap, binning 12 GB took 33 s and indexing it 38, with 18 changes of layout, mostly gathered. That was at `4e346c94`, before `f937c11b` made turns begin sooner.
