@@ -67,6 +67,23 @@ Two more changes gained nothing that we could tell by themselves, and were left 
 until the page's term ended. A thread that waits for parts in order, and for a shuffle's pages in between, now has the page joined. On six nodes 12 ms apart, on a busy host, `shuffle 192 1024 384 700 384`
 took 2.9 to 3.5 s in five runs, against 4.1 and 5.4. Other work landed between those builds. Telling all nodes to keep the page whole gave 2.9 to 3.3, and was left out.
 
+## All of it together
+
+The same quiet host. `45b161d6` ran in turn with itself plus these changes, three times each. Medians and ranges; every answer was right.
+
+| | Before | After |
+|---|--:|--:|
+| The uneven switch: the shuffle, s | 9.4 (8.3-11.3) | 7.5 (6.3-8.1) |
+| Its median miss, ms | 18.0 (16.5-18.2) | 13.7 (11.4-14.0) |
+| Its slowest 1%, ms | 245 (238-266) | **268** (246-356) |
+| The uneven switch: `zipf`, thousands of accesses | 78 (77-83) | 116 (113-138) |
+| Loopback: `zipf` over 300,000 full pages, thousands of accesses a second, 2 nodes of 16 cores | 111 (108-121) | 124 (99-126) |
+| The same, 32 nodes of one | 147 (140-178) | 152 (141-168) |
+| Loopback: `minimap2 -c` with 5 Mb, four nodes of 8, default options, s | 6.6 (6.5-6.9) | 6.5 (6.3-6.6) |
+| Its median miss, us | 373 (347-381) | 385 (381-393) |
+
+So nothing changed on loopback. With their setting up, those runs of 2 s made about 165,000 and 380,000 misses, where the aim is 400,000 a second for each shape.
+
 ## What is left
 
 - **None of this has been timed by itself on separate machines.** The switch has no stolen time, and its price for a packet is inferred from one figure. A trace there now shows the queues by peer.
