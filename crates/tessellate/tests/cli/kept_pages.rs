@@ -12,6 +12,8 @@ use crate::live::{DAEMON, LiveJob, signal};
 use crate::support::{eventually, is_alive, tessellate};
 
 const TABLE_BYTES: u64 = 80 << 20;
+/// Fetching ahead decides by timing which node owns a page, and which have copies.
+const EXACTLY: &str = "--no-read-ahead";
 
 /// `guests/shared-table.c` on four nodes.
 struct Table {
@@ -79,19 +81,27 @@ fn await_children(daemon: u32, most: usize) {
 
 #[test]
 fn survivors_keep_their_pages_and_copies_unless_those_have_changed() {
-    let mut table = Table::start(&[]);
+    let mut table = Table::start(&[EXACTLY]);
     let [_, kept, copies] = table.lose_node_after_a_change();
     // A quarter has changed since the checkpoint. Each of the other pieces has an owner and two sharers.
     assert!(
-        kept + copies > 2 * TABLE_BYTES && kept + copies < 3 * TABLE_BYTES * 7 / 8,
+        kept + copies >= 3 * TABLE_BYTES * 3 / 4 && kept + copies < 3 * TABLE_BYTES * 7 / 8,
         "{kept} {copies}"
     );
     table.finish();
 }
 
 #[test]
-fn a_drain_keeps_all_and_leaves_no_process_behind() {
+fn kept_pages_give_the_right_answer_wherever_guesses_have_put_them() {
     let mut table = Table::start(&[]);
+    let [_, kept, copies] = table.lose_node_after_a_change();
+    assert!(kept > 0 && copies > 0, "{kept} {copies}");
+    table.finish();
+}
+
+#[test]
+fn a_drain_keeps_all_and_leaves_no_process_behind() {
+    let mut table = Table::start(&[EXACTLY]);
     table.change_a_quarter();
     table.order("drain", &["3"]);
     let [_, kept, copies] = table.await_load(1);
