@@ -115,3 +115,14 @@ These changed between 10ef0cda and d247868e, and no section above names them:
 | `is_timed`, `scripts/campaign-policy` | Stricter | The limits that only that campaign applied now always apply |
 | `line-appended-to-inherited-output-is-lost`, `check` in `cli/adopt.rs` | As strict | A rollback blanks old lines of standard error, so they wait for the new line, and not for a second copy |
 | `tools/sim` | Stricter | Six more scenarios, one more run for each seed, and four more seeded bugs. The older budgets are the same |
+
+These changed between d4266ff5 and the runs at `f2f2c431`, or just after. A model that had not written them checked each.
+
+| Test | Verdict | Change |
+|---|---|---|
+| `lookout-hangs-a-wrapper-that-waits-for-descendants` | As strict | It waited for a line that a run of under a second does not print. It now waits for the output, and its 20 s begin no later |
+| `OldThreadsStopFirst`'s watcher | As strict | A counter that reads 0 counts as absent, since a dead worker's freed pages read so |
+| `tools/promises/recorder.py` | As strict | The adopting machine does not see the mock drives, which would now refuse its adoption |
+| `tools/sim`, the tests of loans | Stricter | New seeds for excerpts and for loans in place. The old seeds do as they did |
+| The tests of leaps, of the search for a width, and of `Pacing` | Gone | With what they tested |
+| `kept_pages`, which is new | The same bounds, on a forced state | Fetching ahead made its count vary from 137 to 208 MiB. The counts are now taken without it, and a further test checks the answer with it |

@@ -40,3 +40,31 @@ One run each, with a checkpoint each 30 s, on 32 machines of 8 cores, 1.7 ms apa
 - **Placement** changed the layout 18 times while that binned and indexed, and [gathered the one that writes](short-phases.md#on-32-machines) just as a shuffle was ending.
 
 A first try ran natively for 330 s on the launcher's machine while the other 32 stood idle. A new field of the benchmark's table had changed the names of the kept native runs.
+
+## The second run, at `f2f2c431`
+
+The same question, on fresh machines that were 1.6 to 1.9 ms apart at 106 to 120 MB/s. One run each, and every answer was the native one. No older build ran on these machines.
+On others of their kind, `b4c7a0cb` took [147 s for `larkspur`, and had not finished the stand-in that writes at 330 s](where-the-time-goes.md), with checkpoints as often.
+
+| Program | Took, s | Speed-up; target | Phases, s |
+|---|--:|--:|---|
+| `larkspur` | 127 | 17; 26 | Graph 12; correct 103, for a floor of 68; the rest 11 |
+| The stand-in that writes | 187 | 8.6; 16 | Start and load 7; partition 4; graph 30; correct 112, for a floor of 49; second graph 17; contigs 13; end 3 |
+| The stand-in that bins | 219 | 5.6; 10 | Start and load 9; bin 14; **index 68**; overlaps 126, for a floor of 37 by cores and 73 by links; end 2 |
+| The same, with 6 GiB on each node | 279 | 4.4; 3 | Start and load 9; bin 59; index 46; overlaps 160; end 6 |
+| Canu's overlapper, through a destroyed machine | 205 | 9.7; 22 | Start 6; its serial index 44; overlaps 152, for a floor of 61 |
+
+Canu's ceiling is 17 times, since its index takes 57 s natively on one thread. So its target cannot be met on this input.
+
+## What to speed up next, by what it cost
+
+| | What stands in the way | The measurement |
+|--:|---|---|
+| 1 | **Every node copies the whole index,** at one link's rate, and only once its threads miss | 242 GB in the overlaps of the stand-in that bins, with 80 of 256 cores busy. Canu waits 20 s for it |
+| 2 | **Placement keeps trying in phases that one machine does in seconds** | 25 layouts in binning and indexing, which took 81 s for 23 natively. With no choice, on small nodes, they took 104 |
+| 3 | **One thread visits what its team has left** | Canu's last 35 s. Its log says eight times that the node "copies all small blocks", and that does not help |
+| 4 | **Shuffles** take 2 to 2.5 times the links' floor, and move four times the heap | 45 s of the stand-in that writes |
+| 5 | **Long phases keep only 60 to 80% of the cores** | 140 to 180 threads wait for a page in `correct` |
+
+**A wrong guess** was that frees explained Canu's tail. [Over half of it is the program's own loads](../failures/where-a-recoverys-time-goes.md).
+**Not run:** racon, minimap2, hifiasm, `standin-index`, the 242 GB heap, and 128 machines. So quiet pages have still not been timed by themselves on machines.
