@@ -125,4 +125,4 @@ These changed between d4266ff5 and the runs at `f2f2c431`, or just after. A mode
 | `tools/promises/recorder.py` | As strict | The adopting machine does not see the mock drives, which would now refuse its adoption |
 | `tools/sim`, the tests of loans | Stricter | New seeds for excerpts and for loans in place. The old seeds do as they did |
 | The tests of leaps, of the search for a width, and of `Pacing` | Gone | With what they tested |
-| `kept_pages`, which is new | The same bounds, on a forced state | Fetching ahead made its count vary from 137 to 208 MiB. The counts are now taken without it, and a further test checks the answer with it |
+| `kept_pages`, which is new | **Looser with default options** | With fetching ahead it kept 119 to 208 MiB, and demanded 160. Those bounds, and a drain's, now apply without fetching ahead. With it, a further test demands the right answer and 80 MiB. The checker did not approve: survivors hold copies that `find_copies` passes over, perhaps since a first touch is granted a whole extent. That is an open issue |

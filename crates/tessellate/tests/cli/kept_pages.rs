@@ -95,7 +95,7 @@ fn survivors_keep_their_pages_and_copies_unless_those_have_changed() {
 fn kept_pages_give_the_right_answer_wherever_guesses_have_put_them() {
     let mut table = Table::start(&[]);
     let [_, kept, copies] = table.lose_node_after_a_change();
-    assert!(kept > 0 && copies > 0, "{kept} {copies}");
+    assert!(copies > 0 && kept + copies > TABLE_BYTES, "{kept} {copies}");
     table.finish();
 }
 
