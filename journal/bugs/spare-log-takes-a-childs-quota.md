@@ -8,6 +8,6 @@
 
 **Fix.** The trial write at a child's end is made beside the spare too, so the job halts.
 
-**Cost.** A sync of one byte at each child's end, while there is a spare on a disk that the job uses.
+**Cost.** A sync of 128 KiB at each child's end, while there is a spare on a disk that the job uses.
 
 **Test.** `tests/bugs/cases/spare-log-takes-a-childs-quota`.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::fs::{fstat, fstatvfs};
-use tessellate_hostfs::disk::is_full;
+use tessellate_hostfs::disk::{TRIAL_BYTES, is_full};
 use tessellate_hostfs::start_thread;
 use tessellate_sys::Disk;
 
@@ -137,7 +137,7 @@ impl Files {
             let gauge = state.by_device.entry(status.st_dev).or_insert(new);
             gauge.least = gauge.least.min(free);
             // Only a write tells of a quota.
-            let write = || tracker.fence.scratch_file()?.write_all(&[0]);
+            let write = || tracker.fence.scratch_file()?.write_all(&vec![0; TRIAL_BYTES]);
             let is_refused = || write().is_err_and(|it| it.raw_os_error().is_some_and(is_full));
             let is_spare_refused = || {
                 let spare = tracker.fence.spare.lock();

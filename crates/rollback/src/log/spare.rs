@@ -79,7 +79,8 @@ impl Spare {
     pub fn is_out_of_room(&self) -> bool {
         let write = |directory| {
             let mut file = tempfile::tempfile_in(directory)?;
-            file.write_all(&[0]).and_then(|()| file.sync_data())
+            file.write_all(&vec![0; tessellate_hostfs::disk::TRIAL_BYTES])
+                .and_then(|()| file.sync_data())
         };
         let refusal = self.directory.as_ref().and_then(|it| write(it).err()?.raw_os_error());
         refusal.is_some_and(tessellate_hostfs::disk::is_full)

@@ -1,0 +1,1 @@
+../spare-log-takes-a-childs-quota/convert.c
