@@ -7,6 +7,10 @@ Each was written before its machines were started.
 1. **What do Canu's overlapper and the stand-in that bins take natively,** on one machine of the kind that the cluster has, and what are their answers? Every speed-up is counted against that,
    and no other machine can give it. Two machines answer it.
 2. **Which phase is furthest from its floor on 32 machines,** with 1,024 threads, checkpoints and a destroyed machine? One host has 32 cores for 256, and its links neither queue nor stall as real ones do.
+3. **What do the long inputs take on one machine of 32 cores,** of the cluster's kind? The goal of overnight is counted against that. One machine answers it.
+4. **Do copies from several peers, and placement that counts its price, gain on real links?** Emulated links have misled us before. 32 machines answer it, since the costs grow with their number.
+5. **Do 1,024 cores gain 8 times over 32,** for a real program, for the stand-in, and with 240 GB through a destroyed machine? Does the directory serve 300,000 faults a second? Only 128 machines can say.
+   The same machines, in groups of 32, then give the rehearsal's table for the release.
 
 ## An attempt that was never merged
 

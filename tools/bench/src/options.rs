@@ -41,6 +41,9 @@ pub struct Options {
     /// Bases in the genome, such as 200k or 2m, in place of --size
     #[arg(long, value_name = "BASES", conflicts_with = "size")]
     pub genome: Option<String>,
+    /// Further options of simreads, such as "-C 90" for deeper long reads
+    #[arg(long, value_name = "WORDS", requires = "genome", allow_hyphen_values = true)]
+    pub reads: Option<String>,
     /// Seed of the genome and the reads
     #[arg(long, default_value_t = rand::random(), hide_default_value = true)]
     pub seed: u32,
@@ -159,7 +162,11 @@ impl Options {
 
     pub fn input(&self, workload: &Workload) -> Input {
         match (&self.genome, self.size) {
-            (Some(genome), _) => Input { genome: genome.clone(), ..workload.listed.clone() },
+            (Some(genome), _) => {
+                let listed = workload.listed.clone();
+                let reads = self.reads.clone().unwrap_or(listed.reads);
+                Input { genome: genome.clone(), reads, ..listed }
+            }
             (None, Size::Quick) => workload.quick.as_ref().unwrap_or(&workload.listed).clone(),
             (None, Size::Listed) => workload.listed.clone(),
             (None, Size::Minute) => workload.minute.clone(),
