@@ -39,7 +39,13 @@ pub struct DoctorArguments {
 /// Returns 1 if a job could not run.
 pub fn run(arguments: DoctorArguments) -> Result<u8> {
     let DoctorArguments { hosts, key, launching, job_dir, heap } = arguments;
-    let mut needs = Needs { heap_bytes: heap, ..Needs::default() };
+    let is_set = |name| std::env::var_os(name).is_some_and(|it| it == "1");
+    let mut needs = Needs {
+        heap_bytes: heap,
+        trusts_kernels: is_set("TESSELLATE_TRUST_KERNELS"),
+        mixes_cpus: is_set("TESSELLATE_MIX_CPUS"),
+        ..Needs::default()
+    };
     let named = key.as_ref().map(|_| Nodes::Hosts { addresses: hosts.clone(), spares: Vec::new() });
     let chart = match (launching.nodes(named)?, key) {
         (Some(Nodes::Hired(venue)), _) => {

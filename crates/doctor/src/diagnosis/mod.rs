@@ -29,6 +29,10 @@ pub struct Needs {
     pub shares_disk: bool,
     /// Set if the second copy goes on the nodes' own disks: for how much memory on each they have room.
     pub room_in_mirrors: Option<u64>,
+    /// The user has vouched for kernels that a job would otherwise refuse.
+    pub trusts_kernels: bool,
+    /// The user allows CPUs of several vendors.
+    pub mixes_cpus: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,11 +58,11 @@ pub fn diagnose(chart: &Chart, needs: &Needs) -> Diagnosis {
         found.at(name, Fault, format!("cannot reach {whom}: {cure}"));
     }
     for row in &chart.rows {
-        found.kernel(row);
+        found.kernel(row, needs);
         found.limits(row, needs);
     }
     if !chart.rows.is_empty() {
-        found.cpus(&chart.rows);
+        found.cpus(&chart.rows, needs);
         found.network(chart);
         found.memory(&chart.rows, needs);
         found.disks(&chart.rows, needs);
@@ -79,18 +83,23 @@ impl Diagnosis {
         self.0.entry((severity, text.into())).or_default();
     }
 
-    fn kernel(&mut self, Row { name, machine, .. }: &Row) {
+    fn kernel(&mut self, Row { name, machine, .. }: &Row, needs: &Needs) {
         let extras = match &machine.kernel {
             Ok(extras) => extras,
             Err(why) => return self.at(name, Fault, format!("{why}: fix that, or leave it out")),
         };
         let version = Version::new(&machine.release, &machine.build);
         if version.may_lose_stores() {
-            let text =
-                "its kernel may on rare occasions lose a store (CVE-2025-37964), so jobs refuse it";
-            let cure =
-                format!("use {MENDED_KERNELS} or later, or ask its vendor for the fix of 2026");
-            self.at(name, Warning, format!("{text}: {cure}"));
+            let text = "its kernel may on rare occasions lose a store (CVE-2025-37964)";
+            if needs.trusts_kernels {
+                self.at(name, Warning, format!("{text}, unless it has the fix, as you have said"));
+            } else {
+                let cure = format!(
+                    "use {MENDED_KERNELS} or later, or set TESSELLATE_TRUST_KERNELS=1 if its \
+                     vendor has given it the fix of 2026"
+                );
+                self.at(name, Fault, format!("{text}, so jobs refuse it: {cure}"));
+            }
         }
         if *version.0 < OLDEST_TESTED_KERNEL[..] {
             let text = "its kernel passes the trial, but none before Linux 5.10 has been tested";
@@ -127,12 +136,18 @@ impl Diagnosis {
         }
     }
 
-    fn cpus(&mut self, rows: &[Row]) {
+    fn cpus(&mut self, rows: &[Row], needs: &Needs) {
         let models = Vec::from_iter(rows.iter().map(|row| row.machine.cpu.clone()));
+        let are_of_two_vendors =
+            models.iter().any(|model| model.answer(0, 0)[1..] != models[0].answer(0, 0)[1..]);
         match cpu::common(&models) {
             Err(why) => {
                 let cure = "choose machines of one kind, as with sbatch --constraint";
                 self.overall(Fault, format!("{why}: {cure}"));
+            }
+            Ok(_) if are_of_two_vendors && !needs.mixes_cpus => {
+                let cure = "use one vendor's, or set TESSELLATE_MIX_CPUS=1";
+                self.overall(Fault, format!("jobs refuse CPUs of two vendors: {cure}"));
             }
             Ok(_) if models.iter().any(|model| model.leaves != models[0].leaves) => {
                 self.overall(Note, "the CPUs differ: the program will see only what all have");

@@ -98,7 +98,7 @@ fn an_untested_kernel_is_a_warning() {
 }
 
 #[test]
-fn a_kernel_that_may_skip_a_flush_is_a_warning() {
+fn a_kernel_that_may_skip_a_flush_is_named() {
     let is_named = |release: &str, build: &str| {
         let spoil = |it: &mut Machine| (it.release, it.build) = (release.into(), build.into());
         findings(heap(1), spoil).contains("CVE-2025-37964")
@@ -110,4 +110,21 @@ fn a_kernel_that_may_skip_a_flush_is_a_warning() {
     assert!(["6.6.145", "6.8.0-41-generic", "6.14.7"].map(|it| is_named(it, "#1")) == [false; 3]);
     assert!(is_named("6.1.0-33-amd64", "#1 SMP PREEMPT_DYNAMIC Debian 6.1.133-1 (2025-04-10)"));
     assert!(!is_named("6.1.0-31-amd64", "#1 SMP PREEMPT_DYNAMIC Debian 6.1.128-1 (2025-02-07)"));
+}
+
+#[test]
+fn what_a_job_would_refuse_is_a_fault_until_the_user_allows_it() {
+    let old_kernel: fn(&mut Machine) = |it| it.release = "6.6.91".into();
+    let other_vendor: fn(&mut Machine) = |it| {
+        let (.., answer) = it.cpu.leaves.iter_mut().find(|(leaf, ..)| *leaf == 0).unwrap();
+        answer[1] ^= 1;
+    };
+    for (spoil, variable, allowing) in [
+        (old_kernel, "TESSELLATE_TRUST_KERNELS", Needs { trusts_kernels: true, ..heap(1) }),
+        (other_vendor, "TESSELLATE_MIX_CPUS", Needs { mixes_cpus: true, ..heap(1) }),
+    ] {
+        let refused = findings(heap(1), spoil);
+        assert!(refused.starts_with("fault") && refused.contains(variable), "{refused}");
+        assert!(findings(allowing, spoil).ends_with("A job can run here."));
+    }
 }
