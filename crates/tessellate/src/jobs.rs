@@ -166,6 +166,9 @@ impl Wanted {
     }
 }
 
+const NEEDS_A_DIRECTORY: &str =
+    "a run with no scheduler or --hostfile can be found only if it was given --job-dir";
+
 /// The directory of the job that `name` stands for: its own, one above it, or its batch id. Without
 /// a name it is the only job here, or else the only one anywhere.
 ///
@@ -185,9 +188,12 @@ pub fn find(name: Option<PathBuf>, wanted: Wanted) -> Result<PathBuf> {
         ([job], _) => Ok(job.directory.clone()),
         ([], Some(name)) => Ok(name),
         ([], None) if wanted == Wanted::Running => {
-            bail!("no job is running: under Slurm, wait until `squeue` shows that it has started")
+            bail!(
+                "no job is running: under Slurm, wait until `squeue` shows that it has started; \
+                 {NEEDS_A_DIRECTORY}"
+            )
         }
-        ([], None) => bail!("no job was found: name one by its --job-dir"),
+        ([], None) => bail!("no job was found: name one by its directory; {NEEDS_A_DIRECTORY}"),
         (jobs, _) => {
             bail!(
                 "that could be any of {} jobs: name one, as `tessellate jobs` lists them",

@@ -217,7 +217,7 @@ fn stopped_jobs_are_found_listed_and_mentioned() {
     signal(launcher.0.id(), Signal::TERM);
     desk.assert_ends(launcher, 143);
     desk.succeed("tessellate status .tessellate | grep ^stopped");
-    desk.assert_refuses("tessellate top", &["no job is running", "squeue"]);
+    desk.assert_refuses("tessellate top", &["no job is running", "squeue", "--job-dir"]);
 
     let _launcher = desk.start(&run(&sshd, "sleep 999 2> said"));
     let greeting = "running on 2 nodes (a,b)";
