@@ -1,6 +1,6 @@
 # `clock-crawls-once-code-is-generated`
 
-**Found by** a model that tested this round's fixes and wrote none of them.
+**Found by** a model that tested the fixes for 0.3.0 and wrote none of them.
 
 **Showed.** a job has part of one machine, as under `taskset` or Slurm. The program maps one page for code, and then reads the clock 300,000 times. That took 11 ms, and takes 5 s. A plain loop in node takes 2.5 times as long as it did, since its collector reads the clock.
 

@@ -1,6 +1,6 @@
 # `data-in-an-executable-heap-halts-the-end`
 
-**Found by** a model that tested this round's fixes and wrote none of them.
+**Found by** a model that tested the fixes for 0.3.0 and wrote none of them.
 
 **Showed.** a program keeps 900 MiB of hashes in a heap that has PROT_EXEC, as some runtimes map theirs. The job has part of a machine, and pins no thread. When all its work is done it halts, since it "has generated code with the instruction rdpid". The earlier build gives status 0.
 

@@ -1,6 +1,6 @@
 # `detached-segments-count-against-the-limit`
 
-**Found by** a model that tested this round's fixes and wrote none of them.
+**Found by** a model that tested the fixes for 0.3.0 and wrote none of them.
 
 **Showed.** a program with its own RLIMIT_AS of 200 MiB attaches ten segments of 40 MiB, one at a time. Linux and the earlier build give all ten. Now the fifth `shmget` gets ENOMEM, and nothing is said.
 

@@ -1,6 +1,6 @@
 # `forked-child-passes-its-memory-limit`
 
-**Found by** a model that tested this round's fixes and wrote none of them.
+**Found by** a model that tested the fixes for 0.3.0 and wrote none of them.
 
 **Showed.** a forked child that starts no program has a limit of 200 MiB, its own or inherited, and asks for 400. Linux refuses. Here it gets them, with status 0. Nothing is said, where the earlier build warned of an inherited limit. Python's `multiprocessing.Process` with `resource.setrlimit` shows it too.
 

@@ -1,6 +1,6 @@
 # `lock-on-a-mapped-file-goes-early-after-a-recovery`
 
-**Found by** a model that tested this round's fixes and wrote none of them.
+**Found by** a model that tested the fixes for 0.3.0 and wrote none of them.
 
 **Showed.** a program maps a file. After a recovery it locks that descriptor and closes it. The lock goes, though without the fault it stays, as on Linux.
 

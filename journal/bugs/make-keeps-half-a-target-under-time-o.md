@@ -2,7 +2,7 @@
 
 **Found by** a model that tried to break the guard's mends, and wrote none of them.
 
-**Showed.** REGRESSION since 1d8bfa9f. A recipe is `/usr/bin/time -o times RUN >out`, or has `flock lock` or `time -f '%e (s)'` in front. The run is stopped. make keeps 30 of 60 lines, and the next make says "up to date", with status 0.
+**Showed.** REGRESSION, in a build before 0.3.0. A recipe is `/usr/bin/time -o times RUN >out`, or has `flock lock` or `time -f '%e (s)'` in front. The run is stopped. make keeps 30 of 60 lines, and the next make says "up to date", with status 0.
 
 **Cause.** guard/recipe.rs, `is_wrapper` (b85d1752), takes any word that names an existing file, or has a bracket, for a script. Read, and the control fits.
 

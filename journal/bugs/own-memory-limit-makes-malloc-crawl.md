@@ -1,6 +1,6 @@
 # `own-memory-limit-makes-malloc-crawl`
 
-**Found by** a model that tested this round's fixes and wrote none of them.
+**Found by** a model that tested the fixes for 0.3.0 and wrote none of them.
 
 **Showed.** a program sets RLIMIT_AS to 250 GB as a safeguard, and never uses more than a few MiB. Its threads take and free a buffer of 1 MiB. That takes 60 ms without the limit, or with the earlier build. It now takes 12 s on loopback, and all threads queue at the origin.
 

@@ -1,6 +1,6 @@
 # `own-scratch-file-crawls-beside-anothers-mapping`
 
-**Found by** a model that tested this round's fixes and wrote none of them.
+**Found by** a model that tested the fixes for 0.3.0 and wrote none of them.
 
 **Showed.** A job maps another user's read-only table of 256 MiB in /dev/shm, and writes and reads back blocks of a private scratch file. Each read takes 95 ms where it took 0.1 ms, so a spill of 1 GB takes 7 h. So does each `fstat` or `lseek(SEEK_END)` of any file, even /usr/bin/perl. A regression of 5d73ca89.
 

@@ -1,6 +1,6 @@
 # `threads-crawl-under-a-memory-limit`
 
-**Found by** a model that tested this round's fixes and wrote none of them.
+**Found by** a model that tested the fixes for 0.3.0 and wrote none of them.
 
 **Showed.** a program caps itself at 240 GB by `setrlimit`, as SPAdes does. Its 1,024 threads then map five buffers each. That takes 62 s on four cores, and took 0.7 s before 4227af23, as it still does with no limit. It grows as the square of the threads: 2.8 s for 256, 11 s for 512. Nothing is said. A regression.
 

@@ -52,7 +52,7 @@ The counts say how often each was exercised. *Held* covers only the clauses that
 | `old-disk` | 8 |  | Held |  |
 | `no-data-loss` |  |  | **Broken** | `drain-parts-an-output-from-its-other-link` (new), `job-directory-overwrites-the-users-status-file` (new), `resume-empties-an-output-at-the-last-instant` |
 | `order` | 24,453 |  | Held |  |
-| `order-one-node` | 5,505 |  | Held | Only as the documents word it. The case that breaks the brief's words needs four cores, and was not run |
+| `order-one-node` | 5,505 |  | Held | Only as the documents word it. The case that breaks the requirements' words needs four cores, and was not run |
 | `no-lost-store` | 3,256,652 | 150,040 | Held |  |
 | `one-owner` |  |  | Not exercised |  |
 | `locks` | 24,456 | 150,040 | Held |  |

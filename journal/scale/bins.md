@@ -35,7 +35,7 @@ And a thread's scan of the array takes its neighbours too only if no other threa
 
 **A wrong guess:** that the queues at a few records came from their lying in two pages. Fetching both halves changed nothing. A log of one record's faults showed the lost residence.
 
-**The last three cures have not been tried on the machines**, nor with more than 256 threads. The one run there, at `41cec404`, was stopped at 140 s with 24 GB.
+**The last three cures have not been tried on the machines**, nor with more than 256 threads. The one run there, at about `a4640b46`, was stopped at 140 s with 24 GB.
 
 ## What it costs
 

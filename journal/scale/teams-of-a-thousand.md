@@ -106,7 +106,7 @@ The sort and the statistics took 108 s, against 21 natively. The index took 80 s
 
 ## hifiasm's rounds
 
-On 32 machines at `41cec404`, one run was stopped after 1,100 s, in its second round of four. Those machines were about 1.6 times slower than the native run's.
+On 32 machines at about `a4640b46`, one run was stopped after 1,100 s, in its second round of four. Those machines were about 1.6 times slower than the native run's.
 
 | Phase | Seconds | Natively | What held it |
 |---|--:|--:|---|
@@ -122,8 +122,8 @@ natively, and 2.4 times on one node. Each thread makes four calls to the origin 
 |---|---|
 | A team stays one while the layout changes for it | Kept. Here and on the machines, round 2 was spread by its record and gathered at once by another team's. We put that down to a pause of its maker, which looked like a new team. A unit test checks that much, and no whole run does |
 | The thread that empties a large inbox goes first for a core | Kept, **and not measured**. Behind 1,000 others it waits 2.5 s, in which minimap2's sort frees about the 3 GB by which its heap outgrew the node |
-| A page that was fetched for visitors stays for 4 ms (`9c8b094a`) | Not kept. The model below took 8.8 s for 8.7, and with arrays 20.9 for 15.0, on a busier host |
-| A large crowd may fight for a fifth of the job's age (`a28ad111`) | Not kept. It was for racon's two gatherings, which came in a step of tiny tasks that is probably best gathered. It also failed three models |
+| A page that was fetched for visitors stays for 4 ms | Not kept. The model below took 8.8 s for 8.7, and with arrays 20.9 for 15.0, on a busier host |
+| A large crowd may fight for a fifth of the job's age | Not kept. It was for racon's two gatherings, which came in a step of tiny tasks that is probably best gathered. It also failed three models |
 
 **In both programs the longest waits are for a thread's own counter.** Once any thread of `kt_for` steals, the counters' pages stay whole, and every other task begins with a visit to the first node.
 In a model on 32 nodes with 32 sleeping tasks for each of 1,024 threads, which cannot take less than 6.5 s:
@@ -137,7 +137,7 @@ A visit took nearly three tries on average, since stealers and nodes that had gi
 
 ## Programs of new shapes
 
-`scratch/shapes.c` in `62b87010` builds an index by counting, summing and filling with atomic additions, and then maps four batches. It uses a pool with barriers, or OpenMP.
+A test program, which was not kept, builds an index by counting, summing and filling with atomic additions, and then maps four batches. It uses a pool with barriers, or OpenMP.
 These are single runs on a quiet host of 32 cores, at `41f51b79` with default options and nodes 1 ms apart. All gave the native answer, which took the pool 17.5 s on 32 cores.
 
 | Threads | Nodes x cores | Seconds | Of those, until the index was built | A warm batch; 4.2 natively |

@@ -18,7 +18,7 @@ eight straddles. With a call, updates went from 301,000 a second to 598,000.
 | Design | Verdict |
 |---|---|
 | The interpreter | 21 to 28 ns an instruction. It stays for pages, where knowing what is unknown matters more than speed |
-| The study's prototype: a look-up of each line, without flags | 17 added instructions an access, and a miss for each line of the stack. It was wrong across lines, and ran on the guest's stack pointer, which a worker's signals cannot allow |
+| A first prototype: a look-up of each line, without flags | 17 added instructions an access, and a miss for each line of the stack. It was wrong across lines, and ran on the guest's stack pointer, which a worker's signals cannot allow |
 | **A look-up of each page, where the flags are dead** | Built. Eight added instructions. Loads go to the page itself, and a page that is stored to is copied. Only absent pages go by lines |
 
 The guest's `rsp`, `r10` and `r11` stay in memory, so the check spills nothing. What cannot be compiled goes to the interpreter, one instruction at a time.

@@ -72,5 +72,5 @@ Shares of all 32 cores, in profiles of 2 s at `bdc411c0`, with 250,000 pages:
 
 So a large node waits more than it works. A profile of CPU time cannot say for what. We built neither state for each core nor [fewer shootdowns](../scale/service-cores.md#the-floor-is-the-shootdown).
 
-On 32 machines 1.9 ms apart, `41cec404` made 35,000 misses a second, with a median of 6.2 ms and a 99th percentile of 309. Bare messages allowed 95,000 with one loop on each machine, and 77,000 with four.
+On 32 machines 1.9 ms apart, a build near `a4640b46` made 35,000 misses a second, with a median of 6.2 ms and a 99th percentile of 309. Bare messages allowed 95,000 with one loop on each machine, and 77,000 with four.
 One machine managed under a third of the median's rate even with those.

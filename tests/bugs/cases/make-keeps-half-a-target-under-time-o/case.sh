@@ -1,12 +1,12 @@
 # Class: wrong-answer
 # Needs: plain use
 # Promise: `workflow`, docs/launching.md: outside a scheduler the recipe gets SIGTERM, so that make deletes its half-made target.
-# Happens: REGRESSION since 1d8bfa9f. A recipe is `/usr/bin/time -o times RUN >out`, or has `flock lock` or `time -f '%e (s)'` in front. The run is stopped.
+# Happens: REGRESSION, in a build before 0.3.0. A recipe is `/usr/bin/time -o times RUN >out`, or has `flock lock` or `time -f '%e (s)'` in front. The run is stopped.
 #   make keeps 30 of 60 lines, and the next make says "up to date", with status 0.
 # Cause: guard/recipe.rs, `is_wrapper` (b85d1752), takes any word that names an existing file, or has a bracket, for a script. Read, and the control fits.
 # Fix: Know `time`, `flock`, `strace`, `perf` and the like by name, and ask about a script only for other programs.
 # Control: `time` has no option.
-# Repeats: 2 of 2 runs; the control 0 of 1. 1d8bfa9f holds.
+# Repeats: 2 of 2 runs; the control 0 of 1. An earlier build holds.
 needs make perl /usr/bin/time flock
 echo '$| = 1; print "$_\n" for 1..30; mkdir "../waiting"; select undef, undef, undef, 0.01 until -e "../go"; print "$_\n" for 31..60' >"$dir/tool"
 wrappers=("/usr/bin/time -o times" "flock lock" "/usr/bin/time -f '%e (s)'"); [ -z "${CONTROL:-}" ] || wrappers=(/usr/bin/time)

@@ -1,12 +1,12 @@
 # Class: wrong-answer
 # Needs: plain use
 # Promise: `same-command`, docs/files-and-failures.md: what the script has written anew in front of the job's output stays, or the command is refused.
-# Happens: REGRESSION since 1d8bfa9f. An earlier step writes its result and a rule to `report`, and the job appends to that, with the same rule. After a stop the
+# Happens: REGRESSION, in a build before 0.3.0. An earlier step writes its result and a rule to `report`, and the job appends to that, with the same rule. After a stop the
 #   script is given again, and the step has a new result of the same length. The report ends with the OLD result, and the status is 0. The new one is set aside.
 # Cause: rollback/src/restore/begun.rs, `has_lines_of` (6815a628): a front whose last line is any of the job's passes for an edit of the job's lines. Read, and the control fits.
 # Fix: A line that the old front had too is no evidence. Refuse the command in any doubt that is left.
 # Control: The two rules differ.
-# Repeats: 2 of 2 runs; the control 0 of 1. 1d8bfa9f holds.
+# Repeats: 2 of 2 runs; the control 0 of 1. An earlier build holds.
 . "$here/turns.sh"
 rule=----; [ -z "${CONTROL:-}" ] || rule='===='
 earlier_step() { printf '%s\n' "$1" $rule >report; }

@@ -6,7 +6,7 @@
 # Cause: guard/marker.rs (c461fb89) takes `started` for a marker that skips the run, though the `else` has a `resume`. Read, and the control fits.
 # Fix: A file is no marker if the other branch has a run too.
 # Control: The test is written with `test`.
-# Repeats: 2 of 2 runs; the control 0 of 1. 1d8bfa9f holds.
+# Repeats: 2 of 2 runs; the control 0 of 1. An earlier build holds.
 export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 . "$here/stopped.sh"
 printf '#!/bin/sh\ncp "$1" ../queued\n' >"$dir/bin/qsub"; chmod +x "$dir/bin/qsub"

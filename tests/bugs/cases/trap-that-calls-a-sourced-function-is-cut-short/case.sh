@@ -7,7 +7,7 @@
 #   `touch ~/warned` and `mkdir w/{a,b}` in a trap, since the expanded words are not in its text.
 # Fix: Count it as elsewhere if any of its commands is neither a builtin nor in PATH. Add `~` and `{` to the signs of an expansion.
 # Control: The action is the function's bare name.
-# Repeats: 2 of 2 runs; the control 0 of 1. 1d8bfa9f holds.
+# Repeats: 2 of 2 runs; the control 0 of 1. An earlier build holds.
 export TESSELLATE_SCRIPT_CHECKS_STATUS=true
 . "$here/stopped.sh"
 printf '#!/bin/sh\ncp "$1" ../queued\n' >"$dir/bin/qsub"; chmod +x "$dir/bin/qsub"
