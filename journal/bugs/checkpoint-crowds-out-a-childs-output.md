@@ -6,7 +6,7 @@
 
 **Fix.** While children run, `files/crowding.rs` watches the free space of each file system that the job uses and that holds what we keep. The job halts if one fills,
 if it is full when a child ends, or if it was nearly full and the child has written as much as was free. The last is for a child that clears up after its failure.
-A trial write in the undo directory tells of a quota. All this comes before the parent hears of the child's end.
+A quota is left to [a later rule](child-that-clears-up-hides-its-full-quota.md). All this comes before the parent hears of the child's end.
 
 **Test.** `tests/bugs/cases/checkpoint-crowds-out-a-childs-output`.
 

@@ -2,10 +2,24 @@
 
 **Found by** a model that fixed [the same for one block](freed-block-hides-a-childs-full-quota.md).
 
-**Shows.** What we keep for a rollback takes a part of a quota. A child's write fails for that, the child frees some room, and the program ignores its status. The job gives 0 with that output cut short.
+**Showed.** What we keep for a rollback took a part of a quota. A child's write failed for that, the child freed some room, and the program ignored its status. The job gave 0 with that output cut short.
 
-**Cause.** `statvfs` does not show a quota, so only a trial write at the child's end tells of one.
+**Cause.** `statvfs` does not show a quota, so only a trial write at the child's end told of one.
 
-**Open.** The spare log could go before any child starts. That leaves the undo directory and the stores, if they are in the quota. A trial as large as all that we keep there would be exact only if the child frees nothing. Seeing the errors of a followed child's writes would be exact.
+| Option | Why not, or why |
+|---|---|
+| A larger trial | The child can free any amount, even more than it wrote |
+| Let the spare log go before a child starts | That leaves the undo directory and the stores |
+| Ask `quotactl` | NFS does not answer, and a refused `fallocate` leaves no trace |
+| See each call's result | Exact, and the tracer already stops there. It adds one `PTRACE_GETREGS` to each call |
+
+**Fix.** `sys/child/shortage.rs` looks at the end of each call of a followed child's. The job halts if one finds no room on a file system that may hold the job's directory, a store or the spare. That is:
+
+- `ENOSPC` or `EDQUOT`, but for a device and for the calls that mean a limit of the kernel's by it.
+- A short write to a file, unless `ulimit -f` explains it. The child may never make the next one, which would fail.
+- A short `sendfile` or `copy_file_range` with bytes left, if the process exits without another. These are short for other reasons too.
+- `SIGBUS`, or `EFAULT` from a read, at a mapped page within its file.
+
+The trial writes are gone, and with them a sync at each child's end. [A child that is not followed](unfollowed-child-hides-its-full-quota.md) has its own rule.
 
 **Test.** `tests/bugs/cases/child-that-clears-up-hides-its-full-quota`.

@@ -6,6 +6,6 @@
 
 **Cause.** The trial write at the child's end was of one byte. The child's output was one block shorter in that run than in the others, so a block had probably come free in between. We do not know whose.
 
-**Fix.** The trial is of 128 KiB. [A child that frees more](child-that-clears-up-hides-its-full-quota.md) is open.
+**Fix.** The trial became one of 128 KiB, and then gave way to [an exact rule](child-that-clears-up-hides-its-full-quota.md).
 
 **Test.** `tests/bugs/cases/freed-block-hides-a-childs-full-quota`.

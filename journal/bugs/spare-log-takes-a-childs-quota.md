@@ -6,8 +6,6 @@
 
 **Cause.** The spare gives way to a child only if `statvfs` shows under 1 GiB (crates/rollback/src/log/spare.rs:90), and a user's quota does not show there. The trial write that tells of a quota is made only in the undo directory (crates/origin/src/files/crowding.rs:140 to 142). Confirmed by the fix.
 
-**Fix.** The trial write at a child's end is made beside the spare too, so the job halts.
-
-**Cost.** A sync of 128 KiB at each child's end, while there is a spare on a disk that the job uses.
+**Fix.** A trial write was made beside the spare too, at the cost of a sync. [An exact rule](child-that-clears-up-hides-its-full-quota.md) has replaced it.
 
 **Test.** `tests/bugs/cases/spare-log-takes-a-childs-quota`.

@@ -24,6 +24,7 @@ pub struct Machine {
     pub available_bytes: u64,
     pub cgroup_bytes: Option<u64>,
     pub strict_overcommit: bool,
+    pub forbids_ptrace: bool,
     pub descriptors: Option<u64>,
     /// `None` if the daemon has no store.
     pub disk: Option<Result<Disk, String>>,
@@ -40,6 +41,7 @@ pub fn measure(store: Option<&Store>) -> Machine {
         available_bytes: memory::available_bytes().unwrap_or(0),
         cgroup_bytes: memory::cgroup_bytes(),
         strict_overcommit: read("/proc/sys/vm/overcommit_memory") == "2",
+        forbids_ptrace: tessellate_sys::child::Observer::is_forbidden(),
         descriptors: getrlimit(Resource::Nofile).current,
         disk: store.map(disk::measure),
     }

@@ -80,9 +80,6 @@ pub fn can_collapse(file: impl AsFd) -> bool {
     !may_be_remote(&file) && ask() == Err(Errno::INVAL)
 }
 
-/// A write of so many tells whether a quota is used up. A few blocks may have come free since another failed.
-pub const TRIAL_BYTES: usize = 128 << 10;
-
 /// Whether the error says that there was no room.
 pub fn is_full(errno: i32) -> bool {
     [libc::ENOSPC, libc::EDQUOT].contains(&errno)

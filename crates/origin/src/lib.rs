@@ -37,7 +37,7 @@ use std::sync::atomic::AtomicBool;
 pub use adopted::{AdoptedFiles, AdoptedMapping};
 pub use epoch::{Cut, NotNow};
 pub use exit::{SavedTail, Sources, Tail};
-pub use files::BorrowedRoom;
+pub use files::{BorrowedRoom, warning_of_unseen_children};
 pub use host::Host;
 pub use image::OriginImage;
 use parking_lot::{Condvar, Mutex, RwLock};

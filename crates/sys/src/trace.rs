@@ -165,6 +165,16 @@ impl Tracee {
         is_at_entry.then_some(if is_native { call } else { Call::Foreign })
     }
 
+    /// After [`Stop::Signalled`]: what it would be told.
+    pub(crate) fn signal_info(self) -> io::Result<libc::siginfo_t> {
+        let mut info = MaybeUninit::<libc::siginfo_t>::uninit();
+        // SAFETY: the kernel fills in the whole structure, unless it fails.
+        unsafe {
+            checked(libc::ptrace(libc::PTRACE_GETSIGINFO, self.0, 0_usize, info.as_mut_ptr()))?;
+            Ok(info.assume_init())
+        }
+    }
+
     /// For one that is about to make a call, which then does nothing but return this.
     pub fn skip_call(self, result: i32) -> io::Result<()> {
         self.set_register(libc::ORIG_RAX, -1)?;

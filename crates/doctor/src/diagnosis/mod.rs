@@ -123,6 +123,11 @@ impl Diagnosis {
             let text = "large mappings may be refused: have vm.overcommit_memory set to 0";
             self.at(name, Warning, text);
         }
+        if machine.forbids_ptrace {
+            let text = "ptrace is forbidden, so a job that is launched here halts if it runs another \
+                        program beside a checkpoint: allow it, or set TESSELLATE_TRUST_ROOM=1";
+            self.at(name, Warning, text);
+        }
         if let Some(limit) = machine.descriptors.filter(|&limit| limit < ENOUGH_DESCRIPTORS) {
             let cure = format!("raise `ulimit -Hn` to {ENOUGH_DESCRIPTORS}");
             self.at(name, Warning, format!("a node may open only {limit} files: {cure}"));

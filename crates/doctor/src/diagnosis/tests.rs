@@ -21,6 +21,7 @@ fn healthy(number: usize) -> Row {
         available_bytes: 100 * GIB,
         cgroup_bytes: None,
         strict_overcommit: false,
+        forbids_ptrace: false,
         descriptors: None,
         disk: Some(Ok(disk)),
     };

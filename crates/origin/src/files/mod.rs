@@ -48,6 +48,7 @@ use std::sync::atomic::AtomicBool;
 
 pub use self::feeds::{CUT_SHORT, Early, OWN_SIGNALS, Writer, fatal_and_harmless};
 use anyhow::Context;
+pub use crowding::warning_of_unseen_children;
 pub(crate) use description::Description;
 pub(crate) use loans::Exclusion;
 use parking_lot::{Mutex, RwLock};

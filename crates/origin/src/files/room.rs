@@ -170,6 +170,12 @@ impl Files {
         let Ok(disk) = Disk::of(file) else { return false };
         self.room.0.lock().store_disks.iter().any(|it| it.may_share_room(&disk))
     }
+
+    /// The stores' disks, once they may hold anything.
+    pub(super) fn used_store_disks(&self) -> BTreeSet<Disk> {
+        let (may_return, state) = (self.room.may_return(), self.room.0.lock());
+        if may_return || state.has_committed { state.store_disks.clone() } else { BTreeSet::new() }
+    }
 }
 
 impl Request<'_> {

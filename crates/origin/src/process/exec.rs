@@ -85,6 +85,8 @@ pub fn spawn(
     let path = String::from_utf8_lossy(&command.path).into_owned();
     warn_of_names_of_descriptors(job, &command);
     let recipe = recipe(job, caller, command, blocked)?;
+    let program = OsStr::from_bytes(recipe.settings.path.as_bytes());
+    job.files.refuse_unseen_child(&Path::new(&magic_link(&recipe.cwd)).join(program), &path)?;
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
     job.files.will_start_child(recipe.settings.path.as_bytes(), &open)?;
     job.files.offer_input_of(job.pid);

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, FileTimes};
 use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
-use std::io::{self, Seek, SeekFrom, Write};
+use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -71,19 +71,12 @@ impl Spare {
         }
     }
 
-    pub fn takes_room_on(&self, disk: &Disk) -> bool {
-        self.disk.as_ref().is_some_and(|it| it.may_share_room(disk))
+    pub fn takes_room(&self) -> bool {
+        self.disk.is_some()
     }
 
-    /// Whether a write beside it finds no room. Nothing else tells of a quota.
-    pub fn is_out_of_room(&self) -> bool {
-        let write = |directory| {
-            let mut file = tempfile::tempfile_in(directory)?;
-            file.write_all(&vec![0; tessellate_hostfs::disk::TRIAL_BYTES])
-                .and_then(|()| file.sync_data())
-        };
-        let refusal = self.directory.as_ref().and_then(|it| write(it).err()?.raw_os_error());
-        refusal.is_some_and(tessellate_hostfs::disk::is_full)
+    pub fn takes_room_on(&self, disk: &Disk) -> bool {
+        self.disk.as_ref().is_some_and(|it| it.may_share_room(disk))
     }
 
     /// The program comes first. The job does without a spare until its next commit.

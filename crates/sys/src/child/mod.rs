@@ -16,6 +16,7 @@ mod placeholder;
 mod postponed;
 mod reserved;
 mod shield;
+mod shortage;
 mod sweeper;
 mod twin;
 
@@ -28,10 +29,11 @@ pub(crate) use helper::await_input;
 use helper::{close_all_but, fork_helper};
 pub use line::{Bell, Process};
 pub use observer::{Observer, Turnover};
-pub use path_calls::{Sighting, Use};
+pub use path_calls::{Sighting, Use, gains_rights};
 pub use pipework::{ANY_PIPE, Leaver, Written, only_tidies_up};
 pub use reserved::{Failure, News, Recipe, Reserved, Settings, Started};
 use serde::{Deserialize, Serialize};
+pub use shortage::Shortage;
 pub use sweeper::Sweeper;
 pub use twin::{Fate, is_twin};
 

@@ -9,6 +9,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::os::unix::process::parent_id;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,8 @@ use super::placeholder::set_death_signal;
 use super::postponed::Postponed;
 use super::reserved::{receive, send};
 use super::shield::Shields;
-use super::{Sent, fork_helper, kill, lost_pids, reap, set_group};
+use super::shortage::{Shortage, Shortages};
+use super::{Sent, ask_at_a_distance, fork_helper, kill, lost_pids, reap, set_group};
 use crate::process::Stat;
 use crate::signals::replace_mask;
 use crate::trace::{Call, Stop, Tracee, await_stop};
@@ -58,6 +60,8 @@ pub enum Turnover {
     /// The command has one more process, which has yet to run.
     Forked,
     Leaves(Leaver),
+    /// One has found no room on a disk, and has yet to hear so.
+    FallsShort(Shortage),
 }
 
 const TENTH: Duration = Duration::from_millis(100);
@@ -79,6 +83,31 @@ impl Observer {
             Ok(Report::Attached) => Ok(observer),
             _ => Err(FORBIDDEN.into()),
         }
+    }
+
+    /// Whether this machine lets no child be followed.
+    pub fn is_forbidden() -> bool {
+        static IS_FORBIDDEN: LazyLock<bool> = LazyLock::new(|| {
+            let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+            let (own, scope) =
+                (read("/proc/self/status"), read("/proc/sys/kernel/yama/ptrace_scope"));
+            let may_be = own.contains("Seccomp:\t2") || scope.trim() >= "2";
+            // A debugger of ours would have taken the helper first.
+            may_be
+                && own.contains("TracerPid:\t0")
+                && ask_at_a_distance(is_refused).unwrap_or(false)
+        });
+        fn is_refused() -> bool {
+            let Ok((pid, socket)) = fork_helper(|mut it| it.read_exact(&mut [0])) else {
+                return false;
+            };
+            let is_refused = Tracee::seize(pid as u32).is_err();
+            let _ = kill(pid, libc::SIGKILL);
+            drop(socket);
+            reap(pid);
+            is_refused
+        }
+        *IS_FORBIDDEN
     }
 
     /// Whether one of this process's follows it.
@@ -189,7 +218,7 @@ fn follow(
     shields: &mut Shields,
 ) -> io::Result<bool> {
     let mut lease_end = Duration::ZERO;
-    let mut postponed = Postponed::default();
+    let (mut postponed, mut shortages) = (Postponed::default(), Shortages::default());
     let (mut has_program, mut has_begun) = (false, false);
     let (mut met, mut pipework) = (BTreeSet::new(), Pipework::default());
     let mut alias = Alias::new(launcher.1, launcher.0 as i32);
@@ -199,6 +228,10 @@ fn follow(
             Ok(None) => return send(socket, &Report::AllEnded).map(|()| true),
             next => next?.ok_or(io::ErrorKind::NotFound)?,
         };
+        let call = matches!(stop, Stop::AtCall).then(|| tracee.call()).flatten();
+        for shortage in shortages.note(tracee, &stop, call) {
+            must_wait(socket, &Report::Turnover(Turnover::FallsShort(shortage)))?;
+        }
         postponed.wake(tracee);
         alias.iter_mut().for_each(|it| it.note_stop(tracee, matches!(stop, Stop::AtCall)));
         if let Stop::Ended(status) = stop {
@@ -230,7 +263,7 @@ fn follow(
         }
         let (mut seen, mut sends) = (Ok(Vec::new()), None);
         match stop {
-            Stop::AtCall => match tracee.call() {
+            Stop::AtCall => match call {
                 Some(call) if pipework.begin_call(tracee, call) => {
                     let _ = tracee.resume_until_call(0);
                     continue;

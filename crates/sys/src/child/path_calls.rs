@@ -157,7 +157,7 @@ fn uses_of_open(flags: i32) -> &'static [Use] {
 }
 
 /// A traced process would run it without them.
-fn gains_rights(program: &Path) -> bool {
+pub fn gains_rights(program: &Path) -> bool {
     let has_bits = program.metadata().is_ok_and(|it| it.mode() & 0o6000 != 0);
     let has_capabilities = rustix::fs::getxattr(program, "security.capability", &mut [0; 64]);
     has_bits || has_capabilities.is_ok()
@@ -207,7 +207,7 @@ pub(super) fn read_text(thread: i32, mut address: u64) -> Result<Option<PathBuf>
     Ok(Some(OsString::from_vec(text).into()))
 }
 
-fn read_word(thread: i32, address: u64) -> Result<u64, &'static str> {
+pub(super) fn read_word(thread: i32, address: u64) -> Result<u64, &'static str> {
     let mut word = [0; 8];
     read(thread, address, &mut word).map(|_| u64::from_ne_bytes(word))
 }
