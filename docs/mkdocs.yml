@@ -49,9 +49,13 @@ nav:
       - docs/commands.md
       - docs/promises.md
       - docs/going-on.md
+      - docs/scripts.md
+      - docs/pipes.md
       - docs/schedulers.md
+      - docs/failure-rules.md
       - docs/rollback-rules.md
       - docs/child-rules.md
+      - docs/mapped-files.md
       - docs/capacity.md
       - docs/compatibility.md
       - docs/relinking.md

@@ -179,6 +179,8 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [crashes-and-hangs](operating/crashes-and-hangs.md): a line and a core for a crash, stacks for a hang, and what counts as progress
 - [night-after-night](operating/night-after-night.md): starting afresh, taking turns, the job's log, and a manual by task
 - [a-new-user](operating/a-new-user.md): from the wheel to a requeued Slurm job without root, and what we tripped over
+- [a-manual-by-topic](operating/a-manual-by-topic.md): what a newcomer tripped over, and why the rules are no shorter
+- [kernels-tried](operating/kernels-tried.md): what was run on each old kernel
 - [adopting-a-process](operating/adopting-a-process.md): a first checkpoint from a native process, at addresses that we did not choose
 - [checkpoint-format](operating/checkpoint-format.md): which releases may share a checkpoint, the test that guards that, and the packages
 - [stops-in-scripts-and-pipelines](operating/stops-in-scripts-and-pipelines.md): keeping a stop from passing for success
@@ -194,6 +196,8 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [long-memory-run](proof/long-memory-run.md): those two at length, on separate machines
 - [linux-as-specification](proof/linux-as-specification.md): comparing each guest with its native run
 - [third-party-findings](proof/third-party-findings.md): what tests that we did not write found
+- [third-party-runs](proof/third-party-runs.md): their results, with every failure
+- [refusals-of-0.3.0](proof/refusals-of-0.3.0.md): each halt and refusal that that release added
 - [fuzzing](proof/fuzzing.md): bytes from the network, and program files
 - [fault-campaign](proof/fault-campaign.md): judging a job from outside while its machines fail
 - [faults-on-separate-machines](proof/faults-on-separate-machines.md): the same on eight machines

@@ -17,7 +17,10 @@ None of these is timed. Only the chosen ones were built.
 | Who sends the alert? | A second batch job, with `--dependency=afterany` | A trap: a run that halts ends its script, traps and all |
 | A child that holds checkpoints up | It is named in `status`, `top`, the warning and the report | Saving it: its pipes, files and threads must all be provably restorable before that can be on by default, and that was not attempted |
 
-The manual's three longest pages were 16,300 words. Each is now a short page by task, 2,200 words in all, with its rules moved unchanged to a reference. Their old anchors still lead there.
+The manual's three longest pages were 16,300 words. Each is now a short page by task, 2,200 words in all, with its rules moved unchanged to a reference.
+
+The real tools went through the example once, as an ordinary user, on three nodes of one host and genomes of 0.4 to 1.2 Mb:
+four requeues at the time limit's warning, a lost node, a cancelled night and new reads. The contigs and the BAM records were those of a native run.
 
 ## Wrong guesses
 
@@ -34,4 +37,3 @@ The manual's three longest pages were 16,300 words. Each is now a short page by 
 - With `--mem=0` and no cgroups, Slurm's own figure for a node's memory is not used.
 - The example was run from a built binary, and not from the wheel.
 - A halt over a child names the shell that started it, and not the program.
-- The reference pages still read as rules, and nobody new to the project has followed the short ones.

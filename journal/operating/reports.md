@@ -127,3 +127,14 @@ hopeful side, so attempts to spread that lost in the trial are now made to lose 
 
 The trials that we had kept for the first model lack the useful time, so they were removed, and the script measures afresh. A trial of the stand-in on an overloaded host, with a
 fortieth of the main job's work, gave 13 times for 32 machines 1.5 ms apart, where [19 was measured](../../docs/scale.md#the-main-job).
+
+## Estimates from runs on 32 machines
+
+These reports came from single runs on 32 machines, near their ends, with no options. So they assumed a network with an eighth of the real round trip, and five times the bandwidth:
+
+| Program | Estimated speed-up | Measured | Too high by |
+|---|--:|--:|--:|
+| The stand-in's `larkspur` | 27.7 | 22.3 | 24% |
+| racon | 5.2 | 3.8 | 36% |
+| minimap2's overlaps | 3.2 | 2.3 | 41% |
+| The stand-in that writes | 15.8 | 10.4 | 51% |

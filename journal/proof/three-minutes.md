@@ -43,6 +43,9 @@ On four cores of a busy host, with the build up to date, one run each. **It has 
 | `record`, one guest and one case | 90 | 82 | 51 | 0 | 315 |
 | `streams`, without root | 150 | 145 | 270 | 6 | 35 |
 
+**With a build, three cores are too few.** For a change of 50 lines to `doctor` and the command, on a busy host, it took 455 s and 1,047 processor-seconds, passed 12 tests and left 1,980 to CI.
+The build and the lints took 350 s of that, since `launcher` depends on `doctor`. One edited test made all of its folder count as changed, and those ran in the order of their names, so the edited one was not reached.
+
 Choosing takes about a second. A case that was broken on purpose gave status 1, and did so again with no changed path and a budget of 0.
 
 **A wrong guess:** we first put every changed test before the changed cases. But one guest is 66 tests, in its modes and linkages, and in the first run they left no time for the case. Cases now go first.

@@ -20,17 +20,17 @@ These twenty gave up safety or a bound. Their state in 0.3.0 is from the manual 
 | `no-hang`, `runs-again-soon`, `disk-bounded`, `allocator` | A stuck file server, Python under two testing options, a requeued job's mirrors, and a larger heap |
 | `runs-again-soon` | A stuck store may add to a recovery |
 
-Each has its own page if it has been fixed since, and otherwise a line in the README.
+Each has its own page if it has been fixed since, and otherwise a line in the known issues.
 
 ## Not restored
 
-Each is how 0.2.0 says that it works, and what follows those documents must keep working. The README lists those that can cost a user something.
+Each is how 0.2.0 says that it works, and what follows those documents must keep working. The known issues list those that can cost a user something.
 
 | Promise | Once | Now | Why it stays |
 |---|---|---|---|
 | `confirmed-kept` | Only the program's end or `remove` discards a checkpoint | So does a `--binary` script that rewrites the run's input | That checkpoint can give only the old input's answer. Its files are no longer removed |
 | `disk-bounded` | Stores are emptied when the program ends | A failed program keeps its checkpoint | `resume` is promised to try again from it |
-| `no-hang` | A job waits a minute for silent nodes | It waits until `--max-wait`, and says so | An unattended job would halt for an outage that it could outlast |
+| `no-hang` | A job waits a minute for silent nodes | It waits for an hour, or for `--max-wait`, and says so | An unattended job would halt for an outage that it could outlast |
 | `gentle-saving` | A checkpoint takes at most a quarter of a busy link | No bound | At the old pace [12.7 GB took 159 s](../failures/checkpoint-pipeline.md). No other bound was tried |
 | `keeps-saving` | `auto` does not wait for growth | It may wait ten minutes | The hour's bound on lost work still holds |
 | `sharded` | 115,000 misses a second | 35,000, on slower machines | It is among the README's main limits |
@@ -48,3 +48,5 @@ Each is how 0.2.0 says that it works, and what follows those documents must keep
 | Promise | It was | It is | Why |
 |---|---|---|---|
 | `slow-node` | A node that is named is then drained | It is drained once it has cost 20 s for each GB on the fullest node. With 8 GB that takes 5 minutes at half pace, and 16 if the pace has not fallen | [Two drains cost 135 s](../scale/short-phases.md#a-slow-node), far more than the nodes had |
+| `waits` | A job waits without end for nodes that it needs | It halts after an hour, and keeps its checkpoint. `--max-wait` gives longer | A night's job would otherwise hold its machines until somebody looked |
+| `failed-disk`, `no-hang` | A stuck store is left out within about 20 s, and a checkpoint that needs it fails within two minutes | It has up to ten times as long while its device completes other writes | A disk that was only busy was taken for stuck |
