@@ -60,6 +60,7 @@ kinds! {
     IMPRINTS: "(Key, Imprint)" in "imprints",
     FRONTS: "(Key, Front)" in "fronts",
     ADDED: "(Key, Added)" in "added",
+    DATES: "(Key, Date)" in "dates",
     ENDS: "(Key, [End])" in "ends",
     OUTPUT_NOTE: "Note" in "output-progress",
     TRANSCRIPT: "Mark" in "transcript",

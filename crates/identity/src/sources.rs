@@ -58,6 +58,18 @@ impl Inputs {
         self.former_places = dated.map(|(time, place)| (place, time)).collect();
     }
 
+    /// The directories of the former names, as of the last cut.
+    pub fn former_places(&self) -> impl Iterator<Item = &Location> {
+        self.former_places.keys()
+    }
+
+    /// Those of them that a change of this name changes.
+    pub fn former_places_at(&self, name: &Location) -> impl Iterator<Item = &Location> {
+        let near = name.ancestors().take(2).map(Location::from);
+        let near = near.filter_map(|it| self.former_places.get_key_value(&it));
+        near.chain(self.former_places.range(name.below())).map(|it| it.0)
+    }
+
     /// Those of the former names that are free, in a directory that has changed since the cut. Nothing
     /// shows whether a script has staged the inputs again, and left these out.
     pub fn maybe_dropped(&self) -> impl Iterator<Item = &Location> {

@@ -389,6 +389,7 @@ impl Files {
             Some((Some(location), _)) => fenced(tracker, name, location, intent),
             _ => name,
         }));
+        places.iter().flat_map(|it| &it.0).for_each(|it| ledger.date_places_at(it));
         tracker.or_halt(|| match result {
             Ok(_) => ledger.has_renamed(renaming),
             Err(_) => ledger.has_failed(renaming),

@@ -5,6 +5,7 @@
 
 pub mod added;
 pub mod appends;
+pub mod dates;
 pub mod end;
 mod fence;
 mod frame;

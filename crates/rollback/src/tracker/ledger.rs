@@ -23,6 +23,7 @@ use crate::file::remnant::Remnant;
 use crate::file::{Held, State, Tracked};
 use crate::locks::Unclosed;
 use crate::log::appends::Tail;
+use crate::log::dates::Date;
 use crate::log::front::Front;
 use crate::log::imprint::Imprint;
 use crate::log::kept::{self, Form};
@@ -35,6 +36,7 @@ pub struct Ledger {
     pub kept: Kept,
     pub(crate) turns: Turns,
     pub(super) imprints: Arc<Notes<Imprint>>,
+    dates: Notes<Date>,
     pub(crate) losses: Losses,
     pub(super) remade: Remade,
     pub(super) unreachable: BTreeMap<Inode, Arc<Target>>,
@@ -87,6 +89,7 @@ impl Ledger {
             log: Log::new(fence.clone(), Mark { epoch: fence.epoch.0, cut: 0 }),
             kept: Kept::new(fence.clone()),
             imprints: Arc::new(Notes::new(fence.clone())),
+            dates: Notes::new(fence.clone()),
             turns: Turns::default(),
             losses: Losses::default(),
             remade: Remade::default(),
@@ -270,6 +273,16 @@ impl Ledger {
         copies.into_iter().for_each(|copy| self.log.want_spare(Some(copy)));
         self.will_do(file, Deed::Copied);
         Ok(())
+    }
+
+    /// The job has just changed that name, and so its directory.
+    pub fn date_places_at(&self, name: &Location) {
+        self.dates.note_all(self.inputs.former_places_at(name));
+    }
+
+    /// For after a restore or a child, which may have changed any.
+    pub(crate) fn date_places(&self) {
+        self.dates.note_all(self.inputs.former_places());
     }
 
     /// The job has just made the file at this name, so no earlier cut needs anything of it. The
