@@ -17,8 +17,8 @@
 
 - `ENOSPC` or `EDQUOT`, but for a device and for the calls that mean a limit of the kernel's by it.
 - A short write to a file, unless `ulimit -f` explains it. The child may never make the next one, which would fail.
-- A short `sendfile` or `copy_file_range` with bytes left, if the process exits without another. These are short for other reasons too.
-- `SIGBUS`, or `EFAULT` from a read, at a mapped page within its file.
+- A short `sendfile` or `copy_file_range` with bytes left, if the process ends without another. These are short for other reasons too.
+- `SIGBUS` at a mapped page within its file, or [a call that stops at one](short-read-into-a-mapping-hides-a-childs-full-quota.md).
 
 The trial writes are gone, and with them a sync at each child's end. [A child that is not followed](unfollowed-child-hides-its-full-quota.md) has its own rule.
 

@@ -36,6 +36,13 @@ int main(int argc, char **argv) {
   if (IS("writev")) writev(out, (struct iovec[]){{bytes, len / 2}, {bytes, len / 2}}, 2);
   if (IS("sendfile")) sendfile(out, zeroes, 0, len);
   if (IS("fallocate")) fallocate(out, 0, 0, len);
+  // It reads its standard input into a mapping: to the end, or only until a read is short.
+  if (IS("drain") || IS("pages")) {
+    ftruncate(out, len);
+    char *map = mmap(0, len, PROT_READ | PROT_WRITE, MAP_SHARED, out, 0);
+    for (long at = 0, got = 1; at < len && got > 0; at += got)
+      if ((got = read(0, map + at, IS("drain") ? len - at : 8192)) < 8192 && IS("pages")) break;
+  }
   if (IS("mmap") || IS("read") || IS("past-end")) {
     ftruncate(out, IS("past-end") ? 0 : len);
     char *map = mmap(0, len, PROT_READ | PROT_WRITE, MAP_SHARED, out, 0);
