@@ -6,9 +6,11 @@
 //! The rest follow as soon as the scouts promise a gain, or have found a table. But a good phase that is left
 //! gathered loses far more than a bad one that is spread, and a few threads warm up slowly. So once a phase has lasted
 //! as long as a trial of all threads may lose, they follow unless the scouts fight for pages, or carry them off.
+//! If they only wait for copies, beside a first node that is well used, that trial loses no more than its moves.
 
 use tessellate_types::Capacity;
 
+use super::controller::LASTING_WEIGHT;
 use super::{Reading, Sample};
 
 /// A smaller crowd is simply spread.
@@ -42,8 +44,9 @@ pub struct Scouts {
     pub useful_before: f64,
     /// Even if they do well the rest stay for this long, in case the phase is too short to repay their moves.
     pub wait: f64,
-    /// And otherwise for this long.
-    pub patience: f64,
+    /// What moving all threads would take, and how long the phase had lasted when these left.
+    pub all_moves: f64,
+    pub lasted: f64,
     pub age: f64,
     pub recent: Recent,
 }
@@ -121,7 +124,10 @@ impl Scouts {
             (is_spent || self.age > RECENT.max(self.wait))
                 .then(|| format!("{state}, so all threads may keep {promise:.0}"))
         } else {
-            (self.age > self.patience.max(2.0 * RECENT) && !is_fight && !is_drain)
+            let only_copy =
+                home > HARMED * first_cores && COPY_FOR_A_STORE * (stores + repeats) < copies;
+            let price = self.all_moves * if only_copy { 1.0 } else { LASTING_WEIGHT };
+            (self.age > (price - self.lasted).max(2.0 * RECENT) && !is_fight && !is_drain)
                 .then(|| format!("{state}, and neither fight for pages nor carry them off"))
         }
     }

@@ -109,9 +109,10 @@ impl Controller {
         };
         // If scouts have failed, a phase of a few seconds is not worth the moves of all its threads.
         phase.lasted += work;
-        let patience = LASTING_WEIGHT * MOVE * f64::from(all.movable) - phase.lasted;
+        let all_moves = MOVE * f64::from(all.movable);
         let has_failed = scouts.is_none() && phase.scoutings > 0;
-        let is_due = if has_failed { patience <= 0.0 } else { is_due };
+        let is_due = if has_failed { phase.lasted >= LASTING_WEIGHT * all_moves } else { is_due };
+        let is_due = is_due && (scouts.is_none() || self.unpaid <= 0.0);
         if is_due {
             phase.scoutings = scouts.map_or(0, |_| phase.scoutings + 1);
             let (useful_before, wait) = (self.gauge.useful(), moves(all.movable) / 4.0);
@@ -120,7 +121,8 @@ impl Controller {
                 width,
                 useful_before,
                 wait,
-                patience,
+                all_moves,
+                lasted: phase.lasted,
                 ..Scouts::default()
             });
             self.begin_trial(index);
@@ -147,7 +149,8 @@ impl Controller {
             true => "the crowd that sent the scouts has gone".into(),
             false => is_behind.then(|| scouts.excuse())?,
         };
-        self.end_trial();
+        let moves = 2.0 * MOVE * f64::from(scouts.threads);
+        self.unpaid = moves - self.end_trial();
         Some((1, reason))
     }
 }

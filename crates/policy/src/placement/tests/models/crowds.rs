@@ -103,3 +103,40 @@ fn a_crowd_that_cannot_use_one_node_is_slow_to_overrule_its_scouts() {
     let took = job.run(Phase { seconds: 8.0, ..bin });
     assert!(took > 30.0 && job.widths.is_empty() && job.scoutings > 1, "{took} {:?}", job.widths);
 }
+
+#[test]
+fn scouts_take_a_small_share_of_phases_that_cannot_use_one_node() {
+    let bin =
+        Phase { threads: 1024.0, spins: true, paging_efficiency: 0.2, seconds: 2.0, ..THRASH };
+    for nodes in [4, 32, 128] {
+        let mut job = Job::on(nodes);
+        let took: f64 = (0..10).map(|code| job.run(Phase { code, ..bin })).sum();
+        assert!(took < 105.0 && job.widths.is_empty(), "{took} {}", job.scoutings);
+        let took = job.run(Phase { code: 20, threads: 1024.0, seconds: 1280.0, ..COMPUTE });
+        let floor = 1280.0 / nodes as f64;
+        assert!(took < floor + 3.0, "{took} on {nodes}");
+    }
+}
+
+#[test]
+fn scouts_that_only_wait_for_copies_call_the_rest_once_the_phase_has_outlasted_their_moves() {
+    for nodes in [32, 128] {
+        let (mut job, mut waited) = (Job::on(nodes), 0.0);
+        while job.width < nodes {
+            waited += job.run(Phase { threads: 1024.0, warm_up: 9.0, seconds: 1e-6, ..COMPUTE });
+        }
+        assert!((3.0..4.0).contains(&waited), "{waited} on {nodes}");
+    }
+}
+
+#[test]
+fn a_heap_is_gathered_only_for_a_standstill_as_long_as_its_way_there_and_back() {
+    let crowd = Phase { threads: 1024.0, heap_bytes: 6 * GIB, ..COMPUTE };
+    let (mut job, mut stood) = (Job::on(32), 0.0);
+    job.run(crowd);
+    while job.width > 1 {
+        stood += job.run(Phase { efficiency: 1e-4, repeats: true, seconds: 1e-9, ..crowd });
+    }
+    // Each way takes 31 s, and the first 10 s of a fight count for little.
+    assert!((62.0..72.0).contains(&stood), "{stood}");
+}
