@@ -1,6 +1,6 @@
 # The runs of other people's tests
 
-These are the runs behind [the summary](../../docs/third-party.md). They were made at several commits before 0.4.0, and [what they found](third-party-findings.md) has its own page.
+[The manual](../../docs/third-party.md) has the latest run. These were made at several commits before 0.4.0, and [what they found](third-party-findings.md) has its own page.
 
 `scripts/third-party` runs [programs that we did not write](../../tests/third-party/README.md), natively and in three
 modes: on one node, spread over four, and spread with a thread moved every 2 ms and little memory
