@@ -3,7 +3,7 @@
 needs:  h, s, l, b  the ways of starting that it suits: --hosts, --hostfile (ssh), --nodes, a batch script
         f  standard output must be a file     w  only the plain witness     e  the record is in etcd
         L  the launcher is replaced           3  at least three nodes     q  the guest gets over a write that is refused
-        p  standard output must be a pipe     m  the heap fits on one node
+        p  standard output must be a pipe     m  the heap fits on one node  o  an older release has begun the job
 expect: kill     threads run again within 10 s        silent  within 20 s          standby  within 30 s
         slight   no new epoch, and no work is lost    lossless  no work is lost
         stall    a node is paused or cut off
@@ -140,11 +140,20 @@ slow-worker              hsb     lossless        slight-faults
 launcher-lost            hsfL3   -               default-standby
 standby-restart          hfL3    -               default-standby
 '''
+# Only for `check --tour` and `--faults`, so that older seeds deal what they did.
+LATER_TABLE = '''
+stacks                   hsl     slight          stacks
+other-command            hslwfL  lossless        other-command
+changed-variable         hslwfL  lossless        declared-word
+upgrade                  ofL     lossless        upgrade
+upgrade+kills            ofL     -               upgrade-killed
+'''
 NEED_NO_OPERATOR = '''kill-worker kill-daemon kill-node restart empty-disk old-disk signal+kill kill-all short-pause short-launcher-pause short-cut drop-connections
 edge-pause edge-cut long-pause pause-worker launcher-pause isolate deaf mute launcher-one launcher-cut flap power-node damage damage-then-loss damage-ledger
 stuck-directory slurm-warning slurm-preempt slurm-first-node-lost'''.split()
 Fault = namedtuple('Fault', 'needs expect promise')
-FAULTS = {row[0]: Fault(row[1], row[2].split(','), (row + [None])[3]) for row in map(str.split, (TABLE.strip() + UNATTENDED_TABLE).splitlines())}
+FAULTS = {row[0]: Fault(row[1], row[2].split(','), (row + [None])[3]) for row in map(str.split, (TABLE.strip() + UNATTENDED_TABLE.rstrip() + LATER_TABLE).splitlines())}
+LATER = [row.split()[0] for row in LATER_TABLE.strip().splitlines()]
 ONLY_UNATTENDED = [row.split()[0] for row in UNATTENDED_TABLE.strip().splitlines()]
 AT_EXIT = ['worker', 'node', 'launcher', 'stop', 'pause', 'power']
 FAULTS.update({f'{what}-at-exit': Fault('', [], None) for what in AT_EXIT})

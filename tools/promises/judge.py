@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """judge.py HISTORY...: holds each history against the promises of list.md. It reads nothing else."""
-import collections, json, re, sys
+import collections, errno, json, re, sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
@@ -9,6 +9,15 @@ from faults import FAULTS
 LIMITS = {'kill': ('runs-again-soon', 10), 'silent': ('runs-again-soon', 20), 'standby': ('standby', 30)}
 MEMORY = {'order', 'no-lost-store', 'locks', 'together'}
 TIMING = {'runs-again-soon', 'order-one-node', 'no-strays', 'disk-bounded', 'private'}  # These say nothing of the fault's own promise.
+
+ANSWER = MEMORY | {'right-answer', 'files', 'output-file', 'output-pipe', 'forked-child', 'as-linux'}
+# A mechanism's promise, and the counts that show it at work. A wrong answer in such a job counts against it.
+MECHANISMS = {'split-pages': ['split_pages'], 'visits': ['visits', 'stays'], 'lent-lines': ['lines_lent'], 'translated': ['excerpts', 'lines_lent'], 'bins': ['turns', 'excerpts'],
+              'read-ahead': ['calls_on_loan', 'input_bytes_read_directly'], 'kept-pages': ['kept_bytes', 'copy_bytes'], 'quiet-pages': ['bytes_gone_ahead'],
+              'shortcuts': ['prefetch_requests', 'remote_additions', 'placements']}
+COUNTED = {'migrations', 'evicted_pages', 'remote_faults', *(name for names in MECHANISMS.values() for name in names)}
+# The promises that a fault exercises besides the one in its row.
+ALSO = {'slurm-first-node-lost': 'requeued', **{f'{how}-then-loss': 'failed-disk' for how in ('dead-store', 'frozen-store', 'hung-drive', 'spoiling-drive')}}
 
 
 def mix(x):
@@ -78,11 +87,22 @@ class Judge:
             getattr(self, 'on_' + self.event['event'].replace('-', '_'), lambda e: None)(self.event)
         if not self.complete and not self.errors:
             self.errors.append('the history is cut short')
+        self.credit_mechanisms()
         if self.neighbours_events:
             other = Judge(self.neighbours_events)
             self.breaks += [dict(b, text=f'in the other job: {b["text"]}') for b in other.breaks]
             self.errors += other.errors
             self.exercised.update(other.exercised)
+
+    def credit_mechanisms(self) -> None:
+        """These promises say only that the answer is the same, so one count is a job that came through its faults to that answer."""
+        used = [promise for promise, names in MECHANISMS.items() if any(self.counts[name] for name in names)] + ['many-nodes'] * (self.plan['nodes'] > 32)
+        if self.counts['faults']:
+            self.exercised.update((used + ['only-time'] + ['no-data-loss'] * bool(self.exercised['confirmed-kept'])) * self.counts['finished'])
+        for it in self.breaks:
+            it['also'] += (used + ['only-time']) * (it['promise'] in ANSWER) + ['no-data-loss'] * (it['promise'] in ('confirmed-kept', 'halt'))
+        if self.plan['default']:
+            self.counts.update({f'default {name}': self.counts[name] for name in COUNTED})
 
     def expects(self, what):
         return self.fault and what in FAULTS[self.fault['kind']].expect
@@ -96,7 +116,7 @@ class Judge:
         kind = self.fault and self.fault['kind']
         promises = {promise}
         if promise not in TIMING:
-            promises |= {kind and FAULTS[kind].promise, self.plan['adopt'] and 'adopt'}
+            promises |= {kind and FAULTS[kind].promise, ALSO.get(kind), self.plan['adopt'] and 'adopt'}
         if promise in MEMORY:
             promises |= {self.expects('stall') and 'never-stale', self.moving and 'migrate-once', '--memory-per-node' in self.plan['options'] and 'little-memory'}
         self.breaks.append(dict(promise=promise, also=sorted(p for p in promises - {promise} if p), t=self.event['t'], fault=kind, text=text[:500]))
@@ -127,6 +147,8 @@ class Judge:
             self.signals_seen = int(line.split()[1])
         elif line.startswith('RESET ') and '--reset-connections' not in self.given:
             self.broken('sockets', 'a connection was reset without the option')
+        elif line.startswith('RESET ') and not line.startswith('RESET connect'):
+            self.hold('reset-connections', line.split()[1] in (str(errno.ECONNRESET), str(errno.EPIPE)), f'a connection ended with error {line.split()[1]}')
 
     def round(self, line):
         head, *lists = line.split('|')
@@ -182,6 +204,8 @@ class Judge:
         """The guest has made a step in a new epoch, having checked its state first."""
         self.exercised.update(['together', 'right-answer', 'no-panic'])
         self.exercised['confirmed-kept'] += any(k[0] == 'confirmed-kept' for k in self.kept)
+        self.exercised['resume'] += self.launches.get(self.in_charge, {}).get('args', [''])[0] == 'resume'
+        self.exercised['mirrors'] += self.plan['mode'] in ('ssh', 'batch') and bool(self.kept)
         witness = self.plan['guest'] == 'witness'
         for promise, applies in (('files', witness or 'fuzz' in self.plan['guest']), ('identity', witness), ('forked-child', 'forks' in self.args), ('piped-input', self.args.get('from_stdin') == '1'),
                                  ('adopt', self.plan['adopt']), ('output-pipe', self.plan['pipe']), ('output-file', not self.plan['pipe'])):
@@ -283,6 +307,8 @@ class Judge:
             running = [state for t, state in self.states if t < e['began']][-1:] == ['running'] and not any(0 <= t - e['began'] < 4 for t, _ in self.states)
             if running and any(made < e['began'] < undone - 4 for made, undone in self.rollbacks):
                 self.broken('confirmed-kept', 'the command succeeded, though steps from before it was given had been undone meanwhile')
+        if e['verb'] == 'stacks':
+            self.hold('stacks', e['status'] == 0 and '#0' in e['reply'], f'status {e["status"]}: {e["reply"]}')
         if e['status'] == 0 and e['verb'] == 'migrate':
             self.exercised['migrate-once'] += 1
 
@@ -384,7 +410,7 @@ class Judge:
         self.counts['fault ' + e['kind']] += 1
 
     def on_settled(self, e):
-        self.exercised.update(filter(None, ['finishes', 'no-hang', FAULTS[self.fault['kind']].promise]))
+        self.exercised.update(filter(None, ['finishes', 'no-hang', FAULTS[self.fault['kind']].promise, ALSO.get(self.fault['kind'])]))
         self.exercised['never-stale'] += bool(self.expects('stall') and self.fault['threads'][self.fault['node']])
         if self.fault.get('halted') and self.signals > self.fault['signals']:
             self.signals = -10**6  # A signal is not delivered again by another launcher, so the count is unknown.
@@ -402,6 +428,8 @@ class Judge:
     def on_stores(self, e):
         self.memory = max(self.memory, e['memory'], int(self.args.get('heap_mb', 16)) << 20)
         self.hold('private', not e['exposed'], f'others can read {e["exposed"]}', times=int(any(e['sizes'])))
+        if e['when'] == 'failed' and self.plan['mode'] == 'hosts':
+            self.hold('failed-program', any(e['sizes']), 'it said that it keeps the checkpoint, but the stores are empty')
         if self.plan['mode'] in ('ssh', 'batch') and e['when'] == 'running':
             self.hold('key-unseen', not e.get('keys_seen'), f'a key is on a command line: {e.get("keys_seen")}')
         if e['when'] == 'end' and self.ended == self.wanted() and not self.plan['spares'] and not self.fault:
@@ -413,9 +441,15 @@ class Judge:
         self.hold('no-strays', not e['commands'], f'35 s after the end there are still {e["commands"]}')
 
     def on_statistics(self, e):
-        for name in 'migrations', 'split_pages', 'remote_additions', 'visits', 'lines_lent', 'evicted_pages', 'calls_on_loan', 'remote_faults':
+        for name in COUNTED:
             self.counts[name] += e.get(name, 0)
         self.exercised['little-memory'] += bool(e.get('evicted_pages'))
+        if e.get('peaks') and '--memory-per-node' in (options := self.plan['options']):
+            budget = options[options.index('--memory-per-node') + 1]
+            self.hold('memory-budget', max(e['peaks']) <= int(budget.rstrip('M')) << 20, f'the nodes have held {e["peaks"]} bytes, with {budget} each')
+
+    def on_gone_ahead(self, e: dict) -> None:
+        self.counts['bytes_gone_ahead'] += e['bytes'] * ('--memory-per-node' not in self.plan['options'])
 
     def on_log(self, e):
         told = set(e['words']) & {form for chain in self.made for form in (chain, str(int(chain, 16)))}
@@ -436,7 +470,9 @@ class Judge:
             return
         self.counts['finished'] += 1
         for text in self.former_readers:
-            self.hold('output-pipe', self.piped.startswith(text), 'the last reader was not given what an earlier one was')
+            for promise in 'output-pipe', 'output-again':
+                self.hold(promise, self.piped.startswith(text), 'the last reader was not given what an earlier one was')
+        self.exercised['exit-status'] += self.wanted() != 0
         self.exercised['as-linux'] += 1
         self.exercised['no-root'] += bool(self.plan.get('user'))
         for who, launch in self.launches.items():
@@ -501,10 +537,11 @@ def summarize(judged):
         for error in judge.errors:
             print(f'HARNESS ERROR in {name}: {error}')
     kinds = sum(k.startswith('fault ') for k in counts)
-    print(f'\n{len(judged)} trials, {kinds} of {len(FAULTS)} kinds of fault; ' + ', '.join(f'{v} {k}' for k, v in sorted(counts.items()) if not k.startswith('fault ')))
-    print(f'\n{"promise":18} {"exercised":>10} {"broken":>7}')
+    print(f'\n{len(judged)} trials, {kinds} of {len(FAULTS)} kinds of fault; ' + ', '.join(f'{v} {k}' for k, v in sorted(counts.items()) if not k.startswith(('fault ', 'default '))))
+    print('With default options: ' + ', '.join(f'{counts["default " + name]} {name}' for name in sorted(COUNTED)))
+    print(f'\n{"promise":21} {"exercised":>10} {"broken":>7}')
     for promise in re.findall(r'^\| `([a-z-]+)` \|.*\|.*\|.*\|$', Path(__file__).with_name('list.md').read_text(), re.M):
-        print(f'{promise:18} {exercised[promise] or "-":>10} {broken[promise] if exercised[promise] or broken[promise] else "-":>7}')
+        print(f'{promise:21} {exercised[promise] or "-":>10} {broken[promise] if exercised[promise] or broken[promise] else "-":>7}')
     return 1 if broken else 2 if any(j.errors for j in judged.values()) or not judged else 0
 
 

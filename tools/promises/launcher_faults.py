@@ -144,6 +144,34 @@ class LauncherFaults:
     def kill_and_new_reader(self) -> None:
         asker = self.checkpoint_under_way(); self.kill_launcher(); asker.join(); self.new_reader()
 
+    def refused(self, promise: str, names: str, *more: str) -> None:
+        probe = self.launch('run', *self.job_options(), '--', *self.guest, *more, role='probe'); probe.waiter.join(60)
+        self.log('refusal', promise=promise, status=probe.poll(), said=probe.said, names=names); probe.kill()
+
+    def other_command(self) -> None:
+        self.signal_stop(SIGTERM); self.await_stop(); self.refused('other-command', 'another', 'pages=3'); self.go_on()
+
+    def changed_variable(self) -> None:
+        self.signal_stop(SIGTERM); self.await_stop()
+        name = f'SAMPLE{len(self.launchers)}'
+        os.environ[name] = 'other'; self.refused('all-as-it-was', name)
+        os.environ['TESSELLATE_IGNORE'] += f':{name}'; self.run()
+
+    def install(self) -> None:
+        for node in self.nodes:
+            node.down()
+        self.binary = self.newer; self.start_nodes(); self.resume()
+
+    def upgrade(self) -> None:
+        self.signal_stop(SIGTERM); self.await_stop(); self.install()
+
+    def upgrade_and_kills(self) -> None:
+        """The new launcher is given a little longer each time, so some kills come while it converts the job."""
+        self.kill_launcher(); self.install()
+        for tries in range(1, 25):
+            self.nap(.004 * tries, .012 * tries); self.kill_launcher(); self.resume()
+        self.again()
+
     def changed_input(self):
         self.signal_stop(SIGTERM); self.await_stop()
         was = self.input.stat()

@@ -16,11 +16,19 @@ def background(target, *args):
     return thread
 
 
+def gone_ahead(before: dict, after: dict) -> int:
+    """What the other nodes have gained between two statuses, if the program had one thread, on the first."""
+    held = [sum(n['guest_bytes'] for n in it['nodes'][1:]) for it in (before, after)
+            if it['epoch'] == before['epoch'] and it['state'] == 'running' and it['nodes'] and sum(len(n['threads']) for n in it['nodes']) == 1 == len(it['nodes'][0]['threads'])]
+    return max(0, held[1] - held[0]) if len(held) == 2 else 0
+
+
 class Recorder:
     is_reader_new = False
 
     def __init__(self, plan, binary, guests, folder, history):
         self.plan, self.binary, self.folder, self.random = plan, binary, folder, random.Random(plan['seed'])
+        self.newer, self.binary = binary, plan.get('older', binary)
         self.history, self.lock, self.began = open(history, 'w', buffering=1), threading.Lock(), time.monotonic()
         self.log('plan', **plan)
         self.launchers, self.launcher, self.standby, self.native, self.services = [], None, None, None, []
@@ -59,6 +67,7 @@ class Recorder:
             self.services.append(mount_remote(netfs, self.server, self.cwd))
         os.environ['XDG_STATE_HOME'] = str(self.disk.path / 'state')
         os.environ['TESSELLATE_IGNORE'] = 'control/stop'
+        os.environ.update({'TESSELLATE_KEEP_FROM': '0'} if plan.get('keeps_all') else {})
         self.input.write_bytes(array.array('Q', (i * 0x10001 for i in range(1 << 17))).tobytes())
         self.numbers = self.input.with_name('numbers')
         self.numbers.write_bytes(array.array('Q', range(100000)).tobytes())
@@ -146,6 +155,8 @@ class Recorder:
             if state and (key := (launcher.who, state['epoch'], state['state'])) != seen:
                 seen, self.moved = key, time.monotonic()
                 self.log('status', who=launcher.who, epoch=state['epoch'], state=state['state'], nodes=len(state['nodes']), checkpoints=state['checkpoints_committed'])
+            if state and self.state and (grown := gone_ahead(self.state, state)):
+                self.log('gone-ahead', bytes=grown)
             self.state = state
             time.sleep(.15)
 
@@ -205,7 +216,7 @@ class Recorder:
 
     def job_options(self):
         stats = self.folder / 'control' / f'stats{len(self.launchers)}'
-        log = [] if self.plan['default'] else ['--log', stats.with_name('log')]
+        log = [] if self.plan['default'] and not self.plan.get('is_logged') else ['--log', stats.with_name('log')]
         return [*self.where(), '--job-dir', self.job, *self.record, *self.plan['options'], *self.options, *log, '--stats', stats]
 
     def run(self):
@@ -217,7 +228,7 @@ class Recorder:
 
     def go_on(self):
         """By the same command where that is allowed, and otherwise by `resume`."""
-        rerun = not self.plan['pipe'] and not self.native and not self.stop.exists() and self.random.random() < .6
+        rerun = not self.plan['pipe'] and not self.native and 'older' not in self.plan and not self.stop.exists() and self.random.random() < .6
         self.run() if rerun else self.resume()
 
     def adopt(self):
@@ -402,7 +413,10 @@ class Recorder:
             self.survey('end')
         for path in self.stop.parent.glob('stats*'):
             if text := path.read_text():
-                self.log('statistics', **{k: v for k, v in json.loads(text).items() if isinstance(v, int)})
+                stats = json.loads(text)
+                self.log('statistics', peaks=[n['peak_guest_bytes'] for n in stats['nodes']], placements=len(stats['placements']), **{k: v for k, v in stats.items() if isinstance(v, int)})
         if (log := self.stop.with_name('log')).exists():
+            for line in re.findall(r'^\{.*"loaded".*\}$', log.read_text(), re.M):
+                self.log('statistics', **{k: v for k, v in json.loads(line).items() if k in ('kept_bytes', 'copy_bytes')})
             self.log('log', words=sorted(set(re.findall(r'[0-9a-f]{12,}', log.read_text()))))
         self.log('files', stdout=None if self.plan['pipe'] or not self.out.exists() else self.out.read_text('latin-1'), **self.contents())

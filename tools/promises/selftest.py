@@ -94,6 +94,8 @@ DOCTORED = [
     ('no-strays', 'file', 'a worker left behind', edit('strays', 'commands', lambda c: ['tessellate worker'])),
     ('no-data-in-logs', 'file', 'a value in the log', leak),
     ('files', 'shared', 'a line missing from the other job\'s file', rob_neighbour),
+    ('bins', 'file', 'a wrong load beside turns', lambda events: (find(events, 'statistics').update(turns=1), race('r1=-8123456')(events))),
+    ('memory-budget', 'file', 'a node that holds too much', lambda events: events[0]['options'].extend(['--memory-per-node', '1M'])),
     ('output-pipe', 'pipe', 'piped bytes twice', repeat('piped')),
     ('sockets', 'pipe', 'a message twice', repeat('heard')),
     ('exec-child', 'pipe', 'a child run twice', repeat('stderr', line='CHILD')),

@@ -85,6 +85,10 @@ class Trial(Recorder, NodeFaults, LauncherFaults, DiskFaults):
         for _ in range(10):
             self.command('migrate', self.random.choice(threads), self.random.randrange(len(self.before['nodes'])))
 
+    def stacks(self) -> None:
+        for _ in range(5):
+            self.command('stacks'); self.nap(0, 1)
+
     def drain_on_stuck_disk(self):
         drainer = background(self.command, 'drain', self.index); self.nap(0, .05); self.random.choice(self.others + [self.node]).disk.stick()
         self.log('struck'); self.nap(14, 20); self.log('released'); self.mend(); drainer.join()
