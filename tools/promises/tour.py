@@ -43,9 +43,9 @@ class Tour:
         for name, (args, options) in list(ASSEMBLIES.items()) * rounds:
             plan, is_small = next(plans), options == SMALL
             link = self.random.choice([None, "1gbit"])
-            # As in the dealt trials, one that has options has an interval. With nobody there, two of its commits are awaited, and `auto` takes two minutes for that.
-            interval = ["--checkpoint-every", "10s"] if options else []
-            plan.update(workload=name, guest="assembly", args=args, options=options + interval, default=not options, cores=2, link=link, gap=6, is_logged=True)
+            # As in the dealt trials, only a default one has no interval. Of the others two commits are awaited, which would take `auto` two minutes.
+            interval = ["--checkpoint-every", "10s"] if "spread" in options else []
+            plan.update(workload=name, guest="assembly", args=args, options=options + interval, default=not interval, cores=2, link=link, gap=6, is_logged=True)
             plan.update(nodes=max(plan["nodes"], 3 + is_small), threads=8 if is_small else self.random.choice([24, 64, 200]))
             yield dict(plan, faults=[it for it in plan["faults"] if not (is_small and it == "chaos")])
 
