@@ -19,6 +19,12 @@ def cases(column: str) -> list[str]:
     return [it for it in re.findall(r"`([a-z0-9-]+)`", column) if (ROOT / "tests/bugs/cases" / it).is_dir()]
 
 
+def known_issues(promise: str) -> list[str]:
+    """The expected failures whose heads cite it."""
+    heads = {it: re.findall(r"^# Promise:.*", read(ROOT / "tests/bugs/cases" / it / "case.sh"), re.MULTILINE) for it in sorted(EXPECTED)}
+    return [name for name, head in heads.items() if f"`{promise}`" in "".join(head)]
+
+
 def scenarios(column: str) -> list[str]:
     return re.findall(r"`([a-z-]+)`", "".join(re.findall(r"Night [^.]*", column)))
 
@@ -65,7 +71,8 @@ def report(logs: Logs) -> int:
     for promise in CHECKED_BY:
         verdict, figures = logs.verdict(promise)
         totals[verdict] += 1
-        print(f"{promise:21} {verdict:16} {figures}")
+        issues = known_issues(promise)
+        print(f"{promise:21} {verdict:16} {figures}" + f"  but for the known issues {', '.join(issues)}" * bool(issues))
     notes = re.findall(r"^(?:\d+ trials, |With default options|BROKEN |FAILED |PRESENT ).*", logs.tour + logs.night + logs.cases, re.MULTILINE)
     print("", *notes, *logs.gaps(), sep="\n")
     print(f"{len(CHECKED_BY)} promises: " + ", ".join(f"{count} {verdict}" for verdict, count in totals.most_common()))
