@@ -1,10 +1,11 @@
 // An IP switch with slow ports, for machines that are network namespaces of one host.
 //
-//   switch PORTS THREADS ROUND_TRIP_US MB_PER_S PACKET_US [SLOWNESS...]
+//   switch PORTS THREADS ROUND_TRIP_US MB_PER_S PAIR_MB_PER_S PACKET_US [SLOWNESS...]
 //
 // It makes the devices port0, port1, ... Port N has the address 10.9.0.N+1. A packet waits its turn out of
 // one port, flies for half the round trip, and waits its turn into the other. A turn takes PACKET_US
 // and the time of its bytes, multiplied by the port's SLOWNESS, which is 1 for those that are not listed.
+// On its flight it also waits behind its sender's earlier packets to that port, which go at PAIR_MB_PER_S.
 // Every queue is first in, first out, and drops what would wait over half a second.
 // At SIGUSR1 it prints what has passed since the last.
 
@@ -38,14 +39,14 @@ struct packet {
 
 static struct port {
     int device;
-    double slowness, outward_free, inward_free;
+    double slowness, outward_free, inward_free, pair_free[MOST_PORTS];
     pthread_mutex_t lock;
     // A ring of the packets that are on their way here, in order of arrival.
     struct packet *coming;
 } ports[MOST_PORTS];
 
 static int port_count, thread_count;
-static double flight_us, bytes_per_us, packet_us;
+static double flight_us, bytes_per_us, pair_bytes_per_us, packet_us;
 static _Atomic uint64_t packets, bare_acks, bytes, waited_us, dropped;
 
 static double now_us(void) {
@@ -64,14 +65,16 @@ static void take_from(struct port *from) {
         unsigned number = room[19] - 1;
         if (room[0] != 0x45 || number >= (unsigned)port_count) continue;
         double now = now_us();
-        if (from->outward_free > now + LONGEST_WAIT_US) {
+        double *pair_free = &from->pair_free[number];
+        if (later_of(from->outward_free, *pair_free) > now + LONGEST_WAIT_US) {
             dropped++;
             continue;
         }
         from->outward_free = later_of(from->outward_free, now) + turn_us(from, length);
+        *pair_free = later_of(*pair_free + length / pair_bytes_per_us, from->outward_free);
         struct packet *packet = malloc(sizeof *packet + length);
         if (!packet) error(1, errno, "malloc");
-        *packet = (struct packet){.sent = now, .arrives = from->outward_free + flight_us, .length = length};
+        *packet = (struct packet){.sent = now, .arrives = *pair_free + flight_us, .length = length};
         memcpy(packet->bytes, room, length);
 
         struct port *to = &ports[number];
@@ -127,9 +130,9 @@ static void *serve(void *first) {
 }
 
 int main(int argc, char **argv) {
-    if (argc < 6 || (port_count = atoi(argv[1])) > MOST_PORTS || (thread_count = atoi(argv[2])) < 1)
-        error(2, 0, "usage: switch PORTS THREADS ROUND_TRIP_US MB_PER_S PACKET_US [SLOWNESS...]");
-    flight_us = atof(argv[3]) / 2, bytes_per_us = atof(argv[4]), packet_us = atof(argv[5]);
+    if (argc < 7 || (port_count = atoi(argv[1])) > MOST_PORTS || (thread_count = atoi(argv[2])) < 1)
+        error(2, 0, "usage: switch PORTS THREADS ROUND_TRIP_US MB_PER_S PAIR_MB_PER_S PACKET_US [SLOWNESS...]");
+    flight_us = atof(argv[3]) / 2, bytes_per_us = atof(argv[4]), pair_bytes_per_us = atof(argv[5]), packet_us = atof(argv[6]);
     sigset_t asked;
     sigemptyset(&asked), sigaddset(&asked, SIGUSR1), sigprocmask(SIG_BLOCK, &asked, 0);
     for (int number = 0; number < port_count; number++) {
@@ -138,7 +141,7 @@ int main(int argc, char **argv) {
         snprintf(request.ifr_name, IFNAMSIZ, "port%d", number);
         port->device = open("/dev/net/tun", O_RDWR | O_NONBLOCK);
         if (port->device < 0 || ioctl(port->device, TUNSETIFF, &request)) error(1, errno, "/dev/net/tun");
-        port->slowness = 6 + number < argc ? atof(argv[6 + number]) : 1;
+        port->slowness = 7 + number < argc ? atof(argv[7 + number]) : 1;
         port->coming = calloc(1, sizeof *port->coming);
         port->coming->earlier = port->coming->later = port->coming;
         pthread_mutex_init(&port->lock, 0);
