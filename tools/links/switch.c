@@ -6,7 +6,7 @@
 // one port, flies for half the round trip, and waits its turn into the other. A turn takes PACKET_US
 // and the time of its bytes, multiplied by the port's SLOWNESS, which is 1 for those that are not listed.
 // On its flight it also waits behind its sender's earlier packets to that port, which go at PAIR_MB_PER_S.
-// Every queue is first in, first out, and drops what would wait over half a second.
+// Every queue is first in, first out, and drops what would wait over 250 round trips.
 // At SIGUSR1 it prints what has passed since the last.
 
 #define _GNU_SOURCE
@@ -28,7 +28,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { MOST_PORTS = 250, LONGEST_WAIT_US = 500000, TICK_US = 40, LARGEST_PACKET = 65536 };
+enum { MOST_PORTS = 250, LONGEST_WAIT_FLIGHTS = 500, TICK_US = 40, LARGEST_PACKET = 65536 };
 
 struct packet {
     struct packet *earlier, *later;
@@ -66,7 +66,7 @@ static void take_from(struct port *from) {
         if (room[0] != 0x45 || number >= (unsigned)port_count) continue;
         double now = now_us();
         double *pair_free = &from->pair_free[number];
-        if (later_of(from->outward_free, *pair_free) > now + LONGEST_WAIT_US) {
+        if (later_of(from->outward_free, *pair_free) > now + LONGEST_WAIT_FLIGHTS * flight_us) {
             dropped++;
             continue;
         }
@@ -96,7 +96,7 @@ static struct packet *land_at(struct port *port) {
     if (packet == port->coming || landed > now_us()) packet = 0;
     else packet->later->earlier = port->coming, port->coming->later = packet->later;
     pthread_mutex_unlock(&port->lock);
-    if (packet && landed > packet->arrives + LONGEST_WAIT_US) packet->length = 0;
+    if (packet && landed > packet->arrives + LONGEST_WAIT_FLIGHTS * flight_us) packet->length = 0;
     else if (packet) port->inward_free = landed;
     return packet;
 }
