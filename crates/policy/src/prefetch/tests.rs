@@ -262,3 +262,20 @@ fn a_store_counts_against_a_batch_only_if_that_was_fetched_for_stores() {
     assert_eq!(admitted(&mut Predictor::default(), Cost::COPY, stored_to), 1000);
     assert!(admitted(&mut Predictor::default(), Cost::OWNERSHIP, stored_to) < 60);
 }
+
+#[test]
+fn a_loop_over_a_record_is_a_lookup_only_beside_probes() {
+    let (probe, record) = (load(1), Touch { instruction: Addr(2), ..load(2) });
+    let is_lookup = |probes: usize, also: Option<Kind>| {
+        let mut predictor = Predictor::default();
+        for kind in also.into_iter().chain([Kind::Stream]) {
+            (0..100).for_each(|_| predictor.accuracy.confirm((record.instruction, kind)));
+        }
+        for nth in 0..1000 {
+            predictor.is_lookup(if nth % 20 < probes { probe } else { record }, Visit::First);
+        }
+        predictor.is_lookup(record, Visit::First)
+    };
+    assert_eq!([0, 1, 5].map(|probes| is_lookup(probes, None)), [false, false, true]);
+    assert!(!is_lookup(5, Some(Kind::Slice(0))) && !is_lookup(5, Some(Kind::Shuffle)));
+}

@@ -139,7 +139,8 @@ impl Runahead<'_> {
             predictor.note_sign_of_shuffle(instruction, true);
         }
         let amount = predictor.judge(found, is_stream, visit, pressure, now);
-        let is_lookup = !is_stream && predictor.is_lookup(found, visit);
+        let is_lookup =
+            (!is_stream || pages.count() < LONG_SLICE) && predictor.is_lookup(found, visit);
         if amount.is_some() {
             predictor.on_fetching(extent, pages - page.as_set(), now);
         }
