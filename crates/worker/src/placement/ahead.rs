@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::hash::{Hash, Hasher};
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -185,7 +186,9 @@ impl Receiver {
 /// Returns what it has asked for. The rest comes if it is missed.
 fn ask(memory: &'static Memory, batch: &[(Extent, PageSet, JobTime)]) -> Vec<(Extent, PageSet)> {
     let has_room = || memory.frames.reserved() < memory.frames.marks.roomy();
-    let fresh = batch.iter().filter(|it| memory.now() < it.2 && has_room());
+    // A table that threads are waiting for goes first. Quiet pages may be blocks that have been freed.
+    let is_link_free = memory.bulk.intake.left_to_copy.load(Relaxed) == 0;
+    let fresh = batch.iter().filter(|it| is_link_free && memory.now() < it.2 && has_room());
     memory.with_actions(|actions| {
         let ask = |&(extent, pages, _): &_| {
             Some((extent, memory.copy_along_chain(actions, extent, pages)?))
