@@ -1,8 +1,11 @@
 //! Copying a whole table in the background, once the [`Survey`] has found that threads read it at random.
 //!
-//! All nodes copy in order of address, so they fall into one chain, and the owner sends each page once.
+//! All nodes sweep it in order of address, so the owner sends each page once, and is busy throughout. But each takes
+//! its next extent at random from a stretch of that order. So every extent passes along a chain of its own, and
+//! a node draws from many peers at once, which a network may carry faster than any one of them.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::iter;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,6 +25,8 @@ const LEAST_PAGES: u64 = 4096;
 const TICK: Duration = Duration::from_millis(1);
 /// How often a copy takes in what has been found since, and measures its speed.
 const REVIEW: Duration = Duration::from_millis(50);
+/// The stretch is one part in this many of the table. A wider one would leave the owner idle for longer at the end.
+const STRETCH_SHARE: usize = 8;
 /// After finding a table too large.
 const BACK_OFF: Duration = Duration::from_secs(1);
 /// All nodes' look-ups together may take one part in this many of the owner's link during a copy.
@@ -73,8 +78,9 @@ impl Copier {
                 Some(_) => blocks.clear(),
             }
             if self.survey.lock().has_found_table() {
-                let (wanted, asked) = Default::default();
-                Copy { copier: self, link, memory, wanted, asked, blocks: &mut blocks }.run();
+                let (wanted, stretch, asked, taken_in) = Default::default();
+                let blocks = &mut blocks;
+                Copy { copier: self, link, memory, wanted, stretch, asked, taken_in, blocks }.run();
                 self.gap.store(0, Relaxed);
                 memory.bulk.intake.left_to_copy.store(0, Relaxed);
                 self.survey.lock().doubt();
@@ -88,7 +94,11 @@ struct Copy<'a> {
     link: &'static Link,
     memory: &'static Memory,
     wanted: BTreeSet<Extent>,
+    /// Those that were first in `wanted`, and are next.
+    stretch: Vec<Extent>,
     asked: VecDeque<(Extent, PageSet)>,
+    /// How many extents it has wanted in all.
+    taken_in: usize,
     /// Those that it has copied into, which then get huge frames.
     blocks: &'a mut BTreeSet<Addr>,
 }
@@ -109,8 +119,10 @@ impl Copy<'_> {
             if now < review {
                 continue;
             }
-            let is_kept =
-                self.wanted.first().is_some_and(|it| self.memory.kept.is_in_table(it.page(0), now));
+            let is_kept = self
+                .stretch
+                .first()
+                .is_some_and(|it| self.memory.kept.is_in_table(it.page(0), now));
             if is_kept
                 || self.copier.survey.lock().is_over(now)
                 || frames.reserved() > frames.marks.tight()
@@ -126,7 +138,7 @@ impl Copy<'_> {
     }
 
     fn pages_left(&self) -> u64 {
-        (self.wanted.len() + self.asked.len()) as u64 * u64::from(EXTENT_PAGES)
+        (self.wanted.len() + self.stretch.len() + self.asked.len()) as u64 * u64::from(EXTENT_PAGES)
     }
 
     /// Wants what is new in the outline, if at least so many pages of it are lacking. Returns
@@ -141,6 +153,7 @@ impl Copy<'_> {
         let fits = found.len() < most && frames.reserved() + least_frames <= frames.marks.tight();
         if fits && lacking >= least_pages {
             let mut survey = self.copier.survey.lock();
+            self.taken_in += found.len();
             self.wanted.extend(found.into_iter().inspect(|&it| survey.note_copied(it)));
         }
         fits
@@ -163,16 +176,25 @@ impl Copy<'_> {
         arrived
     }
 
+    /// Leaves it last in the stretch.
+    fn draw(&mut self) -> Option<Extent> {
+        let room = self.taken_in.div_ceil(STRETCH_SHARE).saturating_sub(self.stretch.len());
+        self.stretch.extend(iter::from_fn(|| self.wanted.pop_first()).take(room));
+        let last = self.stretch.len().checked_sub(1)?;
+        self.stretch.swap(rand::random_range(0..=last), last);
+        Some(self.stretch[last])
+    }
+
     fn ask(&mut self) {
         let memory = self.memory;
         let window = (memory.bulk.intake.window() / u64::from(EXTENT_PAGES)) as usize;
         memory.with_actions(|actions| {
             while self.asked.len() < window
-                && let Some(&extent) = self.wanted.first()
+                && let Some(extent) = self.draw()
                 && let Some(asked) = memory.copy_along_chain(actions, extent, self.lacking(extent))
             {
                 self.asked.extend((!asked.is_empty()).then_some((extent, asked)));
-                self.wanted.pop_first();
+                self.stretch.pop();
                 self.blocks.insert(block_of(extent.span().start).start);
             }
         });
