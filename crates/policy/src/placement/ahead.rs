@@ -10,6 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessellate_types::{Capacity, Extent, JobTime};
 
+use super::room::SMALL_BYTES;
 use super::{Reading, Sample, WINDOW};
 use crate::trial::{Backoff, Rest};
 
@@ -48,10 +49,12 @@ impl Ahead {
         // Scouts may be about to come back.
         let is_copying = 2 * all.busy > 3 * home.busy && 2.0 * self.waits[0] > self.waits[1];
         // A heap that all nodes have made is as likely to be bins, of which each needs only its share.
-        let is_at_home = home.owned_bytes >= LEAST_HEAP.max(all.owned_bytes / 2);
+        let is_at_home = home.owned_bytes >= all.owned_bytes / 2;
+        // Wrong guesses at a small heap cost as much as right ones save.
+        let is_large = home.owned_bytes >= (first.memory_bytes / 8).clamp(LEAST_HEAP, SMALL_BYTES);
         match () {
             () if all.owned_bytes > first.memory_bytes / 8 * 7 => Sending::Withdrawn,
-            () if is_at_home && (is_serial || is_copying) => Sending::Wanted,
+            () if is_at_home && is_large && (is_serial || is_copying) => Sending::Wanted,
             () => Sending::Paused,
         }
     }
@@ -167,6 +170,7 @@ mod tests {
         let (idle, crowd) = (with(0, 0), with(8, 500));
         assert_eq!(verdict([&with(1, 500), &idle]), Sending::Wanted);
         assert_eq!(verdict([&with(1, 5), &idle]), Sending::Paused);
+        assert_eq!(verdict([&with(1, 100), &idle]), Sending::Paused);
         assert_eq!(verdict([&with(1, 1000), &idle]), Sending::Withdrawn);
         assert_eq!(verdict([&crowd, &idle]), Sending::Paused);
         let reading = Sample { copy_waits: 4.0, ..with(8, 0) };
