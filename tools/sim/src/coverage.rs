@@ -108,6 +108,9 @@ pub enum Mark {
     Committed,
     RestartedOnOtherNodes,
     NoRoomToLoad,
+    CopyRestored,
+    KeptCopyHadChanged,
+    RestoredCopyRefused,
 
     CopyUnchanged,
     UnchangedSinceSeveralMoments,

@@ -107,6 +107,12 @@ impl Scenario {
         self
     }
 
+    /// Through each of those crashes.
+    pub(super) fn keeping_pages(mut self) -> Scenario {
+        self.plan.keeps_pages = true;
+        self
+    }
+
     /// Every request wants these pages too, and every holder may keep them.
     pub(super) fn wanting(self, want: PageSet) -> Scenario {
         Scenario { want, withholdings: vec![PageSet::EMPTY, want], ..self }

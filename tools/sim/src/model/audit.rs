@@ -55,11 +55,17 @@ impl Step<'_> {
         {
             return;
         }
+        self.check_rivals(me, extent);
+    }
+
+    pub(super) fn check_rivals(&mut self, me: NodeId, extent: Extent) {
+        let has = self.nodes[me.index()].pager.holdings(extent);
         for other in NodeId::all(self.node_count()).filter(|other| *other != me) {
             let its = self.nodes[other.index()].pager.holdings(extent);
             let one_owner = !has.owned.overlaps(its.owned);
             require!(self.oracle, one_owner, "{me} and {other} own the same page");
-            let one_writer = !has.writable.overlaps(its.held) && !its.writable.overlaps(has.held);
+            let one_writer = self.oracle.allows_rivals()
+                || !has.writable.overlaps(its.held) && !its.writable.overlaps(has.held);
             require!(self.oracle, one_writer, "{me} and {other} hold a page that one may write");
         }
     }

@@ -8,6 +8,7 @@ use tessellate_types::{Extent, NodeId, Page, PageSet, Span};
 use super::excerpts::Loan;
 use super::keeping::Lending;
 use super::page::Content;
+use super::remains::Restoration;
 use super::visit::Stage;
 use crate::coverage::Mark;
 
@@ -64,6 +65,7 @@ pub enum Event {
     /// A node takes its next step in splitting or joining a page.
     Convert(NodeId),
     Disturb(Disturbance),
+    Restoration(NodeId, Restoration),
 }
 
 /// Something that a policy may do at any time, and that progress must never depend on.

@@ -15,6 +15,7 @@ mod moments;
 mod node;
 pub mod page;
 pub mod program;
+mod remains;
 mod restart;
 mod round;
 mod split;
@@ -68,6 +69,8 @@ pub struct Plan {
     pub rounds: Vec<Fate>,
     /// The budgets of the nodes that carry on after each crash. Crashes begin with the first commit.
     pub restarts: Vec<Vec<u32>>,
+    /// Whether each of those nodes has the frames of the one that had its number.
+    pub keeps_pages: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -123,6 +126,7 @@ impl Cluster {
         let mut step = Step { plan, nodes, threads, launcher, loaders, oracle, driver, resolving };
         step.apply(event);
         step.answer_if_ready(scene);
+        step.answer_if_quiet(scene);
         step.check_moments(scene);
         step.check_excerpts(scene);
     }
@@ -152,6 +156,7 @@ impl Cluster {
             | Event::Order(node)
             | Event::Convert(node)
             | Event::Preserve(node, _)
+            | Event::Restoration(node, _)
             | Event::Disturb(
                 Prefetch(node, ..)
                 | Disturbance::CopyAlongChain(node, ..)
@@ -174,6 +179,10 @@ impl Cluster {
 impl Step<'_> {
     fn apply(&mut self, event: Event) {
         match event {
+            // Only threads give cause for these, and none has run yet.
+            Event::Disturb(
+                Disturbance::Split(..) | Disturbance::Join(..) | Disturbance::Excerpt(..),
+            ) if self.launcher.recovery.is_some() => {}
             Event::Coherence { from, to, message } => self.receive(from, to, message),
             Event::HomeEntries { to, batch, .. } => {
                 self.nodes[to.index()].pager.protocol.take_over(batch)
@@ -205,6 +214,7 @@ impl Step<'_> {
             Event::Order(node) => self.take_order(node),
             Event::Preserve(node, extent) => self.preserve(node, extent),
             Event::Load(index) => self.load(index),
+            Event::Restoration(node, event) => self.on_restoration(node, event),
             Event::Convert(node) => self.convert(node),
             Event::Disturb(Disturbance::Split(node, page)) => {
                 self.offer(node, Conversion::Split(page))

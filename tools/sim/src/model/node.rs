@@ -16,6 +16,7 @@ use super::keeping::KeptFrames;
 use super::machine::Arbitrary;
 use super::moments::Memories;
 use super::page::{Content, Words, index_of};
+use super::remains::Remains;
 use super::round::{Checkpointer, SavedPages};
 use super::split::Converter;
 use super::visit::Reliances;
@@ -32,6 +33,7 @@ pub struct Node {
     /// Made on first use, since most nodes of a large cluster are never asked.
     pub authority: Option<Memo<Authority>>,
     pub checkpointer: Checkpointer,
+    pub remains: Remains,
     pub memories: Memories,
     pub converter: Converter,
     pub reliances: Reliances,
@@ -50,6 +52,7 @@ impl Node {
             claims: BTreeMap::new(),
             authority: None,
             checkpointer: Checkpointer::default(),
+            remains: Remains::default(),
             memories: Memories::new(),
             converter: Converter::default(),
             reliances: Reliances::default(),

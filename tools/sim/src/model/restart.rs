@@ -6,6 +6,7 @@ use tessellate_types::{Addr, Extent, NodeId, PageSet, Region, Span};
 
 use super::node::Node;
 use super::page::{Content, slots};
+use super::remains::{Recovery, Remains};
 use super::round::Launcher;
 use super::thread::ticket;
 use super::{Disturbance, Event, Step};
@@ -38,11 +39,15 @@ impl Step<'_> {
         let mut launcher = Launcher::default();
         (launcher.round, launcher.crashes) = (image.round + 1, self.launcher.crashes + 1);
         launcher.committed = Some(image.clone());
+        launcher.recovery = self.plan.keeps_pages.then_some(Recovery::Loading);
         **self.launcher = launcher;
         *self.oracle = image.truth.clone();
 
         let regions: Vec<Region> = image.regions.values().flatten().copied().collect();
-        *self.nodes = Node::cluster(budgets, self.plan.fan_out);
+        let old = std::mem::replace(self.nodes, Node::cluster(budgets, self.plan.fan_out));
+        if self.plan.keeps_pages {
+            self.nodes.iter_mut().zip(&old).for_each(|(new, old)| new.remains = Remains::of(old));
+        }
         for (me, node) in NodeId::all(count).zip(self.nodes.iter_mut()) {
             node.memory.halted = true;
             node.authority(me, count).restore(&regions, Span::at(Addr::NULL, 0));
@@ -105,10 +110,17 @@ impl Step<'_> {
     fn start_if_loaded(&mut self) {
         if self.loaders.iter().all(|loader| loader.left.is_empty()) {
             self.loaders.clear();
-            self.nodes.iter_mut().for_each(|node| node.memory.halted = false);
-            (0..self.threads.len()).for_each(|id| self.unpark(id));
-            self.plan_round();
+            match self.plan.keeps_pages {
+                true => self.begin_restoring(),
+                false => self.start_threads(),
+            }
         }
+    }
+
+    pub(super) fn start_threads(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.memory.halted = false);
+        (0..self.threads.len()).for_each(|id| self.unpark(id));
+        self.plan_round();
     }
 
     /// Loaders are numbered after the threads.

@@ -9,6 +9,7 @@ use tessellate_types::{Extent, NodeId, Region};
 
 use super::node::Node;
 use super::page::Content;
+use super::remains::Recovery;
 use super::thread::{State, Thread};
 use super::{Disturbance, Event, Memo, Step};
 use crate::coverage::Mark;
@@ -55,6 +56,7 @@ pub struct Launcher {
     awaited: Option<(Order, u16)>,
     saving: Option<Image>,
     pub committed: Option<Memo<Image>>,
+    pub recovery: Option<Recovery>,
 }
 
 /// A node's progress through a round.

@@ -10,16 +10,35 @@ impl Oracle {
     pub fn on_map(&mut self, unit: Page, words: Words, access: Access) {
         let page = whole(unit);
         for index in indices(unit) {
-            let frames = &mut self.truth(page).frames[index];
-            frames[access as usize] += 1;
-            let [readers, writers] = *frames;
-            let exclusive = writers == 0 || readers + writers == 1;
-            require!(self, exclusive, "{page:?} has {writers} writers and {readers} readers");
+            self.truth(page).frames[index][access as usize] += 1;
+            self.check_exclusive(page, index);
         }
         let truth = self.truth(page);
         truth.words = truth.words.or(truth.mapping.filter(|_| unit == page).map(first_content));
         let latest = truth.words.map(|latest| clip(unit, latest));
         require!(self, latest == Some(words), "a copy of {page:?} has {words:?}, not {latest:?}");
+    }
+
+    fn check_exclusive(&mut self, page: Page, index: usize) {
+        let [readers, writers] = self.truth(page).frames[index];
+        let exclusive = writers == 0 || writers == 1 && (readers == 0 || self.allows_rivals);
+        require!(self, exclusive, "{page:?} has {writers} writers and {readers} readers");
+    }
+
+    /// While copies are restored, a page may have readers beside its writer. So nobody may store.
+    pub fn allow_rivals(&mut self) {
+        self.allows_rivals = true;
+    }
+
+    pub fn allows_rivals(&self) -> bool {
+        self.allows_rivals
+    }
+
+    pub fn forbid_rivals(&mut self) {
+        self.allows_rivals = false;
+        for page in Vec::from_iter(self.pages.keys().copied()) {
+            indices(page).for_each(|index| self.check_exclusive(page, index));
+        }
     }
 
     pub fn on_unmap(&mut self, unit: Page, access: Access) {
@@ -35,6 +54,7 @@ impl Oracle {
 
     pub fn on_store(&mut self, word: Addr, value: u32) {
         self.check_right(word, Access::Write);
+        require!(self, !self.allows_rivals, "a store to {word:?} while copies are restored");
         self.truth(word.page()).words.get_or_insert_default()[index_of(word)] = value;
     }
 

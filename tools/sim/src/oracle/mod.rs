@@ -18,6 +18,8 @@ use crate::model::page::Words;
 pub struct Oracle {
     pages: BTreeMap<Page, Truth>,
     futexes: futex::Futexes,
+    /// See [`Oracle::allow_rivals`].
+    allows_rivals: bool,
     violation: Option<String>,
 }
 

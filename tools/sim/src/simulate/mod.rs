@@ -24,6 +24,8 @@ const PATIENCE: usize = 2_000;
 
 /// From this seed on, nodes also lend excerpts.
 pub const WITH_EXCERPTS: u64 = 1 << 40;
+/// From this one on, they also keep their pages through a crash.
+pub const WITH_KEPT_PAGES: u64 = 1 << 41;
 
 /// Runs the seeds side by side, and stops at a failure.
 pub fn run_all(seeds: Range<u64>) -> Result<Coverage, Failure> {
@@ -36,10 +38,11 @@ pub fn run(seed: u64, trace: bool) -> Result<Coverage, Failure> {
     let replay = format!("replay {seed}");
     failure::checking(&replay);
     let mut random = Random::seed_from_u64(seed);
-    let plan = match seed % 500 {
+    let mut plan = match seed % 500 {
         499 => workload::crowd(&mut random),
         _ => workload::mixed(&mut random),
     };
+    plan.keeps_pages = seed >= WITH_KEPT_PAGES;
     if trace {
         println!("{plan:?}");
     }

@@ -69,5 +69,26 @@ pub fn all() -> Vec<Scenario> {
             .total(P, 2)
             .total(Q, 1)
             .reaching([Mark::Committed, RestartedOnOtherNodes, NoRoomToLoad]),
+        Scenario::new("restored-copy", 3, &[P])
+            .first(0, [Increment(P)])
+            .first(1, [Load(P)])
+            .rounds([Committed])
+            .restarting_with([ROOMY; 2])
+            .keeping_pages()
+            .thread(2, [Increment(P)])
+            .thread(1, [Load(P)])
+            .total(P, 2)
+            .reaching([CopyRestored, KeptCopyHadChanged, RestoredCopyRefused]),
+        Scenario::new("restored-copies-of-two-owners", 2, &[P, Q])
+            .first(0, [Increment(P)])
+            .first(1, [Increment(Q), Load(P)])
+            .first(0, [Load(Q)])
+            .rounds([Committed])
+            .restarting_with([ROOMY; 3])
+            .keeping_pages()
+            .thread(1, [Increment(Q)])
+            .total(P, 1)
+            .total(Q, 2)
+            .reaching([CopyRestored, RestoredCopyRefused]),
     ]
 }
