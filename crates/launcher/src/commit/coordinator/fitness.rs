@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{mem, slice, thread};
 
 use anyhow::{Error, Result};
-use tessellate_store::{self as store, Cause, Inventory, Routine};
+use tessellate_store::{self as store, Cause, Inventory, Routine, at_each};
 use tessellate_types::JobId;
 
 use super::striping::Berth;
@@ -258,9 +258,32 @@ impl Coordinator {
         self.out = absent;
         match self.can_spare(&failed) {
             true => self.out.extend(failed),
-            false => failed.iter().for_each(|name| self.left_out.remove(name)),
+            false => {
+                // One that is only very slow is then taken back by the next inspection.
+                failed.iter().for_each(|name| self.left_out.remove(name));
+                let stuck = self.still_stuck(&failed);
+                if self.can_open_without(&stuck) {
+                    self.out.extend(stuck);
+                }
+            }
         }
         self.leader.use_members(self.in_use().map(|it| it.store.clone()).collect());
+    }
+
+    /// The kernel answers a roll call from its caches, so these members' stores are made to write.
+    fn still_stuck(&self, names: &BTreeSet<Name>) -> BTreeSet<Name> {
+        let stores = Vec::from_iter(self.in_use().filter(|it| names.contains(&it.name)));
+        let client = self.glancing();
+        let is_stuck = |store: &str| client.fence(store).is_err_and(|it| is_silence(&it));
+        let verdicts = at_each(&addresses(stores.iter().copied()), is_stuck);
+        stores.into_iter().zip(verdicts).filter(|it| it.1).map(|it| it.0.name.clone()).collect()
+    }
+
+    /// Threads can run with fewer stores than a checkpoint needs.
+    fn can_open_without(&self, names: &BTreeSet<Name>) -> bool {
+        let marked = self.reachable().filter(|it| !names.contains(&it.name));
+        self.in_use().any(|it| !names.contains(&it.name))
+            && self.leader.record().has_half_in(&marked.map(|it| it.store.clone()).collect())
     }
 
     pub(super) fn on_change(&mut self) {
