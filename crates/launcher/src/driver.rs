@@ -11,7 +11,7 @@ use crate::commit::{self, Opened};
 use crate::course::Course;
 use crate::deputy::commission;
 use crate::epoch::{self, End, Mishap, TooLittleMemory};
-use crate::log::end_stage;
+use crate::log::{end_stage, log};
 use crate::order::{Operation, Order};
 use crate::pool::{Joiner, Member};
 use crate::record::{Deposed, Standing};
@@ -239,6 +239,8 @@ impl Driver {
 
     /// Blames whoever ended the epoch. Fails if another epoch would do no better.
     fn bear_failure(&mut self, error: Error, members: &[Member]) -> Result<()> {
+        // The user hears only of the first failure of a recovery.
+        log("failure", serde_json::json!({ "text": format!("{error:#}") }));
         let has_run = self.course.false_starts == 0 && self.course.has_run();
         // Machines may go down one after another, and each can do so for the first time only once.
         let lost = error.downcast_ref::<Mishap>().filter(|it| !it.is_panic && it.accuser.is_none());
