@@ -122,6 +122,11 @@ impl Reader {
         Err(Error::NoCopy { segment: block.segment, attempts })
     }
 
+    /// Closes the connections that no read is using. Each costs its store a thread and a buffer.
+    pub fn hang_up(&self) {
+        self.peers.lock().values_mut().for_each(|peer| peer.idle.clear());
+    }
+
     /// The copies that were found wanting, each with its store. [`Client::copy`] mends them.
     pub fn damaged(&self) -> BTreeSet<(Segment, String)> {
         self.damaged.lock().clone()

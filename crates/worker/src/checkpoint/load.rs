@@ -72,9 +72,8 @@ pub fn load(
             }
         },
     )?;
-    kept.iter_mut().for_each(|it| {
-        it.find_copies(memory, &reader, load.indexes.as_deref().unwrap_or_default())
-    });
+    kept.iter_mut()
+        .for_each(|it| it.find_copies(parts, &reader, load.indexes.as_deref().unwrap_or_default()));
     let kept_bytes = kept.as_ref().map_or(0, Remains::used_bytes);
     Ok(Loaded { damaged: reader.damaged(), read_bytes, kept_bytes })
 }

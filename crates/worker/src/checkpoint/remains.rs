@@ -99,7 +99,8 @@ impl Remains {
     }
 
     /// For when this node's own shares are loaded. An index that cannot be read only costs those copies.
-    pub fn find_copies(&mut self, memory: &'static Memory, reader: &Reader, indexes: &[Block]) {
+    pub fn find_copies(&mut self, parts: &Parts, reader: &Reader, indexes: &[Block]) {
+        let (memory, me) = (parts.memory, parts.link.id);
         let left = self.trustee.bytes().saturating_sub(self.used_bytes.load(Relaxed));
         if left < WORTH * indexes.iter().map(|it| it.len + CALL_BYTES).sum::<u64>() {
             return;
@@ -107,8 +108,9 @@ impl Remains {
         let found = Mutex::new(Vec::new());
         let is_copy =
             |it: &Chunk| self.may_have(it) && !memory.holdings(it.extent).held.overlaps(it.stored);
-        let _ = try_in_parallel(INDEX_READERS, indexes, |index| {
+        let _ = try_in_parallel(INDEX_READERS, &in_turn(indexes, me), |index| {
             let chunks = read_index(reader, index)?.blocks.into_iter().flat_map(|it| it.chunks);
+            reader.hang_up();
             let mut copies = Vec::from_iter(chunks.filter(is_copy));
             found.lock().append(&mut copies);
             Ok::<(), String>(())
@@ -161,6 +163,12 @@ impl Remains {
         }
         listed.iter().map(|it| u64::from(it.2.count()) * PAGE_SIZE).sum()
     }
+}
+
+/// Each node begins at another, or all of them would queue at one store's link after another.
+fn in_turn(indexes: &[Block], me: NodeId) -> Vec<Block> {
+    let (before, after) = indexes.split_at(me.index().min(indexes.len()));
+    [after, before].concat()
 }
 
 /// Sends each node its extents, and waits for all the replies.
