@@ -121,7 +121,8 @@ pub fn run(course: &mut Course, opened: Opened) -> Result<End> {
         if has_exited {
             start::order_abandoning(&job, &course.pool.nodes());
         } else if !is_deposed && course.can_recover() && !course.board.is_stopping() {
-            start::order_keeping(&job);
+            let lost = end.as_ref().err().and_then(Error::downcast_ref).map(|it: &Mishap| it.node);
+            start::order_keeping(&job, lost);
         }
         let figures = supervisor.finish(if has_exited { FIGURES_PATIENCE } else { FIGURES_HASTE });
         course.board.tally.lock().add(members.iter().map(|member| &member.name).zip(figures));

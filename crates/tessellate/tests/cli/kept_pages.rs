@@ -12,8 +12,6 @@ use crate::live::{DAEMON, LiveJob, signal};
 use crate::support::{eventually, is_alive, tessellate};
 
 const TABLE_BYTES: u64 = 80 << 20;
-/// Fetching ahead decides by timing which node owns a page, and which have copies.
-const EXACTLY: &str = "--no-read-ahead";
 
 /// `guests/shared-table.c` on four nodes.
 struct Table {
@@ -81,7 +79,7 @@ fn await_children(daemon: u32, most: usize) {
 
 #[test]
 fn survivors_keep_their_pages_and_copies_unless_those_have_changed() {
-    let mut table = Table::start(&[EXACTLY]);
+    let mut table = Table::start(&[]);
     let [_, kept, copies] = table.lose_node_after_a_change();
     // A quarter has changed since the checkpoint. Each of the other pieces has an owner and two sharers.
     assert!(
@@ -92,16 +90,8 @@ fn survivors_keep_their_pages_and_copies_unless_those_have_changed() {
 }
 
 #[test]
-fn kept_pages_give_the_right_answer_wherever_guesses_have_put_them() {
-    let mut table = Table::start(&[]);
-    let [_, kept, copies] = table.lose_node_after_a_change();
-    assert!(copies > 0 && kept + copies > TABLE_BYTES, "{kept} {copies}");
-    table.finish();
-}
-
-#[test]
 fn a_drain_keeps_all_and_leaves_no_process_behind() {
-    let mut table = Table::start(&[EXACTLY]);
+    let mut table = Table::start(&[]);
     table.change_a_quarter();
     table.order("drain", &["3"]);
     let [_, kept, copies] = table.await_load(1);
@@ -109,6 +99,19 @@ fn a_drain_keeps_all_and_leaves_no_process_behind() {
     for daemon in table.job.pids.iter().map(|it| it[DAEMON]).filter(|&it| is_alive(it)) {
         await_children(daemon, usize::from(daemon != table.job.pids[3][DAEMON]));
     }
+    table.finish();
+}
+
+#[test]
+fn nodes_below_a_silent_one_keep_their_pages() {
+    // The tree is a chain, so an order reaches no other node but through the first.
+    let mut table = Table::start(&["--fan-out", "1"]);
+    table.change_a_quarter();
+    table.order("checkpoint", &[]);
+    table.job.pids[0].iter().for_each(|&pid| signal(pid, Signal::STOP));
+    let [_, kept, copies] = table.await_load(1);
+    table.job.pids[0].iter().filter(|&&it| is_alive(it)).for_each(|&it| signal(it, Signal::KILL));
+    assert!(kept + copies > TABLE_BYTES, "{kept} {copies}");
     table.finish();
 }
 

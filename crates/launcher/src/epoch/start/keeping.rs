@@ -1,8 +1,8 @@
 //! When the nodes keep their pages from one epoch to the next.
 
 use tessellate_policy::Watermarks;
-use tessellate_types::Capacity;
-use tessellate_wire::Order;
+use tessellate_types::{Capacity, NodeId};
+use tessellate_wire::{Down, Order, ToWorker};
 
 use super::deal::Hand;
 use crate::Nodes;
@@ -11,9 +11,13 @@ use crate::live::LiveEpoch;
 /// Less is loaded and copied in a moment.
 const LEAST_BYTES: u64 = 64 << 20;
 
-/// For an epoch that another is to follow.
-pub fn order_keeping(job: &LiveEpoch) {
-    job.tell_all(Order::KeepPages { least_bytes: least_bytes() });
+/// For an epoch that another is to follow. The tree does not reach the children of a node that is `lost`.
+pub fn order_keeping(job: &LiveEpoch, lost: Option<NodeId>) {
+    let order = || Order::KeepPages { least_bytes: least_bytes() };
+    job.tell_all(order());
+    for child in lost.into_iter().flat_map(|it| job.mesh.tree().children(it)) {
+        job.tell(child, ToWorker::Tree(Down::All(order())));
+    }
 }
 
 /// For the program's end. A standing daemon starts no worker until the memory is free, so we need not wait

@@ -3,6 +3,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <unistd.h>
 
 enum { THREADS = 4, PIECES = 320, PAGES = 64, WORDS = 512 };
 static _Alignas(1 << 18) uint64_t table[PIECES][PAGES][WORDS];
@@ -31,6 +32,8 @@ static void *work(void *argument) {
         }
         pthread_barrier_wait(&barrier);
         if (is_over) return NULL;
+        // Running ahead ends at a system call. From the barrier, it would take these pages a round early, if it had time.
+        getppid();
         // Half of them by the thread that made them, whose node may still own them.
         for (int piece = round % 4; piece < PIECES; piece += 4)
             if ((builder(piece) + piece / 16 % 2) % THREADS == me) table[piece][piece * 97 / WORDS][piece * 97 % WORDS]++;
