@@ -106,8 +106,10 @@ impl Remains {
             return;
         }
         let found = Mutex::new(Vec::new());
-        let is_copy =
-            |it: &Chunk| self.may_have(it) && !memory.holdings(it.extent).held.overlaps(it.stored);
+        // A first touch is granted its whole extent, so we may hold pages that another is yet to load.
+        let is_copy = |it: &Chunk| {
+            self.may_have(it) && !memory.holdings(it.extent).resident.overlaps(it.stored)
+        };
         let _ = try_in_parallel(INDEX_READERS, &in_turn(indexes, me), |index| {
             let chunks = read_index(reader, index)?.blocks.into_iter().flat_map(|it| it.chunks);
             reader.hang_up();
