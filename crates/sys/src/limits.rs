@@ -23,16 +23,19 @@ pub fn has_address_limit() -> bool {
     of_process(0)[libc::RLIMIT_AS as usize][0] != libc::RLIM_INFINITY
 }
 
-/// How many guest threads fit here. A quarter of each limit is left for the runtime's own threads
+/// How many guest threads the host allows. A quarter of each limit is left for the runtime's own threads
 /// and for the user's other processes, which count against it too.
 pub fn guest_threads() -> u32 {
     let limits = of_process(0);
     let soft = |resource| limits[resource as usize][0];
     let tasks = soft(libc::RLIMIT_NPROC).min(cgroup("pids", "pids.max").unwrap_or(u64::MAX));
     let most = tasks.min(soft(libc::RLIMIT_SIGPENDING) / TIMERS_PER_THREAD);
-    // Those are this process's alone, and the rest are for the guest's own regions.
-    let mapped = most_mappings() / 8 * 7 / MAPPINGS_PER_THREAD;
-    u32::try_from(mapped.min(most - most / 4)).unwrap_or(u32::MAX)
+    u32::try_from(most - most / 4).unwrap_or(u32::MAX)
+}
+
+/// How many this process has mappings for. The rest of those are for the guest's own regions.
+pub fn guest_threads_in_process() -> u32 {
+    u32::try_from(most_mappings() / 8 * 7 / MAPPINGS_PER_THREAD).unwrap_or(u32::MAX)
 }
 
 /// Whether our user may start so many more threads or processes, by `ulimit -u`.

@@ -102,6 +102,8 @@ pub struct NodeReport {
     pub kept_bytes: u64,
     /// How many guest threads the host's limits leave room for.
     pub most_threads: u32,
+    /// How many one worker has room for. Nodes on one host share only the former.
+    pub most_threads_in_worker: u32,
     pub most_children: u32,
     /// Whether the host can run code that touches split pages.
     pub can_split_pages: bool,

@@ -10,7 +10,7 @@ use tessellate_policy::{Urgency, Watermarks};
 use tessellate_sys::cpu;
 use tessellate_sys::memory::guest_share;
 use tessellate_types::{Capacity, JobTime, PAGE_SIZE};
-use tessellate_wire::{Consistency, Lending, NodeReport, Order, Plan};
+use tessellate_wire::{Consistency, Lending, NodeReport, Order, Placement, Plan};
 
 use crate::commit::Coordinator;
 use crate::course::Course;
@@ -117,7 +117,10 @@ fn make(
         has_allocator: recipe.shortcuts.allocator && can_reserve,
         cpus: reports.iter().map(cpus).sum(),
         memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
-        most_threads: reports.iter().map(|report| report.most_threads).fold(u32::MAX, u32::min),
+        most_threads: most_threads(
+            reports.iter().map(|it| (it.most_threads, it.most_threads_in_worker)),
+            recipe.placement,
+        ),
         most_children: reports[0].most_children,
         cpu_model: cpu_model.map_err(|why| anyhow!(why))?,
         realtime_at_zero: since_1970.saturating_sub(Duration::from_nanos(now.0)),
@@ -168,6 +171,13 @@ fn warn_of_overreach(recipe: &Recipe, addresses: &[String], reports: &[NodeRepor
     }
 }
 
+/// From what each node's host and its worker allow. Threads that may be gathered must fit on any one node.
+/// Those that are left spread must fit on half of them, since a job outlasts the loss of the rest.
+fn most_threads(limits: impl ExactSizeIterator<Item = (u32, u32)>, placement: Placement) -> u32 {
+    let workers = if placement == Placement::Spread { (limits.len() as u32 / 2).max(1) } else { 1 };
+    limits.map(|(host, worker)| host.min(worker.saturating_mul(workers))).fold(u32::MAX, u32::min)
+}
+
 /// Nodes with the same host name all report the same free memory.
 fn fair_share(available_bytes: u64, address: &str, everyone: &[String]) -> u64 {
     let neighbours = everyone.iter().filter(|other| host(other) == host(address)).count();
@@ -180,6 +190,17 @@ fn host(address: &str) -> Option<&str> {
 
 #[cfg(test)]
 mod tests {
+    use tessellate_wire::Placement::{Auto, Spread};
+
+    #[test]
+    fn only_threads_that_stay_spread_may_be_more_than_one_worker_can_have() {
+        let most = |nodes, placement| {
+            super::most_threads(std::iter::repeat_n((30_000, 9_000), nodes), placement)
+        };
+        assert_eq!([1, 3, 4, 128].map(|it| most(it, Spread)), [9_000, 9_000, 18_000, 30_000]);
+        assert_eq!(most(128, Auto), 9_000);
+    }
+
     #[test]
     fn nodes_on_one_host_share_its_memory() {
         let everyone = ["a:1", "a:2", "b:1"].map(String::from);
