@@ -26,6 +26,8 @@ use crate::{tell_user, warn_user};
 /// How long a checkpoint is saved before the disks are tried. It doubles after each trial.
 const FIRST_TRIAL: Duration = Duration::from_secs(5);
 const RAREST_TRIAL: Duration = Duration::from_secs(60);
+/// No thread runs meanwhile, and a lost node's lease may have taken 8 of the 10 s that a recovery has.
+const WRITE_AT_OPENING: Duration = Duration::from_millis(500);
 
 impl Coordinator {
     /// The members whose stores are not left out.
@@ -273,7 +275,8 @@ impl Coordinator {
     /// The kernel answers a roll call from its caches, so these members' stores are made to write.
     fn still_stuck(&self, names: &BTreeSet<Name>) -> BTreeSet<Name> {
         let stores = Vec::from_iter(self.in_use().filter(|it| names.contains(&it.name)));
-        let client = self.glancing();
+        let mut client = self.client.clone();
+        client.patience = WRITE_AT_OPENING;
         let is_stuck = |store: &str| client.fence(store).is_err_and(|it| is_silence(&it));
         let verdicts = at_each(&addresses(stores.iter().copied()), is_stuck);
         stores.into_iter().zip(verdicts).filter(|it| it.1).map(|it| it.0.name.clone()).collect()
