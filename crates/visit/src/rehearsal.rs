@@ -45,7 +45,8 @@ pub struct Script {
     pub locks: Vec<Lock>,
     /// What it stores to, and writes to files. Those have not been fetched.
     pub needs: Vec<(Span, Access)>,
-    pub is_too_long: bool,
+    /// It was too long, or came to something that cannot be interpreted while it held a lock.
+    pub is_unfinished: bool,
 }
 
 pub struct Rehearser(Text);
@@ -89,7 +90,7 @@ impl Rehearser {
             quiet = if scratch.held.is_empty() { quiet + 1 } else { 0 };
             quiet > QUIET_STEPS || self.step(&mut cpu, &vectors, &mut scratch).is_none()
         });
-        Script { is_too_long: end.is_none(), ..scratch.script }
+        Script { is_unfinished: end.is_none() || !scratch.held.is_empty(), ..scratch.script }
     }
 
     fn step(

@@ -63,9 +63,9 @@ fn rehearse(stage: &mut Busy, rsi: u64, r8: u64) -> Script {
 #[test]
 fn it_passes_held_locks_and_a_write_and_ends_soon_after_the_last_unlock() {
     let mut stage = Busy::default();
-    let Script { locks, needs, is_too_long } = rehearse(&mut stage, BUFFER.0, 1000);
+    let Script { locks, needs, is_unfinished } = rehearse(&mut stage, BUFFER.0, 1000);
     let lock = |word, names_holder| Lock { word, names_holder };
-    assert_eq!((locks, is_too_long), (vec![lock(FIRST, true), lock(SECOND, false)], false));
+    assert_eq!((locks, is_unfinished), (vec![lock(FIRST, true), lock(SECOND, false)], false));
     assert!(needs.contains(&(Span::at(BUFFER, 100), Access::Read)));
     assert!(needs.contains(&(Span::at(BUFFER + 112, 1), Access::Write)));
     assert_eq!(stage.loads, [(SECOND, Access::Write), (BUFFER + 112, Access::Write)]);
@@ -73,9 +73,9 @@ fn it_passes_held_locks_and_a_write_and_ends_soon_after_the_last_unlock() {
 
 #[test]
 fn it_gives_up_on_a_long_section_and_at_a_wild_pointer() {
-    assert!(rehearse(&mut Busy::default(), BUFFER.0, 1 << 20).is_too_long);
+    assert!(rehearse(&mut Busy::default(), BUFFER.0, 1 << 20).is_unfinished);
     for wild in [u64::MAX - 8, 1 << 63, (1 << 47) - 8] {
-        let Script { locks, is_too_long, .. } = rehearse(&mut Busy::default(), wild, 1);
-        assert_eq!((locks.len(), is_too_long), (1, false));
+        let Script { locks, is_unfinished, .. } = rehearse(&mut Busy::default(), wild, 1);
+        assert_eq!((locks.len(), is_unfinished), (1, true));
     }
 }

@@ -3,12 +3,25 @@
 //! It reuses the holes in its heap, or destroys its tasks' records, and may come back to an extent only
 //! once or never. But it keeps missing in the same *areas*, and nobody else is using those. So each miss
 //! buys more of its area: twice as many extents as the last, up to what takes about as long as a miss does.
+//!
+//! A team's threads also make the same blocks in the same order, each in its own heap. So a thread that collects or
+//! destroys them misses at the same *place* in one heap after another, and such a miss buys that place in more heaps.
+
+use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use tessellate_types::{Access, Extent};
+use tessellate_types::{Access, Extent, Page};
 
 /// 64 MiB, which is a segment of our allocator.
 const AREA_EXTENTS: u64 = 256;
+/// 256 MiB, which is a heap of our allocator.
+const HEAP_EXTENTS: u64 = 4 * AREA_EXTENTS;
+/// A small team has little to gain, and the next team would have to take its buffers back.
+const LEAST_HEAPS: u32 = 16;
+/// Each has its own link to send on, and a crowd's heaps then take a few dozen round trips.
+const MOST_HEAPS: u64 = 32;
+/// More than one heap's worth. A walk in no order seldom comes back to one of so few.
+const RECENT_PLACES: usize = 24;
 const PAGES_FOR_A_MISS: u32 = 192;
 /// In pages' time: a request, and the recall of copies.
 const EXTENT_COST: u32 = 4;
@@ -25,7 +38,12 @@ pub struct Lack {
 pub struct Gleaning {
     stretch: u32,
     areas: FxHashMap<(u64, bool), Area>,
+    /// The latest first, each with its heaps and the extent of its last miss.
+    places: VecDeque<(Place, Area, Extent)>,
 }
+
+/// An extent's number within its heap, and a page of that.
+type Place = (u64, u32, Access);
 
 struct Area {
     misses: u32,
@@ -43,9 +61,7 @@ impl Gleaning {
         access: Access,
         lack: impl Fn(Extent) -> Option<Lack>,
     ) -> Vec<Extent> {
-        if stretch != self.stretch {
-            *self = Gleaning { stretch, ..Gleaning::default() };
-        }
+        self.enter(stretch);
         let first = missed.0 - missed.0 % AREA_EXTENTS;
         let new = Area { misses: 0, lowest: missed, highest: missed };
         let area = self.areas.entry((first, access == Access::Write)).or_insert(new);
@@ -64,6 +80,44 @@ impl Gleaning {
                 Some(extent)
             })
             .collect()
+    }
+
+    /// Returns the extents at the same place in other heaps, of those that `is_lacking`.
+    pub fn in_other_heaps(
+        &mut self,
+        stretch: u32,
+        page: Page,
+        access: Access,
+        is_lacking: impl Fn(Extent) -> bool,
+    ) -> Vec<Extent> {
+        self.enter(stretch);
+        let missed = page.extent();
+        let key = (missed.0 % HEAP_EXTENTS, page.slot(), access);
+        let known =
+            self.places.iter().position(|it| it.0 == key).and_then(|it| self.places.remove(it));
+        let new = Area { misses: 0, lowest: missed, highest: missed };
+        self.places.truncate(RECENT_PLACES - 1);
+        self.places.push_front(known.unwrap_or((key, new, missed)));
+        let (_, place, last) = &mut self.places[0];
+        if std::mem::replace(last, missed) == missed {
+            return Vec::new();
+        }
+        (place.lowest, place.highest) = (place.lowest.min(missed), place.highest.max(missed));
+        place.misses += 1;
+        let Some(doublings) = place.misses.checked_sub(LEAST_HEAPS) else { return Vec::new() };
+        let most = 4 << doublings.min((MOST_HEAPS / 4).ilog2());
+        // They may be taken in order, so it looks beyond the highest too.
+        let heaps = (place.highest.0 - place.lowest.0) / HEAP_EXTENTS + 1 + most;
+        let first = (missed.0 - place.lowest.0) / HEAP_EXTENTS;
+        let onwards = (1..heaps.min(MOST_HEAPS * MOST_HEAPS))
+            .map(|it| Extent(place.lowest.0 + (first + it) % heaps * HEAP_EXTENTS));
+        onwards.filter(|&it| is_lacking(it)).take(most as usize).collect()
+    }
+
+    fn enter(&mut self, stretch: u32) {
+        if stretch != self.stretch {
+            *self = Gleaning { stretch, ..Gleaning::default() };
+        }
     }
 }
 
@@ -85,6 +139,31 @@ mod tests {
             }
         }
         (misses, here.len())
+    }
+
+    /// How many misses it takes to visit one place in these heaps, and how many extents they fetch.
+    fn visit_heaps(heaps: impl Iterator<Item = u64>) -> (u32, usize) {
+        let (mut gleaning, mut here, mut misses) = (Gleaning::default(), BTreeSet::new(), 0);
+        for extent in heaps.map(|it| Extent(it * HEAP_EXTENTS + 300)) {
+            if here.insert(extent) {
+                misses += 1;
+                here.extend(
+                    gleaning
+                        .in_other_heaps(1, extent.page(3), Access::Read, |it| !here.contains(&it)),
+                );
+            }
+        }
+        (misses, here.len())
+    }
+
+    #[test]
+    fn one_place_in_a_crowds_heaps_comes_by_the_dozen_in_any_order() {
+        for (misses, fetched) in
+            [visit_heaps(0..1024), visit_heaps((0..1024).map(|it| it * 437 % 1024))]
+        {
+            assert!(misses < 80 && fetched <= 1024 + 32, "{misses} {fetched}");
+        }
+        assert_eq!(visit_heaps((0..16).map(|it| it * 7)), (16, 16));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use tessellate_pager::Form;
 use tessellate_protocol::coherence::PinSet;
-use tessellate_types::{Access, Extent, Region, Sharing, Span};
+use tessellate_types::{Access, Extent, PAGE_SIZE, Region, Sharing, Span};
 
 use super::direct::check_not_direct;
 use super::{Faults, Miss};
@@ -18,13 +18,22 @@ pub fn fetch_bare(
 ) -> bool {
     let region = faults.pinner.region_allowing(span.start, access, false);
     region.is_ok_and(|it| suitable(it) && check_not_direct(faults, it).is_ok())
-        && fetch(faults, span, access).is_ok()
+        && fetch(faults, span, access, true).is_ok()
+}
+
+/// How well it is known that the thread will use all of a span.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Evidence {
+    Exact,
+    /// A long one leaves split pages out. Those hold many threads' records, and it would take them all.
+    Guess,
 }
 
 /// The same for all of these, which are asked for at once. Each ends with its region.
 pub fn fetch_all(
     faults: &mut Faults,
     spans: &[(Span, Access)],
+    evidence: Evidence,
     suitable: fn(Region, Access) -> bool,
 ) {
     let (memory, mut lacking) = (faults.parts.memory, Vec::new());
@@ -46,9 +55,10 @@ pub fn fetch_all(
         }
     });
     for (extent, pages, _, span, access) in lacking {
+        let wants_parts = evidence == Evidence::Exact || span.len() <= PAGE_SIZE;
         for page in pages.slots().map(|slot| extent.page(slot)) {
             if faults.mailbox.status.is_wanted()
-                || fetch(faults, span.intersect(page.span()), access).is_err()
+                || fetch(faults, span.intersect(page.span()), access, wants_parts).is_err()
             {
                 return;
             }
@@ -56,7 +66,7 @@ pub fn fetch_all(
     }
 }
 
-fn fetch(faults: &mut Faults, span: Span, access: Access) -> Result<(), Miss> {
+fn fetch(faults: &mut Faults, span: Span, access: Access, wants_parts: bool) -> Result<(), Miss> {
     let (memory, page) = (faults.parts.memory, span.start.page());
     let is_split = || memory.holdings(page.extent()).split.contains(page.slot());
     let mut use_once = |units: Vec<_>| {
@@ -68,7 +78,7 @@ fn fetch(faults: &mut Faults, span: Span, access: Access) -> Result<(), Miss> {
     if !is_split() {
         use_once(vec![(page, access)])?;
     }
-    if is_split() {
+    if wants_parts && is_split() {
         let parts = span.parts().flat_map(|(at, parts)| parts.slots().map(move |it| at.page(it)));
         use_once(parts.map(|part| (part, access)).collect())?;
     }

@@ -7,7 +7,7 @@ use tessellate_types::{Access, Addr, JobTime, PAGE_SIZE, Region, Registers, Shar
 use tessellate_visit::{Rehearser, Script, Stage};
 
 use super::{is_fixed_code, is_plain};
-use crate::faults::{Faults, Parts, fetch_all, fetch_bare};
+use crate::faults::{Evidence, Faults, Parts, fetch_all, fetch_bare};
 use crate::mailbox::Mailbox;
 
 const MOST_SPARES: usize = 8;
@@ -49,7 +49,7 @@ impl Rehearsers {
             spares.push(rehearser);
         }
         drop(spares);
-        fetch_early(fetcher.faults, &script.needs);
+        fetch_early(fetcher.faults, &script.needs, Evidence::Exact);
         let stores = script.needs.iter().filter(|it| it.1 == Access::Write);
         stores.for_each(|it| fetcher.withhold(it.0));
         script
@@ -57,8 +57,8 @@ impl Rehearsers {
 }
 
 /// A private mapping's page is left alone while its file may have unsaved stores.
-pub fn fetch_early(faults: &mut Faults, spans: &[(Span, Access)]) {
-    faults.unless_barred(|faults| fetch_all(faults, spans, may_fetch));
+pub fn fetch_early(faults: &mut Faults, spans: &[(Span, Access)], evidence: Evidence) {
+    faults.unless_barred(|faults| fetch_all(faults, spans, evidence, may_fetch));
 }
 
 /// A page that is fetched for a store no longer follows its file.
@@ -100,7 +100,7 @@ impl<'a> Fetcher<'a> {
         // Only a copy uses so many bytes at once.
         if is_next || access == Access::Read && span.len() > 8 {
             let ahead = Span::at(page.start, (2 * self.run.len()).clamp(AHEAD.0, AHEAD.1));
-            fetch_early(self.faults, &[(ahead, Access::Read)]);
+            fetch_early(self.faults, &[(ahead, Access::Read)], Evidence::Guess);
             self.run.end = ahead.end;
         }
         let mut fetch = |access| {
