@@ -47,7 +47,8 @@ pub fn kept_by_stage(node_pages: usize) -> usize {
 /// How much memory in large blocks a stage may have freed and not yet sent back to its workers, in each
 /// tier. Each counts as the largest that it could be.
 pub fn collected_bytes(node_pages: usize) -> usize {
-    node_pages / 16 * PAGE
+    // Such blocks lie on their makers' nodes, so a large cluster can wait for more of them.
+    (node_pages / 16).max(pages() / 64) * PAGE
 }
 
 /// How much of other heaps' memory may wait in a node's relay, in each tier. Natively there are no nodes.

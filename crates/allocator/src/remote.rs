@@ -19,7 +19,7 @@ use crate::thread;
 /// By tier, how many blocks make a batch if they have few owners.
 const USUAL_BATCH: [usize; TIERS] = [2048, 128, 8, 1];
 /// Batches grow with the number of owners, so that each still gets many blocks, up to these.
-const BATCH: [usize; TIERS] = [MOST_WAITING_BYTES >> 10, 1024, 256, 32];
+const BATCH: [usize; TIERS] = [MOST_WAITING_BYTES >> 10, 1024, 2048, 1024];
 /// To look up a block's size costs two misses. One in so many is measured, if they have several owners.
 const MEASURED: usize = 32;
 const SEVERAL_OWNERS: usize = 3;
