@@ -5,7 +5,7 @@
 //! buys more of its area: twice as many extents as the last, up to what takes about as long as a miss does.
 //!
 //! A team's threads also make the same blocks in the same order, each in its own heap. So a thread that collects or
-//! destroys them misses at the same *place* in one heap after another, and such a miss buys that place in more heaps.
+//! destroys them misses at the same *place* in one heap after another, and such a load buys that place in more heaps.
 
 use std::collections::VecDeque;
 
@@ -16,8 +16,9 @@ use tessellate_types::{Access, Extent, Page};
 const AREA_EXTENTS: u64 = 256;
 /// 256 MiB, which is a heap of our allocator.
 const HEAP_EXTENTS: u64 = 4 * AREA_EXTENTS;
-/// A small team has little to gain, and the next team would have to take its buffers back.
-const LEAST_HEAPS: u32 = 16;
+const LEAST_MISSES: u32 = 8;
+/// From the lowest to the highest. A smaller team has little to gain, and the next would have to take its buffers back.
+const LEAST_HEAPS: u64 = 100;
 /// Each has its own link to send on, and a crowd's heaps then take a few dozen round trips.
 const MOST_HEAPS: u64 = 32;
 /// More than one heap's worth. A walk in no order seldom comes back to one of so few.
@@ -43,7 +44,7 @@ pub struct Gleaning {
 }
 
 /// An extent's number within its heap, and a page of that.
-type Place = (u64, u32, Access);
+type Place = (u64, u32);
 
 struct Area {
     misses: u32,
@@ -87,12 +88,11 @@ impl Gleaning {
         &mut self,
         stretch: u32,
         page: Page,
-        access: Access,
         is_lacking: impl Fn(Extent) -> bool,
     ) -> Vec<Extent> {
         self.enter(stretch);
         let missed = page.extent();
-        let key = (missed.0 % HEAP_EXTENTS, page.slot(), access);
+        let key = (missed.0 % HEAP_EXTENTS, page.slot());
         let known =
             self.places.iter().position(|it| it.0 == key).and_then(|it| self.places.remove(it));
         let new = Area { misses: 0, lowest: missed, highest: missed };
@@ -104,10 +104,12 @@ impl Gleaning {
         }
         (place.lowest, place.highest) = (place.lowest.min(missed), place.highest.max(missed));
         place.misses += 1;
-        let Some(doublings) = place.misses.checked_sub(LEAST_HEAPS) else { return Vec::new() };
+        let known = (place.highest.0 - place.lowest.0) / HEAP_EXTENTS + 1;
+        let doublings = place.misses.checked_sub(LEAST_MISSES).filter(|_| known >= LEAST_HEAPS);
+        let Some(doublings) = doublings else { return Vec::new() };
         let most = 4 << doublings.min((MOST_HEAPS / 4).ilog2());
         // They may be taken in order, so it looks beyond the highest too.
-        let heaps = (place.highest.0 - place.lowest.0) / HEAP_EXTENTS + 1 + most;
+        let heaps = known + most;
         let first = (missed.0 - place.lowest.0) / HEAP_EXTENTS;
         let onwards = (1..heaps.min(MOST_HEAPS * MOST_HEAPS))
             .map(|it| Extent(place.lowest.0 + (first + it) % heaps * HEAP_EXTENTS));
@@ -147,10 +149,7 @@ mod tests {
         for extent in heaps.map(|it| Extent(it * HEAP_EXTENTS + 300)) {
             if here.insert(extent) {
                 misses += 1;
-                here.extend(
-                    gleaning
-                        .in_other_heaps(1, extent.page(3), Access::Read, |it| !here.contains(&it)),
-                );
+                here.extend(gleaning.in_other_heaps(1, extent.page(3), |it| !here.contains(&it)));
             }
         }
         (misses, here.len())
@@ -161,9 +160,9 @@ mod tests {
         for (misses, fetched) in
             [visit_heaps(0..1024), visit_heaps((0..1024).map(|it| it * 437 % 1024))]
         {
-            assert!(misses < 80 && fetched <= 1024 + 32, "{misses} {fetched}");
+            assert!(misses < 140 && fetched <= 1024 + 32, "{misses} {fetched}");
         }
-        assert_eq!(visit_heaps((0..16).map(|it| it * 7)), (16, 16));
+        assert_eq!(visit_heaps((0..64).map(|it| it * 7 % 64)), (64, 64));
     }
 
     #[test]

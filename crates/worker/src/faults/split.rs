@@ -1,5 +1,7 @@
 //! A miss on parts of a split page, and the misses on whole pages that lead to a split.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use tessellate_pager::Form;
 use tessellate_policy::splitting::Stride;
 use tessellate_protocol::coherence::Goal;
@@ -136,7 +138,15 @@ pub fn pin_parts(
     // So is each thread that waits for a mutex, which would otherwise leave after the first.
     let is_fleeting = wait.patience == Patience::UntilWanted && !has_mutex;
     let form = if is_fleeting { Form::Fleeting } else { Form::Filled };
-    let fetch_ahead = || ahead.into_iter().for_each(|ahead| splitter.fetch_ahead(ahead));
+    // A thread that runs alone is in nobody's way, and is likely to read all of the records.
+    let is_alone = faults.parts.meter.is_some_and(|it| it.serial_stretch.load(Relaxed) > 0);
+    let fetch_ahead = || {
+        ahead.into_iter().for_each(|ahead| splitter.fetch_ahead(ahead));
+        if is_alone && accesses[1] == Access::Read {
+            let rest = page.part_extents().into_iter();
+            rest.for_each(|it| _ = memory.prefetch(it, Goal::Read, PageSet::ALL));
+        }
+    };
     let pins = faults.pinner.pin_while(&needs, form, wait, &fetch_ahead)?;
     if pins.waited.is_zero() {
         fetch_ahead();

@@ -102,6 +102,9 @@ pub fn fetch_page(
     let (waited, is_fought, is_first_touch) =
         (pins.waited, pins.are_fought, pins.were_unpopulated());
     pins.resume(&[(fault.addr.page(), access_of(&plan))]);
+    if plan.need.goal == Goal::Read && !waited.is_zero() && !is_first_touch {
+        faults.prefetcher.glean_other_heaps(&plan, fault.addr.page(), region);
+    }
     Ok(Fetched { fault, region, plan, waited, is_fought, is_first_touch })
 }
 

@@ -1,9 +1,10 @@
 //! Fetching what a lone thread's misses [buy](Gleaning).
 
-use tessellate_policy::prefetch::{Gleaning, Lack};
+use tessellate_policy::prefetch::{Gleaning, Guesser, Lack};
 use tessellate_protocol::coherence::{Goal, Need};
-use tessellate_types::{Access, Extent, Page, PageSet, Span};
+use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet, Region, Span};
 
+use super::{FaultPlan, Prefetcher};
 use crate::memory::Memory;
 
 /// `mapping` is of zeroes, and can be written.
@@ -37,4 +38,36 @@ pub fn fetch(
             memory.prefetch_with(actions, extent, goal, lacking(extent).0);
         }
     });
+}
+
+impl Prefetcher {
+    /// The thread has waited to load from `page`.
+    pub fn glean_other_heaps(&self, plan: &FaultPlan, page: Page, region: Region) {
+        let Prefetcher { link, memory, .. } = *self;
+        if plan.serial_stretch == 0
+            || !link.plan.shortcuts.read_ahead
+            || region.mapping.backing != Backing::Zeroes
+            || memory.frames.reserved() >= memory.frames.marks.low()
+        {
+            return;
+        }
+        let lacking = |extent: Extent| {
+            let shard = memory.shard(extent);
+            let has = shard.holdings(extent);
+            extent.pages_in(region.span) - has.held - has.split - shard.protocol.asked(extent)
+        };
+        let is_lacking = |extent| lacking(extent).contains(page.slot());
+        let bought =
+            self.gleaning.borrow_mut().in_other_heaps(plan.serial_stretch, page, is_lacking);
+        let admits = |it: &Extent| {
+            self.admits((Addr(0), Guesser::Gleaning), it.page(page.slot()), Goal::Read)
+        };
+        if bought.first().is_some_and(admits) {
+            memory.with_actions(|actions| {
+                for extent in bought {
+                    memory.prefetch_with(actions, extent, Goal::Read, lacking(extent));
+                }
+            });
+        }
+    }
 }
