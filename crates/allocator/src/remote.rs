@@ -3,7 +3,7 @@
 //! The thread that frees them collects their addresses in its own outbox. When that is full it copies
 //! them to each owner's inbox, which costs it one miss for each owner, and the owner one later.
 //!
-//! With dozens of owners that would be a miss for every few blocks. Then they go in two steps:
+//! With hundreds of owners that would be a miss for nearly every block. Then they go in two steps:
 //! first to a *relay*, which collects those of all the threads of one node, and so costs no miss.
 
 use core::cell::{Cell, RefCell};
@@ -150,10 +150,8 @@ impl Outbox {
         let is_worker = self.collected_bytes.get() == 0;
         let are_small = tier.largest() <= LARGEST_SMALL
             || is_worker && tier.largest() >> batch.halvings <= 2 * LARGEST_SMALL;
-        // A job on one node has no misses to save.
-        let is_scattered = batch.owners_last_time > FEW_OWNERS
-            && are_small
-            && (HeapId::next().0 > MANY_HEAPS || thread::situation().node != 0);
+        let is_scattered =
+            batch.owners_last_time > FEW_OWNERS && HeapId::next().0 > MANY_HEAPS && are_small;
         batch.was_relayed = is_scattered;
         if !is_scattered || layout::is_forked_child() {
             return send(blocks);
