@@ -1,10 +1,9 @@
 //! Fetching what a lone thread's misses [buy](Gleaning).
 
-use tessellate_policy::prefetch::{Gleaning, Guesser, Lack};
+use tessellate_policy::prefetch::{Gleaning, Lack};
 use tessellate_protocol::coherence::{Goal, Need};
-use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet, Region, Span};
+use tessellate_types::{Access, Extent, Page, PageSet, Span};
 
-use super::{FaultPlan, Prefetcher};
 use crate::memory::Memory;
 
 /// `mapping` is of zeroes, and can be written.
@@ -40,34 +39,30 @@ pub fn fetch(
     });
 }
 
-impl Prefetcher {
-    /// The thread has waited to load from `page`.
-    pub fn glean_other_heaps(&self, plan: &FaultPlan, page: Page, region: Region) {
-        let Prefetcher { link, memory, .. } = *self;
-        if plan.serial_stretch == 0
-            || !link.plan.shortcuts.read_ahead
-            || region.mapping.backing != Backing::Zeroes
-            || memory.frames.reserved() >= memory.frames.marks.low()
-        {
-            return;
-        }
-        let lacking = |extent: Extent| {
-            let shard = memory.shard(extent);
-            let has = shard.holdings(extent);
-            extent.pages_in(region.span) - has.held - has.split - shard.protocol.asked(extent)
-        };
-        let is_lacking = |extent| lacking(extent).contains(page.slot());
-        let bought =
-            self.gleaning.borrow_mut().in_other_heaps(plan.serial_stretch, page, is_lacking);
-        let admits = |it: &Extent| {
-            self.admits((Addr(0), Guesser::Gleaning), it.page(page.slot()), Goal::Read)
-        };
-        if bought.first().is_some_and(admits) {
-            memory.with_actions(|actions| {
-                for extent in bought {
-                    memory.prefetch_with(actions, extent, Goal::Read, lacking(extent));
-                }
-            });
-        }
+/// The same, for the place of a load's `page` in other heaps.
+pub fn fetch_from_other_heaps(
+    memory: &'static Memory,
+    gleaning: &mut Gleaning,
+    stretch: u32,
+    page: Page,
+    mapping: Span,
+    admits: impl FnOnce(Page) -> bool,
+) {
+    if memory.frames.reserved() >= memory.frames.marks.low() {
+        return;
     }
+    let lacking = |extent: Extent| {
+        let shard = memory.shard(extent);
+        let has = shard.holdings(extent);
+        extent.pages_in(mapping) - has.held - has.split - shard.protocol.asked(extent)
+    };
+    let bought = gleaning.in_other_heaps(stretch, page, |it| lacking(it).contains(page.slot()));
+    if !bought.first().is_some_and(|it| admits(it.page(page.slot()))) {
+        return;
+    }
+    memory.with_actions(|actions| {
+        for extent in bought {
+            memory.prefetch_with(actions, extent, Goal::Read, lacking(extent));
+        }
+    });
 }
