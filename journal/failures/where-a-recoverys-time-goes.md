@@ -97,5 +97,5 @@ We meant to keep all pages split through a cut. With one every second, on four n
 3. What policy had learnt is still lost: which pages to split, which locks to visit, and each team's site.
 4. A drain now costs mostly its checkpoint, so the steward's price of trying without a slow node is too high.
 5. Restored copies get huge frames only afterwards, one block at a time.
-6. For that lone thread: mirror only loads, and time it with 1,024 threads on two programs. Let a collector's batch of the largest blocks be four times as long, and count the footprint during the search.
+6. That lone thread now has [its own page](../scale/one-thread-after-a-team.md#destroying-a-crowds-work-areas).
 7. Not begun: committing on the nodes' own disks with the shared copy behind; input and output that bypass the launcher; more than 9,556 threads; counting page tables in the budget; choosing the faster network.

@@ -53,3 +53,35 @@ We hoped to fetch extents after two or three. The real racon missed its input 6,
 | Idle workers' sweeps, at the end of each of three phases | about 30 | See [pools](../several-nodes/pools.md) |
 | Alignment | 80 | Workers read the first thread's stack, and the pool's header, while it stores beside those words |
 | Consensus | 135 | Each window reads 30 pages from anywhere in the reads, so 152 GB move |
+
+## Destroying a crowd's work areas
+
+On 32 machines, Canu's overlapper ended with 22 to 35 s in which its first thread deleted 1,024 work areas of 15 MB. It scans 2 MB of each, but those are zeroes, which cost a link nothing.
+So all of it was round trips. In a trace of 256 threads on 16 nodes, an area took 17 ms: 40% in discards, a third in the allocator's records, and a quarter in the program's loads.
+
+| Option | Verdict |
+|---|---|
+| The thread follows its data | Reasoned only. Neighbouring areas are on different nodes, so it would move for each, and then miss its stack, its outbox and the array of areas |
+| Copy all small blocks | It was there already, and does not help: the arrays and the records are not small blocks |
+| **A longer batch for the collector** (`c12ffa16`) | Its bound was a 16th of a node, with each block counted as 31 MB, so a batch had three to five heaps. Now it is a 64th of the cluster, if that is more |
+| **Fetch the same place in other heaps** (`2e02c8a5`) | The commit that [was taken out](../failures/where-a-recoverys-time-goes.md), but only for loads, and only among a hundred heaps or more. So hifiasm's 64 threads never meet it |
+| **A lone load from a split page fetches all of its parts** (the same commit) | The array of areas cost a miss for every other area |
+
+With 512 threads on 16 nodes that were 1.7 ms apart; one run each, on four busy cores:
+
+| | The first thread's misses | Of those, in the scan | From the last overlap to the end, s |
+|---|--:|--:|--:|
+| Before | about 3,300, by doubling the 1,639 of 256 threads | about 1,260 | 7.2, 7.3 |
+| The longer batch alone | 1,126 | 928 | 5.0 |
+| All three | 548 | 317 | 6.0 |
+
+Those times are bound by four cores that free 8 GB, so trust the counts. On a quiet host of 32 cores, with 1,024 threads on 32 nodes of two cores and 28 GiB, held spread by `tessellate place`, in turn, and with the native overlaps:
+
+| Seconds | Before | With these, and [the stays' cures](../several-nodes/queues-at-a-lock.md#guesses-that-took-a-whole-array) |
+|---|---|---|
+| From the last overlap to the exit | 18.4, 12.5, 12.6 | 7.4, 9.2, 7.0 |
+| In all | 41.3, 31.7, 28.9 | 23.3, 23.8, 22.9 |
+
+No other real program was timed with them. **A wrong turn:** the first trace showed no fetching in other heaps at all. `--placement spread` has no meter, so it knows of no serial stretch.
+
+What is left is mostly the discards, about ten heaps to a call, during which the thread does nothing else. Next: let them go on behind it, and count the footprint during the search.

@@ -65,6 +65,19 @@ minimap2 took 14 to 26 turns, presumably at its work stealers' counters. `fe3288
 so that an excerpt of `shelves` had 12 parcels. On 32 machines with room for the heap, binning 12 GB took 33 s and indexing it 38, with 18 changes of layout, mostly gathered. That was at `4e346c94`, before `f937c11b` made turns begin sooner.
 Nodes that hold a third of the heap have not been tried there, nor has `bins` with 100 GB.
 
+## Why `shelves` drains slowly
+
+With `GOODS=58 shelves 32 1024 24000` on four one-core nodes of 160 MB, spread by force, the parcels come in about 7,000 excerpts. Nearly all other misses and visits are **frees**: a batch has 1,024 blocks for 32 owners, so each posting has 32.
+Relays are used only among over 64 heaps. `0118081d` used them on any node but the first.
+
+| | Without | With |
+|---|--:|--:|
+| Spread by force: misses | 41,800, 68,650 | 22,244, 22,597 |
+| Its draining, s, on four busy cores | 4.4, 4.9 | 2.7, 2.6 |
+| `shelves 32 1024 100000` on four nodes of 8 cores and 640 MB, default placement, quiet host: draining, s | 7.3, 7.4, 7.8 | not ended at 11, 7.1, 7.0 |
+
+So it was taken out. Default placement fills the heap on one node, and eviction then scatters it: an excerpt has 13 parcels, for 98 when it was filled spread. Try that commit again once the first of the next steps is done.
+
 ## Not built
 
 - **Sending the drainer to its chunks.** Its table or array would have to follow it at each hop, and that is as large as all the chunks so far.

@@ -51,7 +51,7 @@ So a section is now rehearsed only while stays that go without keep missing (`po
 | `sections fprintf 1024 8 400 200`, which asks for 2,560 | 1,495, 1,820, 2,086 | **1,018, 1,022, 1,071** |
 | `LOCK=spin-futex`: a checkpoint; a sleeping holder | | 422; 421 |
 
-So one loss is gone, and one is not. We have not found why. The door's hand-over waits for a thread to wake, and a stay that misses outside its section now goes home sooner, so fewer threads linger on node 0.
+So one loss was gone, and one was not. We blamed the door's hand-over, but [it was the rehearsal](#rehearsals-that-stopped-short).
 
 On 32 machines of 8 cores, with every stay rehearsed, Canu's overlapper took 156 s for 1,979 natively, with the native answer. It had not ended after 330 s in an earlier attempt. All 256 cores were busy through two checkpoints.
 For the last 10 s, when tasks are short, 668 threads queued at the lock. That is one run. In another, the stand-in that writes kept all cores busy between checkpoints, for half before. The first cut still cost about 5 s.
@@ -76,6 +76,35 @@ Stays polled for their turn, 96 were let in at once, and a checkpoint let in all
 | A thread keeps its place until it is found outside | One that went to sleep outside kept it, and the rest passed at 20 a second | A stall gives up on those that were let in |
 | Only those in the queue end a stall | Those of a stall queued at the lock itself, for longer than a stall, which let in more | Any stay that leaves ends it |
 
+## Rehearsals that stopped short
+
+In a trace of `sections fprintf`, holder after holder missed the second page of its batch. Its rehearsal had ended early, with the lock held, and had not been counted as too long. We take it that `%f` uses an instruction that
+the interpreter lacks. That counted as a complete rehearsal, so the stay neither fetched the learnt needs nor taught any. Now one that ends with a lock held counts as too long, and its stay goes on to the needs.
+In traced runs on four cores, holders' misses fell from 410, 478 and 516 to 20, 122 and 19. The rate did not rise there: 878, 414 and 496 before, and 801, 487 and 391 after.
+
+## Guesses that took a whole array
+
+With `CHATTY=1`, `tally` fell to about ten sections a second for up to five seconds, with no knock. Each thread's record is in one array, whose pages are split. A miss there widened a learnt need, until that covered the array.
+Every stay then fetched all of its parts, for a second or more, and took them from the holder. A guess that is longer than a page now leaves split pages out.
+
+Both are `c69a156e`, and each bears on one row. On a quiet host of 32 cores, three runs each in turn:
+
+| 1,024 threads | Before | After |
+|---|--:|--:|
+| `SLEEP=1 sections fprintf 1024 6 400 200` on 32 nodes, 2 ms apart: rounds a second | 814, 1,269, 1,222 | 1,427, 1,473, 1,196 |
+| `LOCK=spin-futex CHATTY=1 tally 1024 8 600 1` on 32 nodes, 1.7 ms apart: sections in the worst second, once under way | 203, 14, 6 | 386, 332, 464 |
+| The same on 128 nodes | 19, 15, 0 | 336, 291, 239 |
+| Its best second there | 382, 622, 433 | 497, 808, 814 |
+
+The ranges of the first row overlap, so its gain is likely but not shown. The worst seconds are now the first, or the last, when threads also exit on the same cores. In a trace of 8 nodes, stays followed each other in about 0.5 ms.
+
+## Standard error
+
+Canu's 80 to 300 sections a second on machines were not its critical section's doing. Each task writes two lines to standard error, and each is a trip to the launcher with the stream's lock held.
+The launcher had a machine of its own, 1.7 ms away, which allows 290 tasks a second. The log's samples agree: one or two threads in a call, and a thousand at a lock. Under `tools/links/run`, where it is also far, the chatty `tally` passed 110.
+
+Lending a flooded standard error, as other files are lent, would end that. We did not build it, since a crash's last line could then be lost with its node. A launcher on node 0's machine has no such trip.
+
 ## What is left
 
 - **All contended locks are still served by node 0, one visit at a time,** and each visitor is a message of its own. A hot counter costs a trip for each thread. Neither was begun. `meeting.rs` is the place for the first; locks that
@@ -83,8 +112,8 @@ Stays polled for their turn, 96 were let in at once, and a checkpoint let in all
 - Two later changes were not timed, since the host was overloaded: the door's last row, and keeping a rehearsal's parts from their neighbours' guesses. Before those, seven holders in ten missed their own record.
 - `output` over native, and locked writes a second on many machines, were not measured again.
 - Stays pass some hundreds a second when node 0 has under a core. Each costs two migrations, and each migration asks the launcher for the thread's affinity.
-- Each write to standard error is a trip to the launcher with its lock held.
 - **A ticket lock still collapses.** `LOCK=ticket scripts/knock none` gives 7 writes a second, as it did before. It is taken by an addition, so it is not known for a lock, and every unlock wakes all its waiters.
+  In a trace of 256 threads, each section cost 280 wakes and as many visits, and its holder missed the stream three times. The door cannot simply queue them, since each has its ticket before it is known to wait.
   A lock whose waiters sleep on words of their own is not known either. To try next: summon at any word whose sleepers keep being woken only to sleep again, so that the door keeps the queue.
 - Stripes and the replay of sweeps were not weighed.
 - No simulation shows that every knock wears off. The door's tests show it for a pause, a stuck front and a queue at the lock itself.
