@@ -59,6 +59,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [commit-and-salvage](failures/commit-and-salvage.md): what the stores alone can say if the record is lost
 - [recovery](failures/recovery.md): one path for recovery, takeover, `drain` and `join`
 - [where-a-recoverys-time-goes](failures/where-a-recoverys-time-goes.md): survivors keep their pages by their sums; freeing and the exit
+- [recovery-on-128-nodes](failures/recovery-on-128-nodes.md): what grew with the nodes, restored copies in the simulator, and what a cut does not cost
 - [stops-and-old-directories](failures/stops-and-old-directories.md): a hang-up, the same command again, and a job directory from a backup
 - [latent-damage](failures/latent-damage.md): checking what a commit builds on, scrubbing, and getting over a panic
 - [file-rollback](failures/file-rollback.md): returning files to the checkpoint along with memory

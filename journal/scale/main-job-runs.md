@@ -68,7 +68,7 @@ Canu's ceiling is 17 times, since its index takes 57 s natively on one thread. S
 | 2 | **Placement keeps trying in phases that one machine does in seconds** | 25 layouts in binning and indexing, which took 81 s for 23 natively. With no choice, on small nodes, they took 104 |
 | 3 | **One thread visits what its team has left** | Canu's last 35 s. Its log says eight times that the node "copies all small blocks", and that does not help |
 | 4 | **Shuffles** take 2 to 2.5 times the links' floor, and move four times the heap | 45 s of the stand-in that writes |
-| 5 | **Long phases keep only 60 to 80% of the cores** | 140 to 180 threads wait for a page in `correct` |
+| 5 | **Long phases keep only 60 to 80% of the cores** | 140 to 180 threads wait for a page in `correct`. [Checkpoints are not the cause](../failures/recovery-on-128-nodes.md#what-a-checkpoint-takes-from-a-phase-that-reads) |
 
 **A wrong guess** was that frees explained Canu's tail. [Over half of it is the program's own loads](../failures/where-a-recoverys-time-goes.md).
 **Not run:** racon, minimap2, hifiasm, `standin-index`, the 242 GB heap, and 128 machines. So quiet pages have still not been timed by themselves on machines.
