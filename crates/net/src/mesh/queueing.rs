@@ -68,11 +68,7 @@ impl Queueing {
 
     /// Two writes may come at once, so that an exchange with an otherwise quiet peer is never held.
     pub fn hold_until(&mut self, peers: u16, now: JobTime) -> Option<JobTime> {
-        // Even the shortest trip has two sendings and two receipts in it. A queue that a packet from
-        // each peer cannot explain is a wait for a core, which a gap would only add to.
-        let of_packets = self.shortest_trip.unwrap_or_default() / 4 * peers.into();
-        let gap = gap_for_misses(self.standing(now).min(of_packets), peers);
-        let owed = self.paid_until.since(now);
+        let (gap, owed) = (gap_for_misses(self.standing(now), peers), self.paid_until.since(now));
         // One that is nearly due goes with those that are, which saves an alarm.
         if !gap.is_zero() && owed > gap + gap / 4 {
             return Some(now + (owed - gap).min(gap));
@@ -170,14 +166,6 @@ mod tests {
         assert_eq!(writes(Duration::ZERO, 100), 2000);
         assert_eq!(writes(4 * MS, 100), 52);
         assert_eq!(writes(4 * MS, 5000), 40, "it seldom writes anyway");
-    }
-
-    #[test]
-    fn a_near_peer_that_waits_for_a_core_is_given_no_gaps() {
-        let mut pair = Pair::queued_for(4 * MS);
-        pair.trip(MS / 50, MS);
-        (0..80).for_each(|_| _ = pair.trip(2 * MS, MS));
-        assert!((0..100).all(|_| pair.near.hold_until(3, pair.now).is_none()));
     }
 
     #[test]
