@@ -56,6 +56,8 @@ pub struct Phase {
     pub savings: f64,
     /// How often scouts have been sent since all of its threads last were.
     pub scoutings: i32,
+    /// Whether all of them ever were.
+    pub was_spread: bool,
 }
 
 /// Returns the index of the phase in which threads were found at `spots`, which may be a new one.

@@ -4,6 +4,7 @@ use super::{BACK_OFF, Controller, LASTING_WEIGHT, MOVE, Window};
 use crate::placement::phases::{Phase, Start, recognise};
 use crate::placement::room::Room;
 use crate::placement::scouts::{Scouts, scouts_for};
+use crate::placement::shortfall::Shortfall;
 use crate::placement::speed::WORTHWHILE;
 use crate::placement::{Reading, Sample, WINDOW};
 
@@ -83,8 +84,14 @@ impl Controller {
         let phase = &mut self.phases[index];
         let has_gained = phase.savings / 2.0 + phase.gain > 0.0;
         let is_known = has_gained && phase.scoutings == 0;
+        // If scouts have failed, a phase of a few seconds is not worth the moves of all its threads.
+        // A longer one has its first trial of all, however few parties it has had.
+        phase.lasted += work;
+        let all_moves = MOVE * f64::from(all.movable);
+        let is_long = phase.lasted >= LASTING_WEIGHT * all_moves;
+        let parties = if is_long && !phase.was_spread { 1 } else { MOST_SCOUTINGS };
         let scouts = scouts_for(all.busy, &self.nodes)
-            .filter(|_| start == Start::OneNode && !is_known && phase.scoutings < MOST_SCOUTINGS);
+            .filter(|_| start == Start::OneNode && !is_known && phase.scoutings < parties);
         let moves = |threads: u32| MOVE * f64::from(threads) / haste.sqrt();
         let first_wait = moves(scouts.unwrap_or(all.movable)) * urgency
             + scouts.map_or(DEBT_WEIGHT, |_| 1.0) * self.debt / haste.powi(2);
@@ -107,14 +114,12 @@ impl Controller {
             }
             Some(then) => phase.age - then >= then.max(back_off * -phase.gain),
         };
-        // If scouts have failed, a phase of a few seconds is not worth the moves of all its threads.
-        phase.lasted += work;
-        let all_moves = MOVE * f64::from(all.movable);
         let has_failed = scouts.is_none() && phase.scoutings > 0;
-        let is_due = if has_failed { phase.lasted >= LASTING_WEIGHT * all_moves } else { is_due };
+        let is_due = if has_failed { is_long } else { is_due };
         let is_due = is_due && (scouts.is_none() || self.unpaid <= 0.0);
         if is_due {
             phase.scoutings = scouts.map_or(0, |_| phase.scoutings + 1);
+            phase.was_spread |= scouts.is_none();
             let (useful_before, wait) = (self.gauge.useful(), moves(all.movable) / 4.0);
             self.scouts = scouts.map(|threads| Scouts {
                 threads,
@@ -142,7 +147,8 @@ impl Controller {
             false => Some("the heap has outgrown the first node".into()),
         };
         if let Some(reason) = call {
-            (self.shortfall, self.phases[self.tried?].scoutings) = Default::default();
+            let phase = &mut self.phases[self.tried?];
+            (self.shortfall, phase.scoutings, phase.was_spread) = (Shortfall::default(), 0, true);
             return Some((scouts.width.max(room.narrowest), reason));
         }
         let reason = match now.all.busy < 2 * scouts.threads {

@@ -140,3 +140,15 @@ fn a_heap_is_gathered_only_for_a_standstill_as_long_as_its_way_there_and_back() 
     // Each way takes 31 s, and the first 10 s of a fight count for little.
     assert!((62.0..72.0).contains(&stood), "{stood}");
 }
+
+#[test]
+fn resting_scouts_do_not_put_off_the_first_trial_of_a_long_phase() {
+    let fight = Phase { threads: 1024.0, spins: true, seconds: 1e-6, ..THRASH };
+    for (paging_efficiency, most) in [(1.0, 15.0), (0.5, 28.0)] {
+        let (mut job, mut waited) = (Job::on(128), 0.0);
+        while job.width < 128 {
+            waited += job.run(Phase { paging_efficiency, ..fight });
+        }
+        assert!((12.0..most).contains(&waited), "{waited}");
+    }
+}
