@@ -36,9 +36,46 @@ One run each at `4e346c94`, among much other work, with 8 cores a node and 1,024
 | The stand-in that bins, 213 s | Binning took 33 s and indexing 38, for 10 and 13 natively. Eight parties of scouts took 8 s in all. Between them the gathered node kept only 1 to 2 cores useful. After 12 s all threads went against the scouts' advice, and lost 11 s. The overlaps waited 14 s for three more parties |
 | The stand-in that writes, 200 s through a lost machine | It stayed gathered until its shuffle. The scouts took that for a table, and called the rest. They were gathered after 29 s, as the phase was ending, and spread again 14 s later. **So this program probably lost by the change:** its second shuffle, left spread, took 13 s |
 
-The wait now counts only the useful share of the first node's cores, so that binning phase would have had a minute. Only a model checks that. The second fault is not mended.
+The wait now counts only the useful share of the first node's cores, so that binning phase would have had a minute. Only a model checks that.
 
 We also tried calling scouts back at once if they took the job below 30% of its speed, and then resting ten times as long. On eight local nodes the good phase's scouts did that too, and it was still gathered 15 s after it began. It was not committed.
+
+### The whole price of a trial
+
+At `f2f2c431` the stand-in that bins still changed layout 25 times in those two phases. Its long phase then stayed gathered for 30 s, and the one that writes was again gathered as a shuffle ended.
+
+| Fault | Now |
+|---|---|
+| A lost party rested for twice its time, and hardly at all if the code seemed a new phase | Its loss and its moves are repaid before any other goes. The rate is a thirtieth, plus the cube of the first node's useful share |
+| A crowd was gathered once it had stood still for 0.8 of the time that its heap takes to come back | It must have stood for twice that time, since the heap will go out again |
+| Scouts of a table in many heaps waited 12 s, as if they might be fighting | If they only wait for copies, and the first node is well used, they wait 3 s: the moves of all threads |
+| All threads went only after four parties, which now rest for longer | A phase's first trial of all comes after 12 s of useful work, once one party has failed |
+
+A flat 3% was not tried: a good phase would wait half a minute for a bad one's last party. The cube was chosen from those logs, where the first node was up to 0.3 useful in phases that bin, and 0.6 to 0.8 in the overlaps.
+**So 3% holds only where that share is low.** A bad phase that keeps one node wholly useful is still tried as before.
+
+| The stand-in that bins, 1,024 threads | Before | With the first three rows |
+|---|--:|--:|
+| 5 Mb, on eight nodes that share four busy cores, 2 ms apart at 110 MB/s; three runs in turn. Changes of layout until the index is made | 12, 10, 12 | 4, 4, 4 |
+| Its binning and indexing, s | 8.7, 8.8, 7.8 | 6.0, 6.4, 6.0 |
+| 25 Mb on 32 machines, one run each. Changes of layout | 25 | 12 |
+| Seconds that scouts or all threads were out in vain | 30 of 81 | 7 of 190 |
+| Seconds from the overlaps' first scouts until all threads went | 30 | 0.6 |
+| Binning and indexing, s | 81 | **183** |
+
+Other work came between those builds. Only models check the second and fourth changes.
+**The 183 s were on a first node that lost half of its time to its host,** and nothing moves a gathered job off such a node. Fresh memory costs 1.3 to 2.5 s for each GB on those machines, and 1,024 threads that drain bins
+side by side touch 24 GB where eight touch 18. **A wrong guess** was that scouts leave behind what keeps that node from useful work. It was as idle with few of them.
+
+**More nodes.** 1,024 threads that only compute ran on nodes of one core. The first had a core to itself, and all the others shared two. One run each.
+
+| Nodes | 8 | 32 | 128 |
+|---|--:|--:|--:|
+| From the scouts' leaving until their call, s | 0.3 | 0.2 | 0.7 |
+| From then until the first node has about its share, s | 1.8 | 0.7, of the 260 made by then | 3.5 |
+
+The rules' waits do not depend on the number of nodes, which models check for 128. The moves took longer there, but 127 nodes on two cores cannot say why.
+On 32 nodes the call came while the team was still being made, and its other 760 threads then took 5 s to make.
 
 ## A slow node
 
@@ -76,7 +113,8 @@ A fault at each call would cost 6%, by arithmetic. So leaving sooner gains nothi
 ## Next
 
 - Let scouts tell a table from a shuffle or from bins, so that a good phase need not wait, and a bad one is not called.
-- Find why a gathered node keeps so few cores useful while 1,024 threads bin. It may be what the scouts leave behind.
+- Gather on another node if the first is slow. Let fewer threads of a gathered crowd begin their tasks at once, so that they touch less fresh memory.
+- On a disturbed host racon is often gathered in the middle of its last phase, and not tried again: [6 to 10 s of 28](../several-nodes/quiet-pages.md#what-made-real-programs-slower).
 - Time the mechanisms in doubt on machines, and delete those that do not pay.
 - racon's first trial fails in most runs, 0.3 s after it begins, which costs about a second. A first thread that is still handing out tasks may be the cause.
-- Placement remembers nothing across a recovery or from night to night. It is not on `Trial`, it takes CPU time for progress, and its lost trials are not held to 3%.
+- Placement remembers nothing across a recovery or from night to night. It is not on `Trial`, it takes CPU time for progress, and its lost trials of all threads are not held to 3%.

@@ -37,6 +37,38 @@ The host took 31 CPU-seconds from the runs with a star. minimap2's and hifiasm's
 
 **So it gains on one real program, and the rule asks for two.** It stays for now because these loads last under 1.5 s, where racon's takes 50 s on machines. Take it out if it gains nothing there.
 
+## What made real programs slower
+
+On four nodes of 8 cores, `ba45cdd8` took about 4% longer than `b4c7a0cb` for racon, minimap2 and SKESA. A scratch build had a switch for each suspect. Each cell is three runs in turn, in seconds.
+
+| | Pages go ahead | They do not |
+|---|--:|--:|
+| A host with much stolen time: SKESA, 1 Mb | 26.4, 21.7, 23.7 | 24.4, 21.4, 22.1 |
+| Its thousands of pages moved; `b4c7a0cb` moved 308 to 358 | 757 to 805 | 288 to 344 |
+| `minimap2 -c`, 8 Mb | 18.3, 15.1, 15.8 | 17.7, 16.2, 16.6 |
+| Its thousands of pages; `b4c7a0cb` moved 272 to 351 | 575 to 595 | 235 to 360 |
+| A quiet host, slow link: SKESA, 500 kb | 12.5, 11.0, 12.0 | 9.9, 10.3, 11.0 |
+| `minimap2 -c`, 6 Mb | 8.7, 9.0, 8.2 | 8.7, 8.7, 9.5 |
+| racon, 3 Mb | 17.1, 15.8, 14.1 | 18.2, 16.0, 17.9 |
+
+**With such heaps it doubles the traffic, and loses as much as it gains.** So pages now go ahead only from a heap of 2 GiB, or an eighth of a smaller node. Larger heaps have still not been timed with and without.
+
+| Also without; a quiet host, loopback | racon, 3 Mb | `minimap2 -c`, 6 Mb |
+|---|--:|--:|
+| Nothing | 10.2, 10.4, 9.7 | 7.4, 7.0, 7.6 |
+| Gaps on links, by a bound from the shortest round trip (`6d4e254d`, taken out) | 10.7, 10.1, 10.3 | 7.4, 7.2, 7.2 |
+| And bins | 10.3, 10.6, 10.1 | 7.2, 8.4, 6.9 |
+| And loose threads, joins of followed arrays, the judge of batches, and splits kept for visits | 9.7, 10.5, 9.8 | 7.8, 7.1, 7.0 |
+
+None of those shows. Readers, the door, even shares, sums of kept pages, relayed frees and reads in place had no switch.
+
+With stolen time racon was gathered for good in its last phase in four runs of six, and took 28 to 30 s for 18. That happened in no run of three with all of those off, nor of `b4c7a0cb`. **A wrong guess** was that gaps did it, by taking a wait
+for a core for a queue. With a sixth of each core taken in bursts, it took 18.7, 17.9 and 20.9 s; with the bound 24.8, 21.6 and 14.5; without bins 16.7, 13.0 and 15.3; without loose threads 16.1, 18.3 and 20.7;
+and without the last three 21.9, 14.1 and 14.4. So bins are the next suspect, on three runs.
+
+At full size and with the new limit, racon took 27.0, 25.8 and 21.7 s, minimap2 24.4, 27.2 and 24.1, and SKESA 37.3, 39.9 and 34.4. Natively on all 32 cores they took 14.6, 16.2 and 15.5.
+The release was not run on that host, so **it is not shown that the 4% are back.** Start and exit add only 0.1 to 0.3 s. racon's first trial still fails in most runs, and SKESA's in all, for about a second each.
+
 ## The collector's lag: taken out
 
 In `8a4ecc27`, a first thread that was woken a dozen times in a row, kept missing and woke nobody slept on for 0.3 s. That was a `Trial`, which ended if the job slowed down.
