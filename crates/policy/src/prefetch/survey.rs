@@ -124,6 +124,12 @@ impl Survey {
         self.areas.entry(number).and_modify(|area| area.copied |= bit);
     }
 
+    /// It was to be copied, but has not been asked for.
+    pub fn note_given_up(&mut self, extent: Extent) {
+        let (number, bit) = place(extent);
+        self.areas.entry(number).and_modify(|area| area.copied &= !bit);
+    }
+
     pub fn is_copied(&self, extent: Extent) -> bool {
         let (number, bit) = place(extent);
         self.areas.get(&number).is_some_and(|area| area.copied & bit != 0)
@@ -172,6 +178,21 @@ mod tests {
         assert!(inside > 24_000 && inside > outline.len() / 2, "{inside} of {}", outline.len());
         outline.into_iter().for_each(|extent| survey.note_copied(extent));
         assert_eq!(survey.uncopied().count(), 0);
+    }
+
+    #[test]
+    fn a_copy_that_was_given_up_is_found_again() {
+        let mut survey = Survey::default();
+        let found = find(&mut survey, STEP, |_, _| ()).unwrap();
+        let outline = Vec::from_iter(survey.uncopied());
+        outline.iter().for_each(|&extent| survey.note_copied(extent));
+        outline.iter().for_each(|&extent| survey.note_given_up(extent));
+        survey.doubt();
+        let is_found = (found..found + 1000).any(|number| {
+            survey.on_lookup(Some(in_table(number.into())), STEP, JobTime(0) + STEP * number);
+            survey.has_found_table()
+        });
+        assert!(is_found && survey.uncopied().count() >= outline.len() * 9 / 10);
     }
 
     #[test]

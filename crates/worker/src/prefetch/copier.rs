@@ -123,12 +123,16 @@ impl Copy<'_> {
                 .stretch
                 .first()
                 .is_some_and(|it| self.memory.kept.is_in_table(it.page(0), now));
-            if is_kept
-                || self.copier.survey.lock().is_over(now)
-                || frames.reserved() > frames.marks.tight()
-            {
+            if is_kept || frames.reserved() > frames.marks.tight() {
                 return;
             }
+            let mut survey = self.copier.survey.lock();
+            if survey.is_over(now) {
+                // Its threads may only have been waiting for that long, and will then find the rest again.
+                let rest = self.wanted.iter().chain(&self.stretch);
+                return rest.for_each(|&extent| survey.note_given_up(extent));
+            }
+            drop(survey);
             self.take_in_outline(0);
             let for_a_page = now.since(began).as_nanos() as u64 / arrived.max(EXTENT_PAGES.into());
             let readers = u32::from(self.link.plan.nodes - 1);
