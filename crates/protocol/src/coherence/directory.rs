@@ -193,7 +193,9 @@ impl Entry {
         Request { has: claimed, is_chained, .. }: Request,
     ) -> Option<Transaction> {
         let is_chained = is_chained && cx.fan_out.supplied_pages > 0;
-        let branches = is_chained && self.active.iter().any(|it| it.is_chained);
+        if is_chained && self.active.iter().any(|it| it.is_chained) {
+            return None;
+        }
         let requester = grant.requester;
         let listed = self.holders.get(requester).map_or(PageSet::EMPTY, |holder| holder.copies);
         let lacks = match grant.goal {
@@ -210,10 +212,8 @@ impl Entry {
         {
             let pages = (lacks & owns & grant.need, lacks & owns);
             let link = self.holders.next_link(requester, owner, pages.1).filter(|_| is_chained);
-            let chosen = match branches {
-                true => self.holders.branch(requester, owner, pages.1),
-                false => link.or_else(|| self.holders.choose_supplier(cx, requester, owner, pages)),
-            }?;
+            let chosen =
+                link.or_else(|| self.holders.choose_supplier(cx, requester, owner, pages))?;
             grant.pages -= (lacks & owns) - chosen.pages;
             supply = Some(chosen);
         }

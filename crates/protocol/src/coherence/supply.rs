@@ -10,9 +10,8 @@
 //! supplier, so a crowd that arrives together is served in a few waves.
 //!
 //! That is quickest for one extent, but the first suppliers send several copies each. So the reads
-//! of a long copy are *chained*: each is supplied by the last such reader, so the owner sends one copy.
-//! While that reader is waiting for its own, the chain may *branch* at an idle sharer. Otherwise a hundred
-//! nodes that ask together would wait for a hundred transfers in turn.
+//! of a long copy are *chained*: an extent has one at a time, which is supplied by the last such
+//! reader. Nodes that copy the same memory fall into line, and no link carries it twice.
 
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Extent, NodeId, PageSet};
@@ -26,8 +25,6 @@ use super::{Context, Host, Shard};
 const OVERHEAD: u32 = 3;
 /// A read of fewer pages is not worth opening a connection to a stranger for.
 const BULK_PAGES: u32 = 16;
-/// A reader's runs of pages come from so many sharers in turn, since a network may limit each pair of nodes.
-const PEERS: u64 = 8;
 /// Nodes are neighbours in blocks of this many.
 const NEIGHBOURHOOD: u16 = 32;
 
@@ -65,13 +62,6 @@ impl Holders {
         last.copies.covers(pages).then_some(Supply { supplier: last.node, owner, pages })
     }
 
-    /// While the end of the chain is waiting for its copy: a sharer of all of `pages` that is supplying nobody.
-    pub fn branch(&self, reader: NodeId, owner: NodeId, pages: PageSet) -> Option<Supply> {
-        let is_idle = |it: &&Holder| it.load == 0 && it.node != reader && it.node != owner;
-        let sharer = self.round_from(reader).filter(is_idle).find(|it| it.copies.covers(pages))?;
-        Some(Supply { supplier: sharer.node, owner, pages })
-    }
-
     /// Finds a node that is free to send `needed`, and if possible all of `pages`.
     ///
     /// The home comes first, since that saves a hop. The owner comes last, since it may own all of
@@ -85,9 +75,7 @@ impl Holders {
     ) -> Option<Supply> {
         let is_near = |node: NodeId| node.0 / NEIGHBOURHOOD == reader.0 / NEIGHBOURHOOD;
         let will_do = |node| node != owner && (pages.count() >= BULK_PAGES || is_near(node));
-        let skipped = if pages.count() >= BULK_PAGES { cx.extent.0 % PEERS } else { 0 };
-        let first = NodeId(reader.0.wrapping_add(skipped as u16));
-        let sharers = || self.round_from(first).filter(|holder| will_do(holder.node));
+        let sharers = || self.round_from(reader).filter(|holder| will_do(holder.node));
         let candidates = || self.get(cx.me).into_iter().chain(sharers()).chain(self.get(owner));
         let is_free =
             |holder: &&Holder| holder.node != reader && holder.load < cx.fan_out.supplied_pages;
