@@ -50,6 +50,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [who-goes-first](network/who-goes-first.md): one rule for misses, files, copies and checkpoints on a link
 - [shuffles](network/shuffles.md): cohorts, packed pages and paced messages, and why not lists
 - [copying tables](network/copying-tables.md): finding a read-only table from its misses, chains, and more connections
+- [many peers](network/many-peers.md): why an index came at one pair's rate, and a chain of its own for each extent
 
 ## Surviving failures
 

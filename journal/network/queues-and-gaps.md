@@ -88,6 +88,6 @@ So nothing changed on loopback. With their setting up, those runs of 2 s made ab
 
 - **None of this has been timed by itself on separate machines.** The switch has no stolen time, and its price for a packet is inferred from one figure. A trace there now shows the queues by peer.
 - A shuffle still takes several times its bytes' floor. It asks for nearly every page by itself, spends a second learning to trust its guesses, and ends with whole cohorts idle.
-- A table's chain takes all its bytes from one peer, at what one pair of machines carries. That was about 105 MB/s where a machine has taken in 325 from many. Chains in a different order for each extent might use that.
+- A table's chain takes all its bytes from one peer, at what one pair of machines carries. That was about 105 MB/s where a machine has taken in 325 from many. Each extent now has [a chain of its own](many-peers.md).
 - Copies do not give way. They may have 8 MiB on their way, which is 50 ms on those links.
 - A quarter of all packets are still bare acknowledgements.
