@@ -216,6 +216,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [promise-check](proof/promise-check.md): each run of the check from outside, with its seeds
 - [promise-check-of-the-core](proof/promise-check-of-the-core.md): 319 faults at 10ef0cda, and which of 138 promises they tried
 - [promise-check-for-0.3.0](proof/promise-check-for-0.3.0.md): all 138 promises, three times
+- [promise-check-for-0.4.0](proof/promise-check-for-0.4.0.md): one run for all 154 promises, with every mechanism at work
 - [promise-check-of-the-operators-tools](proof/promise-check-of-the-operators-tools.md): 1,613 faults and moves at 9886dfa4
 - [a-steady-gate](proof/a-steady-gate.md): forcing states in place of waiting for a policy, three flaky tests, and where the time went
 - [three-minutes](proof/three-minutes.md): choosing the tests that a change needs, and what status 0 then means
