@@ -105,6 +105,28 @@ The launcher had a machine of its own, 1.7 ms away, which allows 290 tasks a sec
 
 Lending a flooded standard error, as other files are lent, would end that. We did not build it, since a crash's last line could then be lost with its node. A launcher on node 0's machine has no such trip.
 
+## Locks that spin for long before they sleep
+
+With 1,024 threads on 128 machines of 8 cores, Canu's overlapper passed 5 sections a second. libgomp spins 300,000 times before it sleeps if there is a core for each thread, and otherwise 100 times.
+Every earlier run had more threads than cores. We first guessed that spinners used up node 0's cores, but the report has 10.5 hours of misses at the spin's load: they fought for the lock's page. By the code, they got home in three ways.
+
+| How a spinner came to be at home | Change |
+|---|---|
+| A stay that spun was sent home after about a millisecond, or just after it had won the lock | A stay at a `PAUSE`, with one of its locks taken, stays for up to 250 ms between futex calls. It gives way on a crowded node |
+| A visit that spun to its last step committed, and counted as a reason to fetch the page | It is undone and summoned, if a section has been seen at that word. A barrier's flag has had none |
+| The summons ended, since only a visit that got the lock could renew it | A stay that spins renews it, at most twice a second |
+
+Canu's overlapper with 256 threads on 32 nodes of 8 cores, 2 ms apart, on eight cores of a busy host. The three changes were not timed apart.
+
+| `GOMP_SPINCOUNT` | Before | After |
+|---|--:|--:|
+| 300,000 | Twice no end in 45 s. From over 200 sections a second it fell to 12, and to 4 | 30 s, 32 s |
+| Its stays | 4,701 and 3,859 by then | 2,028, 2,151 |
+| 100 | 32 s | 31 s |
+
+A small OpenMP loop, whose threads sleep between sections, did not collapse there and did not gain. It passed 4,543 sections before and 4,225 after, against 5,771 with the short spin, in one run each.
+Spinners still use the host's cores: to put them to sleep at the door is the next step. Unit tests force the second and third changes, and no test forces the first. `OMP_WAIT_POLICY=passive` turns libgomp's spin off.
+
 ## What is left
 
 - **All contended locks are still served by node 0, one visit at a time,** and each visitor is a message of its own. A hot counter costs a trip for each thread. Neither was begun. `meeting.rs` is the place for the first; locks that

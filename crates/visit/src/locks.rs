@@ -16,6 +16,8 @@ pub struct Takers {
     /// For each that is known, whether it takes locks.
     instructions: FxHashMap<u64, bool>,
     locks: FxHashSet<Addr>,
+    /// The words that sections have begun with.
+    outer: FxHashSet<Addr>,
     /// The last word that a visitor took and went home with.
     carried: Option<(Addr, Tid)>,
 }
@@ -125,6 +127,12 @@ impl Locks<'_> {
         self.review();
     }
 
+    /// For a visitor that has only spun since it missed at `word`: the lock that it waits for, if a section has been seen there.
+    pub fn awaited(&self, word: Addr) -> Option<Addr> {
+        let word = if self.first.is_none() { word } else { self.lost? };
+        self.takers.outer.contains(&word).then_some(word)
+    }
+
     pub fn has_freed_first(&self) -> bool {
         self.first.is_some_and(|word| self.freed.contains(&word))
     }
@@ -146,7 +154,13 @@ impl Locks<'_> {
 
     fn review(&mut self) {
         let is_sure = |it: &&(Addr, u64)| self.takers.instructions.get(&it.1) == Some(&true);
-        self.outer = self.outer.or_else(|| self.taken.iter().find(is_sure).map(|it| it.0));
+        if let (None, Some(&(word, _))) = (self.outer, self.taken.iter().find(is_sure)) {
+            if self.takers.outer.len() == MOST_WORDS {
+                self.takers.outer.clear();
+            }
+            self.takers.outer.insert(word);
+            self.outer = Some(word);
+        }
         self.is_inside =
             self.taken.iter().any(|(_, rip)| self.takers.instructions.get(rip) != Some(&false));
     }

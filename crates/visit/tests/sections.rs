@@ -171,3 +171,23 @@ fn a_word_that_threads_sleep_on_is_a_lock_however_long_its_sections_are() {
     assert_eq!(runner.run(&mut host, &visitor, terms).err(), Some(Obstacle::Unsuitable));
     assert_eq!((runner.outer_lock(), host.bytes[0]), (Some(LOCK), 0));
 }
+
+#[test]
+fn a_long_spin_for_a_lock_is_not_taken_home() {
+    const SPIN: &[&[u8]] = &[
+        &[0xf3, 0x90],    // pause
+        &[0x83, 0x3b, 0], // cmp dword [rbx], 0
+        &[0x75, 0xf9],    // jnz to the start
+    ];
+    let (visitor, terms) = visitor(1, false);
+    let patient = Terms { may_sleep: true, ..terms };
+    for prelude in [SPIN, &[]] {
+        let (mut held, mut runner) = (OnePage { prelude, ..host() }, Runner::new().unwrap());
+        held.bytes[0] = 1;
+        // No section has been seen there, so it may be a barrier's flag.
+        assert!(runner.run(&mut held, &visitor, patient).unwrap().is_dense);
+        assert!(runner.run(&mut OnePage { prelude, ..host() }, &visitor, terms).is_ok());
+        assert_eq!(runner.run(&mut held, &visitor, patient).err(), Some(Obstacle::Unsuitable));
+        assert_eq!(runner.outer_lock(), Some(LOCK));
+    }
+}

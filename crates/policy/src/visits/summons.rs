@@ -41,6 +41,12 @@ impl Summonses {
         self.0.len() <= MOST_LOCKS
     }
 
+    /// As [`Summonses::add`], but only if the summons is about to end. Returns whether all nodes should hear of it.
+    pub fn prolong(&mut self, word: Addr, until: JobTime, now: JobTime) -> bool {
+        let stands = self.0.iter().any(|it| it.word == word && it.until > now + AFTER_SUMMONS);
+        !stands && self.add(word, until, now)
+    }
+
     /// The lock that a miss at `addr` is for.
     pub fn find(&self, addr: Addr, now: JobTime) -> Option<(Addr, JobTime)> {
         let found = self.recent(now).filter(|it| is_in_lock(addr, it.word));
@@ -64,5 +70,21 @@ impl Summonses {
         self.0
             .iter()
             .filter(move |it| now.since(it.until) < AFTER_SUMMONS && self.0.len() <= MOST_LOCKS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spinners_keep_a_summons_standing_with_few_messages() {
+        let (mut it, lock, mut messages) = (Summonses::default(), Addr(0x7648), 0);
+        for look in 0..1000 {
+            let now = JobTime(1 << 40) + look * AFTER_SUMMONS / 100;
+            messages += u32::from(it.prolong(lock, now + 2 * AFTER_SUMMONS, now));
+            assert!(it.find(lock, now).unwrap().1 >= now + AFTER_SUMMONS);
+        }
+        assert_eq!(messages, 10);
     }
 }

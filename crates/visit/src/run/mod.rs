@@ -131,8 +131,10 @@ impl Runner {
                 pass.bytes.locks.on_arrival_with(mutex);
             }
             let stop = pass.run(limit, terms).err();
-            let mut obstacle = pass.objection(stop);
-            self.outer_lock = pass.bytes.locks.outer;
+            // At home it would spin on, with a copy of the lock that every exchange had to take away.
+            let awaited = pass.bytes.locks.awaited(word).filter(|_| pass.has_only_spun());
+            let mut obstacle = pass.objection(stop).or(awaited.map(|_| Obstacle::Unsuitable));
+            self.outer_lock = pass.bytes.locks.outer.or(awaited);
             if obstacle.is_none() {
                 obstacle = pass.calls.commit(pass.bytes.host).err();
             }
@@ -261,6 +263,11 @@ impl<H: Host> Pass<'_, H> {
         self.cpu.cpu().save_vectors(&mut self.vectors);
         let registers = self.cpu.cpu().registers();
         Registers { rflags: registers.rflags & !RESUME_FLAG, ..registers }
+    }
+
+    /// And has run out of steps.
+    fn has_only_spun(&self) -> bool {
+        self.steps == MOST_STEPS && self.pauses >= MOST_PAUSES && self.steps_to_exit == 0
     }
 
     fn is_dense(&self) -> bool {
