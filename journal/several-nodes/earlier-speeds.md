@@ -3,6 +3,19 @@
 [Speed](../../docs/speed.md) gives one table at one commit. These figures are from several earlier ones. [The whole table](the-whole-table.md) has runs of ten seconds, and
 [the scorecard](scorecard.md) those over a slow link. [results/speed.tsv](../../results/speed.tsv) has still earlier runs, each with its genome and options, and a commit in place of the binary's path.
 
+## Release 0.3.0
+
+`b4c7a0cb`, with default options, on one quiet host of 32 cores. A time on four nodes is the median of three runs, and a native time is of one.
+hifiasm ran as `hifiasm -o o -f0 -t T h.long.fa`, after `simreads -o h -g 6m -c 0 -C 30 -L 15k -E 2000`.
+
+| Program | Native on 8 cores, s | Native on 32, s | Four nodes, s | Speed-up over 8 cores | Share of the speed on 32 |
+|---|--:|--:|--:|--:|--:|
+| racon | 42.0 | 14.2 | 22.9 | 1.8 | 62% |
+| `minimap2 -c` | 47.3 | 17.8 | 26.1 | 1.8 | 68% |
+| hifiasm | 52.0 | 21.5 | 44.3 | 1.2 | 49% |
+| SKESA | 42.0 | 17.1 | 36.5 | 1.2 | 47% |
+| bowtie2 | 52.6 | 18.2 | 63.8 | 0.8 | 29% |
+
 ## Runs of about a minute
 
 | Program | Genome | Commit | Native on 8 cores, s | Four nodes, s | Speed-up | With `--link-delay 200us` |

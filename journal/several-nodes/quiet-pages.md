@@ -67,7 +67,25 @@ for a core for a queue. With a sixth of each core taken in bursts, it took 18.7,
 and without the last three 21.9, 14.1 and 14.4. So bins are the next suspect, on three runs.
 
 At full size and with the new limit, racon took 27.0, 25.8 and 21.7 s, minimap2 24.4, 27.2 and 24.1, and SKESA 37.3, 39.9 and 34.4. Natively on all 32 cores they took 14.6, 16.2 and 15.5.
-The release was not run on that host, so **it is not shown that the 4% are back.** Start and exit add only 0.1 to 0.3 s. racon's first trial still fails in most runs, and SKESA's in all, for about a second each.
+The release was not run on that host. Start and exit add only 0.1 to 0.3 s. racon's first trial still fails in most runs, and SKESA's in all, for about a second each.
+
+### Against the release, in turn
+
+Seconds on four nodes of 8 cores, with default options. The left half has the inputs and method of [Speed](../../docs/speed.md), with the two commits run alternately, and all 24 answers were the native ones.
+The right half is the range of an earlier comparison on another day.
+
+| | `b4c7a0cb` | `2e5fd2d8` | Change in the median | Earlier: `b4c7a0cb` | Earlier: `ba45cdd8` |
+|---|--:|--:|--:|--:|--:|
+| racon | 22.5, 22.9, 22.3 | **25.3, 24.7, 31.1** | **+13%** | 22.0 to 24.4 | 24.0 to 26.0 |
+| `minimap2 -c` | 22.6, 25.7, 23.1 | 25.0, 24.9, 24.2 | +8% | 22.6 to 25.6 | 23.2 to 26.2 |
+| SKESA | 43.1, 44.9, 43.6 | 39.4, 40.2, 41.9 | -8% | 33.8 to 37.6 | 36.3 to 38.6 |
+| bowtie2 | 60.3, 64.2, 67.6 | 59.0, 57.0, 58.3 | -9% | | |
+
+**racon is still slower than the release, in every run, and we do not know why.** minimap2's ranges overlap, but it was behind on both days. SKESA and bowtie2 are faster in every run. hifiasm was not run.
+In the round with racon's 31.1 s, the cores waited 15 s for their host, against 3 s in that commit's other two. The release's round with 12 s of that shows no such loss for racon. Next: record racon's placements with and without bins.
+
+To save time, the four native runs on 8 cores were made at once, on cores of their own. They took 27% longer than [those of 0.3.0's table](earlier-speeds.md#release-030) or a little more, and SKESA 59%, with another seed and on another day.
+On all 32 cores they took only 1 to 12% longer, and SKESA 30%. So the higher speed-ups over 8 cores come mostly from a slower baseline, against which the release has 2.4, 2.6, 1.5 and 1.0.
 
 ## The collector's lag: taken out
 
