@@ -18,7 +18,7 @@ The last run of `tools/promises/check` had exercised 54 of 138 promises, and had
 | All 1,553 cases beside it | They take four hours of cases' time, and CI runs them. The list cites 112, and those are run |
 
 `scripts/campaign-every-promise` runs the tour, the night's scenarios and those cases, and gives a verdict on each promise. The list has 16 new rows for what 0.4.0 adds.
-On 28 cores it should take about 15 minutes. That is worked out from six, and was not measured.
+On 29 cores it took 12.5 minutes.
 
 ## The runs
 
@@ -62,6 +62,27 @@ These are the counts of the tour at ba45cdd8. A default trial has no option but 
 
 The default placement gathers the guest's bins, so nearly all excerpts are from trials that are told to spread.
 
+## After the last fixes
+
+The whole script ran once on a release build of d5a6939c, with seed 428625, on 29 cores at a load of about 50. **No promise was broken,** and it found no new bug.
+
+| Part | Outcome |
+|---|---|
+| The tour | All 224 trials held, with 579 faults of all 135 kinds, 734 confirmed checkpoints and 23 halts. 222 jobs finished. Two lost both copies, to faults that are meant to do that |
+| The night's scenarios | All 20 held |
+| The cited cases | 110 of 112 held |
+| The 154 promises | 87 held in a record, and 49 in a case. Two are known limits, and 16 were not exercised |
+
+The two cases that failed are those limits, and are in `limits.txt`. In `threads-on-one-node-have-no-global-order`, a node's threads share real cores, and so have x86's order.
+In `failed-adoption-ends-the-program-at-a-late-reset`, a call cannot be told both its count and its error.
+The script does not run the open bugs of `open.txt`. So a promise that one of them cites, such as `no-hang`, held only apart from that bug.
+
+The tour had 32,966 stays, 1,112,650 visits, 2,566 turns, 103,715 excerpts and 8.6 GB of kept pages.
+
+The last change keeps threads that spin for a lock at its host, and no guest of the tour has a lock that spins with `PAUSE`. Reading the change showed no way to a wrong answer or a hang.
+Four more runs had 12 threads on four nodes count under `omp critical`, with 300,000 spins, or under a `pthread_spinlock_t`. Each lost node 0 or node 2 after 6 s, and all counts were right.
+Only the two with OpenMP had stays, 1,841 and 2,770. Nothing counts whether those spun.
+
 ## What no record or case exercises
 
 | Promise | Its standing test |
@@ -85,3 +106,4 @@ It seems to be the "few MiB" that each thread may take, though no run went on un
 - Let `join` go ahead when the lack of a second store is why no checkpoint can be taken.
 - Find whether teams that are made anew, and whose blocks others free, reach a bound.
 - Give `upgrade-files` a case, and `--stats` counts of dealt ids and quiet pages. The check infers the latter from `status`.
+- Give the tour a guest whose lock spins for long, and a test to the 250 ms that a stay may spin.
