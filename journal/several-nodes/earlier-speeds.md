@@ -30,7 +30,7 @@ Each run had 32 threads and default options, includes starting the cluster, and 
 virtual machine with 32 cores of AMD EPYC. Each native time is of one run, with a thread for each core. On all 32 cores these programs natively gain about 2.5 to 3 times.
 
 The host was busy while hifiasm ran, and during the runs of racon and minimap2 without a delay. Each figure with a delay is of one run.
-SKESA [gained more](../../docs/scale.md#real-programs-on-eight-machines) on eight machines, in a longer run.
+SKESA [gained more](../scale/figures-before-0.4.0.md#real-programs-on-eight-machines) on eight machines, in a longer run.
 
 ## One node of 32 cores
 

@@ -1,6 +1,6 @@
-# Scale
+# Figures on machines before 0.4.0
 
-What programs gain on separate machines. For four nodes of one host, see [Speed](speed.md).
+The manual's page on scale had these, from nine commits. [It now has one table](../../docs/scale.md).
 
 The machines were virtual, with 8 AMD EPYC cores and 32 GiB each. A message took 0.7 to 0.9 ms each way, through tunnels that use the machines' own cores,
 so **an ordinary miss took about 2.5 ms**. Their bandwidth was not measured apart; one machine sent up to 1.3 GB/s to all the others. The machines' speeds differ by
@@ -17,8 +17,8 @@ Each had 64 threads, against 8 natively. The native runs were on the first of th
 | `minimap2 -c` | 20 Mb | 42.5, 40.2 | 36.8, 37.9, 35.8 | 1.1 | 49.7 |
 | hifiasm | 10 Mb | 69.2, 77.5 | 71.0, 81.4, 77.5 | 0.95 | 84.3 |
 
-The native runs were made earlier, and not in turn with the others. SKESA needs a run this long: one of a minute on one host [gained little](speed.md). minimap2 and hifiasm have
-short tasks, and [each still misses its input](../journal/several-nodes/arrays-of-results.md#what-falls-short).
+The native runs were made earlier, and not in turn with the others. SKESA needs a run this long: one of a minute on one host [gained little](../../docs/speed.md). minimap2 and hifiasm have
+short tasks, and [each still misses its input](../several-nodes/arrays-of-results.md#what-falls-short).
 
 More machines make hifiasm slower. With 256 threads on 32 machines, the same input and one run, its phases took these seconds:
 
@@ -29,23 +29,9 @@ More machines make hifiasm slower. With 256 threads on 32 machines, the same inp
 
 ## The main job
 
-[The rehearsal](../workloads/README.md#the-rehearsal) on 32 machines, 1.7 ms apart at 110 MB/s, with 1,024 threads. One run each, at `f2f2c431`, and each gave the native answer.
-The options were the defaults, but for a checkpoint every 30 s, or 20 s for `larkspur`. The native runs had 8 threads, on other machines of the same kind.
+[The rehearsal has its own page](main-job-runs.md).
 
-| Program | Heap, GB | Core-hours for each GB | Native, s | 32 machines, s | Speed-up | Misses for each CPU-second |
-|---|--:|--:|--:|--:|--:|--:|
-| The stand-in's `larkspur` | 1 | 4.6 | 2,184 | 127 | **17** | 65 |
-| Canu's overlapper, through a destroyed machine | 3.6 | 1.2 | 1,979 | 205 | **9.7** | 22 |
-| The stand-in, writing under a mutex | 13 | 0.28 | 1,600 | 187 | **8.6** | 220 |
-| The stand-in that bins, indexes and writes | 18 | 0.15 | 1,233 | 219 | **5.6** | 304 |
-| The same, with 6 GiB on each node | 18 | 0.15 | 1,233 | 279 | **4.4** | 890 |
-
-A destroyed machine cost about 15 s until the job was back at its pace, and the work since the last checkpoint. [The journal](../journal/scale/main-job-runs.md) has each phase.
-The machines vary from day to day. On quicker ones, and with hardly a checkpoint, an older build ran `larkspur` in 99 s and the stand-in that writes in 140.
-
-Three real programs have not been run on machines since [older builds](../journal/scale/rehearsal-on-machines.md). racon then gained 4.5 times, minimap2's overlaps 2.3 at best, and hifiasm lost.
-
-Threads that compute for 100 ms and then write 20 lines under one mutex, by `fprintf`, `<<` or `gzwrite`, keep 91% of the rate that they have without writing ([`sections`](../workloads/sections.cc), 12 s each, at `420e2316`).
+Threads that compute for 100 ms and then write 20 lines under one mutex, by `fprintf`, `<<` or `gzwrite`, keep 91% of the rate that they have without writing ([`sections`](../../workloads/sections.cc), 12 s each, at `420e2316`).
 
 ```sh
 scripts/rehearsal --hosts a,b,c,... --key job.key --seed 8108 --native-threads 8 -- --checkpoint-every 30s
@@ -53,11 +39,11 @@ scripts/rehearsal --hosts a,b,c,... --key job.key --seed 8108 --native-threads 8
 
 ## How many misses a program can afford
 
-`larkspur` misses under 100 pages for each CPU-second. [The dial](../workloads/dial.c) computes between misses that nothing can hide, at any rate.
+`larkspur` misses under 100 pages for each CPU-second. [The dial](../../workloads/dial.c) computes between misses that nothing can hide, at any rate.
 
-![Speed-up against the rate of misses](dial.svg)
+![Speed-up against the rate of misses](../../docs/dial.svg)
 
-`scripts/plot lines` draws that from [results/dial.csv](../results/dial.csv).
+`scripts/plot lines` draws that from [results/dial.csv](../../results/dial.csv).
 
 | Setting, in misses for each CPU-second | 30 | 300 | 3,000 | 30,000 |
 |---|--:|--:|--:|--:|
@@ -95,7 +81,7 @@ The stand-in's `lean` profile, which computes little, with 1,024 threads on 32 m
 | Pages sent | 1,168 GB |
 | The runtime's memory; the kernel's page tables | 9.3 GB; 12.3 GB |
 
-On busier hosts, `b4c7a0cb` took 688 s with no fault. [The journal](../journal/scale/where-the-time-goes.md) sets each phase of that run beside its limit.
+On busier hosts, `b4c7a0cb` took 688 s with no fault. [The journal](where-the-time-goes.md) sets each phase of that run beside its limit.
 
 The answer was checked against the genome, since no one machine could give a native one: over 96% covered, and no base wrong or misplaced.
 
@@ -103,17 +89,17 @@ The answer was checked against the genome, since no one machine could give a nat
 scripts/bench-capacity 240G --hosts a,b,c,... --key job.key --scratch /var/tmp,/dev/shm --placement auto
 ```
 
-[`bins`](../workloads/bins.c), which hands 100 GB from every thread to every other in small chunks, took 744 s with release 0.1.0. It kept 9% of the cores busy and sent 216 GB.
-Its limits were [its mutexes, and then its misses](../journal/scale/large-heaps.md). At `a4640b46`, with automatic placement, it had made only 25 GB when we stopped it after 120 s. [Its later cures](../journal/scale/bins.md) have not been tried on machines.
+[`bins`](../../workloads/bins.c), which hands 100 GB from every thread to every other in small chunks, took 744 s with release 0.1.0. It kept 9% of the cores busy and sent 216 GB.
+Its limits were [its mutexes, and then its misses](large-heaps.md). At `a4640b46`, with automatic placement, it had made only 25 GB when we stopped it after 120 s. [Its later cures](bins.md) have not been tried on machines.
 
 ## Long runs and many nodes
 
 - **A long run with a fault every five minutes**, on eight small machines: it gave the native answer after 91 minutes and 17 faults, and its total memory, descriptors and disk were flat.
-  But it halted once and was resumed by hand. [That bug is mended](../journal/proof/ninety-minutes.md), except on NFS, and the mended code has run for only 15 minutes.
-- **1,000 nodes**, on 32 machines, start in 0.3 s and pass the litmus tests. After one is killed, threads run again in 1.5 s. [We could not get 1,000 machines](../journal/scale/a-thousand-nodes-on-machines.md).
+  But it halted once and was resumed by hand. [That bug is mended](../proof/ninety-minutes.md), except on NFS, and the mended code has run for only 15 minutes.
+- **1,000 nodes**, on 32 machines, start in 0.3 s and pass the litmus tests. After one is killed, threads run again in 1.5 s. [We could not get 1,000 machines](a-thousand-nodes-on-machines.md).
 - **16,384 threads**, with `--placement spread` on 16 nodes that share four cores, are saved in 4 s, and run again 2 s after a node is killed.
 - **A store to a page that 500 nodes have read** takes 8 to 10 round trips.
 
 These, too, are from somewhat earlier commits. At `1eb10b32`, 1,000 nodes on ten cores of one host started in 3.7 s, passed the litmus tests, and made that store in 15 ms.
-The first commit that ran programs, `74c9edc`, [finished none of six small jobs in 120 s](../journal/one-node/baseline.md#on-four-machines-much-later); the same page times two MPI assemblers.
-[The scorecard](../journal/several-nodes/scorecard.md) holds all of this against our targets.
+The first commit that ran programs, `74c9edc`, [finished none of six small jobs in 120 s](../one-node/baseline.md#on-four-machines-much-later); the same page times two MPI assemblers.
+[The scorecard](../several-nodes/scorecard.md) holds all of this against our targets.
