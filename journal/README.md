@@ -163,7 +163,8 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [rehearsal](scale/rehearsal.md): four programs by phase, and what holds each back on 32 nodes
 - [rehearsal on machines](scale/rehearsal-on-machines.md): what limits each program on 32 of them
 - [where the time goes](scale/where-the-time-goes.md): each phase of the main job beside its limit, and what its machines wait for
-- [the runs on machines](scale/main-job-runs.md): the rehearsal on 32 machines, phase by phase
+- [the runs on machines](scale/main-job-runs.md): the rehearsal on 32 and 128 machines, phase by phase
+- [figures before 0.4.0](scale/figures-before-0.4.0.md): what older builds did on machines
 - [service cores](scale/service-cores.md): polling against signals, and shared shootdowns
 - [short phases](scale/short-phases.md): when a crowd follows its scouts, when a slow node is worth a restart, and each mechanism timed by itself
 - [teams of a thousand](scale/teams-of-a-thousand.md): scouts, the thread that collects results, held starts, and work stealing

@@ -78,3 +78,9 @@ A second reader found that weaker, by adding a leak to the last third of one nod
 | Now | 25, 14, 7, 8 | 7, 7, 8, 7 | 7, 5, 6, 4 | 23, 23, 17, 18 |
 
 So only the disks are now compared by rank, and all of them together may grow no more than the smallest might. Where stores only change places, that catches whatever the first check did.
+
+## Two hours with a heap that fits no node
+
+At `ba45cdd8`, on one busy host: `standin --profile binning -d 200 -t 96` on 3.45 Mb at 60-fold depth, on three nodes of one core with `--memory-per-node 1800M`, and otherwise default options.
+It passed the check unchanged, after 131 minutes and 26 faults, three or four of each kind. [The manual](../../docs/scale.md#a-long-run) has the figures.
+Two nodes could not hold the heap, so the job waited for each lost node to come back. No fault cut the network. Natively three such cores would do about 137 reads a second.

@@ -1,4 +1,4 @@
-# The main job's rehearsal on 32 machines
+# The main job on 32 and 128 machines
 
 ## The questions
 
@@ -60,7 +60,7 @@ On others of their kind, `b4c7a0cb` took [147 s for `larkspur`, and had not fini
 
 Canu's ceiling is 17 times, since its index takes 57 s natively on one thread. So its target cannot be met on this input.
 
-## What to speed up next, by what it cost
+### What those runs asked for
 
 | | What stands in the way | The measurement |
 |--:|---|---|
@@ -72,3 +72,64 @@ Canu's ceiling is 17 times, since its index takes 57 s natively on one thread. S
 
 **A wrong guess** was that frees explained Canu's tail. [Over half of it is the program's own loads](../failures/where-a-recoverys-time-goes.md).
 **Not run:** racon, minimap2, hifiasm, `standin-index`, the 242 GB heap, and 128 machines. So quiet pages have still not been timed by themselves on machines.
+
+## Copies from many peers, on real links
+
+32 machines, 2.0 to 2.3 ms apart at 120 to 150 MB/s, with the first forms of [those copies](../network/many-peers.md), of [placement's prices](short-phases.md) and of [the collector's batches](one-thread-after-a-team.md). One run each.
+These hosts were busier than before. Fresh memory cost a machine 1.3 to 2.5 s for each GB, and shows as stolen time.
+
+| | First node | Result |
+|---|---|---|
+| The stand-in that bins | Lost half of its time to its host | Stopped at 260 s. Binning and indexing, gathered, took 183 s |
+| Canu | The same | Stopped at 200 s, with 860 threads at its lock |
+| Canu | A healthy one | 191 s: index 62, overlaps 121, of which the last 20 are one thread's |
+| The stand-in that bins | The same | Stopped at 260 s, with its last tasks running. Index 81 s. Nodes held 211 GB after 210 s |
+| The same at `ba45cdd8` | The same | Stopped at 210 s, when nodes held 162 GB |
+
+So copying rose from about 70 to 140 MB/s for each node, of a possible 325. **The whole runs did not get faster than on the earlier, quieter machines.**
+A table of 3 GB reached most nodes in 20 s, but three had not got it at 50 s. Two of those were the machines with the most stolen time.
+A first try at that measurement lost its output to our own `timeout`, and three minutes with it.
+
+## 1,024 cores
+
+[The manual](../../docs/scale.md) has the table. The native runs were on one machine of 32 cores. No run of `b4c7a0cb` was made on these machines. We left out the machine that had been slowest, and chose each first node from those with little stolen time.
+
+**We chose Canu's input for this.** With 30-fold depth, its serial index would hold a real machine of 1,024 cores to 7.4 times one of 32. The deep input has as many bases, and 3.6 times the work.
+
+| Run | Took, s | Phases, s |
+|---|--:|---|
+| Canu, at `98366f7b` | Stopped at 330 | Its lock passed five threads a second, with 15 cores computing |
+| Canu, at `d5a6939c`, with another first node | 210 | Start 10; index 56; overlaps 142, for a floor of 53. Of those, 30 are copying and 30 are one thread's at the end |
+| `larkspur` | 127 | Graph 7; correct 90, for a floor of 27; **the rest 31, for 0.7 natively** |
+| The stand-in with 242 GB | 1,491 | Load 98; partition 23; graph 319; correct 716; partition 12; graph 176; contigs 127; end 18 |
+| The directory, with 1,024 threads, for 10 s | | 22,000 misses a second. The median took 7.7 ms and the slowest 1% 0.9 s. The busiest shard had 11 times the mean |
+
+**Canu's collapse needed a core for each thread.** libgomp then spins 300,000 times before it sleeps, and only 100 times otherwise. Every earlier run had more threads than cores, and `scripts/bench-locks` turns spinning off.
+The report showed it: 64% of all waits were at the lock's word, and node 0 spent 63 ms on each stay. [The cure](../several-nodes/queues-at-a-lock.md) keeps spinners at the lock's host.
+
+With 242 GB, the machine was destroyed during the first graph. The survivors kept 204 GB of pages and read 10 GB, and threads ran 14 s after the loss was known.
+
+The rehearsal then ran at `d5a6939c` on four groups of 32 at once, which were 2.4 to 3.7 ms apart at 68 to 149 MB/s. Nearly all were slower than at `f2f2c431`, and we cannot say how much of that is the machines.
+
+| Program | Took, s; at `f2f2c431` | Phases, s |
+|---|--:|---|
+| `larkspur` | 147; 127 | Graph 4; correct 125; the rest 19 |
+| Canu, through a destroyed machine | 212; 205 | Start 4; index 49; overlaps 157. It was back at its pace after 11 s, with 73 GB of copies kept |
+| The stand-in that bins | 255; 219 | Start and load 4; bin 9; **index 97**; overlaps 141; end 4 |
+| The stand-in that writes, on 31 | Stopped at 215; 187 | Partition 6; **graph 68, which moved 233 GB**; correct over 139 |
+| racon | Stopped at 420 | **Load 68, for 40, which moved 193 GB**; align 162; windows 71, for 8; consensus over 142 |
+| minimap2 | Killed at 480, a minute after it was told to stop | It was still collecting minimizers, which takes 103 s natively. An older build gained 2.3 times on this input |
+
+**Not run:** hifiasm, nodes that hold a third of the heap, `standin-index`, and the lock and bin benchmarks. The machines' time had run out.
+
+## What is left, by what it cost
+
+| | What stands in the way | The measurement |
+|--:|---|---|
+| 1 | **Copying what nobody will read.** [Quiet pages](../several-nodes/quiet-pages.md) are the suspect, and have never gained on a large heap. Time them by themselves, and take them out if they lose | racon's load moved 193 GB. While one thread of minimap2 ran, the nodes held 17 GB, then 4, then 20. The writing stand-in's graph moved 233 GB |
+| 2 | **One thread frees a shuffle's memory,** at 5 GB a second with its copies | 115 s and 90 s of the run with 242 GB |
+| 3 | **Copying a graph of 9 GB** ends with its slowest machine | 130 s and 100 s of that run |
+| 4 | **Its long phase used 2.2 times the scaled native CPU time** | 486,000 CPU-seconds. A native run with a large graph would say how much is ours |
+| 5 | **A gathered phase of 1,024 threads** keeps under one core useful | The index of the stand-in that bins: 81 to 122 s, for 13 |
+| 6 | **Short phases after a long one stay spread** | `larkspur`'s last 31 s on 128 machines |
+| 7 | **One page that is fought over** holds up a share of all threads | The directory's rate |
