@@ -1,0 +1,11 @@
+# `many-nodes-take-the-programs-descriptors`
+
+**Found by** a test of many nodes and threads.
+
+**Showed.** Under `ulimit -Hn 1024` a program should have about 768 descriptors. This one opens 600, which works natively and on two nodes. On 48 nodes it gets EMFILE at 466, with a warning. The launcher holds three to five descriptors for each node, so on 150 nodes about 190 are left. By those figures none would be on 220 nodes, nor on 1,000 under the limit of 4,096 that some hosts have.
+
+**Cause.** `will_open` (crates/origin/src/files/open.rs:41) compares the launcher's lowest free descriptor with the limit. So its own lifelines, control connections and lanes count against the program's share, and the quarter that is "enough for the connections to the nodes" is kept back besides. Read, and the counts fit.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/many-nodes-take-the-programs-descriptors`.

@@ -1,0 +1,11 @@
+# `next-job-starts-before-the-memory-is-free`
+
+**Found by** a review, a run on machines or a lead.
+
+**Showed.** a job of 3 GB ends on a standing node, and the next is started at once. Its worker should wait until the last one's memory is back. It starts after 4 s, and the whole job runs while that is still being freed. A worker measures the free memory once, so it keeps the small budget for its epoch: after a job that held 217 GB of 256, about 60. One core frees 7.6 GB of small pages a second. The order is shown here, and the budget only read.
+
+**Cause.** crates/node/src/trustees.rs:83 waits a constant 4 s, and ignores the outcome. Confirmed by the control. So do crates/launcher/src/epoch/fleet.rs:16, with 3 s for nodes that end with the job, and crates/node/src/daemon.rs:157, in a recovery with no trustee.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/next-job-starts-before-the-memory-is-free`.

@@ -1,0 +1,11 @@
+# `realloc-of-a-large-block-holds-up-a-stop`
+
+**Found by** a test of large heaps.
+
+**Showed.** a team has filled one block of 1,400 MiB, which lies on eight nodes of 256 MiB with links of 25 MB/s. A checkpoint of it takes 2 s. One thread then enlarges it with `realloc`, which takes 0.02 s natively. Here that takes over 100 s, and nothing can interrupt it. A SIGTERM just after it has begun is not acted on until it is over, and nothing is said. The wait is the whole block over ONE link, so it grows with the heap and not with a node's share: a block of 100 GB holds a stop, a drain and every checkpoint up for ten minutes at the 160 MB/s of the measured machines. Slurm kills the job meanwhile, and the work since the last checkpoint is lost. That may be the stop that never ended for minimap2, which grows its sequences so.
+
+**Cause.** `mremap` that cannot grow in place calls `move_touched` (crates/linux/src/memory/remap.rs:147). `copy_touched_pages` (crates/worker/src/faults/copy.rs:99) pulls each page to the caller's node and evicts it again, with `Patience::UntilDone`, and never looks whether its thread is wanted. A stop waits for it without limit (crates/launcher/src/epoch/rounds/take.rs:133). An ordinary checkpoint holds all OTHER threads for 4 s, then 8, 16 and so on, and is put off each time (:168). The stop's wait is confirmed by the control; the rest was read.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/realloc-of-a-large-block-holds-up-a-stop`.

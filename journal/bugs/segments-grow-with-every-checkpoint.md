@@ -1,0 +1,11 @@
+# `segments-grow-with-every-checkpoint`
+
+**Found by** a review, a run on machines or a lead.
+
+**Showed.** on eight nodes, each thread adds 256 KiB before each of 100 checkpoints. Each leaves one more file for each node and copy, and none is ever merged. With one checkpoint a minute that is 92,000 segments on 128 nodes in 12 hours, and 720,000 on 1,000. The growth is shown here, and its cost only read: every 10 s each store opens them all (crates/store/src/server.rs:240), and the launcher looks each up in every store (crates/protocol/src/commit/copies.rs:51, 77), once under the lock that `status` needs (crates/launcher/src/epoch/rounds/mod.rs:263). At a million, a `Sweep` passes the 16 MiB of crates/net/src/secure/frame.rs:40.
+
+**Cause.** crates/checkpoint/src/changes.rs:46 keeps any segment of which half lives, however small it is and however many there are. Confirmed by the control.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/segments-grow-with-every-checkpoint`.

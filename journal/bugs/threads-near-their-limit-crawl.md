@@ -1,0 +1,11 @@
+# `threads-near-their-limit-crawl`
+
+**Found by** a test of many nodes and threads.
+
+**Showed.** 9,000 threads on one node pass 60 barriers and end, with default options. That takes 53 s, for 4.6 natively on the same two cores. 5,000 take 11 s, for 2.8. So the cost of a thread nearly triples in the last part of the stated range. Their exit alone takes 10 s, for 1.1 with 5,000.
+
+**Cause.** Each stack is a region, and a node keeps rights to (65,530 - 2,048 - 6 x threads) / 2 regions (crates/sys/src/limits.rs:65). From about 7,900 threads that is fewer than the threads. `leave_room` (crates/paging/src/memory/cached_mappings.rs:141) then forgets every right, again and again, so each thread traps and calls mprotect whenever it wakes. Read; perf shows mprotect as the largest cost of guest threads in the midst of the barriers.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/threads-near-their-limit-crawl`.
