@@ -8,6 +8,7 @@ mod from_1;
 mod from_2;
 mod from_3;
 mod from_4;
+mod from_5;
 
 pub use self::from_1::UNKNOWN;
 use crate::schema::Name;
@@ -27,7 +28,7 @@ pub enum Step {
 }
 
 pub fn from(format: u32) -> &'static [Step] {
-    [from_1::STEPS, from_2::STEPS, from_3::STEPS, from_4::STEPS][format as usize - 1]
+    [from_1::STEPS, from_2::STEPS, from_3::STEPS, from_4::STEPS, from_5::STEPS][format as usize - 1]
 }
 
 pub fn apply(format: u32, file: Name, root: &mut Value) {

@@ -1,0 +1,14 @@
+//! From format 5 to format 6.
+
+use super::Step;
+
+pub const STEPS: &[Step] = &[
+    // The record.
+    // The stores, and a checkpoint's pages.
+    // Members and their places.
+    // Limits and budgets.
+    // What a repeated command is held to.
+    // The job's files.
+    // Streams.
+    // Processes and signals.
+];
