@@ -6,6 +6,6 @@
 
 **Cause.** crates/launcher/src/epoch/start/plan.rs:94 adds the trustees' `kept_bytes` to `available_memory_bytes`, as if they had lowered it. They lower MemAvailable, but `usable_bytes` in crates/sys/src/memory is the lesser of that and the cgroup's limit, which they do not. Read, and confirmed by the figures.
 
-**Open.** No fix has been tried yet.
+**Fix.** It is the same bug as [`recovery-raises-the-budget-above-the-cgroups-limit`](recovery-raises-the-budget-above-the-cgroups-limit.md): the limit is now applied after the sum.
 
 **Test.** `tests/bugs/cases/kept-pages-raise-a-budget-above-the-containers-limit`.

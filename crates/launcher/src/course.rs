@@ -9,6 +9,7 @@ use tessellate_report::{EventKind, counted};
 
 use crate::backoff::Backoff;
 use crate::board::Board;
+use crate::budgets::Budgets;
 use crate::clock::JobClock;
 use crate::control::Control;
 use crate::live::LiveEpoch;
@@ -25,6 +26,7 @@ pub struct Course {
     /// `None` if the job takes no checkpoints.
     pub host: Option<Host>,
     pub clock: JobClock,
+    pub budgets: Budgets,
     pub adoptee: Option<Adoptee>,
     /// Lasts until threads run again.
     pub backoff: Option<Backoff>,
@@ -57,6 +59,7 @@ impl Course {
             board,
             host,
             clock: JobClock::default(),
+            budgets: Budgets::default(),
             adoptee: None,
             backoff: None,
             steward: Steward::default(),

@@ -14,6 +14,7 @@
 //! - [`stats`] and [`watch`] keep what the nodes report, which they do to the [`live`] epoch.
 //! - The [`board`] outlasts the epochs. The [`monitor`] shows it, and [`inspect`] the program. [`signals`] and [`control`] put orders on it. So does a [`handover`], or a program that is [`stuck`]. [`outage`] limits the wait for the record.
 //! - The [`steward`] changes the members as nodes come and go. A job that lacks too many waits, with [`backoff`].
+//! - Each node's share of memory comes from the [`budgets`].
 //! - The job's [`course`] passes through one [`epoch`] after another, and may be kept for a [`retry`]. The [`driver`] runs those.
 //! - [`outlets`] is what any launcher does once it has the record. First it asks whether it may [`discard`] whatever [`earlier`] jobs have left.
 //! - [`remove`] discards a job, [`resume`] takes one over, and [`run`] starts one, unless it is found among its [`namesakes`].
@@ -21,6 +22,7 @@
 mod adoptee;
 mod backoff;
 mod board;
+mod budgets;
 mod client;
 mod clock;
 mod commit;

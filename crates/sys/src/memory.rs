@@ -21,11 +21,6 @@ pub fn cgroup_bytes() -> Option<u64> {
     crate::limits::cgroup("memory", "memory.limit_in_bytes")
 }
 
-/// The lesser of those two.
-pub fn usable_bytes() -> Option<u64> {
-    Some(available_bytes()?.min(cgroup_bytes().unwrap_or(u64::MAX)))
-}
-
 /// Each of glibc's arenas stays as large as it ever was, and by default there are eight for each core.
 pub fn limit_arenas(count: usize) {
     #[cfg(target_env = "gnu")]

@@ -97,9 +97,7 @@ pub struct NodeReport {
     pub worker_pid: u32,
     /// The cores that the worker may run on.
     pub cores: u32,
-    pub available_memory_bytes: u64,
-    /// What the last worker here has left. It is not among the available bytes, but soon will be.
-    pub kept_bytes: u64,
+    pub memory: NodeMemory,
     /// How many guest threads the host's limits leave room for.
     pub most_threads: u32,
     /// How many one worker has room for. Nodes on one host share only the former.
@@ -113,6 +111,22 @@ pub struct NodeReport {
     pub may_lose_stores: bool,
     pub cpu_model: CpuModel,
     pub boot: Option<[u8; 16]>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NodeMemory {
+    /// On the whole machine.
+    pub free_bytes: u64,
+    /// What the last worker here has left. It is not among the free bytes, but soon will be.
+    pub kept_bytes: u64,
+    /// Its cgroup's.
+    pub limit_bytes: Option<u64>,
+}
+
+impl NodeMemory {
+    pub fn usable_bytes(self) -> u64 {
+        (self.free_bytes + self.kept_bytes).min(self.limit_bytes.unwrap_or(u64::MAX))
+    }
 }
 
 /// One node's part in a job.

@@ -63,6 +63,7 @@ pub fn start(
     let (coordinator, cluster, pid) =
         (opened.coordinator, plan.cluster.clone(), job.origin().pid());
     job.origin().note_store_disks(&coordinator.disks);
+    course.budgets.note(coordinator.members.iter().map(|it| &*it.address), &plan.capacities);
     course.board.begin_epoch(job.mesh.now(), &plan.capacities);
     course.begin_running(job)?;
     end_stage("recording");
@@ -112,7 +113,7 @@ fn restore(
     end_stage("starting_workers");
 
     let saved = manifest.as_mut().map(|manifest| mem::take(&mut manifest.nodes));
-    let kept_bytes = Vec::from_iter(reports.iter().map(|it| it.kept_bytes));
+    let kept_bytes = Vec::from_iter(reports.iter().map(|it| it.memory.kept_bytes));
     let loading =
         |saved| begin_loading(job, saved, (&coordinator.members, &kept_bytes), &plan, catalog);
     let (hands, uses_kept) = saved.map(loading).unzip();

@@ -20,7 +20,7 @@ use crate::{Nodes, Recipe, tell_user};
 
 /// Waits to hear what each node offers. Also returns that.
 pub fn gather(
-    Course { recipe, pool, .. }: &Course,
+    Course { recipe, pool, budgets, .. }: &Course,
     job: &LiveEpoch,
     supervisor: &mut Supervisor,
     coordinator: &Coordinator,
@@ -31,10 +31,18 @@ pub fn gather(
         _ => None,
     })?;
     let addresses: Vec<_> = coordinator.members.iter().map(|it| it.address.clone()).collect();
-    let grants = Vec::from_iter(coordinator.members.iter().map(|it| pool.granted_bytes(&it.name)));
     fitness::check(recipe, &addresses, &reports, former.map(|it| &it.cpu_model))?;
-    let plan =
-        make(recipe, &addresses, &grants, &reports, job.mesh.now(), former, job.is_traced())?;
+    let granted_to_all = match &recipe.nodes {
+        Nodes::Hired(venue) => venue.memory_bytes,
+        _ => None,
+    };
+    let memories = Vec::from_iter(reports.iter().map(|it| it.memory));
+    let budgets = Vec::from_iter(coordinator.members.iter().enumerate().map(|(place, member)| {
+        let allowed = pool.granted_bytes(&member.name).or(granted_to_all).map(guest_share);
+        let given = recipe.memory_per_node.or(allowed).map(|it| it / PAGE_SIZE * PAGE_SIZE);
+        given.unwrap_or_else(|| budgets.of(place, &addresses, &memories))
+    }));
+    let plan = make(recipe, &budgets, &reports, job.mesh.now(), former, job.is_traced())?;
     if former.is_none() {
         warn_of_overreach(recipe, &addresses, &reports);
         if let Some((_, address)) = reports.iter().zip(&addresses).find(|it| !it.0.can_reserve) {
@@ -72,31 +80,13 @@ pub fn room_for_others(plan: &Plan) -> u64 {
 /// It is node 0's: see [`Plan::for_node`].
 fn make(
     recipe: &Recipe,
-    addresses: &[String],
-    grants: &[Option<u64>],
+    budgets: &[u64],
     reports: &[NodeReport],
     now: JobTime,
     former: Option<&Cluster>,
     is_traced: bool,
 ) -> Result<Plan> {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed()?;
-    let allowed = match &recipe.nodes {
-        Nodes::Hired(venue) => venue.memory_bytes.map(guest_share),
-        _ => None,
-    };
-    let kept_beside = |address: &str| -> u64 {
-        let neighbours = addresses.iter().zip(reports).filter(|it| host(it.0) == host(address));
-        neighbours.map(|(_, report)| report.kept_bytes).sum()
-    };
-    let budgets: Vec<u64> = (addresses.iter().zip(reports).zip(grants))
-        .map(|((address, report), grant)| {
-            let fair = || {
-                fair_share(report.available_memory_bytes + kept_beside(address), address, addresses)
-            };
-            let allowed = grant.map(guest_share).or(allowed);
-            recipe.memory_per_node.or(allowed).unwrap_or_else(fair) / PAGE_SIZE * PAGE_SIZE
-        })
-        .collect();
     let models: Vec<_> = reports.iter().map(|report| report.cpu_model.clone()).collect();
     let cpu_model = match former {
         None => cpu::common(&models),
@@ -136,7 +126,7 @@ fn make(
     };
 
     let capacity = |(report, &memory_bytes)| Capacity { cores: cpus(report), memory_bytes };
-    let capacities: Vec<_> = reports.iter().zip(&budgets).map(capacity).collect();
+    let capacities: Vec<_> = reports.iter().zip(budgets).map(capacity).collect();
 
     let mut shortcuts = recipe.shortcuts;
     if reports.len() == 1 || !can_reserve || !reports.iter().all(|it| it.can_split_pages) {
@@ -160,7 +150,7 @@ fn make(
 
 /// Such a node would be killed by its kernel before it began to evict.
 fn warn_of_overreach(recipe: &Recipe, addresses: &[String], reports: &[NodeReport]) {
-    let free = reports.iter().map(|report| report.available_memory_bytes);
+    let free = reports.iter().map(|report| report.memory.usable_bytes());
     if let Some((free, address)) = free.zip(addresses).min()
         && recipe.memory_per_node.is_some_and(|budget| budget > free)
     {
@@ -178,16 +168,6 @@ fn most_threads(limits: impl ExactSizeIterator<Item = (u32, u32)>, placement: Pl
     limits.map(|(host, worker)| host.min(worker.saturating_mul(workers))).fold(u32::MAX, u32::min)
 }
 
-/// Nodes with the same host name all report the same free memory.
-fn fair_share(available_bytes: u64, address: &str, everyone: &[String]) -> u64 {
-    let neighbours = everyone.iter().filter(|other| host(other) == host(address)).count();
-    guest_share(available_bytes) / neighbours as u64
-}
-
-fn host(address: &str) -> Option<&str> {
-    address.rsplit_once(':').map(|(host, _port)| host)
-}
-
 #[cfg(test)]
 mod tests {
     use tessellate_wire::Placement::{Auto, Spread};
@@ -199,18 +179,5 @@ mod tests {
         };
         assert_eq!([1, 3, 4, 128].map(|it| most(it, Spread)), [9_000, 9_000, 18_000, 30_000]);
         assert_eq!(most(128, Auto), 9_000);
-    }
-
-    #[test]
-    fn nodes_on_one_host_share_its_memory() {
-        let everyone = ["a:1", "a:2", "b:1"].map(String::from);
-        assert_eq!(super::fair_share(2000 << 30, "a:2", &everyone), 850 << 30);
-        assert_eq!(super::fair_share(2000 << 30, "b:1", &everyone), 1700 << 30);
-    }
-
-    #[test]
-    fn a_small_node_leaves_more_to_the_runtime_but_no_more_than_half() {
-        let alone = |mebibytes: u64| super::fair_share(mebibytes << 20, "a:1", &["a:1".into()]);
-        assert_eq!([alone(2048), alone(400)], [1536 << 20, 200 << 20]);
     }
 }
