@@ -184,13 +184,15 @@ impl Director {
     /// The directory is with the threads while they are gathered, if their pages fit too.
     fn place_directory(&self, all: &Sample) {
         let plan = &self.link.plan;
-        // Taking it needs a connection to every node.
-        let is_few = plan.nodes <= self.link.mesh.limits().connections;
-        if is_few && all.movable > 0 {
+        if all.movable > 0 {
             // What a spread phase has left on other nodes need not come back, if nobody misses it.
             let fits = all.owned_bytes <= plan.memory_budget_bytes
                 || matches!(&self.policy, Policy::Measured(it) if it.copes());
-            self.directory.keep_here((self.width == 1 || self.scouts.is_some()) && fits);
+            let belongs_here = (self.width == 1 || self.scouts.is_some()) && fits;
+            // Taking it back needs a connection to every node at once.
+            if !belongs_here || plan.nodes <= self.link.mesh.limits().connections {
+                self.directory.keep_here(belongs_here);
+            }
         }
     }
 }
