@@ -110,12 +110,23 @@ pub struct Venue {
     pub is_job_dir_replicated: bool,
     /// Those that the job has left, whose own disks may still hold something of it.
     pub former_hosts: Vec<Host>,
+    /// The names of all that the job has had, in the order that the user or the scheduler gave them.
+    pub listed: Vec<String>,
 }
 
 impl Venue {
     fn new(access: Access, hosts: Vec<Host>, memory_bytes: Option<u64>) -> Venue {
-        let (spares, store, is_job_dir_replicated, former_hosts) = Default::default();
-        Venue { access, hosts, spares, memory_bytes, store, is_job_dir_replicated, former_hosts }
+        let (spares, store, is_job_dir_replicated, former_hosts, listed) = Default::default();
+        Venue {
+            access,
+            hosts,
+            spares,
+            memory_bytes,
+            store,
+            is_job_dir_replicated,
+            former_hosts,
+            listed,
+        }
     }
 
     /// This machine alone. Its disk can have the second copy of what is in a directory on another.
@@ -132,6 +143,7 @@ impl Venue {
     /// Makes spares of the last `count` hosts, and of those that are `named`.
     pub fn set_aside(&mut self, count: usize, named: &[String]) -> Result<()> {
         let mut spares = Vec::new();
+        self.listed = self.hosts.iter().map(|host| host.name.clone()).collect();
         for name in std::collections::BTreeSet::from_iter(named) {
             spares.push(match self.hosts.iter().position(|host| host.name == *name) {
                 Some(place) => self.hosts.remove(place),

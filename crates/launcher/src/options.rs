@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::net::Ipv6Addr;
 use std::num::{NonZeroU16, NonZeroUsize};
@@ -138,7 +139,8 @@ pub enum Nodes {
     /// Started on this host for this job.
     Local { count: NonZeroU16, cores_each: Option<NonZeroUsize>, slow_link: Option<SlowLink> },
     /// Running already, each at `HOST:PORT`. A spare is used when one of the others is lost.
-    Hosts { addresses: Vec<String>, spares: Vec<String> },
+    /// `listed` has all that the job has had, in the order that the user gave them.
+    Hosts { addresses: Vec<String>, spares: Vec<String>, listed: Vec<String> },
     /// Started on other machines for this job.
     Hired(Venue),
 }
@@ -153,8 +155,34 @@ impl Nodes {
         }
     }
 
+    /// Standing nodes, with no spares.
+    pub fn standing(addresses: Vec<String>) -> Nodes {
+        Nodes::Hosts { addresses, spares: Vec::new(), listed: Vec::new() }
+    }
+
+    /// Each machine keeps its place here, whether it is a member, a spare, away or drained. Those that
+    /// are close in it may fail together.
+    pub(crate) fn listing(&self) -> Vec<String> {
+        let (listed, present): (_, Vec<_>) = match self {
+            Nodes::Local { .. } => return Vec::new(),
+            Nodes::Hosts { addresses, spares, listed } => {
+                (listed, addresses.iter().chain(spares).collect())
+            }
+            Nodes::Hired(venue) => (&venue.listed, venue.hosts.iter().map(|it| &it.name).collect()),
+        };
+        let known = BTreeSet::from_iter(listed);
+        listed.iter().chain(present.into_iter().filter(|it| !known.contains(it))).cloned().collect()
+    }
+
+    pub(crate) fn set_listing(&mut self, listing: Vec<String>) {
+        if let Nodes::Hosts { listed, .. } | Nodes::Hired(Venue { listed, .. }) = self {
+            *listed = listing;
+        }
+    }
+
     /// A checkpoint on the hosts' own disks is found only by looking there again.
     pub(crate) fn with_store_of(mut self, former: &Nodes) -> Nodes {
+        self.set_listing(weave(self.listing(), former.listing()));
         if let (Nodes::Hired(venue), Nodes::Hired(former)) = (&mut self, former) {
             venue.store = venue.store.take().or(former.store.clone());
             venue.is_job_dir_replicated |= former.is_job_dir_replicated;
@@ -164,6 +192,18 @@ impl Nodes {
         }
         self
     }
+}
+
+/// Puts each name that only the `former` list has after the one that it followed there.
+fn weave(mut list: Vec<String>, former: Vec<String>) -> Vec<String> {
+    let mut next = 0;
+    for name in former {
+        next = 1 + list.iter().position(|it| *it == name).unwrap_or_else(|| {
+            list.insert(next, name);
+            next
+        });
+    }
+    list
 }
 
 /// `HOST[:PORT]`, with the port filled in.
@@ -263,4 +303,12 @@ impl Site {
             credentials,
         }
     }
+}
+
+#[test]
+fn a_machine_that_a_resume_leaves_out_keeps_its_place_in_the_list() {
+    let nodes = |names: &str| Nodes::standing(names.chars().map(String::from).collect());
+    let listing = |now, former| nodes(now).with_store_of(&nodes(former)).listing().concat();
+    assert_eq!(listing("bdx", "abcde"), "abcdex");
+    assert_eq!(listing("cba", "abc"), "cba");
 }

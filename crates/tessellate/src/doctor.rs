@@ -46,7 +46,7 @@ pub fn run(arguments: DoctorArguments) -> Result<u8> {
         mixes_cpus: is_set("TESSELLATE_MIX_CPUS"),
         ..Needs::default()
     };
-    let named = key.as_ref().map(|_| Nodes::Hosts { addresses: hosts.clone(), spares: Vec::new() });
+    let named = key.as_ref().map(|_| Nodes::standing(hosts.clone()));
     let chart = match (launching.nodes(named)?, key) {
         (Some(Nodes::Hired(venue)), _) => {
             (needs.granted_bytes, needs.shares_disk) = (venue.memory_bytes, venue.store.is_none());

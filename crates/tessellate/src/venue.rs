@@ -65,7 +65,7 @@ impl Launching {
     }
 
     fn with_standing_spares(&self, mut nodes: Option<Nodes>) -> Result<Option<Nodes>> {
-        let Some(Nodes::Hosts { addresses, spares }) = &mut nodes else {
+        let Some(Nodes::Hosts { addresses, spares, .. }) = &mut nodes else {
             let has_none = self.spare.is_empty() && self.spares.is_none();
             ensure!(has_none, "spares are only for --hosts, --hostfile and batch jobs");
             return Ok(nodes);

@@ -6,6 +6,8 @@ pub const STEPS: &[Step] = &[
     // The record.
     // The stores, and a checkpoint's pages.
     // Members and their places.
+    Step::Zeroes("Nodes::Hosts", &["listed"]),
+    Step::Zeroes("Venue", &["listed"]),
     // Limits and budgets.
     // What a repeated command is held to.
     // The job's files.

@@ -1,26 +1,29 @@
 //! Which stores are unlikely to fail together.
 //!
-//! The stores stand in a ring, in the order of their list but with each failure domain's side by side. A
+//! The stores stand in a ring, in the order of the user's list but with each failure domain's side by side. A
 //! store's partner is the one opposite. That is in another domain, unless one has more than half of them,
 //! and no job outlasts the loss of such a one. Partners choose each other, so few pairs hold both copies of anything.
 
 use std::collections::BTreeMap;
 
 pub struct Ring {
-    /// For each store in the list.
+    /// For each store, as they were given.
     positions: Vec<usize>,
 }
 
 impl Ring {
-    pub fn new<'a>(domains: impl Iterator<Item = Option<&'a str>>) -> Ring {
+    /// Each store comes with its place in the user's list, and its domain.
+    pub fn new<'a>(stores: impl Iterator<Item = (usize, Option<&'a str>)>) -> Ring {
+        let mut listed = Vec::from_iter(stores.enumerate());
+        listed.sort_by_key(|(_, (rank, _))| *rank);
         let mut firsts = BTreeMap::new();
-        let key = |(store, domain): (usize, Option<&'a str>)| {
-            (domain.map_or(store, |it| *firsts.entry(it).or_insert(store)), store)
+        let key = |(place, (store, (_, domain))): (usize, (usize, (usize, Option<&'a str>)))| {
+            (domain.map_or(place, |it| *firsts.entry(it).or_insert(place)), place, store)
         };
-        let mut order = Vec::from_iter(domains.enumerate().map(key));
+        let mut order = Vec::from_iter(listed.into_iter().enumerate().map(key));
         order.sort_unstable();
         let mut positions = vec![0; order.len()];
-        (0..).zip(order).for_each(|(position, (_, store))| positions[store] = position);
+        (0..).zip(order).for_each(|(position, (.., store))| positions[store] = position);
         Ring { positions }
     }
 
@@ -45,7 +48,7 @@ mod tests {
     use super::*;
 
     fn partners(domains: &[Option<&str>]) -> Vec<usize> {
-        let (ring, all) = (Ring::new(domains.iter().copied()), 0..domains.len());
+        let (ring, all) = (Ring::new(domains.iter().copied().enumerate()), 0..domains.len());
         let others = |store| all.clone().filter(move |&it| it != store);
         all.clone().map(|store| ring.partner(store, others(store)).unwrap()).collect()
     }
@@ -58,6 +61,14 @@ mod tests {
             assert_eq!(BTreeSet::from_iter(&partners).len(), count);
             assert!(count % 2 == 1 || (0..count).all(|it| partners[partners[it]] == it));
         }
+    }
+
+    #[test]
+    fn partners_go_by_the_users_list_and_not_by_the_order_of_the_members() {
+        let ranks = [0, 1, 3, 4, 5, 2];
+        let ring = Ring::new(ranks.into_iter().map(|it| (it, None)));
+        let partner = |store| ring.partner(store, (0..6).filter(|&it| it != store)).unwrap();
+        assert!((0..6).all(|store| ranks[store].abs_diff(ranks[partner(store)]) == 3));
     }
 
     #[test]

@@ -158,7 +158,7 @@ pub fn roll_call(
         match answer {
             Ok((address, inventory)) if identities.insert(inventory.identity.clone()) => {
                 let member =
-                    Member { name: name.clone(), address, store: inventory.identity.clone() };
+                    Member { address, store: inventory.identity.clone(), ..pool.locate(&name) };
                 present.insert(name, (member, inventory));
             }
             Err(error) if is_silence(&error) => drop(pool.silent.insert(name)),

@@ -135,6 +135,10 @@ impl Pool {
         self.candidates.retain(|candidate| candidate != name);
         let place = members.min(self.candidates.len());
         self.candidates.insert(place, name.clone());
+        let label = self.label(name);
+        if !self.is_local() && !self.listing.contains(&label) {
+            self.listing.push(label);
+        }
         self.wanted = self.wanted.max(place + 1);
         self.conduct.remove(name);
         self.posts[name].disregard_warning();

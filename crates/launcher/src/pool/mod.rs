@@ -43,6 +43,8 @@ pub struct Member {
     pub address: String,
     /// The identity of its store, which is what quorums count. A host's is known once it has answered.
     pub store: String,
+    /// Its machine's place in the user's list. `None` if its store is not on that machine.
+    pub rank: Option<usize>,
 }
 
 pub struct Pool {
@@ -50,6 +52,8 @@ pub struct Pool {
     /// The file that they came from.
     pub key: Option<OsString>,
     nodes: Nodes,
+    /// See [`Nodes::listing`].
+    listing: Vec<String>,
     locals: Locals,
     hired: Option<Hired>,
     /// In order of preference. The first `wanted` that can be used are the members.
@@ -120,7 +124,7 @@ impl Pool {
             Nodes::Local { count, cores_each, .. } => {
                 (locals.start_first(count.get(), *cores_each)?, count.get().into())
             }
-            Nodes::Hosts { addresses, spares } => {
+            Nodes::Hosts { addresses, spares, .. } => {
                 let all = [&addresses[..], spares].concat();
                 if needs_stores
                     && !site.may_lack_hosts
@@ -151,6 +155,7 @@ impl Pool {
             has_passed_over: false,
             credentials,
             key: key.cloned(),
+            listing: nodes.listing(),
             nodes,
             locals,
             hired,
@@ -233,7 +238,9 @@ impl Pool {
         let address =
             self.locals.addresses.get(name).cloned().or_else(|| self.hired.as_ref()?.address(name));
         let address = address.unwrap_or(name.clone());
-        Member { name: name.clone(), address, store: name.clone() }
+        let label = (!is_local(name)).then(|| self.label(name));
+        let rank = label.and_then(|label| self.listing.iter().position(|it| *it == label));
+        Member { name: name.clone(), address, store: name.clone(), rank }
     }
 
     /// As the user knows it.
@@ -304,11 +311,12 @@ impl Pool {
     /// What a later launcher should use, unless it is told otherwise.
     pub fn nodes(&self) -> Nodes {
         let mut nodes = self.nodes.clone();
+        nodes.set_listing(self.listing.clone());
         match &mut nodes {
             Nodes::Local { count, .. } => {
                 *count = NonZeroU16::new(self.wanted as u16).expect("the last is never drained");
             }
-            Nodes::Hosts { addresses, spares } => {
+            Nodes::Hosts { addresses, spares, .. } => {
                 *addresses = self.candidates.clone();
                 *spares = addresses.split_off(self.wanted);
             }

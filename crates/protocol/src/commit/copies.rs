@@ -15,9 +15,16 @@ pub struct Shelf {
     pub segments: BTreeMap<Segment, u64>,
     /// The rest only guide the choice among machines. This is the same for stores that may fail together.
     pub domain: usize,
-    /// On a ring of the members, where neighbours may fail together too.
-    pub position: usize,
+    /// Among the members, in the user's order, if that is all that tells of its domain. Any run of up
+    /// to half of them may fail together.
+    pub position: Option<usize>,
     pub room_bytes: u64,
+}
+
+impl Shelf {
+    fn is_near(&self, other: &Shelf, members: usize) -> bool {
+        self.position.zip(other.position).is_some_and(|(a, b)| a.abs_diff(b) < members / 2)
+    }
 }
 
 pub type Shelves<Store> = BTreeMap<Store, Shelf>;
@@ -58,9 +65,8 @@ pub(super) fn errands<Store: Ord + Clone>(
             let elsewhere =
                 load.iter_mut().filter(|(to, _)| !covered.contains(&shelves[to].machine));
             let drawbacks = |(to, load): &(&&Store, &mut (u64, usize))| {
-                let (shelf, ring) = (&shelves[to], members.len());
-                let apart = shelf.position.abs_diff(other.position);
-                let is_near = 3 * apart.min(ring.saturating_sub(apart)) < ring;
+                let shelf = &shelves[to];
+                let is_near = shelf.is_near(other, members.len());
                 (shelf.room_bytes < load.0 + bytes, shelf.domain == other.domain, is_near, **load)
             };
             let (&to, load) = elsewhere.min_by_key(drawbacks).expect("a machine is left");
@@ -72,25 +78,33 @@ pub(super) fn errands<Store: Ord + Clone>(
     Ok(errands)
 }
 
-/// A third copy of each segment that is all in one domain, if the job could outlast that domain. So
-/// it is when the segment was written while other domains had fewer members.
+/// A third copy of each segment that is all in one domain, or in one run of the members, if the job
+/// could outlast those. So it is when the segment was written while other members were away.
 pub(super) fn dispersals<Store: Ord + Clone>(
     needs: &BTreeSet<Segment>,
     members: &Roll<Store>,
     shelves: &Shelves<Store>,
 ) -> Vec<Errand<Store>> {
     let inside = || shelves.iter().filter(|(store, _)| members.contains(store));
-    let mut rooms = BTreeMap::from_iter(inside().map(|(store, it)| (store, it.room_bytes)));
+    // A run is only a guess at a domain, and is not worth the room that the next checkpoint needs.
+    let room = |it: &Shelf| match it.position {
+        Some(_) => it.room_bytes.saturating_sub(it.segments.values().sum()) / 2,
+        None => it.room_bytes,
+    };
+    let mut rooms = BTreeMap::from_iter(inside().map(|(store, it)| (store, room(it))));
     let disperse = |&segment: &Segment| {
-        let mut holders = inside().filter(|(_, it)| it.segments.contains_key(&segment));
-        let (from, first) = holders.next()?;
-        let is_beside = |(_, it): (_, &Shelf)| it.domain == first.domain;
-        if !holders.all(is_beside)
-            || 2 * inside().filter(|&it| is_beside(it)).count() > members.len()
-        {
+        let holders = Vec::from_iter(inside().filter(|(_, it)| it.segments.contains_key(&segment)));
+        let &(from, first) = holders.first()?;
+        let is_beside = |it: &Shelf| it.domain == first.domain;
+        let is_near = |it: &Shelf| holders.iter().all(|other| it.is_near(other.1, members.len()));
+        let is_in_a_run = holders.iter().all(|it| is_near(it.1));
+        let is_in_a_domain = holders.iter().all(|it| is_beside(it.1))
+            && 2 * inside().filter(|it| is_beside(it.1)).count() <= members.len();
+        if !is_in_a_run && !is_in_a_domain {
             return None;
         }
-        let elsewhere = rooms.iter_mut().filter(|(to, _)| shelves[to].domain != first.domain);
+        let is_elsewhere = |it: &Shelf| !is_beside(it) && !is_near(it);
+        let elsewhere = rooms.iter_mut().filter(|(to, _)| is_elsewhere(&shelves[to]));
         let (&to, room) = elsewhere.max_by_key(|(_, room)| **room)?;
         *room = room.checked_sub(first.segments[&segment])?;
         Some(Errand { segment, from: from.clone(), to: to.clone() })
@@ -144,15 +158,15 @@ mod tests {
         let shelf = |it| Shelf {
             machine: it,
             domain: it,
-            position: it,
+            position: Some(it),
             room_bytes: 99,
             ..Shelf::default()
         };
         let mut shelves = Vec::from_iter((0..12).map(shelf));
         shelves[0].segments = needs.iter().map(|&it| (it, 10)).collect();
-        (shelves[4].room_bytes, shelves[6].domain) = (9, 0);
+        (shelves[7].room_bytes, shelves[6].domain) = (9, 0);
         let errands = errands(&needs, &members, &shelves.into_iter().enumerate().collect());
-        assert_eq!(Vec::from_iter(errands.unwrap().iter().map(|it| it.to)), [5, 7, 8]);
+        assert_eq!(Vec::from_iter(errands.unwrap().iter().map(|it| it.to)), [8, 9, 10]);
     }
 
     #[test]
@@ -171,6 +185,29 @@ mod tests {
         };
         assert_eq!(targets(&[0, 0, 1, 1]), [3]);
         assert!(targets(&[0, 1, 0, 1]).is_empty() && targets(&[0, 0, 1]).is_empty());
+    }
+
+    #[test]
+    fn no_run_of_half_the_members_is_left_with_every_copy() {
+        for (count, a, b) in (2..12).flat_map(|n| (0..n * n).map(move |it| (n, it / n, it % n))) {
+            let shelf = |it| Shelf {
+                machine: it,
+                domain: it,
+                position: Some(it),
+                room_bytes: 99,
+                segments: [a, b].contains(&it).then_some((PART, 10)).into_iter().collect(),
+            };
+            let (needs, members) = ([PART].into(), (0..count).collect());
+            let shelves = (0..count).map(|it| (it, shelf(it))).collect();
+            let made = match a == b {
+                true => errands(&needs, &members, &shelves).unwrap(),
+                false => dispersals(&needs, &members, &shelves),
+            };
+            let holders = BTreeSet::from_iter(made.iter().map(|it| it.to).chain([a, b]));
+            let run = holders.last().unwrap() - holders.first().unwrap() + 1;
+            assert!(2 * run > count, "{holders:?} of {count}");
+            assert_eq!(made.is_empty(), 2 * (a.abs_diff(b) + 1) > count, "{a}, {b} of {count}");
+        }
     }
 
     #[test]

@@ -26,7 +26,7 @@ impl Coordinator {
         self.keeper.update(|it| it.stores.extend(mirror.into_iter().chain([name.clone()])))?;
         self.client.fence(&address)?;
         self.berths.insert(inventory.identity.clone(), Berth::of(&inventory));
-        let store = Member { name: name.clone(), address, store: inventory.identity };
+        let store = Member { name: name.clone(), address, store: inventory.identity, rank: None };
         let needs_its_disk = self.mirrors.is_none() || self.lacks_mirrors();
         // A dismissal may arrive late, and one store must not count twice under two names.
         if needs_its_disk
@@ -43,7 +43,7 @@ impl Coordinator {
             daemon.mirror.clone().filter(|_| needs_its_disk && !daemon.has_job_dir)
         {
             let (name, client) = (mirror_of(label), self.client.clone());
-            let mirror = Member { store: name.clone(), name, address };
+            let mirror = Member { store: name.clone(), name, address, rank: None };
             self.use_mirrors(vec![(0, mirror)], |it| {
                 client.fence(&it.address).and_then(|_| client.list(&it.address)).ok()
             });

@@ -196,10 +196,10 @@ impl Coordinator {
         let shelf = |(name, inventory): (Identity, Inventory)| {
             let (next, room_bytes) = (machines.len(), self.room_at(&name).unwrap_or(0));
             let machine = *machines.entry(inventory.machine).or_insert(next);
+            let place = self.in_use().position(|it| it.store == name && it.rank.is_some());
+            let position = place.filter(|_| inventory.domain.is_none()).map(|it| ring.position(it));
             let domain =
                 inventory.domain.map_or(machine, |it| *domains.entry(it).or_insert(machine));
-            let place = self.in_use().position(|member| member.store == name);
-            let position = place.map_or(0, |place| ring.position(place));
             let mut segments = inventory.segments;
             segments.retain(|segment, _| !inventory.damaged.contains(segment));
             (name, Shelf { machine, segments, domain, position, room_bytes })

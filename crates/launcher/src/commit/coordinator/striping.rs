@@ -100,7 +100,8 @@ impl Coordinator {
 
     /// Of the same members.
     pub fn ring(&self) -> Ring {
-        Ring::new(self.in_use().map(|it| self.berths.get(&it.store)?.domain.as_deref()))
+        let domain = |it: &Member| self.berths.get(&it.store)?.domain.as_deref();
+        Ring::new(self.in_use().map(|it| (it.rank.unwrap_or(usize::MAX), domain(it))))
     }
 
     /// The store for this member's second copy, after the place of the member that serves it.
