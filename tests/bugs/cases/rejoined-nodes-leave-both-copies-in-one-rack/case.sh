@@ -20,5 +20,5 @@ is_settled() { grep -q 'going on from .* on 3 nodes' "$dir/again" || gone $job; 
 within 60 is_settled; touch "$dir/go"
 ends 30 $job || unsure "the job has not ended"
 grep -q 'both copies\|no copy' "$dir/again" && [ $status != 0 ] && bug "one rack had both copies: $(grep -v '^round' "$dir/again" | tail -n 1 | sed 's/.*cannot recover: //')"
-[ $status = 0 ] && grep -qx done "$dir/out" || unsure "status $status: $(tail -n 1 "$dir/again")"
+[ $status = 0 ] && grep -qx 'done' "$dir/out" || unsure "status $status: $(tail -n 1 "$dir/again")"
 holds "the job outlasted the rack"
