@@ -1,6 +1,7 @@
 //! What outlasts an epoch, and is shared with the control socket and the signal thread.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::{Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -14,7 +15,7 @@ use tessellate_types::{Epoch, Tid};
 
 use crate::live::LiveEpoch;
 use crate::options::Name;
-use crate::order::{Answer, Operation, Order};
+use crate::order::{Answer, Exchange, Operation, Order};
 use crate::pool::Post;
 use crate::record::Keeper;
 use crate::signal_log::SignalLog;
@@ -34,6 +35,8 @@ pub struct Board {
     orders: Mutex<VecDeque<Arc<Order>>>,
     /// It joins them when the next checkpoint is due.
     deferred: Mutex<Option<Arc<Order>>>,
+    /// The last attempt at a checkpoint failed for lack of sound disks with room.
+    pub lacks_disks: AtomicBool,
     pub applicants: Mutex<Vec<Applicant>>,
     pub experience: Mutex<Experience>,
     pub signals: Mutex<SignalLog>,
@@ -81,6 +84,7 @@ impl Board {
             tally,
             orders,
             deferred: Mutex::default(),
+            lacks_disks: AtomicBool::new(false),
             applicants: Mutex::default(),
             experience: Mutex::new(Experience::since(Instant::now())),
             signals,
@@ -125,8 +129,8 @@ impl Board {
     }
 
     /// An order of the steward's, for when the next checkpoint is due.
-    pub fn defer(&self, operation: Operation) -> Receiver<Answer> {
-        let (order, answer) = Order::new(operation, false);
+    pub fn defer(&self, operation: Operation, exchange: Exchange) -> Receiver<Answer> {
+        let (order, answer) = Order::with(operation, false, exchange);
         *self.deferred.lock() = Some(order);
         answer
     }

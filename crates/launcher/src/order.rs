@@ -27,6 +27,8 @@ pub struct Exchange {
     pub leaving: Vec<Name>,
     /// So many take their places.
     pub spares: usize,
+    /// These come back with the one that joins.
+    pub returning: Vec<Joiner>,
 }
 
 #[derive(Clone)]

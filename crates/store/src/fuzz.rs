@@ -69,6 +69,7 @@ fn confine(request: &mut Request) -> Option<Epoch> {
         Request::List(job) | Request::Trial(job) => (job, None),
         Request::Fence(job, epoch)
         | Request::Witness(job, epoch, _)
+        | Request::Discard(job, epoch, _)
         | Request::Forget(job, epoch) => (job, Some(*epoch)),
         Request::Mark(job, mark) => (job, Some(mark.epoch)),
         Request::Collect(job, sweep) => (job, Some(sweep.epoch)),

@@ -32,6 +32,8 @@ pub enum Request {
     Mark(JobId, Mark),
     Witness(JobId, Epoch, u64),
     Collect(JobId, Sweep),
+    /// Deletes these segments. It fences too.
+    Discard(JobId, Epoch, BTreeSet<Segment>),
     Forget(JobId, Epoch),
     /// Answered with the bytes, at most [`MOST_READ_BYTES`] of them.
     Read {

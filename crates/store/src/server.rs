@@ -161,6 +161,7 @@ impl Store {
             Request::Mark(job, mark) => session.send(&shelf(job).mark(mark, &self.identity)),
             Request::Witness(job, by, revision) => session.send(&shelf(job).witness(by, revision)),
             Request::Collect(job, sweep) => session.send(&shelf(job).collect(&sweep)),
+            Request::Discard(job, by, these) => session.send(&shelf(job).discard(by, &these)),
             Request::Forget(job, epoch) => session.send(&shelf(job).forget(epoch)),
             Request::Relay(relay) => session.send(&Answer::Ok(self.relay(&relay))),
             Request::Pulse => session.send(&Answer::Ok(self.meter.read())),

@@ -27,8 +27,9 @@ impl Site<'_> {
     /// Divides each node's `bytes` into shares. The first is at its usual pair, unless that has no room.
     pub fn lay_out(&self, bytes: &[u64]) -> Vec<Vec<Share>> {
         // Indexes and files need room too. But pages may pack to far less than their size, so if
-        // they do not fit, all disks are overbooked alike.
-        let mut percents = std::iter::successors(Some(88), |it| Some(it * 5 / 4)).take(24);
+        // they do not fit even narrowly, all disks are overbooked alike.
+        let overbooked = std::iter::successors(Some(110), |it| Some(it * 5 / 4)).take(23);
+        let mut percents = [88, 94, 98].into_iter().chain(overbooked);
         let usual = || self.usual.iter().zip(bytes).map(|(&pair, &it)| vec![(pair, it)]).collect();
         percents.find_map(|percent| self.fit(bytes, percent)).unwrap_or_else(usual)
     }

@@ -132,7 +132,7 @@ impl Leavers {
 }
 
 fn checkpoint(board: &Board, leaving: &[Name]) -> (Arc<Order>, Receiver<Answer>) {
-    let exchange = Exchange { leaving: leaving.into(), spares: 0 };
+    let exchange = Exchange { leaving: leaving.into(), ..Exchange::default() };
     let (order, answer) = Order::with(Operation::Checkpoint, false, exchange);
     board.queue(order.clone());
     (order, answer)
@@ -146,7 +146,8 @@ pub fn drain(
     leaving: Vec<Name>,
 ) -> (Arc<Order>, Receiver<Answer>) {
     let (first, spares) = (leaving[0].clone(), pool.ready_spares(members).min(leaving.len()));
-    let (order, answer) = Order::with(Operation::Drain(first), false, Exchange { leaving, spares });
+    let exchange = Exchange { leaving, spares, ..Exchange::default() };
+    let (order, answer) = Order::with(Operation::Drain(first), false, exchange);
     board.queue(order.clone());
     (order, answer)
 }

@@ -7,6 +7,7 @@ mod laggards;
 mod leavers;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -15,7 +16,7 @@ use tessellate_store::{Client, at_each};
 
 use crate::board::{Applicant, Board};
 use crate::options::Name;
-use crate::order::{Answer, Operation};
+use crate::order::{Answer, Exchange, Operation};
 use crate::pool::{Joiner, Member, Pool};
 use crate::{commit, tell_user};
 
@@ -82,8 +83,10 @@ impl Steward {
                     fit.truncate(pool.vacancies(members.len()));
                     let Some(first) = fit.first().cloned() else { return };
                     let due = Instant::now() + patience(board, members.len(), fit.len());
+                    let exchange = Exchange { returning: fit[1..].into(), ..Exchange::default() };
+                    let answer = board.defer(Operation::Join(first), exchange);
                     let names = fit.into_iter().map(|it| it.name).collect();
-                    self.returning = Return::Due(due, names, board.defer(Operation::Join(first)));
+                    self.returning = Return::Due(due, names, answer);
                 }
                 Err(TryRecvError::Disconnected) if since.elapsed() > BETWEEN_EXAMINATIONS => {
                     self.returning = Return::Nobody;
@@ -98,7 +101,9 @@ impl Steward {
                     if !back.is_empty() {
                         tell_user(format_args!("going on with {} again", pool.list(back.iter())));
                     }
-                    for name in out.iter().filter(|name| wanted.contains(*name)) {
+                    // Or nodes whose disks are all needed would each rest in turn. A lone node would ask at once again.
+                    let are_to_blame = !board.lacks_disks.load(Relaxed) || members.len() == 1;
+                    for name in out.iter().filter(|name| are_to_blame && wanted.contains(*name)) {
                         pool.welcome(name);
                         pool.note_failure(name);
                     }

@@ -6,12 +6,13 @@ use std::mem;
 use tessellate_types::{Author, Checkpoint, Segment};
 
 use super::copies::{dispersals, errands, machines};
-use super::{Errand, Mark, Record, Roll, Saved, Shelves, Sweep};
+use super::surplus::surplus;
+use super::{Copies, Errand, Mark, Record, Roll, Saved, Shelves, Sweep};
 
 /// Decides what is written where, and in which order, for one epoch.
 ///
-/// Begin a task with [`open`](Leader::open), [`commit`](Leader::commit), [`mend`](Leader::mend) or
-/// [`renew`](Leader::renew). Each returns a [`Step`]. Carry it out and give its [`Outcome`] to
+/// Begin a task with [`open`](Leader::open), [`commit`](Leader::commit), [`mend`](Leader::mend),
+/// [`trim`](Leader::trim) or [`renew`](Leader::renew). Each returns a [`Step`]. Carry it out and give its [`Outcome`] to
 /// [`advance`](Leader::advance), until that says `Done` or fails. A step that seemed to fail may still
 /// take effect at any time.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -27,23 +28,26 @@ pub struct Leader<Store: Ord, Block> {
     kept: BTreeSet<Segment>,
     /// What failed commits are made of. A mark may point to one, so it must stay whole.
     doubtful: BTreeSet<Segment>,
+    /// An order to delete these may still be on its way.
+    condemned: Copies<Store>,
     /// Whether a survey has found all that is kept on two of the members' machines.
     is_secure: bool,
     /// Whether the marks point to a copy of the record that lists former rolls.
     has_stale_marks: bool,
     /// Whether the last swap may yet take effect. Only a later checkpoint's outranks it.
     has_stray_swap: bool,
-    task: Option<Task<Block>>,
+    task: Option<Task<Store, Block>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Task<Block> {
+struct Task<Store, Block> {
     kind: Kind,
     saved: Option<Saved<Block>>,
     needs: BTreeSet<Segment>,
     /// The copy of the record that the marks will point to.
     published: Option<Block>,
     has_copied: bool,
+    discards: Copies<Store>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -53,6 +57,7 @@ enum Kind {
     },
     Commit,
     Mend,
+    Trim,
     /// With the number of its marks.
     Renew(Checkpoint),
 }
@@ -64,6 +69,8 @@ pub enum Step<Store: Ord, Block> {
     /// Ask the members, and any former ones that can be reached, what they have.
     Survey,
     Copy(Vec<Errand<Store>>),
+    /// Have each store delete those. No request may be sent twice.
+    Discard(Copies<Store>),
     Mark(Roll<Store>, Mark<Block>),
     /// Make this the record, if the one there [admits](Record::admits) it.
     Swap(Record<Store, Block>),
@@ -77,6 +84,8 @@ pub enum Outcome<Store, Block> {
     /// Or tried to. Only the next survey is believed.
     Copied,
     /// By these stores.
+    Discarded(Roll<Store>),
+    /// Likewise.
     Marked(Roll<Store>),
     Swapped,
     Failed,
@@ -114,6 +123,7 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
             absent_mirrors: Roll::new(),
             kept: needs,
             doubtful: BTreeSet::new(),
+            condemned: Copies::new(),
             is_secure: false,
             has_stale_marks: false,
             has_stray_swap: false,
@@ -206,6 +216,12 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         Step::Survey
     }
 
+    /// Deletes third copies. A store that comes back has those of all that was copied again without it.
+    pub fn trim(&mut self) -> Step<Store, Block> {
+        self.begin(Kind::Trim, self.record.saved, self.kept.clone());
+        Step::Survey
+    }
+
     /// What the members and mirrors may delete, once no attempt up to `through` is under way.
     pub fn sweep(&self, through: Checkpoint) -> Sweep {
         assert!(self.task.is_none(), "a sweep in the middle of a task");
@@ -213,10 +229,15 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
     }
 
     /// What former members may delete: everything, but only once the members can do without them.
-    /// It may arrive late, so it is not for a store that may be taken back in this epoch.
+    /// It may arrive late, so a store that is then used in this epoch must be [distrusted](Leader::distrust).
     pub fn dismissal(&self) -> Option<Sweep> {
         let (epoch, through) = (self.record.epoch, Checkpoint(0));
         self.is_secure.then(|| Sweep { epoch, through, keep: BTreeSet::new() })
+    }
+
+    /// For a store that may have been sent the dismissal. Only what is written from now on counts there.
+    pub fn distrust(&mut self, store: Store) {
+        self.condemned.insert(store, self.kept.clone());
     }
 
     pub fn advance(&mut self, outcome: Outcome<Store, Block>) -> Next<Store, Block> {
@@ -224,6 +245,7 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
             Outcome::Published(block, segment) => Ok(self.on_published(block, segment)),
             Outcome::Surveyed(shelves) => self.on_surveyed(shelves),
             Outcome::Copied => Ok(Step::Survey),
+            Outcome::Discarded(stores) => Ok(self.on_discarded(&stores)),
             Outcome::Marked(stores) => self.on_marked(&stores),
             Outcome::Swapped => Ok(self.on_swapped()),
             Outcome::Failed => Err(Setback::StepFailed),
@@ -236,18 +258,21 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
     }
 
     fn begin(&mut self, kind: Kind, saved: Option<Saved<Block>>, needs: BTreeSet<Segment>) {
-        let task = Task { kind, saved, needs, published: None, has_copied: false };
+        let discards = Copies::new();
+        let task = Task { kind, saved, needs, published: None, has_copied: false, discards };
         assert!(self.task.replace(task).is_none(), "two tasks at once");
     }
 
-    fn task(&mut self) -> &mut Task<Block> {
+    fn task(&mut self) -> &mut Task<Store, Block> {
         self.task.as_mut().expect("an outcome follows a step")
     }
 
     fn number(&mut self) -> Checkpoint {
         match self.task().kind {
             Kind::Renew(attempt) => attempt,
-            Kind::Open { .. } | Kind::Commit | Kind::Mend => self.proposal().checkpoint(),
+            Kind::Open { .. } | Kind::Commit | Kind::Mend | Kind::Trim => {
+                self.proposal().checkpoint()
+            }
         }
     }
 
@@ -284,22 +309,38 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         if let Some(mirrors) = &self.mirrors {
             shelves.iter_mut().for_each(|(store, it)| it.machine = mirrors.contains(store).into());
         }
+        for (store, condemned) in &self.condemned {
+            let shelf = shelves.get_mut(store).into_iter();
+            shelf.for_each(|it| it.segments.retain(|segment, _| !condemned.contains(segment)));
+        }
         let holders = self.holders();
         let task = self.task.as_mut().expect("an outcome follows a step");
+        if task.kind == Kind::Trim {
+            task.discards = surplus(&task.needs, &holders, &shelves);
+            let has_any = !task.discards.is_empty();
+            return Ok(if has_any { Step::Discard(task.discards.clone()) } else { Step::Done });
+        }
+        let is_in_vain = |errand: &Errand<Store>| {
+            self.condemned.get(&errand.to).is_some_and(|it| it.contains(&errand.segment))
+        };
         if task.kind == Kind::Mend && !task.has_copied {
             // One segment that is gone must not leave the others with one copy.
-            let is_held = |it: &&Segment| shelves.values().any(|at| at.segments.contains_key(it));
-            let held = task.needs.iter().filter(is_held).copied().collect();
+            let listed = shelves.values().flat_map(|it| it.segments.keys());
+            let held = listed.filter(|it| task.needs.contains(it)).copied().collect();
             let mut errands = errands(&held, &holders, &shelves)?;
             if errands.is_empty() && self.mirrors.is_none() {
                 errands = dispersals(&held, &holders, &shelves);
             }
+            errands.retain(|it| !is_in_vain(it));
             task.has_copied = !errands.is_empty();
             if task.has_copied {
                 return Ok(Step::Copy(errands));
             }
         }
         let errands = errands(&task.needs, &holders, &shelves)?;
+        if let Some(errand) = errands.iter().find(|it| is_in_vain(it)) {
+            return Err(Setback::NoCopy(errand.segment));
+        }
         match (task.kind, machines(&holders, &shelves)) {
             (_, 0) | (Kind::Commit, 1) => Err(Setback::TooFewCopies),
             (Kind::Mend, machines) if errands.is_empty() => {
@@ -310,6 +351,15 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
             _ if mem::replace(&mut task.has_copied, true) => Err(Setback::TooFewCopies),
             _ => Ok(Step::Copy(errands)),
         }
+    }
+
+    fn on_discarded(&mut self, answered: &Roll<Store>) -> Step<Store, Block> {
+        for (store, segments) in mem::take(&mut self.task().discards) {
+            if !answered.contains(&store) {
+                self.condemned.entry(store).or_default().extend(segments);
+            }
+        }
+        Step::Done
     }
 
     fn mark(&mut self) -> Step<Store, Block> {
@@ -345,6 +395,8 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         self.record = self.next_record();
         self.kept = mem::take(&mut self.task().needs);
         self.doubtful.clear();
+        self.condemned.values_mut().for_each(|it| it.retain(|segment| self.kept.contains(segment)));
+        self.condemned.retain(|_, it| !it.is_empty());
         self.is_secure |= self.task().kind == Kind::Commit;
         Step::Done
     }

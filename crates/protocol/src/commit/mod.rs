@@ -20,15 +20,18 @@
 //!    the last checkpoint again.
 //! 8. An epoch that can commit nothing may leave the rolls as they were. To a salvage, its members
 //!    are then like mirrors.
+//! 9. A copy that has been told to go does not count again in that epoch, unless its store has answered.
 
 mod copies;
 mod leader;
 mod ledger;
 mod record;
 mod salvage;
+mod surplus;
 
 pub use copies::{Errand, Shelf, Shelves};
 pub use leader::{Leader, Outcome, Setback, Step};
 pub use ledger::{Ledger, Mark, Refusal, Sweep};
 pub use record::{Record, Roll, Saved};
 pub use salvage::{Salvage, SalvageStep, Unsalvageable};
+pub use surplus::Copies;

@@ -135,6 +135,11 @@ impl Client {
         self.call(store, &Request::Collect(self.job, sweep))
     }
 
+    /// Deletes these. It is sent only once, so after an answer nothing is on its way that could delete a later copy.
+    pub fn discard(&self, store: &str, segments: &BTreeSet<Segment>) -> Result<(), Error> {
+        self.call_once(store, &Request::Discard(self.job, self.epoch, segments.clone()))
+    }
+
     /// Deletes all of the job's segments. If it had anything there, it can never write there again.
     pub fn forget(&self, store: &str) -> Result<(), Error> {
         self.call(store, &Request::Forget(self.job, self.epoch))
@@ -159,12 +164,16 @@ impl Client {
     }
 
     fn call<T: DeserializeOwned>(&self, store: &str, request: &Request) -> Result<T, Error> {
+        persist(|| self.call_once(store, request))
+    }
+
+    fn call_once<T: DeserializeOwned>(&self, store: &str, request: &Request) -> Result<T, Error> {
         let attempt = || {
             let mut session = self.dial(store)?;
             self.wait_for_disks(&mut session, &[store], self.patience)?;
             ask(&mut session, request).inspect_err(|cause| self.on_no_answer(store, cause))
         };
-        persist(|| attempt().map_err(|cause| cause.at(store)))
+        attempt().map_err(|cause| cause.at(store))
     }
 
     fn dial(&self, store: &str) -> Answer<Session> {
@@ -190,7 +199,7 @@ pub fn at_each<T: Send>(stores: &[impl AsRef<str>], call: impl Fn(&str) -> T + S
     })
 }
 
-/// Every request can safely be repeated.
+/// For a request that can safely be repeated.
 fn persist<T>(attempt: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
     for _ in 1..ATTEMPTS {
         match attempt() {

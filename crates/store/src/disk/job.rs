@@ -1,6 +1,6 @@
 //! One job's part of a store. The [`Ledger`] decides, and this makes its decisions durable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -134,6 +134,12 @@ impl JobShelf<'_> {
         let _unlinked = self.unlink(|segment| sweep.condemns(segment))?;
         drop(lock);
         Ok(())
+    }
+
+    pub fn discard(&self, epoch: Epoch, segments: &BTreeSet<Segment>) -> Result<(), Cause> {
+        let lock = self.lock()?;
+        let step = |ledger: &mut Ledger| ledger.raise_fence(epoch).map(drop);
+        self.step_and_delete(lock, self.ledger()?, step, |segment| segments.contains(segment))
     }
 
     /// The ledger stays, to refuse whoever wakes up later.

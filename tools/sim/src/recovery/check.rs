@@ -32,6 +32,7 @@ const NOTHING: Budget = Budget {
     store_changes: 0,
     renewals: 0,
     lone_epochs: 0,
+    trims: 0,
 };
 
 const fn scenario(name: &'static str, stores: u8, members: u8, budget: Budget) -> Scenario {
@@ -52,7 +53,9 @@ const RENEWING: Budget = Budget { store_changes: 1, renewals: 2, ..TWO };
 
 const LONELY: Budget = Budget { lone_epochs: 1, partitions: 1, ..RENEWING };
 
-pub const SCENARIOS: [Scenario; 24] = [
+const TRIMMING: Budget = Budget { trims: 1, timeouts: 1, ..CHANGING };
+
+pub const SCENARIOS: [Scenario; 26] = [
     scenario("lost-disk", 3, 3, Budget { checkpoints: 3, timeouts: 1, lost_disks: 1, ..NOTHING }),
     scenario("two-launchers", 2, 2, Budget { takeovers: 1, timeouts: 1, ..TWO }),
     scenario("salvage-meets-commit", 3, 3, Budget { salvages: 1, timeouts: 1, ..TWO }),
@@ -68,6 +71,13 @@ pub const SCENARIOS: [Scenario; 24] = [
         Budget { checkpoints: 1, takeovers: 1, timeouts: 1, ..CHANGING },
     ),
     large("store-left-out-and-salvage", 3, 3, Budget { salvages: 1, partitions: 1, ..CHANGING }),
+    scenario(
+        "third-copies",
+        3,
+        3,
+        Budget { store_changes: 3, trims: 2, checkpoints: 1, ..TRIMMING },
+    ),
+    large("third-copies-and-recovery", 3, 3, Budget { checkpoints: 1, takeovers: 1, ..TRIMMING }),
     scenario("borrowed-store", 3, 1, Budget { timeouts: 1, lost_disks: 1, ..CHANGING }),
     large(
         "borrowed-store-and-recovery",
@@ -147,16 +157,17 @@ pub enum Verdict {
 
 /// Runs one random job in several ways. With sound disks a salvage has the user's word, and does without some.
 pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<Verdict, String> {
-    run_job(seed, seed.is_multiple_of(2), (6, 0), bug)?;
-    run_job(seed, seed.is_multiple_of(2), (6, 8), bug)?;
-    run_job(seed, false, (0, 0), bug)?;
-    run_job(seed, true, (0, 0), bug)
+    run_job(seed, seed.is_multiple_of(2), (6, 0, 0), bug)?;
+    run_job(seed, seed.is_multiple_of(2), (6, 8, 0), bug)?;
+    run_job(seed, seed.is_multiple_of(2), (6, 8, 8), bug)?;
+    run_job(seed, false, (0, 0, 0), bug)?;
+    run_job(seed, true, (0, 0, 0), bug)
 }
 
 fn run_job(
     seed: u64,
     may_disk_fail: bool,
-    (store_changes, renewals): (u8, u8),
+    (store_changes, renewals, trims): (u8, u8, u8),
     bug: Option<Bug>,
 ) -> Result<Verdict, String> {
     let rng = &mut Pcg64::seed_from_u64(seed);
@@ -173,6 +184,7 @@ fn run_job(
         store_changes,
         renewals,
         lone_epochs: renewals / 4,
+        trims,
     };
     let mut world = World::new(stores, rng.random_range(2..=stores), budget, bug);
     let (mut trace, mut events, mut favourite) = (Vec::new(), Vec::new(), 0);
@@ -212,6 +224,7 @@ fn weight(event: &Event, favourite: usize, stores: u8) -> f64 {
         Event::TimeOut(index) if index == favourite => 3.0,
         Event::UseStores(index, _) if index == favourite => 200.0 / f64::from(1 << stores),
         Event::Renew(index) if index == favourite => 200.0,
+        Event::Trim(index) if index == favourite => 50.0,
         Event::TakeOver { .. } => 1.0 / f64::from(1 << stores),
         _ => 0.1,
     }
@@ -416,6 +429,16 @@ mod tests {
         let scenario =
             SCENARIOS.iter().find(|it| it.name == "borrowed-store-and-recovery").unwrap();
         assert!(exhaust(scenario, Some(Bug::DismissesBorrowed)).unwrap_err().contains(LOST));
+    }
+
+    #[test]
+    fn a_copy_that_has_been_told_to_go_must_not_count() {
+        let named = |name| SCENARIOS.iter().find(|it| it.name == name).unwrap();
+        assert!(
+            exhaust(named("third-copies"), Some(Bug::DiscardsUnheard)).unwrap_err().contains(LOST)
+        );
+        let dismissing = named("third-copies-and-recovery");
+        assert!(exhaust(dismissing, Some(Bug::TrustsDismissed)).unwrap_err().contains(LOST));
     }
 
     #[test]

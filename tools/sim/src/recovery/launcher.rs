@@ -40,6 +40,9 @@ struct Epoch {
     /// It has one node, and has dismissed nobody, so it may borrow the store of one that is to join.
     may_borrow: bool,
     borrowed: Roll,
+    has_dismissed: bool,
+    /// Which copies go is policy, so the stores' room changes with each.
+    trims: u8,
     directory: usize,
     task: Task,
     step: Step<Store, Segment>,
@@ -55,6 +58,7 @@ enum Task {
     Save,
     Commit,
     Renew,
+    Trim,
     Sweep,
 }
 
@@ -85,6 +89,8 @@ impl Launcher {
         let mut epoch = Epoch {
             leader,
             borrowed: Roll::new(),
+            has_dismissed: false,
+            trims: 0,
             may_borrow: stores.len() == 1 && around.stores.first_mirror.is_none(),
             stores,
             directory,
@@ -157,11 +163,18 @@ impl Launcher {
         self.requests = epoch.begin(Task::Renew, step, around).into();
     }
 
+    pub fn trim(&mut self, around: &mut Around) {
+        let Role::Leading(epoch) = &mut self.role else { unreachable!("only leaders trim") };
+        epoch.trims += 1;
+        let step = epoch.leader.trim();
+        self.requests = epoch.begin(Task::Trim, step, around).into();
+    }
+
     /// Which stores are left out is policy, so every choice of two or more is tried.
-    pub fn other_rolls(&self, all: &Roll) -> Vec<Roll> {
+    pub fn other_rolls(&self, all: &Roll, lacks_room: bool) -> Vec<Roll> {
         let Role::Leading(epoch) = &self.role else { return Vec::new() };
         let is_other = |it: &Roll| self.can_cut() && it.len() > 1 && it != epoch.leader.members();
-        memberships(if epoch.may_borrow { all } else { &epoch.stores }, None)
+        memberships(if epoch.may_borrow || lacks_room { all } else { &epoch.stores }, None)
             .filter(is_other)
             .collect()
     }
@@ -172,6 +185,9 @@ impl Launcher {
         let mut fenced = stores.difference(epoch.leader.members()).map(fence);
         if around.bug != Some(Bug::UsesUnfenced) && fenced.any(|it| it.is_none()) {
             return;
+        }
+        if epoch.has_dismissed && around.bug != Some(Bug::TrustsDismissed) {
+            (&stores - &epoch.stores).into_iter().for_each(|it| epoch.leader.distrust(it));
         }
         epoch.borrowed.extend(&stores - &epoch.stores);
         epoch.stores.extend(&stores);
@@ -270,7 +286,8 @@ impl Epoch {
         let answered = answers.into_iter().filter_map(|(store, disk)| Some((store, disk?)));
         let shelf = |(store, disk): (Store, Disk)| {
             let segments = disk.segments.into_iter().map(|segment| (segment, 0)).collect();
-            (store, Shelf { machine: store.into(), segments, ..Shelf::default() })
+            let room_bytes = ((store + self.trims) % 3).into();
+            (store, Shelf { machine: store.into(), segments, room_bytes, ..Shelf::default() })
         };
         let published = self.segment(Author::Record);
         match &self.step {
@@ -279,6 +296,10 @@ impl Epoch {
             Step::Swap(_) => Outcome::Swapped,
             Step::Survey => Outcome::Surveyed(answered.map(shelf).collect()),
             Step::Copy(_) => Outcome::Copied,
+            Step::Discard(all) if bug == Some(Bug::DiscardsUnheard) => {
+                Outcome::Discarded(all.keys().copied().collect())
+            }
+            Step::Discard(_) => Outcome::Discarded(answered.map(|(store, _)| store).collect()),
             Step::Mark(all, _) if bug == Some(Bug::MarksUnheard) => Outcome::Marked(all.clone()),
             Step::Mark(..) => Outcome::Marked(answered.map(|(store, _)| store).collect()),
             Step::Done => unreachable!("nothing was asked"),
@@ -305,6 +326,9 @@ impl Epoch {
             Step::Copy(errands) => (errands.into_iter())
                 .map(|it| Request::Copy { from: it.from, to: it.to, segment: it.segment, by })
                 .collect(),
+            Step::Discard(copies) => {
+                copies.into_iter().map(|(store, it)| Request::Discard(store, by, it)).collect()
+            }
             Step::Mark(stores, mark) => {
                 stores.into_iter().filter(is_asked).map(|it| Request::Mark(it, mark)).collect()
             }
@@ -322,7 +346,8 @@ impl Epoch {
                 .keep
                 .retain(|segment| segment.author == Author::Record || needs.contains(segment));
         }
-        self.may_borrow &= self.leader.dismissal().is_none();
+        self.has_dismissed |= self.leader.dismissal().is_some();
+        self.may_borrow &= !self.has_dismissed;
         let order = |store| match self.leader.holders().contains(&store) {
             true if self.borrowed.contains(&store)
                 && around.bug == Some(Bug::DismissesBorrowed) =>

@@ -35,6 +35,7 @@ pub enum Request {
     Fence(Store, Epoch),
     Mark(Store, Mark<Segment>),
     Sweep(Store, Sweep),
+    Discard(Store, Epoch, BTreeSet<Segment>),
     Swap(usize, Record),
 }
 
@@ -46,6 +47,7 @@ impl Request {
             | Request::List(store)
             | Request::Fence(store, _)
             | Request::Mark(store, _)
+            | Request::Discard(store, ..)
             | Request::Sweep(store, _) => Some(store),
             Request::Swap(..) => None,
         }
@@ -93,6 +95,11 @@ impl Stores {
                 let disk = self.disk(store)?;
                 disk.ledger.raise_fence(sweep.epoch).ok()?;
                 disk.segments.retain(|segment| !sweep.condemns(segment));
+            }
+            Request::Discard(store, by, ref segments) => {
+                let disk = self.disk(store)?;
+                disk.ledger.raise_fence(by).ok()?;
+                disk.segments.retain(|segment| !segments.contains(segment));
             }
             Request::Swap(0, _) if self.is_directory_lost => return None,
             Request::Swap(directory, ref next) => {

@@ -30,6 +30,8 @@ pub struct Budget {
     pub renewals: u8,
     /// New epochs on one store, which leave the rolls as they were.
     pub lone_epochs: u8,
+    /// Launchers that delete third copies. With any, they may also borrow stores that they have dismissed.
+    pub trims: u8,
 }
 
 /// A mistake made on purpose, to show that the checks would catch it.
@@ -53,6 +55,10 @@ pub enum Bug {
     DismissesBorrowed,
     /// A store is taken into use in mid-epoch without being fenced.
     UsesUnfenced,
+    /// A copy counts again though the order to delete it may be on its way.
+    DiscardsUnheard,
+    /// So do those of a store that is borrowed after its dismissal.
+    TrustsDismissed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -63,6 +69,7 @@ pub enum Event {
     Cut(usize),
     UseStores(usize, Roll),
     Renew(usize),
+    Trim(usize),
     GoOnAlone { directory: usize, store: Store, cut_off_from: Option<Store> },
     TakeOver { directory: usize, members: Roll, cut_off_from: Option<Store> },
     Salvage { cut_off_from: Option<Store> },
@@ -136,10 +143,14 @@ impl World {
             events.extend(
                 (launcher.can_renew() && budget.renewals > 0).then_some(Event::Renew(index)),
             );
+            events.extend((launcher.can_cut() && budget.trims > 0).then_some(Event::Trim(index)));
             if budget.store_changes > 0 {
                 events.extend(
                     launcher
-                        .other_rolls(&(0..self.stores.disks.len() as Store).collect())
+                        .other_rolls(
+                            &(0..self.stores.disks.len() as Store).collect(),
+                            budget.trims > 0,
+                        )
                         .into_iter()
                         .map(|it| Event::UseStores(index, it)),
                 );
@@ -218,6 +229,10 @@ impl World {
             Event::Renew(index) => {
                 self.budget.renewals -= 1;
                 self.with(index, Launcher::renew);
+            }
+            Event::Trim(index) => {
+                self.budget.trims -= 1;
+                self.with(index, Launcher::trim);
             }
             Event::Salvage { cut_off_from } => {
                 self.budget.salvages -= 1;

@@ -1,6 +1,8 @@
-//! Lets a job that is down to one machine, or one good disk, take the checkpoint at which another joins.
+//! Lets a job that is down to one machine, or one good disk, or too little room, take the checkpoint at which another joins.
 //!
 //! The newcomer's store is taken into use before its node is, just as a mended one would be.
+
+use std::mem;
 
 use anyhow::Result;
 
@@ -30,12 +32,15 @@ impl Coordinator {
         let needs_its_disk = self.mirrors.is_none() || self.lacks_mirrors();
         // A dismissal may arrive late, and one store must not count twice under two names.
         if needs_its_disk
-            && (self.may_be_dismissed(&store)
-                || self.members.iter().any(|it| it.store == store.store))
+            && (self.mirrors.is_some() && self.may_be_dismissed(&store)
+                || self.members.iter().chain(&self.borrowed).any(|it| it.store == store.store))
         {
             return Ok(false);
         }
         if self.mirrors.is_none() {
+            if self.may_be_dismissed(&store) {
+                self.leader.distrust(store.store.clone());
+            }
             self.formers.retain(|former| former.store != store.store);
             self.left_behind.retain(|path| !path.ends_with(name));
             self.machines.insert(store.store.clone(), inventory.machine);
@@ -48,7 +53,7 @@ impl Coordinator {
                 client.fence(&it.address).and_then(|_| client.list(&it.address)).ok()
             });
         }
-        self.borrowed = Some(store);
+        self.borrowed.push(store);
         self.on_change();
         Ok(self.replica_for(0).is_some())
     }
@@ -62,8 +67,8 @@ impl Coordinator {
             || self.dismissed.iter().any(|it| self.mirrors.is_some() || is_it(it))
     }
 
-    pub(super) fn return_borrowed_store(&mut self) {
-        if self.borrowed.take().is_some() {
+    pub(super) fn return_borrowed_stores(&mut self) {
+        if !mem::take(&mut self.borrowed).is_empty() {
             self.on_change();
         }
     }

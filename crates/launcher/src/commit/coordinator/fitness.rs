@@ -43,7 +43,7 @@ impl Coordinator {
     /// Asks the stores what they have, and leaves out or takes back whichever it must. Says whether
     /// the others are on two machines, and fails if one is needed and does not answer.
     pub fn check_machines(&mut self) -> Result<bool> {
-        self.return_borrowed_store();
+        self.return_borrowed_stores();
         self.heed_trials();
         self.each_left_out().iter().for_each(|store| self.left_out.review(&self.client, store));
         self.take_back(|coordinator, store| !coordinator.left_out.contains(&store.name));

@@ -40,8 +40,8 @@ pub struct Coordinator {
     pub members: Vec<Member>,
     /// Set if the members' stores are all in the job's directory, which may be lost.
     mirrors: Option<Mirrors>,
-    /// That of a node which is about to join a job that lacks a second disk. It counts as a member's.
-    borrowed: Option<Member>,
+    /// Those of nodes which are about to join a job that lacks a second disk, or room. They count as members'.
+    borrowed: Vec<Member>,
     /// Since the last commit, a disk has been too full for a task, or has failed and had to be kept.
     has_met_bad_disk: bool,
     /// Those that count as full for now, whatever room they show.
@@ -104,7 +104,7 @@ impl Coordinator {
             client,
             members,
             mirrors: None,
-            borrowed: None,
+            borrowed: Vec::new(),
             has_met_bad_disk: false,
             passed_over: BTreeSet::new(),
             dismissed: Vec::new(),
@@ -178,8 +178,8 @@ impl Coordinator {
 
     /// What this store is known to hold of the committed checkpoint.
     pub fn committed_bytes(&self, member: &Member) -> u64 {
-        let sizes = self.sizes.get(&member.store);
-        self.leader.kept().iter().filter_map(|segment| sizes?.get(segment)).sum()
+        let sizes = self.sizes.get(&member.store).into_iter().flatten();
+        sizes.filter(|(segment, _)| self.leader.kept().contains(segment)).map(|it| it.1).sum()
     }
 
     pub fn lacks_mirrors(&self) -> bool {

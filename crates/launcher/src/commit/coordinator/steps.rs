@@ -6,7 +6,7 @@ use std::mem;
 use anyhow::{Error, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use tessellate_checkpoint::try_in_parallel;
-use tessellate_protocol::commit::{Errand, Outcome, Saved, Setback, Shelf, Step};
+use tessellate_protocol::commit::{Copies, Errand, Outcome, Saved, Setback, Shelf, Step};
 use tessellate_store::{self as store, Cause, Inventory, Routine, Store, at_each};
 use tessellate_types::{Author, Block, Checkpoint, Segment};
 
@@ -54,6 +54,18 @@ impl Coordinator {
     pub fn mend(&mut self) -> Result<()> {
         let step = self.leader.mend();
         self.follow(step, 0)
+    }
+
+    /// Deletes third copies, if their room is wanted. Warned nodes' copies are about to go by themselves.
+    pub fn make_room(&mut self) -> Result<()> {
+        if !self.has_met_bad_disk || !self.leaving.is_empty() {
+            return Ok(());
+        }
+        let step = self.leader.trim();
+        self.follow(step, 0)?;
+        // For the room that there is now.
+        self.survey();
+        Ok(())
     }
 
     /// So that neither a recovery nor a salvage needs a store that the job has left. It uses up
@@ -118,6 +130,7 @@ impl Coordinator {
                 }
                 Step::Survey => Ok(self.survey()),
                 Step::Copy(errands) => self.copy(&errands).map(|()| Outcome::Copied),
+                Step::Discard(copies) => Ok(self.discard(&copies)),
                 Step::Mark(names, mark) => {
                     let stores = self.reachable().filter(|it| names.contains(&it.store)).cloned();
                     let marked = self.ask::<()>(stores.collect(), Routine::Mark(mark));
@@ -231,6 +244,16 @@ impl Coordinator {
             })
         };
         Ok(at_each(&sources, send).into_iter().collect::<Result<(), _>>()?)
+    }
+
+    fn discard(&self, copies: &Copies<Identity>) -> Outcome<Identity, Block> {
+        let stores = Vec::from_iter(copies.keys());
+        let answers = at_each(&stores, |name| {
+            let store = self.reachable().find(|it| it.store == name).expect("it was surveyed");
+            self.client.discard(&store.address, &copies[name]).is_ok()
+        });
+        let answered = stores.into_iter().zip(answers).filter(|(_, has_answered)| *has_answered);
+        Outcome::Discarded(answered.map(|(name, _)| name.clone()).collect())
     }
 
     /// The answers of those that gave one.

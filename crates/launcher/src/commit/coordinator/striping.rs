@@ -116,7 +116,7 @@ impl Coordinator {
             let first = places.binary_search(&self.first_for(index)).expect("it is in use");
             let others = (0..places.len()).filter(|&it| machines[it] != machines[first]);
             let is_elsewhere = |it: &&Member| self.machines.get(&it.store) != machines[first];
-            let borrowed = self.borrowed.as_ref().filter(is_elsewhere);
+            let borrowed = self.borrowed.iter().find(is_elsewhere);
             let partner = ring
                 .partner(first, others)
                 .filter(|_| borrowed.is_none() || !self.wants_another_disk());

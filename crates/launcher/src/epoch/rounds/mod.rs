@@ -208,6 +208,7 @@ impl Rounds {
                 outcome = self.take(order.as_ref());
             }
             self.coordinator.believe_all_disks();
+            self.board.lacks_disks.store(self.coordinator.wants_another_disk(), Ordering::Relaxed);
             if outcome.as_ref().is_err_and(Error::is::<LetGo>) {
                 // The disk was only slow. The order is taken up again, unless it has been answered.
                 self.patience *= 4;

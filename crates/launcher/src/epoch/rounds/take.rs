@@ -47,11 +47,18 @@ impl Rounds {
             && (!has_two_machines || self.coordinator.wants_another_disk())
         {
             has_two_machines |= self.coordinator.borrow_store_of(joiner)?;
+            if self.coordinator.wants_another_disk() {
+                let others = order.iter().flat_map(|it| &it.exchange.returning);
+                // The attempt shows whether one that cannot be borrowed was needed.
+                others.for_each(|other| _ = self.coordinator.borrow_store_of(other));
+            }
         }
         if self.follow_stores() && self.coordinator.committed() > Checkpoint(0) {
             // Saving may take long. If this fails, the commit makes the copies or says why it cannot.
             let _ = self.coordinator.mend();
         }
+        // Likewise.
+        let _ = self.coordinator.make_room();
         self.job.origin().note_store_disks(&self.coordinator.disks);
         ensure!(!self.coordinator.lacks_mirrors(), "no node's own disk can take the second copy");
         let what = if self.coordinator.in_use().eq(&self.coordinator.members) {
@@ -257,7 +264,7 @@ impl Rounds {
 
     fn check_room(&self, order: &Order, manifest: &Manifest) -> Result<()> {
         if let Operation::Drain(name) = &order.operation {
-            let Exchange { leaving, spares } = &order.exchange;
+            let Exchange { leaving, spares, .. } = &order.exchange;
             let all = self.coordinator.members.iter().zip(&self.budgets);
             let others = all.filter(|(it, _)| it.name != *name && !leaving.contains(&it.name));
             // A spare's is not known yet. If it is too small, the pool takes the leavers back.
