@@ -56,7 +56,6 @@ impl Default for Habit {
 impl Habit {
     /// Notes a call that took the description from one state to another. True if it earns a loan.
     pub fn note(&mut self, node: NodeId, before: Use, after: Use) -> bool {
-        self.has_written |= after == Use::Write;
         let goes_on = self.expected.replace((node, after)) == Some((node, before));
         self.streak = if goes_on { self.streak + 1 } else { 1 };
         let has_earned = self.streak >= self.needed;

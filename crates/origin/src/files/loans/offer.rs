@@ -107,6 +107,8 @@ impl Request<'_> {
             && let Ok(file) = self.with_table(|table| table.get(fd))
             && self.files.unlogged_offset(&file).is_none()
         {
+            // However it was made. Otherwise a visit's request for the file would be declined for ever.
+            file.habit.lock().has_written |= matches!(change, Some((_, Use::Write)));
             let Some((before, after)) = change.filter(|_| is_large_read || !is_cheaper_unlent)
             else {
                 return file.habit.lock().interrupt();
