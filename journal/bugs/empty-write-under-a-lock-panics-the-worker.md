@@ -6,6 +6,9 @@
 
 **Cause.** confirmed by the backtrace. crates/visit/src/rehearsal.rs `Scratch::write` notes an empty span as a need. crates/worker/src/faults/bare.rs `fetch_all` rounds that out to its page. If the page is split, and the address is a multiple of 8, `fetch` finds no parts, and line 75 takes `needs[1..]` of an empty list.
 
-**Open.** No fix has been tried yet.
+**Fix.** A rehearsal notes no empty need, whether of a `write` or of one element of a `writev`. `fetch_all` leaves empty spans out, whoever gives them, and
+neither it nor a stripe's fetch assumes a first need. [The other guesses](../memory/guesses.md) were read for the same mistake.
 
-**Test.** `tests/bugs/cases/empty-write-under-a-lock-panics-the-worker`.
+**Cost.** None.
+
+**Test.** `tests/bugs/cases/empty-write-under-a-lock-panics-the-worker`, and `an_empty_write_needs_nothing` in `crates/visit/tests/rehearsals.rs`.

@@ -21,6 +21,8 @@ impl Paged for &'static Memory {
         let shard = self.shard(line.page().extent());
         let mut parts = Span::at(line, LINE_SIZE as u64).parts();
         let is_here = parts.all(|(extent, parts)| shard.holdings(extent).resident.covers(parts));
-        is_here.then(|| self.window.split().read(line, into)).is_some()
+        // It may have been joined before the lock was taken.
+        let split = self.window.split();
+        (is_here && split.contains(line.page())).then(|| split.read(line, into)).is_some()
     }
 }

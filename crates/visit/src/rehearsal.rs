@@ -142,6 +142,9 @@ impl<S: Stage> Scratch<'_, S> {
 
     fn need(&mut self, span: Span, access: Access) -> Result<(), Refused> {
         const RECENT: usize = 8;
+        if span.is_empty() {
+            return Ok(());
+        }
         let needs = &mut self.script.needs;
         let adjoins = |it: &&mut (Span, Access)| {
             it.1 == access && it.0.start <= span.end && span.start <= it.0.end

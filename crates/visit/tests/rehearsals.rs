@@ -79,3 +79,12 @@ fn it_gives_up_on_a_long_section_and_at_a_wild_pointer() {
         assert_eq!((locks.len(), is_unfinished), (1, true));
     }
 }
+
+#[test]
+fn an_empty_write_needs_nothing() {
+    let (rip, rbx, rax) = (CODE.0, FIRST.0, libc::SYS_write as u64);
+    let registers = Registers { rip, rbx, rsi: BUFFER.0, rax, r8: 1, ..Registers::default() };
+    let script = Rehearser::new().unwrap().run(&mut Busy::default(), Tid(7), &registers, FIRST);
+    assert_eq!((script.locks.len(), script.is_unfinished), (2, false));
+    assert!(script.needs.iter().all(|it| it.1 == Access::Write), "{:?}", script.needs);
+}

@@ -24,7 +24,7 @@ use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, NodeId, PAGE_SIZE, Page, Registers};
 use tessellate_wire::{Binning, Placement};
 
-use crate::faults::{Faults, Miss, Parts, take_pages};
+use crate::faults::{Faults, Parts, take_pages};
 use crate::mailbox::{Mailbox, Mailboxes, Patience};
 use crate::messages::{Peer, PeerReply, TurnMessage};
 use crate::placement::Placer;
@@ -215,8 +215,9 @@ impl Taker {
         is_lock.then_some(lock)
     }
 
-    /// Waits for this node's turn, and fetches the set. Returns false if the lock is in none.
-    pub fn take(&mut self, faults: &mut Faults, lock: Addr) -> Result<bool, Miss> {
+    /// Waits for this node's turn, and fetches the set. Returns false if the lock is in none, or its
+    /// mapping has changed meanwhile.
+    pub fn take(&mut self, faults: &mut Faults, lock: Addr) -> Result<bool, Interrupted> {
         let turns = self.turns;
         if turns.parts.link.plan.shortcuts.bins == Binning::Random
             && !self.must_stay_whole(lock.page())
@@ -242,8 +243,8 @@ impl Taker {
             self.wait(asker, lock)?
         };
         let pages = Vec::from_iter(turns.state.lock().evidence.pages());
-        let served = waited.map_err(Miss::from).and_then(|()| match pages.contains(&lock.page()) {
-            true => take_pages(faults, lock, Access::Write, &pages).map(|()| true),
+        let served = waited.and_then(|()| match pages.contains(&lock.page()) {
+            true => take_pages(faults, lock, Access::Write, &pages),
             false => Ok(false),
         });
         turns.fetching.fetch_sub(1, Relaxed);

@@ -37,7 +37,7 @@ pub fn fetch_all(
     suitable: fn(Region, Access) -> bool,
 ) {
     let (memory, mut lacking) = (faults.parts.memory, Vec::new());
-    for &(span, access) in spans {
+    for &(span, access) in spans.iter().filter(|it| !it.0.is_empty()) {
         let region = faults.pinner.region_allowing(span.start, access, false).ok();
         let region =
             region.filter(|&it| it.mapping.sharing == Sharing::Private && suitable(it, access));
@@ -72,7 +72,7 @@ fn fetch(faults: &mut Faults, span: Span, access: Access, wants_parts: bool) -> 
     let mut use_once = |units: Vec<_>| {
         let needs = PinSet::needs(units.iter().map(|&(unit, _)| (unit, access.into())));
         // Pins are taken one after another.
-        needs[1..].iter().for_each(|it| _ = memory.prefetch(it.extent, it.goal, it.pages));
+        needs.iter().skip(1).for_each(|it| _ = memory.prefetch(it.extent, it.goal, it.pages));
         faults.pinner.pin(&needs, Form::Filled, Patience::UntilDone).map(|it| it.resume(&units))
     };
     if !is_split() {

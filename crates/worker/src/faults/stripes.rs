@@ -93,7 +93,7 @@ fn fetch(faults: &mut Faults, record: Span, want: PageSet) -> Result<(), Miss> {
     needs.dedup_by(|next, first| {
         (next.extent == first.extent).then(|| first.pages |= next.pages).is_some()
     });
-    needs[1..].iter().for_each(|it| _ = memory.prefetch(it.extent, it.goal, it.pages));
+    needs.iter().skip(1).for_each(|it| _ = memory.prefetch(it.extent, it.goal, it.pages));
     let pins = faults.pinner.pin(&needs, Form::Filled, UntilWanted)?;
     let first_of =
         |it: &Need| it.pages.slots().next().map(|slot| (it.extent.page(slot), Access::Write));

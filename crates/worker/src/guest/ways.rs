@@ -2,6 +2,9 @@
 //!
 //! To add one, write a function and put it in [`WAYS`]. It either serves the fault or passes it to
 //! the [`Rest`], and it may act before and after them. `docs/a-miss.md` follows a fault through all.
+//!
+//! A [`Miss::Refused`] becomes the program's signal, so it may only come of the fault's own access. Whatever
+//! makes another access on a guess returns whether it has served the fault, and fails only if it is interrupted.
 
 use tessellate_linux::{Machine, Thread};
 use tessellate_sys::{PageFault, Trap};
@@ -128,9 +131,9 @@ fn take_turn(guest: &mut Guest, fault: &mut Fault, rest: Rest) -> Result<Served,
     let PageFault { addr, access, .. } = fault.at;
     if may_wait
         && guest.taker.must_stay_whole(addr.page())
-        && fault.region(guest)?.mapping.is_plain()
+        && take_pages(&mut guest.faults, addr, access, &[])?
     {
-        return take_pages(&mut guest.faults, addr, access, &[]).map(|()| Served::Ready);
+        return Ok(Served::Ready);
     }
     let Some(lock) = lock else { return rest.serve(guest, fault) };
     let before = guest.thread_cpu_time();
