@@ -23,7 +23,7 @@ pub use error::Error;
 pub use hatch::Hatch;
 pub use mesh::{
     Handler, HungUp, Introduction, IoThreads, Knock, Lane, Limits, Line, Loss, Membership, Mesh,
-    Polled, Receiver, Seat, SlowLink, Switchboard, monotonic_now,
+    Polled, Receiver, Seat, SlowLink, Switchboard, TooLarge, monotonic_now,
 };
 pub use secure::{Credentials, Gate, Handover, Key, MAX_MESSAGE_BYTES, Purpose, Session};
 

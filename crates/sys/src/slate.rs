@@ -64,12 +64,13 @@ impl Slate {
     }
 
     /// Ends our turn. `fill` says how much it wrote. Returns whether the other side must be woken.
-    pub fn write(&mut self, fill: impl FnOnce(&mut [u8]) -> usize) -> bool {
-        let len = fill(self.text());
+    /// If `fill` fails so does this, and the turn stays ours.
+    pub fn write(&mut self, fill: impl FnOnce(&mut [u8]) -> Option<usize>) -> Option<bool> {
+        let len = fill(self.text())?;
         let (header, other) = (self.header(), self.side ^ 1);
         header.len.store(len, SeqCst);
         header.turn.store(other, SeqCst);
-        header.is_asleep[other as usize].swap(0, SeqCst) != 0
+        Some(header.is_asleep[other as usize].swap(0, SeqCst) != 0)
     }
 
     /// Runs `sleep` unless it is our turn. If that comes meanwhile, the writer is told to wake us.

@@ -51,6 +51,10 @@ pub struct Line {
 #[derive(Debug)]
 pub struct HungUp;
 
+/// A message does not fit a line. The mesh takes any size.
+#[derive(Debug)]
+pub struct TooLarge;
+
 /// Ends a [`Line::sleep`], or else the next one.
 #[derive(Clone)]
 pub struct Knock(Arc<OwnedFd>);
@@ -150,14 +154,16 @@ impl Line {
         self.knock.clone()
     }
 
-    pub fn send(&mut self, message: &impl Serialize) {
+    /// If it fails, it is still our turn.
+    pub fn send(&mut self, message: &impl Serialize) -> Result<(), TooLarge> {
         let sent = self.mesh.0.channel(self.route).outbox.lock().sent();
         let letter = (Postmark { stamp: self.mesh.0.clock.stamp(), sent }, message);
-        let fill = |room: &mut [u8]| postcard::to_slice(&letter, room).expect("it fits").len();
-        if self.slate.write(fill) {
+        let fill = |room: &mut [u8]| postcard::to_slice(&letter, room).ok().map(|it| it.len());
+        if self.slate.write(fill).ok_or(TooLarge)? {
             // The mesh reports a peer that has gone.
             let _ = send(&self.bell.0, &[0], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
         }
+        Ok(())
     }
 
     pub fn has_message(&self) -> bool {

@@ -23,7 +23,7 @@ use crate::{Error, encode_onto};
 pub const MAX_MESSAGE_BYTES: usize = (16 << 20) + (64 << 10);
 
 pub const LENGTH_BYTES: usize = 4;
-const HEADER_BYTES: usize = LENGTH_BYTES + 8;
+pub const HEADER_BYTES: usize = LENGTH_BYTES + 8;
 const TAG_BYTES: usize = 16;
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, Read};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -10,10 +11,16 @@ use rustix::io::retry_on_intr;
 use rustix::net::{SendFlags, sockopt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
+use tessellate_types::JobTime;
 
 use super::frame::{self, Cipher};
 use super::handshake::{Ciphers, GREETING_BYTES, Greeting, Offer, begins_greeting};
-use crate::{Credentials, Error, Hatch, Purpose, decode};
+use crate::{Credentials, Error, Hatch, Purpose, decode, encode};
+
+/// A message that fits no frame goes in pieces, which have this stamp. An empty frame ends it.
+const PIECE: JobTime = JobTime(1);
+const PIECE_BYTES: usize = 1 << 20;
 
 pub struct Session {
     pub(crate) socket: TcpStream,
@@ -78,13 +85,26 @@ impl Session {
         message: &impl Serialize,
     ) -> Result<(), Error> {
         buffer.clear();
-        self.sealer.seal(frame::append(buffer, message));
-        self.transfer(buffer.len(), |socket, done| {
-            Ok(rustix::net::send(socket, &buffer[done..], SendFlags::NOSIGNAL)?)
+        if let Some(whole) = frame::try_append(buffer, message) {
+            return self.send_frame(whole);
+        }
+        for bytes in encode(message).chunks(PIECE_BYTES) {
+            let piece = frame::append(buffer, &Bytes::new(bytes));
+            frame::stamp(piece, PIECE);
+            self.send_frame(piece)?;
+            buffer.clear();
+        }
+        self.send_frame(frame::append(buffer, &()))
+    }
+
+    fn send_frame(&mut self, frame: &mut [u8]) -> Result<(), Error> {
+        self.sealer.seal(frame);
+        self.transfer(frame.len(), |socket, done| {
+            Ok(rustix::net::send(socket, &frame[done..], SendFlags::NOSIGNAL)?)
         })
     }
 
-    /// Reads one frame and not a byte more, so the socket can change hands afterwards.
+    /// Reads one message and not a byte more, so the socket can change hands afterwards.
     pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
         self.receive_into(&mut Vec::new())
     }
@@ -94,13 +114,29 @@ impl Session {
         &mut self,
         buffer: &'a mut Vec<u8>,
     ) -> Result<T, Error> {
+        let mut pieces = Vec::new();
+        loop {
+            match self.receive_frame(buffer)? {
+                (PIECE, piece) => pieces.extend_from_slice(decode(&buffer[piece])?),
+                (_, message) if pieces.is_empty() => return decode(&buffer[message]),
+                _ => {
+                    *buffer = pieces;
+                    return decode(buffer);
+                }
+            }
+        }
+    }
+
+    /// Returns its stamp, and where its message is in `buffer`.
+    fn receive_frame(&mut self, buffer: &mut Vec<u8>) -> Result<(JobTime, Range<usize>), Error> {
         let mut length = [0; frame::LENGTH_BYTES];
         self.fill(&mut length)?;
         let size = frame::size(&length)?.expect("the length was read");
         buffer.resize(size.max(buffer.len()), 0);
         buffer[..length.len()].copy_from_slice(&length);
         self.fill(&mut buffer[length.len()..size])?;
-        decode(self.opener.open(&mut buffer[..size])?.1)
+        let (stamp, message) = self.opener.open(&mut buffer[..size])?;
+        Ok((stamp, frame::HEADER_BYTES..frame::HEADER_BYTES + message.len()))
     }
 
     fn fill(&mut self, bytes: &mut [u8]) -> Result<(), Error> {

@@ -8,7 +8,8 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tessellate_net::{Credentials, Error, Key, Lane, Purpose, Session};
+use serde_bytes::ByteBuf;
+use tessellate_net::{Credentials, Error, Key, Lane, MAX_MESSAGE_BYTES, Purpose, Session};
 
 use crate::cluster::{Setup, credentials, open_gate};
 use crate::recorder::start;
@@ -147,4 +148,26 @@ fn a_flood_of_idle_connections_is_bounded_and_keeps_no_peer_out() {
         socket.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     };
     assert!(flood.iter().filter(|socket| is_kept(socket)).count() <= 512);
+}
+
+#[test]
+fn a_session_carries_a_message_of_any_size() {
+    let (mut gate, address) = open_gate();
+    thread::spawn(move || {
+        let mut session = gate.admit().unwrap().1;
+        session.send(&()).unwrap();
+        while let Ok(bytes) = session.receive::<ByteBuf>() {
+            session.send(&bytes).unwrap();
+        }
+    });
+    let (mut session, ()) =
+        Session::dial(&address, &credentials(), Purpose::Control, PATIENCE).unwrap();
+    let mut random = StdRng::seed_from_u64(1);
+    // The length itself takes four bytes.
+    for len in [MAX_MESSAGE_BYTES - 4, MAX_MESSAGE_BYTES - 3, 0, (40 << 20) - 4, 5] {
+        let mut bytes = ByteBuf::from(vec![0; len]);
+        random.fill(&mut bytes[..]);
+        session.send(&bytes).unwrap();
+        assert!(session.receive::<ByteBuf>().unwrap() == bytes, "{len} bytes");
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
-use tessellate_net::{Handler, HungUp, Lane, Line, Loss, monotonic_now};
+use tessellate_net::{Handler, HungUp, Lane, Line, Loss, MAX_MESSAGE_BYTES, monotonic_now};
 use tessellate_types::{JobTime, NodeId};
 
 use crate::cluster::Setup;
@@ -31,7 +31,7 @@ fn next<T: DeserializeOwned>(line: &mut Line) -> Result<T, HungUp> {
 
 fn echo(mut line: Line) {
     while let Ok(bytes) = next::<ByteBuf>(&mut line) {
-        line.send(&bytes);
+        line.send(&bytes).unwrap();
     }
 }
 
@@ -48,15 +48,16 @@ fn a_line_keeps_order_and_time_and_ends_with_its_mesh() {
     assert!(other.open_line().is_err());
 
     let (mut line, sent_at) = (near.open_line().unwrap(), near.now());
+    assert!(line.send(&ByteBuf::from(vec![0; MAX_MESSAGE_BYTES])).is_err());
     for number in 0..2000 {
         let bytes = ByteBuf::from(body(number));
-        line.send(&bytes);
+        line.send(&bytes).unwrap();
         assert!(next::<ByteBuf>(&mut line).unwrap() == bytes);
     }
     assert!(launcher.now() >= sent_at);
 
     near.send(NodeId::LAUNCHER, Lane::Urgent, &());
-    line.send(&ByteBuf::new());
+    line.send(&ByteBuf::new()).unwrap();
     line.knock().knock();
     line.sleep(None).unwrap();
     thread::sleep(Duration::from_millis(100));
@@ -67,6 +68,6 @@ fn a_line_keeps_order_and_time_and_ends_with_its_mesh() {
     drop(switchboard);
     assert!(near.open_line().is_err());
     launcher.close();
-    line.send(&ByteBuf::new());
+    line.send(&ByteBuf::new()).unwrap();
     assert!(next::<ByteBuf>(&mut line).is_err(), "a closed mesh took a message");
 }

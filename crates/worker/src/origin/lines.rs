@@ -1,6 +1,7 @@
 //! The node's [`Line`]s to a launcher on the same machine. A thread takes one for each call.
 
 use parking_lot::Mutex;
+use serde::Serialize;
 use tessellate_net::{Line, Mesh};
 
 /// Each costs both ends two descriptors, and the launcher a thread. Further calls use the mesh.
@@ -24,7 +25,17 @@ impl Lines {
         Lines { mesh, state: Mutex::new(State { idle: Vec::new(), may_open }) }
     }
 
-    pub fn take(&self) -> Option<Line> {
+    /// Returns the line that has taken the message, if one is free and the message fits.
+    pub fn send(&self, message: &impl Serialize) -> Option<Line> {
+        let mut line = self.take()?;
+        if line.send(message).is_ok() {
+            return Some(line);
+        }
+        self.put_back(line);
+        None
+    }
+
+    fn take(&self) -> Option<Line> {
         let mut state = self.state.lock();
         if let Some(line) = state.idle.pop() {
             return Some(line);

@@ -179,24 +179,25 @@ impl OriginClient {
         stats.origin_calls.add(1);
         let id = CallId(self.mailbox.ticket().0);
         let cancel = || link.tell_launcher(&ToLauncher::Cancel(id));
+        let makes_thread = matches!(call, Call::Process(ProcessCall::NewThread));
+        let missed_pokes = makes_thread.then(|| threads.missed_pokes());
         if self.mailbox.is_guests()
-            && let Some(mut line) = lines.take()
+            && let Some(mut line) = lines.send(&(id, caller, &call))
         {
-            let makes_thread = matches!(call, Call::Process(ProcessCall::NewThread));
-            let missed_pokes = makes_thread.then(|| threads.missed_pokes());
-            line.send(&(id, caller, call));
             let pause = |time| self.mailbox.admission().sleep(Wake::Reply, Some(time));
             if self.mailbox.wait_on_line(&line, patience, cancel).is_some()
-                && let Ok(answer) = line.receive::<Result<Reply, Interrupted>>(pause)
+                && let Ok(answer) = line.receive::<Option<Result<Reply, Interrupted>>>(pause)
             {
                 lines.put_back(line);
-                stats.calls_on_lines.add(1);
-                if let Some(tid) = answer.as_ref().ok().and_then(Reply::new_thread) {
-                    self.announced = missed_pokes.map(|missed| (tid, missed));
+                if let Some(answer) = answer {
+                    stats.calls_on_lines.add(1);
+                    if let Some(tid) = answer.as_ref().ok().and_then(Reply::new_thread) {
+                        self.announced = missed_pokes.map(|missed| (tid, missed));
+                    }
+                    return answer;
                 }
-                return answer;
             }
-            // The launcher has gone or the epoch is over, and nothing will come by mail either.
+            // The answer is too large for the line, and comes by mail. Or the epoch is over, and none will.
         } else {
             link.tell_launcher(&ToLauncher::Call(id, caller, call));
         }

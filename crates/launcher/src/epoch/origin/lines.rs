@@ -7,7 +7,7 @@ use tessellate_net::{Line, Switchboard};
 use tessellate_origin::CallKey;
 use tessellate_sys::idle;
 use tessellate_types::NodeId;
-use tessellate_wire::CallId;
+use tessellate_wire::{CallId, ToWorker};
 
 use crate::live::LiveEpoch;
 
@@ -35,6 +35,9 @@ fn serve(job: &Weak<LiveEpoch>, line: &mut Line) -> Option<()> {
     if let Some(thread) = answer.as_ref().ok().and_then(Reply::new_thread) {
         job.on_arrival(NEAR_NODE, thread, 0);
     }
-    line.send(&answer);
+    if line.send(&Some(&answer)).is_err() {
+        job.tell(NEAR_NODE, ToWorker::Reply(CallId(id), answer));
+        line.send(&None::<()>).ok()?;
+    }
     Some(())
 }
