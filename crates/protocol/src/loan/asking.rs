@@ -34,3 +34,16 @@ impl Asking {
         self.file.filter(|_| mem::take(&mut self.is_unsent))
     }
 }
+
+#[test]
+fn however_often_a_file_was_refused_the_next_write_but_one_asks_again() {
+    let (mut asking, file) =
+        (Asking::default(), Descriptor { process: tessellate_types::Tid(1), number: 3 });
+    for _ in 0..20 {
+        asking.begin(file);
+        assert_eq!(asking.poll(), Some(file));
+        asking.on_answer(file, false);
+        asking.begin(file);
+        assert_eq!(asking.poll(), None);
+    }
+}
