@@ -21,6 +21,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [why-misses-are-slow](memory/why-misses-are-slow.md): an event trace, and what it showed about a millisecond on loopback
 - [the-pager](memory/the-pager.md): one pager for the worker and the simulator, and recalls that wait for their shootdowns
 - [unchanged-since-a-moment](memory/unchanged-since-a-moment.md): which pages have not changed, for any number of moments, at no cost to a miss
+- [guesses](memory/guesses.md): why no prefetch, turn or rehearsal can give the program a signal
 
 ## Linux
 
@@ -232,4 +233,5 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [suspicions](reviews/suspicions.md): what came of the doubts that reading the code had raised
 - [suspected-losses](reviews/suspected-losses.md): the same for each loss or wrong answer that was suspected at 10ef0cda
 - [weakened-promises](reviews/weakened-promises.md): which of the promises that 0.2.0 had weakened are restored
+- [security-and-vendors](reviews/security-and-vendors.md): plain etcd, metrics, and vendors' kernels
 - [cost-of-the-fixes](bugs/cost-of-the-fixes.md): their times. Each other page in `bugs/` is of one bug
