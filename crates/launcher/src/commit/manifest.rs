@@ -98,12 +98,12 @@ impl Manifest {
 
 #[test]
 fn the_record_and_manifest_of_every_released_format_are_read() {
-    for format in 1..=4 {
+    for format in 1..=5 {
         let samples = tessellate_harness::repository().join(format!("tests/samples/{format}"));
         let record: record::JobRecord =
             record::decode(&std::fs::read(samples.join("record")).unwrap()).unwrap();
         assert_eq!(record.recipe.args, ["/tmp/sample/editor"]);
-        assert!(record.lacks_facts && record.originals.are_known() == (format > 1));
+        assert_eq!((record.lacks_facts, record.originals.are_known()), (format < 5, format > 1));
         // A job's default directory is named after this, and the same command must find it.
         let identity = b"\0\x12/tmp/sample/editor\x01\0\x12/tmp/sample/editor\0\x0b/tmp/sample\0";
         assert_eq!(record.recipe.identity(), identity);

@@ -124,7 +124,7 @@ mod tests {
 
     #[test]
     fn the_log_and_copies_of_every_released_format_are_read() {
-        (1..=4).for_each(|format| assert_has_both_copies(copy_of_sample(format).path()));
+        (1..=5).for_each(|format| assert_has_both_copies(copy_of_sample(format).path()));
     }
 
     #[test]

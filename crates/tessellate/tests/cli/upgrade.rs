@@ -14,11 +14,18 @@ use crate::support::{Owned, TESSELLATE, eventually, guest, is_alive};
 
 const ORIGINALS: [&str; 6] = ["mapped", "early", "late", "appended", "moved", "deleted"];
 
+/// The first whose jobs have all that a repeated command is held to.
+const FORMAT_WITH_FACTS: usize = 5;
+
 fn released() -> Vec<PathBuf> {
+    released_in(|_| true)
+}
+
+fn released_in(is_wanted: impl Fn(usize) -> bool) -> Vec<PathBuf> {
     let list = fs::read_to_string(repository().join("formats/released.txt")).unwrap();
     let cache = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("released");
-    let commits =
-        list.lines().filter(|it| !it.starts_with('#')).flat_map(|it| it.split(' ').nth(1));
+    let lines = (1..).zip(list.lines().filter(|it| !it.starts_with('#')));
+    let commits = lines.filter(|it| is_wanted(it.0)).flat_map(|it| it.1.split(' ').nth(1));
     let (built, missing): (_, Vec<_>) =
         commits.map(|it| cache.join(it)).partition(|it| it.exists());
     if !missing.is_empty() {
@@ -149,7 +156,7 @@ fn contents(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 #[test]
 fn the_same_command_is_refused_and_resume_undoes_the_files() {
-    for release in released() {
+    for release in released_in(|format| format < FORMAT_WITH_FACTS) {
         let job = Job::of_editor(release, "");
         let before = contents(&job.path(""));
         let (status, said) = job.finish(TESSELLATE, &job.command);
@@ -170,6 +177,21 @@ fn the_same_command_is_refused_and_resume_undoes_the_files() {
         job.kill(launcher);
         job.write("stop", "");
         job.succeed(TESSELLATE, "resume DIR");
+        job.assert_edited_once();
+    }
+}
+
+#[test]
+fn the_same_command_goes_on_from_a_release_that_noted_all_facts() {
+    for release in released_in(|format| format >= FORMAT_WITH_FACTS) {
+        let job = Job::of_editor(release, "");
+        // This one takes no checkpoint, so the next finds logs of two formats.
+        job.write("../said", "");
+        let launcher = job.start(TESSELLATE, &job.command);
+        job.await_message("waiting for stop");
+        job.kill(launcher);
+        job.write("stop", "");
+        assert!(job.succeed(TESSELLATE, &job.command).contains("going on from checkpoint 1"));
         job.assert_edited_once();
     }
 }
