@@ -44,12 +44,16 @@ impl LiveJob {
 
     /// For another guest that says "ready", and then waits for its input to end.
     pub fn of(name: &str, options: &[&str]) -> LiveJob {
+        LiveJob::with_variables(name, options, &[])
+    }
+
+    pub fn with_variables(name: &str, options: &[&str], variables: &[(&str, &str)]) -> LiveJob {
         let scratch = TempDir::new().unwrap();
         // Too long for a socket's address, as a workflow engine's often are.
         let job_dir = format!("{}/{}", scratch.path().display(), "deep/".repeat(30));
         let file = |name| File::create(scratch.path().join(name)).unwrap();
         let mut command = Command::new(TESSELLATE);
-        command.args(["run", "--job-dir", &job_dir]).args(options);
+        command.args(["run", "--job-dir", &job_dir]).args(options).envs(variables.iter().copied());
         if !options.contains(&"--placement") {
             command.args(["--placement", "spread"]);
         }

@@ -11,6 +11,7 @@ mod doctor;
 mod failures;
 mod file_loans;
 mod files;
+mod full_nodes;
 mod help;
 mod host_limits;
 mod hosts;
