@@ -158,7 +158,8 @@ impl Files {
             }
             Socket(..) | Poll { .. } | EpollWait { .. } => Some(News::Told),
             Read { fd, .. } => Some(News::Found { read: Some((caller.process, fd)) }),
-            Copy { .. } | Device { .. } | Seek { whence: libc::SEEK_END, .. } => {
+            Seek { whence: libc::SEEK_SET | libc::SEEK_CUR, .. } => None,
+            Copy { .. } | Device { .. } | Seek { .. } | ReadMapped { .. } => {
                 Some(News::Found { read: None })
             }
             Open { .. } | Change(_) | List { .. } | ReadLink(_) => Some(News::Told),
