@@ -6,6 +6,9 @@
 
 **Cause.** crates/origin/src/files/loans/mod.rs `news_in` takes only `SEEK_END` for news, so `SEEK_DATA` and `SEEK_HOLE` recall no stale loan. Only read.
 
-**Open.** No fix has been tried yet.
+**Fix.** Every seek is news but those by `SEEK_SET` and `SEEK_CUR`. [The read of a mapped page](mapped-page-leaves-lent-bytes-old.md) had the same mistake.
+Of the other calls that are no news, only a `write` could tell anything: one to a full pipe returns once its reader has read. That was only read, and is left, since it would cost every write to a stream a look at each loan.
+
+**Cost.** Such a seek costs an `fstat` for each file that is lent for reading.
 
 **Test.** `tests/bugs/cases/seek-for-data-leaves-lent-bytes-old`.
