@@ -6,6 +6,8 @@
 
 **Cause.** Such a file's output is held, and the program is given a pipe in its place (streams/src/held.rs:157). origin/src/files/write.rs:42 keeps a long write in one piece only for `Kind::Regular`, so a write of over 4,096 bytes now mixes with others as in any pipe. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** The program's writes no longer pass through that pipe. Each goes into the spool in one step, its end is noted, and the file gets it in one call: see [whole writes](../failures/whole-writes.md).
+
+**Cost.** The launcher collects a write of over 1 MiB in memory, one at a time. Checkpoints have a list of borders, of at most 0.4% of the held bytes. `cli/whole_writes.rs` compares jobs with native runs.
 
 **Test.** `tests/bugs/cases/held-file-mixes-threads-writes`.

@@ -6,6 +6,8 @@
 
 **Cause.** streams/src/replayed.rs:226. `advance` feeds the guest's pipe `PIECE` bytes of the spool at a time, and the spool keeps no borders of writes. feed.rs does keep them for a child's output, for this very reason. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** The end of each look at the real pipe is noted, and a look takes all that is there. A replay gives one look at a time, in one write, once the program has read the last: see [whole writes](../failures/whole-writes.md). A look used to end after 64 KiB, which cut records in a larger pipe with no failure at all.
+
+**Cost.** A replay takes as many reads as the first attempt did, or one for each 2 to 4 KiB. The program's pipe may grow to four times the size of the real one.
 
 **Test.** `tests/bugs/cases/piped-input-cuts-whole-records`.

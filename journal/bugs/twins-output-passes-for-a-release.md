@@ -6,7 +6,7 @@
 
 **Cause.** A whole piece was believed wherever it was found.
 
-**Fix.** A piece that is found in the log is not believed if the log also has the bytes that follow it, which the dead launcher cannot have written. The job then halts and asks for `--output-received`. A twin that has written exactly that one piece so far still cannot be told from the launcher.
+**Fix.** A piece that is found in the log is not believed if the log also has the bytes that follow it, which the dead launcher cannot have written. The job then halts and asks for `--output-received`. That left a twin that has written exactly that one piece, so now [no piece is believed without a note](twins-whole-piece-passes-for-a-release.md).
 
 **Cost.** A new halt, in that case only.
 

@@ -3,13 +3,14 @@
 //! - A file is an `inode` at a `location`, with `attributes`. Some names are `reserved`.
 //! - A `translation` lets a new inode pass for the one whose place it took, and [`scratch`] a new `$TMPDIR`.
 //! - `unreadable` opens a file whatever its mode, and `settled` says when its times can be trusted.
-//! - [`disk`] has the syncs, and [`terminal`] shares standard error.
+//! - [`disk`] has the syncs, and [`terminal`] shares standard error, by its [`floor`].
 //! - `sharers` are the other processes that have a file mapped.
 //! - `machine` names this kernel, and starts the threads that wait for it.
 //! - [`world`] says which paths mean the same on a machine that stands in for this one.
 
 mod attributes;
 pub mod disk;
+pub mod floor;
 mod inode;
 mod location;
 mod machine;

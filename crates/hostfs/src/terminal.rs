@@ -14,6 +14,7 @@ use rustix::process::Pid;
 use rustix::termios::{isatty, tcgetpgrp, tcgetwinsize};
 use tessellate_sys::process::Stat;
 
+use crate::floor::{Floor, Speaker};
 use crate::{Inode, inode_of};
 
 pub const SIGNATURE: &str = "tessellate: ";
@@ -35,6 +36,7 @@ static OURS: LazyLock<(Option<Inode>, bool)> =
 
 /// Writes a message of ours, on a line of its own, where people and scripts will find it.
 pub fn tell(message: &str) {
+    let _floor = Floor::wait(Speaker::Launcher);
     let start = if SCREEN.lock().is_mid_line { "\n" } else { "" };
     let line = format!("{start}{SIGNATURE}{message}\n").into_bytes();
     let _ = make_way(stderr(), OURS.0, &line, || write_over_nothing(&line));
@@ -87,6 +89,11 @@ pub fn retire() {
     screen.clear();
 }
 
+/// Whether it leads where standard error does. One terminal has several inodes, such as `/dev/tty`.
+pub fn is_ours(file: impl AsFd, inode: Option<Inode>) -> bool {
+    inode == OURS.0 || (OURS.1 && isatty(file))
+}
+
 /// `write` is to put `bytes` in `file`, which may lead where standard error does.
 pub fn make_way<T>(
     file: impl AsFd,
@@ -94,9 +101,7 @@ pub fn make_way<T>(
     bytes: &[u8],
     write: impl FnOnce() -> T,
 ) -> T {
-    // One terminal has several inodes, such as `/dev/tty`.
-    let is_ours = || inode == OURS.0 || (OURS.1 && isatty(file));
-    if bytes.is_empty() || !is_ours() {
+    if bytes.is_empty() || !is_ours(file, inode) {
         return write();
     }
     let mut screen = SCREEN.lock();

@@ -74,7 +74,7 @@ impl OriginImage {
     }
 
     pub(crate) fn blocks(&self) -> impl Iterator<Item = &Block> {
-        let outputs = self.outputs.values().flat_map(|output| &output.blocks);
+        let outputs = self.outputs.values().flat_map(SavedOutput::blocks);
         self.files
             .blocks()
             .chain(self.libraries.blocks())

@@ -11,11 +11,10 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use blake3::Hasher;
-use tessellate_hostfs::terminal::tell;
 use tessellate_hostfs::{boot_id, examine};
 use tessellate_rollback::{Fence, can_grow};
 
-use crate::held::{BLOCK, SavedOutput};
+use crate::held::BLOCK;
 use crate::spool::Spool;
 
 pub const PREFIX: &str = "piped-";
@@ -27,29 +26,32 @@ pub struct Archive {
     hasher: Hasher,
 }
 
+#[derive(PartialEq)]
+pub enum Lack {
+    Missing,
+    Damaged,
+}
+
 impl Archive {
-    /// `None` unless it has the very bytes that come before `saved`. Without `may_make`, no new one is begun.
+    /// Only if it has the very bytes that come before `start`. Without `may_make`, no new one is begun.
     pub fn open(
         fence: &Fence,
-        number: i32,
-        saved: &SavedOutput,
+        name: String,
+        (start, hash): (u64, Option<[u8; 32]>),
         may_make: bool,
-    ) -> Result<Option<Archive>> {
-        let (name, start) = (format!("{PREFIX}{number}"), saved.start);
+    ) -> Result<Result<Archive, Lack>> {
         let mut options = File::options();
         options.read(true).write(true).create(may_make && start == 0).mode(0o600);
         let mut archive = match options.open(fence.own(&name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Err(Lack::Missing)),
             file => Archive { file: file?.into(), name, hasher: Hasher::new() },
         };
         archive.hasher.update_reader((&*archive.file).take(start))?;
-        if archive.hash_before(start).is_none_or(|it| saved.archived.is_some_and(|hash| hash != it))
-        {
-            tell(&format!("warning: the copy of {} is damaged", crate::stream_name(number)));
+        if archive.hash_before(start).is_none_or(|it| hash.is_some_and(|hash| hash != it)) {
             archive.discard(fence)?;
-            return Ok(None);
+            return Ok(Err(Lack::Damaged));
         }
-        Ok(Some(archive))
+        Ok(Ok(archive))
     }
 
     pub fn hash_before(&self, position: u64) -> Option<[u8; 32]> {

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -128,13 +128,14 @@ pub fn size_to_hold(bytes: usize) -> usize {
     2 * bytes + 3 * PAGE_SIZE as usize
 }
 
+/// Whether a pipe takes so many bytes in one write, if it ever can. Its pages may be only half full.
+pub fn fits(len: u64, held: u64, capacity: u64) -> bool {
+    held == 0 || 2 * held + 3 * PAGE_SIZE + len <= capacity
+}
+
 impl SavedFeed {
     pub fn load(&self, fence: &Fence, source: &mut dyn Source) -> Result<LoadedFeed> {
-        let mut spool = Spool::new(fence.scratch_file()?, self.start);
-        for block in &self.blocks {
-            spool.make_room().map_err(|full| full.error).context("cannot hold a child's output")?;
-            spool.add(&source.read(block)?);
-        }
+        let spool = Spool::load(fence, self.start, &self.blocks, Some(source))?;
         Ok(LoadedFeed { source: None, most_bytes: 0, spool, saved: self.clone() })
     }
 }
@@ -359,10 +360,8 @@ impl State {
             if self.piece.is_empty() {
                 self.piece = stock.take()?;
             }
-            // The pipe's pages may be only half full.
             let held = ioctl_fionread(&self.writer)?;
-            let fits = held == 0 || 2 * held + 3 * PAGE_SIZE + self.piece.len() as u64 <= capacity;
-            if self.piece.is_empty() || !fits {
+            if self.piece.is_empty() || !fits(self.piece.len() as u64, held, capacity) {
                 return Ok(has_written);
             }
             match write(&self.writer, &self.piece) {

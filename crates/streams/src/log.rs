@@ -2,20 +2,18 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
-use rustix::pipe::PIPE_BUF;
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::Location;
 use tessellate_types::PAGE_SIZE;
 
+use crate::borders::{Borders, PIECE};
 use crate::spool::Spool;
 
-/// A file is given so much in each write.
-const PIECE: u64 = PIPE_BUF as u64;
-const LOOK_AHEAD: u64 = 64;
 const WINDOW: u64 = 1 << 20;
 
 /// Where a byte of the stream is to land, unless others get there first.
@@ -24,7 +22,7 @@ pub struct LogPlace {
     name: Location,
     inode: u64,
     offset: u64,
-    position: u64,
+    pub position: u64,
 }
 
 impl LogPlace {
@@ -36,29 +34,45 @@ impl LogPlace {
         Some(LogPlace { name: Location::of(file)?, inode: status.st_ino, offset, position })
     }
 
-    /// How far the log has got from here towards `end`. If it has been emptied, nobody has those bytes.
-    pub fn reached(&self, spool: &Spool, end: u64) -> io::Result<u64> {
+    /// How far the log has got, if that is sure. Bytes that no note vouches for may be those of another run of
+    /// the program. So it can only be shown that those `in_doubt` are not there, or that a crash has taken earlier ones.
+    pub fn reached(
+        &self,
+        (spool, borders): (&Spool, &Borders),
+        in_doubt: Range<u64>,
+        has_crashed: bool,
+    ) -> io::Result<u64> {
         let log = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(&*self.name)?;
         if log.metadata()?.ino() != self.inode {
             return Err(io::ErrorKind::NotFound.into());
         }
+        let unclear = || Err(io::Error::other("it is not clear who wrote that"));
         let first = self.position.max(spool.start());
-        let mut offset = self.offset + (first - self.position);
-        for start in (first..end).step_by(PIECE as usize) {
-            let piece = spool.read(start, PIECE.min(end - start))?;
-            match find(&log, offset, &piece)? {
-                Some(found) if piece.len() == PIECE as usize => offset = found + PIECE,
-                None if !may_be_torn(&log, offset, &piece)? => return Ok(start),
-                // Fewer bytes than a whole piece may as well be somebody else's.
-                _ => return Err(io::Error::other("it is not clear who wrote that")),
+        let (mut start, mut offset) = (first, self.offset + (first - self.position));
+        let mut is_telling = true;
+        while start < in_doubt.end {
+            let is_noted = start < in_doubt.start;
+            let limit = if is_noted { in_doubt.start } else { in_doubt.end };
+            let piece = spool.read(start, borders.firm_after(spool, start, limit)? - start)?;
+            let opening = &piece[..piece.len().min(PIECE as usize)];
+            match find(&log, offset, opening)? {
+                Some(at) if is_noted && read(&log, at, piece.len() as u64)? == piece => {
+                    offset = at + piece.len() as u64;
+                }
+                _ if is_noted && !has_crashed => {}
+                Some(_) => return unclear(),
+                None if may_be_torn(&log, offset, opening)? => return unclear(),
+                // An earlier release has cut them otherwise.
+                None if has_crashed && start > first && !borders.are_known_from(first) => {
+                    return unclear();
+                }
+                None => break,
             }
+            // Without a crash the notes are enough. After one, a few bytes may as well be another's.
+            is_telling = !has_crashed || piece.len() as u64 >= PIECE / 2;
+            start += piece.len() as u64;
         }
-        // Another run of the program may have written those. It would have gone on as we never did.
-        let next = spool.read(end, LOOK_AHEAD.min(spool.end() - end))?;
-        if first < end && log.metadata()?.len() > offset && find(&log, offset, &next)?.is_some() {
-            return Err(io::Error::other("another may have written the same"));
-        }
-        Ok(end)
+        if is_telling { Ok(start) } else { unclear() }
     }
 }
 
@@ -92,19 +106,26 @@ fn a_log_says_how_much_of_a_release_it_has() {
     let text = Vec::from_iter((0..3000).flat_map(|it| format!("{it}\n").into_bytes()));
     let mut spool = Spool::new(tempfile::tempfile().unwrap(), 0);
     spool.add(&text);
+    let mut borders = Borders::new(Spool::new(tempfile::tempfile().unwrap(), 0), 0);
+    text.chunks(4000).for_each(|it| borders.add(it.len() as u64, true));
     let (header, other) = (&b"header\n"[..], &b"another's line\n"[..]);
-    let torn = 2 * 4096 - header.len();
-    for (parts, count) in [
-        (vec![], Some(0)),
-        (vec![header, other], Some(0)),
-        (vec![header, other, &text[..4096], other, &text[4096..8192], other], Some(8192)),
-        (vec![header, &text[..torn], other], None),
-        (vec![header, &text, other], None),
+    let (torn, all) = (4096 - header.len(), text.len() as u64);
+    let two = vec![header, other, &text[..4000], other, &text[4000..8000], other];
+    for (parts, in_doubt, has_crashed, count) in [
+        (vec![], 0..all, true, Some(0)),
+        (vec![header, other], 0..4000, false, Some(0)),
+        (vec![header, other], 8000..all, true, Some(0)),
+        (two.clone(), 8000..12000, false, Some(8000)),
+        (two.clone(), 12000..all, true, Some(8000)),
+        (two.clone(), 4000..8000, false, None),
+        (two, 0..all, true, None),
+        (vec![header, &text[..torn], other], 4000..8000, false, None),
+        (vec![header, &text, other], all..all, true, None),
     ] {
         let log = tempfile::NamedTempFile::new().unwrap();
         std::io::Write::write_all(&mut log.as_file(), header).unwrap();
         let place = LogPlace::of(&log.as_file().try_clone().unwrap().into(), 0).unwrap();
         std::fs::write(log.path(), parts.concat()).unwrap();
-        assert_eq!(place.reached(&spool, text.len() as u64).ok(), count);
+        assert_eq!(place.reached((&spool, &borders), in_doubt, has_crashed).ok(), count);
     }
 }

@@ -16,6 +16,7 @@ use tessellate_formats::Kind;
 use tessellate_hostfs::boot_id;
 use tessellate_rollback::{Fence, Settings, frame, unframe};
 
+use crate::borders::Borders;
 use crate::log::LogPlace;
 use crate::spool::Spool;
 use crate::transcript::Transcript;
@@ -39,14 +40,17 @@ struct Note {
 
 impl Note {
     /// The least and the most that its launcher may have released in all.
-    fn released(&self, spool: &Spool) -> Range<u64> {
+    fn released(&self, (spool, borders): (&Spool, &Borders)) -> Range<u64> {
         let has_crashed = self.boot_id != boot_id();
         let most = if has_crashed { self.limit } else { self.attempt };
         let is_held = (spool.first()..=spool.end()).contains(&most);
-        let log = self.log.as_ref().filter(|_| is_held && self.done < most);
-        match log.and_then(|log| log.reached(spool, most).ok()) {
-            Some(reached) if has_crashed || reached > self.done => reached..reached,
-            Some(_) => self.done..self.done,
+        let Some(log) = self.log.as_ref().filter(|_| has_crashed || self.done < most) else {
+            return self.done..most;
+        };
+        let reached = || log.reached((spool, borders), self.done..most, has_crashed).ok();
+        match is_held.then(reached).flatten() {
+            Some(reached) => reached..reached,
+            None if has_crashed => log.position..most,
             None => self.done..most,
         }
     }
@@ -76,7 +80,7 @@ impl Progress {
         fence: &Fence,
         number: i32,
         saved: &SavedOutput,
-        spool: &Spool,
+        held @ (spool, _): (&Spool, &Borders),
         settings: &Settings,
         is_log: bool,
     ) -> Result<u64> {
@@ -86,9 +90,9 @@ impl Progress {
             None => {
                 let noted = match Progress::read_last(fence, number, saved.end)? {
                     Some(note) if note.may_end_reader && !is_log && !settings.is_rerun => {
-                        0..note.released(spool).end
+                        0..note.released(held).end
                     }
-                    Some(note) => note.released(spool),
+                    Some(note) => note.released(held),
                     None => saved.start..saved.end,
                 };
                 let (least, most) = (spool.first().max(noted.start), noted.end);
@@ -132,6 +136,14 @@ impl Progress {
     pub fn will_write(&mut self, output: &OwnedFd, bytes: &[u8], position: u64) -> Result<()> {
         self.note.log = self.note.log.take().or_else(|| LogPlace::of(output, position));
         self.transcript.iter_mut().try_for_each(|it| it.will_write(bytes, position))
+    }
+
+    /// For a log, before it is synced.
+    pub fn has_written(&mut self, done: u64) {
+        if let Some(file) = self.file.as_ref().filter(|_| self.note.log.is_some()) {
+            (self.note.done, self.note.attempt) = (done, done);
+            let _ = file.write_all_at(&frame(&self.note), 0);
+        }
     }
 
     /// A `limit` other than the last one is synced, and so is reaching it.

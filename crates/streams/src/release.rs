@@ -13,13 +13,15 @@ use rustix::event::PollFlags;
 use rustix::fs::{FileType, OFlags, fstat};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::pipe::{
-    PIPE_BUF, PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with, tee,
+    PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with, tee,
 };
-use tessellate_hostfs::terminal::{make_way, tell};
+use tessellate_hostfs::floor::{Floor, Speaker};
+use tessellate_hostfs::terminal::{is_ours, make_way, tell};
 use tessellate_hostfs::{disk, inode_of, reopen, start_thread};
 use tessellate_rollback::{Fence, Launch};
 use tessellate_sys::descriptor::close_in_place;
 
+use crate::borders::{Border, PIECE};
 use crate::held::{BLOCK, HeldOutput, State};
 use crate::{PAUSE, Streams, becomes_ready, events_now, stream_name};
 
@@ -49,12 +51,26 @@ pub enum Undelivered {
     Stalled,
 }
 
+/// What one step tries to release.
+struct Portion {
+    from: u64,
+    bytes: Vec<u8>,
+    borders: Vec<Border>,
+}
+
 enum Step {
     Reached(u64),
     Fenced,
     Lost(std::io::Error),
     NoReader,
     HungUp,
+}
+
+impl Portion {
+    fn pieces(&self) -> impl Iterator<Item = &[u8]> {
+        let ends = self.borders.iter().map(|it| (it.at - self.from) as usize);
+        [0].into_iter().chain(ends.clone()).zip(ends).map(|(start, end)| &self.bytes[start..end])
+    }
 }
 
 impl Undelivered {
@@ -153,14 +169,15 @@ impl HeldOutput {
         if let Some(notice) = state.notice.take() {
             MutexGuard::unlocked(&mut state, || tell(&notice));
         }
+        let (mut is_mid_write, mut forgotten_at) = (false, state.released);
         while state.release == Release::UnderWay {
             let (from, limit, fence) = (state.released, state.committed, state.fence.clone());
             if from == limit {
                 state.release = Release::Idle;
                 break;
             }
-            let bytes = state.spool.read(from, (limit - from).min(self.room()));
-            let write = || self.release_some(&bytes?, from, limit, &fence);
+            let portion = self.next_portion(&state, is_mid_write);
+            let write = || self.release_some(&portion?, limit, &fence, &mut is_mid_write);
             match MutexGuard::unlocked(&mut state, write) {
                 Ok(Step::Reached(position)) if position == from => {}
                 Ok(Step::Reached(position)) => {
@@ -181,21 +198,50 @@ impl HeldOutput {
                 }
                 Err(error) => state.release = Release::Failed(format!("{error:#}")),
             }
-            if from / BLOCK != state.released / BLOCK {
+            // That may have something to tell, which would wait for the floor.
+            if !is_mid_write && forgotten_at / BLOCK != state.released / BLOCK {
+                forgotten_at = state.released;
                 self.forget_released(&mut state);
                 self.has_released.notify_all();
             }
         }
+        Floor::give_up(|it| is_mid_write && it == Speaker::Release);
         self.forget_released(&mut state);
         state.close_if_delivered();
         self.has_released.notify_all();
     }
 
-    /// What a write can have without waiting. Output that fits into an empty pipe must go as one,
-    /// or a reader such as `head` could leave between its parts.
-    fn room(&self) -> u64 {
-        let empty = self.real.as_ref().filter(|_| self.unread() == 0);
-        empty.and_then(|real| fcntl_getpipe_size(real).ok()).unwrap_or(PIPE_BUF) as u64
+    pub(super) fn is_to_file(&self) -> bool {
+        self.kind.is_file()
+    }
+
+    /// A file or a terminal gets each write in one call, as it would have. A pipe or a socket gets what
+    /// it can take without a wait. Output that fits into an empty pipe must go as one, or a reader such as
+    /// `head` could leave between its parts.
+    fn next_portion(&self, state: &State, is_mid_write: bool) -> Result<Portion> {
+        let (from, limit) = (state.released, state.committed);
+        let room = match (self.kind, &self.real) {
+            (FileType::Fifo, Some(real)) => {
+                (fcntl_getpipe_size(real)? as u64).saturating_sub(self.unread()).max(PIECE)
+            }
+            (FileType::Socket, _) => PIECE,
+            _ => {
+                let at = state.borders.firm_after(&state.spool, from, limit)?;
+                let borders = vec![Border { at, is_firm: true }];
+                return Ok(Portion { from, bytes: state.spool.read(from, at - from)?, borders });
+            }
+        };
+        let mut borders = state.borders.after(&state.spool, from, limit)?;
+        // Others may be waiting for the end of that write.
+        if let Some(end) = borders.iter().position(|it| it.is_firm).filter(|_| is_mid_write) {
+            borders.truncate(end + 1);
+        }
+        match borders.partition_point(|it| it.at - from <= room) {
+            0 => borders = vec![Border { at: from + room, is_firm: false }],
+            count => borders.truncate(count),
+        }
+        let bytes = state.spool.read(from, borders[borders.len() - 1].at - from)?;
+        Ok(Portion { from, bytes, borders })
     }
 
     /// How much is waiting in the reader's pipe, if that is a pipe.
@@ -242,28 +288,58 @@ impl HeldOutput {
         Ok(())
     }
 
-    /// The write is small enough not to wait, so that we are seldom between the two notes.
-    fn release_some(&self, bytes: &[u8], from: u64, limit: u64, fence: &Fence) -> Result<Step> {
+    /// The write does not wait for a pipe or a socket, so that we are seldom between the two notes.
+    fn release_some(
+        &self,
+        portion: &Portion,
+        limit: u64,
+        fence: &Fence,
+        is_mid_write: &mut bool,
+    ) -> Result<Step> {
         let real = self.real.as_ref().expect("without one, nothing is held");
-        if !becomes_ready(real, PollFlags::OUT) {
-            return Ok(Step::Reached(from));
+        let is_ready = becomes_ready(real, PollFlags::OUT);
+        let is_shared = !self.is_to_file() && is_ours(real, inode_of(real));
+        let floor = match is_shared.then(|| Floor::take(Speaker::Release)) {
+            Some(None) => return Ok(Step::Reached(portion.from)),
+            floor => floor.flatten(),
+        };
+        let step = match is_ready {
+            true => self.write(real, portion, limit, fence)?,
+            false => Step::Reached(portion.from),
+        };
+        if let Step::Reached(at) = step {
+            if at > portion.from {
+                *is_mid_write = !portion.borders.contains(&Border { at, is_firm: true });
+            }
+            floor.into_iter().filter(|_| *is_mid_write).for_each(Floor::keep);
         }
-        let mut progress = self.progress.lock();
+        Ok(step)
+    }
+
+    fn write(&self, real: &OwnedFd, portion: &Portion, limit: u64, fence: &Fence) -> Result<Step> {
+        let (&Portion { from, ref bytes, .. }, mut progress) = (portion, self.progress.lock());
         progress.will_write(real, bytes, from)?;
         progress.note(from, from, limit)?;
         progress.note(from, from + bytes.len() as u64, limit)?;
-        let write = || make_way(real, inode_of(real), bytes, || rustix::io::write(real, bytes));
+        let write = || match &self.ladle {
+            Some(ladle) => ladle.pour(portion.pieces(), real),
+            None => rustix::io::write(real, bytes),
+        };
+        let write = || make_way(real, inode_of(real), bytes, write);
         let step = match fence.check().map(|()| write()) {
             Err(_) => Ok(Step::Fenced),
             Ok(Err(Errno::PIPE | Errno::CONNRESET)) => Ok(Step::NoReader),
-            Ok(Err(Errno::IO)) if is_character_device(real) => Ok(Step::HungUp),
+            Ok(Err(Errno::IO)) if self.kind.is_char_device() => Ok(Step::HungUp),
             Ok(Err(Errno::AGAIN | Errno::INTR)) => Ok(Step::Reached(from)),
             Ok(count) => count.map(|count| Step::Reached(from + count as u64)),
         };
         let done = if let Ok(Step::Reached(position)) = step { position } else { from };
+        // Only a note proves that the bytes in a log are ours, so that does not wait for the syncs.
+        progress.has_written(done);
         if done == limit
             && let Err(error) = disk::sync(real)
         {
+            let _ = progress.note(from, done, limit);
             return Ok(Step::Lost(error));
         }
         if let Some(transcript) = progress.transcript.as_mut().filter(|_| done > from) {
@@ -291,10 +367,6 @@ fn may_have_end_of(left: &[u8], write: &[u8]) -> bool {
     let end = &write[write.len().saturating_sub(END_LEN)..];
     (0..end.len()).any(|at| left.starts_with(&end[at..]))
         || !end.is_empty() && left.windows(end.len()).any(|it| it == end)
-}
-
-fn is_character_device(file: &OwnedFd) -> bool {
-    fstat(file).is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_char_device())
 }
 
 impl fmt::Display for Undelivered {

@@ -13,11 +13,13 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::event::PollFlags;
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno, ioctl_fionread};
-use rustix::pipe::{PipeFlags, pipe_with};
+use rustix::pipe::{PipeFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with};
 use tessellate_hostfs::{Inode, Location, reopen, start_thread};
 use tessellate_rollback::Fence;
 
 use crate::again::{SavedInput, Skipped, Takings};
+use crate::borders::Borders;
+use crate::feed::{fits, size_to_hold};
 use crate::spool::Spool;
 use crate::tap::{PIECE, SHORTEST_PAUSE, Tap};
 use crate::{Alarm, Break, PAUSE, Streams, becomes_ready, events_now};
@@ -56,6 +58,8 @@ struct State {
     is_inherited: bool,
     /// It ends with the last byte that we have seen.
     spool: Spool,
+    /// Of the looks at the real one, each of which found whole writes.
+    borders: Borders,
     taken: u64,
     has_ended: bool,
     /// When we found that, if it was not known from the start.
@@ -88,7 +92,9 @@ impl ReplayedInput {
             saved.take_up((&label, tap.as_ref()), &takings, is_open, is_rerun)?;
         let (mut spool, was_given) =
             (Spool::new(fence.scratch_file()?, saved.position), tap.is_some());
+        let mut borders = Borders::new(Spool::new(fence.scratch_file()?, 0), saved.position);
         spool.add(&surplus);
+        borders.add(surplus.len() as u64, true);
         let is_in_takings = hasher.as_ref().is_some_and(|it| it.count() > 0);
         tap.iter().filter(|_| is_in_takings).try_for_each(|it| takings.add(&it.real))?;
         let state = Mutex::new(State {
@@ -100,6 +106,7 @@ impl ReplayedInput {
             is_inherited: false,
             taken: spool.end(),
             spool,
+            borders,
             has_ended: saved.is_exhausted || !is_open,
             ended_at: None,
             fed: saved.position,
@@ -172,7 +179,12 @@ impl ReplayedInput {
 
     /// Takes what the guest has read.
     pub fn settle(&self) -> Result<()> {
-        self.or_halt(&mut self.state.lock(), |state| self.take_read(state))?;
+        self.or_halt(&mut self.state.lock(), |state| {
+            self.take_read(state)?;
+            // Or each piece of a replay would wait for another thread.
+            let writer = state.writer.clone().filter(|_| state.fed < state.taken);
+            writer.map(|it| state.feed(&it)).transpose()
+        })?;
         self.state.lock().wanted_since = None;
         self.changed.notify_all();
         Ok(())
@@ -223,12 +235,8 @@ impl ReplayedInput {
         };
         let (end, seen) = (state.spool.end(), state.spool.end() - state.taken);
         if state.fed < end {
-            let bytes = state.spool.read(state.fed, PIECE.min(end - state.fed))?;
-            match rustix::io::write(&writer, &bytes) {
-                Err(Errno::AGAIN) => {
-                    MutexGuard::unlocked(state, || becomes_ready(&writer, PollFlags::OUT));
-                }
-                count => state.fed += count? as u64,
+            if !state.feed(&writer)? {
+                self.pause(state);
             }
         } else if state.has_ended && state.is_end_in_doubt() {
             self.pause(state);
@@ -260,10 +268,14 @@ impl ReplayedInput {
         match tap.look(seen)? {
             None => (state.has_ended, state.ended_at) = (true, Some(Instant::now())),
             Some(bytes) if bytes.is_empty() => return Ok(false),
-            Some(bytes) => state.spool.add(&bytes),
+            Some(bytes) => {
+                state.spool.add(&bytes);
+                state.borders.add(bytes.len() as u64, true);
+            }
         }
         if tap.is_blind() {
             state.taken = state.spool.end();
+            state.borders.close();
         }
         Ok(true)
     }
@@ -359,6 +371,33 @@ impl Streams {
 }
 
 impl State {
+    /// The guest's pipe only ever holds what the real one has held at once, in whole looks. So a read ends
+    /// within a write only where it could have on Linux. Returns whether it has got more.
+    fn feed(&mut self, writer: &OwnedFd) -> Result<bool> {
+        let held = ioctl_fionread(writer)?;
+        let is_replay = self.fed - held < self.taken;
+        let end = match is_replay {
+            true if held > 0 => return Ok(false),
+            true => self.borders.firm_after(&self.spool, self.fed, self.spool.end())?,
+            false => self.spool.end(),
+        };
+        let len = end - self.fed;
+        let wanted = if held == 0 { len as usize } else { size_to_hold((held + len) as usize) };
+        let mut capacity = fcntl_getpipe_size(writer)?;
+        if capacity < wanted {
+            capacity = fcntl_setpipe_size(writer, wanted).unwrap_or(capacity);
+        }
+        if !fits(len, held, capacity as u64) {
+            return Ok(false);
+        }
+        match rustix::io::write(writer, &self.spool.read(self.fed, len)?) {
+            Err(Errno::AGAIN) => return Ok(false),
+            count => self.fed += count? as u64,
+        }
+        self.pause = SHORTEST_PAUSE;
+        Ok(true)
+    }
+
     fn is_end_in_doubt(&self) -> bool {
         let is_fresh = |at: Instant| at.elapsed() < END_DELAY && self.spool.end() >= LONG_STREAM;
         self.ended_at.is_some_and(|at| self.hides_end || is_fresh(at))
@@ -379,5 +418,6 @@ impl State {
             }
         }
         self.spool.forget_before(position);
+        self.borders.forget_before(position);
     }
 }

@@ -8,8 +8,11 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use anyhow::Context;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use tessellate_hostfs::disk;
+use tessellate_rollback::{Fence, Source};
+use tessellate_types::Block;
 
 /// With this many bytes in memory, they must go to the disk before more are added.
 const MOST_IN_MEMORY: usize = 1 << 20;
@@ -48,6 +51,23 @@ impl Spool {
             was_full: false,
             front: None,
         }
+    }
+
+    /// With those blocks, of which the first is at `start`.
+    pub fn load(
+        fence: &Fence,
+        start: u64,
+        blocks: &[Block],
+        source: Option<&mut (dyn Source + '_)>,
+    ) -> anyhow::Result<Spool> {
+        let mut spool = Spool::new(fence.scratch_file()?, start);
+        if let Some(source) = source {
+            for block in blocks {
+                spool.make_room().map_err(|full| full.error).context("cannot hold output")?;
+                spool.add(&source.read(block)?);
+            }
+        }
+        Ok(spool)
     }
 
     /// Until anything is forgotten, the bytes before the start can be read from `front`.
@@ -94,6 +114,7 @@ impl Spool {
         }
         self.memory_start = self.end();
         self.memory.clear();
+        self.memory.shrink_to(4 * MOST_IN_MEMORY);
         Ok(())
     }
 

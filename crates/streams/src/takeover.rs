@@ -9,11 +9,14 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use rustix::fs::fstat;
+use tessellate_hostfs::terminal::tell;
 use tessellate_hostfs::{Kind, is_out_of_reach};
 use tessellate_rollback::{Fence, Launch, Source};
 
-use crate::archive::Archive;
+use crate::archive::{self, Archive, Lack};
+use crate::borders::Borders;
 use crate::progress::Progress;
+use crate::spool::Spool;
 use crate::transcript::Transcript;
 use crate::{HeldOutput, SavedOutput, stream_name};
 
@@ -32,13 +35,21 @@ pub fn take_output_over(
     number: i32,
     fence: &Arc<Fence>,
     (saved, mark): (&SavedOutput, Option<&str>),
-    source: Option<&mut (dyn Source + '_)>,
+    mut source: Option<&mut (dyn Source + '_)>,
 ) -> Result<Arc<HeldOutput>> {
     let (name, real) = (stream_name(number), launch.given.output(number));
     let is_whole = launch.given.get(number).is_ok_and(|it| it.is_uncuttable);
     let is_log = is_whole || is_log(launch, number);
-    let archive = Archive::open(fence, number, saved, fence.is_durable && !is_log)?;
-    let mut spool = saved.load(fence, source)?;
+    let (copy, before) = (format!("{}{number}", archive::PREFIX), (saved.start, saved.archived));
+    let archive = Archive::open(fence, copy.clone(), before, fence.is_durable && !is_log)?;
+    if archive.as_ref().err() == Some(&Lack::Damaged) {
+        tell(&format!("warning: the copy of {name} is damaged"));
+    }
+    let archive = archive.ok();
+    let mut spool = Spool::load(fence, saved.start, &saved.blocks, source.as_deref_mut())?;
+    let copy = archive.as_ref().map(|_| format!("{copy}-borders"));
+    let borders =
+        Borders::load(fence, saved.borders.as_ref(), (saved.start, saved.end), copy, source)?;
     archive.iter().for_each(|archive| spool.reach_back(archive.file.clone()));
     let has_new_reader = match archive.as_ref().zip(real.as_ref()) {
         Some((archive, real)) => archive.meet(fence, real)?,
@@ -48,7 +59,8 @@ pub fn take_output_over(
     if launch.settings.is_rerun && !is_log && has_new_reader {
         crate::errors::give_to_new_reader(launch, fence, number, mark)?;
         // Until something is released, `resume` must find the last launcher's note.
-        let output = HeldOutput::take_over(number, real, fence, saved, 0, spool, archive)?;
+        let output =
+            HeldOutput::take_over(number, real, fence, saved, 0, (spool, borders), archive)?;
         if saved.end == 0 {
             output.progress.lock().note(0, 0, 0)?;
         } else {
@@ -58,7 +70,14 @@ pub fn take_output_over(
         return Ok(output);
     }
 
-    let released = Progress::find_released(fence, number, saved, &spool, &launch.settings, is_log)?;
+    let released = Progress::find_released(
+        fence,
+        number,
+        saved,
+        (&spool, &borders),
+        &launch.settings,
+        is_log,
+    )?;
     let is_schedulers = is_log && launch.settings.submission.is_some();
     let transcript = match real.as_ref().filter(|_| is_schedulers || is_whole) {
         Some(log) => refill_log(launch, fence, number, log, released, &saved.opening, is_whole)?,
@@ -77,7 +96,8 @@ pub fn take_output_over(
         Some(_) => "it is the same pipe, whose reader may have had them",
         None => "no copy of them is kept",
     };
-    let output = HeldOutput::take_over(number, real, fence, saved, released, spool, archive)?;
+    let output =
+        HeldOutput::take_over(number, real, fence, saved, released, (spool, borders), archive)?;
     let mut progress = output.progress.lock();
     progress.note(released, released, released)?;
     progress.transcript = transcript;

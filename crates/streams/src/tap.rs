@@ -12,12 +12,16 @@ use rustix::fs::{FileType, fstat};
 use rustix::io::{Errno, ioctl_fionread, read};
 use rustix::net::sockopt::socket_type;
 use rustix::net::{RecvFlags, SocketType, recv};
-use rustix::pipe::{PipeFlags, SpliceFlags, pipe_with, splice, tee};
+use rustix::pipe::{
+    PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with, splice, tee,
+};
 
 use crate::events_now;
 
 /// What a pipe holds.
 pub const PIECE: u64 = 64 << 10;
+/// What the largest does. A look finds all that is waiting, since less might end within a write.
+const MOST_AT_ONCE: usize = 1 << 20;
 /// Nothing tells us when a child reads. So we look this soon, and less often while it does not.
 pub const SHORTEST_PAUSE: Duration = Duration::from_micros(50);
 
@@ -62,10 +66,12 @@ impl Tap {
             let has_ended = events.contains(PollFlags::HUP) && matches!(self.way, Way::Pipe(..));
             return Ok((!has_ended).then(Vec::new));
         }
-        let mut bytes = Vec::with_capacity(PIECE as usize);
+        let mut bytes = Vec::with_capacity(MOST_AT_ONCE);
         let count = match &self.way {
             Way::Pipe(reader, writer) => {
-                tee(&self.real, writer, PIECE as usize, SpliceFlags::NONBLOCK)
+                // If it stays smaller, a look still ends where a buffer does.
+                let _ = fcntl_setpipe_size(writer, fcntl_getpipe_size(&self.real)?);
+                tee(&self.real, writer, MOST_AT_ONCE, SpliceFlags::NONBLOCK)
                     .and_then(|count| read_all(reader, count, &mut bytes))
             }
             Way::Socket => {

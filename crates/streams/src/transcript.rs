@@ -2,7 +2,7 @@
 //! when it starts the script again, and the program's result may be what it held.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
@@ -142,11 +142,9 @@ impl Transcript {
         if !was_cut_off {
             self.announce(&read(&self.file, HEAD + first, given.min(MARK_LEN))?, first)?;
         }
-        let mut log = File::from(real.try_clone()?);
-        for at in (first + had..end).step_by(HEAD as usize) {
-            let bytes = read(&self.file, HEAD + at, HEAD.min(end - at))?;
-            std::io::Write::write_all(&mut log, &bytes).context("cannot write the log")?;
-        }
+        // In one write, since other runs may be writing there already.
+        let bytes = read(&self.file, HEAD + first + had, given - had)?;
+        File::from(real.try_clone()?).write_all(&bytes).context("cannot write the log")?;
         self.settle(first).map(|()| 0)
     }
 

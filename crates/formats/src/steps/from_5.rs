@@ -12,5 +12,6 @@ pub const STEPS: &[Step] = &[
     // What a repeated command is held to.
     // The job's files.
     // Streams.
+    Step::Zeroes("SavedOutput", &["borders"]),
     // Processes and signals.
 ];

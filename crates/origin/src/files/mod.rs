@@ -258,6 +258,12 @@ impl Files {
         if may_wait { files } else { Vec::new() }
     }
 
+    /// The caller's unfinished call will not come back.
+    pub fn give_up_call(&self, caller: Caller) {
+        self.take_kept(caller);
+        changes::give_up_floor(caller.thread);
+    }
+
     /// The files of the caller's unfinished call.
     pub fn take_kept(&self, caller: Caller) -> Vec<Arc<Description>> {
         self.table(caller.process).map(|it| it.lock().take_kept(caller.thread)).unwrap_or_default()

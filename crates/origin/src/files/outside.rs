@@ -1,13 +1,15 @@
 //! Notes the guest's use of what it shares with the world outside: the descriptors that it was
 //! given, and streams. Without checkpoints it does nothing.
 
+use std::sync::Arc;
+
 use rustix::fs::{FileType, tell};
 use rustix::termios::tcgetattr;
 use tessellate_hostfs::{Kind, Location};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Fd;
 use tessellate_rollback::lacks;
-use tessellate_streams::Break;
+use tessellate_streams::{Break, HeldOutput};
 use tessellate_types::Tid;
 
 use super::request::{Outcome, Stop};
@@ -150,10 +152,9 @@ impl Files {
         }
     }
 
-    /// For bytes that were written on loan, and find no reader. Held output keeps them for the next.
-    pub fn keep_acknowledged(&self, file: &Description, bytes: &[u8]) -> anyhow::Result<()> {
-        let held = self.rollback.as_ref().and_then(|it| it.host.streams.output(file.inode));
-        held.map_or(Ok(()), |it| it.keep_acknowledged(bytes))
+    /// The output for which this is the guest's pipe.
+    pub fn held_output(&self, file: &Description) -> Option<Arc<HeldOutput>> {
+        self.rollback.as_ref().filter(|_| file.file_type.is_fifo())?.host.streams.output(file.inode)
     }
 
     pub fn has_read(&self, file: &Description) -> Result<(), Errno> {

@@ -130,7 +130,7 @@ impl Request<'_> {
             Read { fd, at, len } => self.read(fd, at, len),
             ReadMore => self.read_more(),
             GiveUp => {
-                self.files.take_kept(self.caller);
+                self.files.give_up_call(self.caller);
                 self.with_table(|table| Ok(table.waiting_readers.remove(self.caller.thread)))?;
                 Ok(DONE)
             }

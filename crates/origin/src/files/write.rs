@@ -2,6 +2,7 @@
 //!
 //! A write of more than a chunk lands in one unbroken run, whatever other threads do with the same
 //! offset: it keeps its turn throughout. Others can append too, so an append is collected and written whole.
+//! So is a write to an output that is held.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,14 +14,30 @@ use tessellate_linux::calls::{Fd, FileReply, Position};
 use tessellate_types::Tid;
 
 use super::Description;
+use super::changes::Part;
 use super::loans::Turn;
 use super::read::{Claim, span};
 use super::request::{Outcome, Request, Stop};
 use crate::OriginState;
 
 pub enum LongWrite {
-    Placed { claim: Claim, start: u64 },
-    Appended { file: Arc<Description>, at: Position, bytes: Vec<u8>, total: u64 },
+    Placed {
+        claim: Claim,
+        start: u64,
+    },
+    Appended {
+        file: Arc<Description>,
+        at: Position,
+        bytes: Vec<u8>,
+        total: u64,
+    },
+    /// The turn lets only one at a time take memory.
+    Held {
+        file: Arc<Description>,
+        bytes: Vec<u8>,
+        total: u64,
+        _turn: Turn,
+    },
 }
 
 impl Request<'_> {
@@ -33,6 +50,9 @@ impl Request<'_> {
             return self.write_made_up(&file, bytes);
         }
         self.files.will_send(&file)?;
+        if let Some(_turn) = self.turn_at_held(&file, at, bytes, total)? {
+            return self.go_on(LongWrite::Held { file, bytes: Vec::new(), total, _turn }, bytes);
+        }
         let turn = self.turn_to_write(&file, at, total)?;
         let total = self.within_limit(&file, at, total)?;
         let bytes = &bytes[..bytes.len().min(total as usize)];
@@ -42,14 +62,16 @@ impl Request<'_> {
         let is_long = len < total && matches!(file.kind, Kind::Regular(_));
         let is_standard_error = self.files.host_of_errors(&file).is_some();
         if !is_long {
+            let part = Some(Part { thread: self.caller.thread, is_last: len == total });
+            let write = || self.files.write_part(&file, at, bytes, part);
             let write = || match file.file_type {
                 FileType::Socket if is_standard_error && file.is_byte_stream() => {
-                    self.sending(&file, None, || self.files.write(&file, at, bytes))
+                    self.sending(&file, None, write)
                 }
                 FileType::Socket if at == Position::Current => {
                     self.send(&file, bytes, len == total, None, &[], 0)
                 }
-                _ => self.transfer(&file, || self.files.write(&file, at, bytes)),
+                _ => self.transfer(&file, write),
             };
             let count = terminal::make_way(&file, Some(file.inode), bytes, write);
             let count = self.files.note_failure(&file, count)?;
@@ -64,6 +86,25 @@ impl Request<'_> {
             LongWrite::Placed { start: claim.left.start, claim }
         };
         self.go_on(write, bytes)
+    }
+
+    /// Waits until a held output has room. `None` if it is for the real call to answer.
+    fn turn_at_held(
+        &self,
+        file: &Description,
+        at: Position,
+        bytes: &[u8],
+        total: u64,
+    ) -> Outcome<Option<Turn>> {
+        let Some(held) = self.files.held_output(file) else { return Ok(None) };
+        let (flags, mut turn) = (fcntl_getfl(file)?, Turn::default());
+        if at != Position::Current || total == 0 || !flags.intersects(OFlags::ACCMODE) {
+            return Ok(None);
+        }
+        if (bytes.len() as u64) < total {
+            self.add_bytes(&mut turn, file.inode, 0..u64::MAX)?;
+        }
+        Ok(self.blocking(|| held.admits(!flags.contains(OFlags::NONBLOCK)))?.then_some(turn))
     }
 
     /// How many of `len` bytes the caller's `RLIMIT_FSIZE` lets through.
@@ -101,7 +142,8 @@ impl Request<'_> {
         let write = self.files.writes.lock().remove(&self.caller.thread);
         let write = write.expect("a long write is under way");
         let (LongWrite::Placed { claim: Claim { file, .. }, .. }
-        | LongWrite::Appended { file, .. }) = &write;
+        | LongWrite::Appended { file, .. }
+        | LongWrite::Held { file, .. }) = &write;
         self.will_change(file.kind)?;
         self.go_on(write, bytes)
     }
@@ -192,6 +234,16 @@ impl LongWrite {
                 }
                 let _turn = request.turn_to_write(file, *at, *total)?;
                 Ok((files.write(file, *at, bytes)?, false))
+            }
+            LongWrite::Held { file, bytes, total, .. } => {
+                bytes.extend_from_slice(chunk);
+                let more = !chunk.is_empty() && (bytes.len() as u64) < *total;
+                if !more {
+                    let held = files.held_output(file).expect("its epoch lasts");
+                    let tracker = files.tracker().expect("only a job with checkpoints holds any");
+                    held.take([&bytes[..]]).map_err(|error| tracker.halt(format!("{error:#}")))?;
+                }
+                Ok((bytes.len() as u64, more))
             }
         }
     }

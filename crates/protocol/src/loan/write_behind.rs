@@ -10,6 +10,8 @@ use super::{Attempt, Descriptor, ToLender};
 
 /// What a run of writes to one file counts for, beside its bytes.
 const RUN_OVERHEAD: usize = 16;
+/// Writes share a run only up to what a pipe keeps whole, so that the lender can keep each of them so.
+const MOST_JOINED: usize = 4096;
 
 #[derive(Default)]
 pub struct WriteBehind {
@@ -44,7 +46,9 @@ impl WriteBehind {
             return Attempt::Wait;
         }
         match self.unsent.last_mut() {
-            Some((last, run)) if *last == file => run.extend_from_slice(bytes),
+            Some((last, run)) if *last == file && run.len() + bytes.len() <= MOST_JOINED => {
+                run.extend_from_slice(bytes)
+            }
             last => {
                 self.unsent_len += last.map_or(0, |_| RUN_OVERHEAD);
                 self.unsent.push((file, bytes.to_vec().into()));

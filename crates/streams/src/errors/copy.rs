@@ -13,6 +13,8 @@ use crc32fast::Hasher;
 use rustix::pipe::PIPE_BUF;
 use tessellate_rollback::{Fence, can_grow};
 
+use super::repeats::LONGEST_LINE;
+
 const NAME: &str = "said";
 const SEAL: &str = "said-";
 const CHECKED_EVERY: u64 = 1 << 20;
@@ -79,7 +81,18 @@ impl ErrorCopy {
     /// Returns how many bytes come before the last few, and those.
     pub fn give(&self, fence: &Fence, to: &mut impl Write) -> io::Result<(u64, Vec<u8>)> {
         let (file, before) = (open(fence)?, self.len.saturating_sub(PIPE_BUF as u64));
-        io::copy(&mut (&file).take(self.len), to)?;
+        // Others may be writing there too.
+        let (mut lines, mut piece) = (BufReader::new((&file).take(self.len)), Vec::new());
+        loop {
+            let whole = piece.len();
+            let count = lines.by_ref().take(LONGEST_LINE as u64).read_until(b'\n', &mut piece)?;
+            if count == 0 || piece.len() > PIPE_BUF {
+                to.write_all(piece.drain(..whole).as_slice())?;
+            }
+            if count == 0 {
+                break;
+            }
+        }
         Ok((before, crate::log::read(&file, before, self.len - before)?))
     }
 

@@ -9,11 +9,13 @@ use std::time::{Duration, Instant};
 use parking_lot::MutexGuard;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, ioctl_fionread};
-use rustix::pipe::{PIPE_BUF, PipeFlags, pipe_with};
+use rustix::pipe::{PipeFlags, pipe_with};
+use tessellate_hostfs::floor::{Floor, Speaker};
 use tessellate_rollback::Launch;
 
 use super::ErrorFile;
 use super::saying::{Parts, Turn};
+use crate::ladle::Ladle;
 
 /// A cut then waits no longer for the reader.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -21,24 +23,21 @@ const PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Relay {
     /// It is read only by whoever has the turn. It is closed once the real one is.
-    reader: Option<Arc<OwnedFd>>,
+    reader: Option<(Arc<OwnedFd>, Ladle)>,
     /// How many bytes have been taken from it.
     taken: u64,
 }
 
 impl Relay {
     fn unread(&self) -> usize {
-        self.reader.as_ref().map_or(0, |it| ioctl_fionread(it).unwrap_or(0) as usize)
+        self.reader.as_ref().map_or(0, |it| ioctl_fionread(&it.0).unwrap_or(0) as usize)
     }
 
-    /// Takes all that commands have written so far.
-    pub fn fetch(&mut self) -> Vec<u8> {
-        let mut bytes = vec![0; self.unread()];
-        let reader = self.reader.as_ref().filter(|_| !bytes.is_empty());
-        let count = reader.and_then(|it| rustix::io::read(it, &mut bytes[..]).ok()).unwrap_or(0);
-        bytes.truncate(count);
-        self.taken += count as u64;
-        bytes
+    /// Takes all that commands have written so far, in pieces that cut no small write.
+    pub fn fetch(&mut self) -> Vec<Vec<u8>> {
+        let buffers = self.reader.as_ref().and_then(|(reader, ladle)| ladle.scoop(reader).ok());
+        self.taken += buffers.iter().flatten().map(|it| it.len() as u64).sum::<u64>();
+        buffers.unwrap_or_default()
     }
 }
 
@@ -55,7 +54,7 @@ impl ErrorFile {
         }
         let (reader, new) = pipe_with(PipeFlags::CLOEXEC)?;
         let (reader, host) = (Arc::new(reader), Arc::downgrade(host));
-        self.turn.lock().relay.reader = Some(reader.clone());
+        self.turn.lock().relay.reader = Some((reader.clone(), Ladle::new()?));
         thread::Builder::new().spawn(move || {
             let mut is_read = true;
             while is_read {
@@ -76,12 +75,13 @@ impl ErrorFile {
 
     /// In writes that no other process's can part.
     pub(super) fn pass_on(&self, launch: &Launch, turn: &mut Turn) -> Result<(), Errno> {
-        let bytes = turn.relay.fetch();
-        let mut rest = &bytes[..];
-        while !rest.is_empty() {
-            let most = &rest[..rest.len().min(PIPE_BUF)];
-            let len = most.iter().rposition(|&it| it == b'\n').map_or(most.len(), |at| at + 1);
-            rest = &rest[self.sift(turn, &rest[..len], |it| self.write_unasked(launch, it))?..];
+        let buffers = turn.relay.fetch();
+        // A long write has several buffers.
+        let _floor = (buffers.len() > 1).then(|| Floor::wait(Speaker::Commands));
+        for mut rest in buffers.iter().map(Vec::as_slice) {
+            while !rest.is_empty() {
+                rest = &rest[self.sift(turn, rest, |it| self.write_unasked(launch, it))?..];
+            }
         }
         Ok(())
     }

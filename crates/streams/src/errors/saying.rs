@@ -9,6 +9,7 @@ use parking_lot::MutexGuard;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FileType, fstat};
 use rustix::io::Errno;
+use tessellate_hostfs::floor::{Floor, Speaker};
 use tessellate_hostfs::{Inode, Kind};
 use tessellate_rollback::Launch;
 
@@ -164,6 +165,7 @@ impl ErrorFile {
     pub(super) fn write_unasked(&self, launch: &Launch, bytes: &[u8]) -> Result<usize, Errno> {
         let (file, _) = super::own_slot(launch).ok_or(Errno::BADF)?;
         let is_file = FileType::from_raw_mode(fstat(&file)?.st_mode).is_file();
+        let _floor = (!is_file).then(|| Floor::wait(Speaker::Commands));
         loop {
             let write = || rustix::io::write(&file, bytes);
             match if is_file { self.write(launch, (&file, None), bytes, write) } else { write() } {

@@ -39,3 +39,4 @@ mod turnover;
 mod unattended;
 mod upgrade;
 mod watching;
+mod whole_writes;

@@ -5,10 +5,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{SeekFrom, seek, tell};
 use serde_bytes::ByteBuf;
-use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, Position};
 use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
 use tessellate_types::NodeId;
@@ -82,28 +80,28 @@ impl OriginState {
     ) {
         let loans = &self.files.loans;
         let is_retired = self.is_retired.read();
-        let (mut files, mut goes_on) = (BTreeMap::new(), true);
-        for (name, bytes) in runs {
-            let file = files.entry(*name).or_insert_with(|| self.lent_file(*name));
+        let (mut files, mut weight) = (BTreeMap::new(), 0);
+        for runs in runs.chunk_by(|one, next| one.0 == next.0) {
+            let (name, writes) = (runs[0].0, Vec::from_iter(runs.iter().map(|it| &it.1[..])));
+            let file = files.entry(name).or_insert_with(|| self.lent_file(name));
             let Some(file) = file.as_ref().filter(|_| !*is_retired) else { return };
-            match self.write_all(file, bytes) {
-                Ok(()) => {}
-                // As if the bytes had been in the pipe when its reader left. The next write finds out.
-                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => goes_on = false,
-                Err(error) => {
-                    let what = "a write that the program was told had succeeded has failed";
-                    return self.events.halt(&format!("{}: {what}: {error}", name_of(file)));
-                }
+            weight += BYTES_PER_CALL + writes.iter().map(|it| it.len()).sum::<usize>();
+            let written = match self.files.held_output(file) {
+                Some(held) => held.take(writes).map_err(io::Error::other),
+                None => self.write_all(file, &writes.concat()),
+            };
+            if let Err(error) = written {
+                let what = "a write that the program was told had succeeded has failed";
+                return self.events.halt(&format!("{}: {what}: {error}", name_of(file)));
             }
         }
-        if !goes_on || !files.values().flatten().all(|file| self.files.has_room(file)) {
+        if !files.values().flatten().all(|file| self.files.has_room(file)) {
             loans.update(|lender| lender.recall(|it| it.pledge.descriptor == loan));
         }
         drop(files);
         returned.iter().for_each(|&(loan, calls)| self.take_back(node, loan, None, calls));
         drop(is_retired);
 
-        let weight = runs.iter().map(|(_, bytes)| bytes.len() + BYTES_PER_CALL).sum::<usize>();
         if weight < WORTHWHILE_STORE && returned.is_empty() {
             let is_unhurried = |state: &mut State| {
                 let is_wanted =
@@ -119,13 +117,6 @@ impl OriginState {
         while !bytes.is_empty() {
             match self.files.write(file, Position::Current, bytes) {
                 Ok(count @ 1..) => bytes = &bytes[count as usize..],
-                Err(Stop::Failed(Errno::EAGAIN)) => {
-                    let _ = poll(&mut [PollFd::new(file, PollFlags::OUT)], None);
-                }
-                Err(Stop::Failed(Errno::EPIPE)) => {
-                    self.files.keep_acknowledged(file, bytes).map_err(io::Error::other)?;
-                    return Err(io::ErrorKind::BrokenPipe.into());
-                }
                 Err(Stop::Failed(errno)) => return Err(io::Error::from_raw_os_error(errno.0)),
                 _ => return Err(io::ErrorKind::WriteZero.into()),
             }

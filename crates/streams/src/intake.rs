@@ -1,0 +1,191 @@
+//! How output gets into the spool, with its [borders](crate::borders).
+//!
+//! The guest's own writes go there directly, each in one step. Its commands write to the pipe, which is
+//! emptied before each of those, and whenever it has something.
+
+use std::os::fd::OwnedFd;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use rustix::event::PollFlags;
+use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::io::Errno;
+use rustix::pipe::{PipeFlags, pipe_with};
+use tessellate_hostfs::{reopen, start_thread};
+use tessellate_rollback::lacks;
+
+use crate::held::{BLOCK, HeldOutput, State};
+use crate::ladle::Ladle;
+use crate::release::Release;
+use crate::replayed::END_DELAY;
+use crate::{PAUSE, becomes_ready, events_now, stream_name};
+
+/// While the reader is this far behind what it may have, the guest waits, as it would for a pipe.
+const MOST_BEHIND: u64 = 64 << 20;
+/// A checkpoint is asked for once the uncommitted bytes take this part of the free room. It copies
+/// them twice, perhaps to the same disk, while the guest writes on.
+const SHARE_OF_ROOM: u64 = 16;
+
+pub struct Intake {
+    inlet: Inlet,
+    ladle: Ladle,
+    /// The end of the spool when we last looked at the free room.
+    looked_at: u64,
+    /// What was committed when we last asked for a checkpoint for want of room.
+    asked_after: Option<u64>,
+    /// When we found that the reader has gone.
+    deserted_at: Option<Instant>,
+}
+
+/// Our hold on the guest's pipe.
+enum Inlet {
+    None,
+    Open(Arc<OwnedFd>),
+    /// An end for writing. The guest's writes fail, and we can still get at its earlier ones.
+    Shut(OwnedFd),
+}
+
+impl Intake {
+    pub fn new() -> Result<Intake> {
+        let (inlet, ladle) = (Inlet::None, Ladle::new()?);
+        Ok(Intake { inlet, ladle, looked_at: 0, asked_after: None, deserted_at: None })
+    }
+}
+
+impl HeldOutput {
+    /// Returns the guest's end of a new pipe.
+    pub(super) fn open_intake(self: &Arc<Self>, state: &mut State) -> Result<OwnedFd> {
+        let (inlet, guests) = pipe_with(PipeFlags::CLOEXEC)?;
+        fcntl_setfl(&inlet, OFlags::NONBLOCK)?;
+        let inlet = Arc::new(inlet);
+        let (this, watched) = (Arc::downgrade(self), Arc::downgrade(&inlet));
+        state.intake.inlet = Inlet::Open(inlet);
+        start_thread("origin-hold", move || while collect(&this, &watched).is_some() {});
+        Ok(guests)
+    }
+
+    /// Whether the guest's write is to be [taken](HeldOutput::take). If not, the pipe has Linux's answer.
+    /// It fails with `EINTR` after a brief wait for room.
+    pub fn admits(&self, may_wait: bool) -> Result<bool, Errno> {
+        let mut state = self.state.lock();
+        if self.is_open(&mut state) {
+            return Ok(true);
+        }
+        let is_shut = self.real.is_none() || matches!(state.intake.inlet, Inlet::Shut(_));
+        // Only a file never refuses a write for now.
+        if is_shut || !may_wait && !self.is_to_file() {
+            return Ok(false);
+        }
+        self.has_released.wait_for(&mut state, PAUSE);
+        Err(Errno::INTR)
+    }
+
+    /// Each is a whole write, or a few small ones. They are taken with or without room, since the guest may
+    /// have been told that they are written. If the reader has gone, they are kept for the next.
+    pub fn take<'a>(self: &Arc<Self>, writes: impl IntoIterator<Item = &'a [u8]>) -> Result<()> {
+        let mut state = self.state.lock();
+        ensure!(self.real.is_some(), lacks(self.number));
+        self.drain(&mut state)?;
+        writes.into_iter().for_each(|bytes| self.add(&mut state, bytes, true));
+        self.flow(&mut state);
+        self.is_open(&mut state);
+        state.ask_for_checkpoint_if_large();
+        Ok(())
+    }
+
+    pub(super) fn was_open(&self) -> bool {
+        self.was_open.load(Relaxed)
+    }
+
+    /// Whether more may be added now.
+    fn is_open(&self, state: &mut State) -> bool {
+        let room = state.spool.make_room().map_err(|full| {
+            self.give_up_archive(state, &full.error);
+            state.alarm.tell_of(&stream_name(self.number), full);
+        });
+        let is_behind = state.committed - state.released > MOST_BEHIND;
+        let is_open = room.is_ok()
+            && !(is_behind && state.release == Release::UnderWay)
+            && !state.is_deserted()
+            && self.real.is_some()
+            && matches!(state.intake.inlet, Inlet::Open(_));
+        self.was_open.store(is_open, Relaxed);
+        is_open
+    }
+
+    /// Moves what is in the guest's pipe to the spool, and returns whether that was anything.
+    pub(super) fn drain(self: &Arc<Self>, state: &mut State) -> Result<bool> {
+        let inlet = match &state.intake.inlet {
+            Inlet::None => return Ok(false),
+            Inlet::Open(inlet) => inlet.clone(),
+            Inlet::Shut(pipe) => reopen(pipe, OFlags::RDONLY | OFlags::NONBLOCK)?.into(),
+        };
+        let buffers = state.intake.ladle.scoop(&inlet)?;
+        if buffers.is_empty() {
+            return Ok(false);
+        }
+        ensure!(self.real.is_some(), lacks(self.number));
+        for (index, buffer) in buffers.iter().enumerate() {
+            self.add(state, buffer, index + 1 == buffers.len());
+        }
+        self.flow(state);
+        Ok(true)
+    }
+}
+
+impl State {
+    fn is_deserted(&self) -> bool {
+        self.release == Release::NoReader && !self.hides_end
+    }
+
+    /// The guest finds out at its next write that the reader has gone, as it would have.
+    fn shut_inlet(&mut self, inlet: &OwnedFd) -> Result<()> {
+        self.intake.inlet = Inlet::Shut(reopen(inlet, OFlags::WRONLY | OFlags::NONBLOCK)?);
+        Ok(())
+    }
+
+    /// On a disk that is full, no checkpoint may be able to release them.
+    fn ask_for_checkpoint_if_large(&mut self) {
+        let (end, intake) = (self.spool.end(), &mut self.intake);
+        if end.abs_diff(intake.looked_at) < BLOCK || intake.asked_after == Some(self.committed) {
+            return;
+        }
+        intake.looked_at = end;
+        let held = end.saturating_sub(self.committed);
+        if self.spool.free_bytes().is_ok_and(|free| held > free / SHARE_OF_ROOM) {
+            intake.asked_after = Some(self.committed);
+            self.alarm.observer().inspect(|observer| observer.wants_checkpoint());
+        }
+    }
+}
+
+/// `None` once the pipe has been replaced or shut, or has no writers.
+fn collect(output: &Weak<HeldOutput>, inlet: &Weak<OwnedFd>) -> Option<()> {
+    let inlet = inlet.upgrade()?;
+    let is_ready = becomes_ready(&inlet, PollFlags::IN);
+    let output = output.upgrade()?;
+    let mut state = output.state.lock();
+    matches!(&state.intake.inlet, Inlet::Open(it) if Arc::ptr_eq(it, &inlet)).then_some(())?;
+    let alarm = state.alarm.clone();
+    if state.is_deserted() {
+        output.was_open.store(false, Relaxed);
+        if state.intake.deserted_at.get_or_insert_with(Instant::now).elapsed() < END_DELAY {
+            output.has_released.wait_for(&mut state, PAUSE);
+            return Some(());
+        }
+        return state.shut_inlet(&inlet).map_err(|error| alarm.halt(&error)).ok();
+    }
+    if !is_ready {
+        return Some(());
+    }
+    if output.real.is_some() && !output.is_open(&mut state) {
+        output.has_released.wait_for(&mut state, PAUSE);
+        return Some(());
+    }
+    let had_any = output.drain(&mut state).map_err(|error| alarm.halt(&error)).ok()?;
+    state.ask_for_checkpoint_if_large();
+    // A cut may have got there first, so look again while nothing else can drain it.
+    (had_any || events_now(&inlet, PollFlags::IN) != PollFlags::HUP).then_some(())
+}
