@@ -6,6 +6,8 @@
 
 **Cause.** The placer ticks while a worker loads. With no thread awake the job looks serial, so crates/policy/src/placement/ahead.rs:57 wants quiet pages sent, and `ask` in crates/worker/src/placement/ahead.rs takes them until `frames.reserved()` is half of the budget. That count leaves out the trustee's pages, and `are_usable` in crates/launcher/src/epoch/start/keeping.rs assumes that a node gets only its own shares. The copies are also wasted: the trustee had them. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** [Quiet pages](../several-nodes/quiet-pages.md) are deleted, since they had shown no gain on two real programs. The last commit that has them is 4890b782. Nothing else fetches pages before the threads run.
+
+**Cost.** A large table that one thread has built is copied only once its readers miss it, as in 0.3.0.
 
 **Test.** `tests/bugs/cases/recovery-copies-quiet-pages-beside-a-trustee`.

@@ -1,5 +1,8 @@
 # Quiet pages go ahead, and a collector that stayed behind
 
+**Quiet pages have since been deleted.** The last commit that has them is 4890b782. They cost hifiasm 8% and doubled its traffic, and from then on ran only from 2 GiB, where they were never timed.
+They also went ahead during a recovery, [past a node's budget](../bugs/recovery-copies-quiet-pages-beside-a-trustee.md). What a large serial load loses without them has not been measured.
+
 **The problem.** Copying began only when threads missed, though the links had been idle for all of a serial load. And racon's first thread missed 1.5 times for each result.
 
 *Quiet* figures are from 32 AMD EPYC cores as four nodes of 8, with 32 threads: three runs in turn, of one build with switches. *Busy* ones are single runs on four cores of a loaded host.
@@ -107,6 +110,4 @@ Our guess is that a collector of 32 workers is mostly behind them anyway, and th
 
 ## Next
 
-- Time racon and minimap2 on machines, with and without.
-- An index that a gathered team finishes goes out only once its readers have been spread. One that a spread team makes does not go ahead at all.
 - A collector of 256 cores needs results in bulk, and no lag.

@@ -13,7 +13,7 @@ TIMING = {'runs-again-soon', 'order-one-node', 'no-strays', 'disk-bounded', 'pri
 ANSWER = MEMORY | {'right-answer', 'files', 'output-file', 'output-pipe', 'forked-child', 'as-linux'}
 # A mechanism's promise, and the counts that show it at work. A wrong answer in such a job counts against it.
 MECHANISMS = {'split-pages': ['split_pages'], 'visits': ['visits', 'stays'], 'lent-lines': ['lines_lent'], 'translated': ['excerpts', 'lines_lent'], 'bins': ['turns', 'excerpts'],
-              'read-ahead': ['calls_on_loan', 'input_bytes_read_directly'], 'kept-pages': ['kept_bytes', 'copy_bytes'], 'quiet-pages': ['bytes_gone_ahead'],
+              'read-ahead': ['calls_on_loan', 'input_bytes_read_directly'], 'kept-pages': ['kept_bytes', 'copy_bytes'],
               'shortcuts': ['prefetch_requests', 'remote_additions', 'placements']}
 COUNTED = {'migrations', 'evicted_pages', 'remote_faults', *(name for names in MECHANISMS.values() for name in names)}
 # The promises that a fault exercises besides the one in its row.
@@ -447,9 +447,6 @@ class Judge:
         if e.get('peaks') and '--memory-per-node' in (options := self.plan['options']):
             budget = options[options.index('--memory-per-node') + 1]
             self.hold('memory-budget', max(e['peaks']) <= int(budget.rstrip('M')) << 20, f'the nodes have held {e["peaks"]} bytes, with {budget} each')
-
-    def on_gone_ahead(self, e: dict) -> None:
-        self.counts['bytes_gone_ahead'] += e['bytes'] * ('--memory-per-node' not in self.plan['options'])
 
     def on_log(self, e):
         told = set(e['words']) & {form for chain in self.made for form in (chain, str(int(chain, 16)))}

@@ -16,13 +16,6 @@ def background(target, *args):
     return thread
 
 
-def gone_ahead(before: dict, after: dict) -> int:
-    """What the other nodes have gained between two statuses, if the program had one thread, on the first."""
-    held = [sum(n['guest_bytes'] for n in it['nodes'][1:]) for it in (before, after)
-            if it['epoch'] == before['epoch'] and it['state'] == 'running' and it['nodes'] and sum(len(n['threads']) for n in it['nodes']) == 1 == len(it['nodes'][0]['threads'])]
-    return max(0, held[1] - held[0]) if len(held) == 2 else 0
-
-
 class Recorder:
     is_reader_new = False
 
@@ -155,8 +148,6 @@ class Recorder:
             if state and (key := (launcher.who, state['epoch'], state['state'])) != seen:
                 seen, self.moved = key, time.monotonic()
                 self.log('status', who=launcher.who, epoch=state['epoch'], state=state['state'], nodes=len(state['nodes']), checkpoints=state['checkpoints_committed'])
-            if state and self.state and (grown := gone_ahead(self.state, state)):
-                self.log('gone-ahead', bytes=grown)
             self.state = state
             time.sleep(.15)
 

@@ -46,10 +46,6 @@ impl Copies {
         self.last_of_handler.store(0, Relaxed);
     }
 
-    pub fn is_saving(&self) -> bool {
-        self.saving.lock().is_some()
-    }
-
     /// Whether handlers must force no more for now.
     pub fn are_piling_up(&self) -> bool {
         let last = self.last_of_handler.load(Relaxed);

@@ -24,11 +24,9 @@
 //! | `shortfall` | Nor is the loss of a long phase that is ending |
 //! | `sites` | A team of threads starts where the last from its call site should have |
 //! | `leveller` | Threads are evened out within a layout, and each move is charged for |
-//! | `ahead` | The first node's quiet pages are copied to the others before a team needs them |
 //! | `solo` | A serial stretch of a spread job is sent the small blocks of the other nodes |
 //! | `roaming` | A lone thread goes to its data |
 
-mod ahead;
 mod balance;
 mod controller;
 mod fetches;
@@ -51,7 +49,6 @@ mod turnover;
 
 use std::time::Duration;
 
-pub use ahead::{Ahead, Looks, Sending};
 pub use balance::{Move, Team, deal, spread};
 pub use controller::Controller;
 pub use fetches::Fetches;

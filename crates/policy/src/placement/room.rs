@@ -17,7 +17,7 @@ const PAGED_NODES: usize = 8;
 /// The speed that is expected of one node with a heap that does not fit it.
 pub const PAGING_SPEED: f64 = 0.25;
 /// What threads use of a heap below this size is counted with their own moves.
-pub const SMALL_BYTES: u64 = 2 << 30;
+const SMALL_BYTES: u64 = 2 << 30;
 /// Threads get this long to leave a node that they are filling.
 const NOTICE: f64 = 3.0;
 /// A gathered job that loses less than this share of its time to eviction has no need to leave.

@@ -2,7 +2,6 @@
 //! `tessellate place` decides the rest, unless [`policy`] is checked.
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::process::Command;
 
 use serde_json::Value;
@@ -85,39 +84,5 @@ fn an_order_that_cannot_be_followed_is_refused() {
     let mut job = LiveJob::on_three_nodes();
     assert_refused(&tessellate(["place", &job.job_dir, "4"]), 125, &["from 1 to 3"]);
     assert_refused(&tessellate(["place", &job.job_dir, "1"]), 125, &["--placement spread"]);
-    job.assert_finishes();
-}
-
-/// A job whose one thread is waiting, once another node has copied most of its table of 64 MiB.
-fn with_copies_ahead() -> LiveJob {
-    let options = "--placement auto --nodes 3 --cores-per-node 2 --memory-per-node 256M --checkpoint-every 1h";
-    let job = LiveJob::of("quiet-table", &Vec::from_iter(options.split(' ')));
-    order(&job, &["place", "1"]);
-    eventually("pages to go ahead", || (most_bytes_away(&job) > 48 << 20).then_some(()));
-    job
-}
-
-fn order(job: &LiveJob, words: &[&str]) {
-    let outcome = tessellate([words[0], &job.job_dir].iter().chain(&words[1..]));
-    assert!(outcome.succeeded(), "{outcome}");
-}
-
-fn most_bytes_away(job: &LiveJob) -> u64 {
-    job.of_each_node("guest_bytes").into_iter().skip(1).max().unwrap()
-}
-
-#[test]
-fn quiet_pages_go_ahead_and_their_copies_give_way_to_stores() {
-    let mut job = with_copies_ahead();
-    order(&job, &["checkpoint"]);
-    order(&job, &["place", "3"]);
-    job.assert_finishes();
-}
-
-#[test]
-fn copies_that_went_ahead_are_dropped_when_the_heap_outgrows_a_node() {
-    let mut job = with_copies_ahead();
-    writeln!(job.launcher.0.stdin.as_mut().unwrap()).unwrap();
-    eventually("the copies to go", || (most_bytes_away(&job) < 32 << 20).then_some(()));
     job.assert_finishes();
 }

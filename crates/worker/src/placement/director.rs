@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use tessellate_policy::placement::{
-    Ahead, Controller, Layout, Leveller, Overflow, Reading, Roamer, Sample, Script, Site, Solo,
-    WINDOW, lone_thread,
+    Controller, Layout, Leveller, Overflow, Reading, Roamer, Sample, Script, Site, Solo, WINDOW,
+    lone_thread,
 };
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::Capacity;
@@ -38,7 +38,6 @@ pub struct Director {
     leveller: Leveller,
     roamer: Roamer,
     solo: Solo,
-    ahead: Ahead,
 }
 
 impl Director {
@@ -74,7 +73,6 @@ impl Director {
             leveller: Leveller::default(),
             roamer: Roamer::default(),
             solo: Solo::default(),
-            ahead: Ahead::default(),
         }
     }
 
@@ -106,8 +104,6 @@ impl Director {
             self.roamer.on_company();
         }
         self.serve_solo(seconds);
-        let sending = self.ahead.on_tick(&reading, &self.latest[0], link.plan.capacities[0]);
-        *placer.sender.sending.lock() = sending;
         let is_free = ordered.is_none() && matches!(self.policy, Policy::Measured(_));
         match lone_thread(&self.latest) {
             Some(_) if is_free && !is_new => self.roam(seconds),

@@ -3,7 +3,6 @@
 //! Every node samples its threads and does as it is told. Node 0 also runs the controller. Nothing
 //! here is saved in a checkpoint, and threads and pages move only by the ordinary means.
 
-mod ahead;
 mod census;
 mod director;
 mod legacies;
@@ -63,8 +62,6 @@ pub struct Placer {
     /// The last era that began with a gathering, or zero.
     gathered_in: AtomicU32,
     reclaimer: Reclaimer,
-    sender: ahead::Sender,
-    receiver: ahead::Receiver,
     /// By a serial stretch. Any node but the director clears this as it offers them.
     are_blocks_wanted: AtomicBool,
     pub legacies: Legacies,
@@ -95,8 +92,6 @@ impl Placer {
             era: AtomicU32::new(0),
             gathered_in: AtomicU32::new(0),
             reclaimer: Reclaimer::default(),
-            sender: ahead::Sender::default(),
-            receiver: ahead::Receiver::default(),
             are_blocks_wanted: AtomicBool::new(false),
             legacies: Legacies::default(),
             reports: Mutex::default(),
@@ -193,16 +188,6 @@ impl Placer {
                     self.reclaimer.add(self.link, self.memory, Goal::Read, pages);
                 }
             }
-            PlacementMessage::Ahead(pages) => {
-                self.pass_down(|| PlacementMessage::Ahead(pages.clone()));
-                if self.link.id != DIRECTOR {
-                    self.receiver.add(self.link, self.memory, &pages);
-                }
-            }
-            PlacementMessage::DropAhead => {
-                self.pass_down(|| PlacementMessage::DropAhead);
-                self.receiver.drop_all();
-            }
             PlacementMessage::Legacy(pages) => self.legacies.add(pages, self.link.now()),
         }
     }
@@ -271,9 +256,6 @@ impl Placer {
 pub fn watch(placer: &'static Placer, directory: &'static Directory, sampler: &'static Sampler) {
     let link = placer.link;
     let Some(meter) = &placer.meter else { return };
-    if link.id == DIRECTOR && link.plan.shortcuts.read_ahead {
-        link.spawn("ahead", || placer.sender.run(placer.memory, |it| placer.on_message(it)));
-    }
     tessellate_sys::thread::mark_latency_critical();
     *placer.director.lock() =
         (link.id == DIRECTOR).then(|| Director::new(placer, directory, sampler));
