@@ -10,7 +10,7 @@ use crate::backoff::Backoff;
 use crate::commit::{self, Opened};
 use crate::course::Course;
 use crate::deputy::commission;
-use crate::epoch::{self, End, Mishap, TooLittleMemory};
+use crate::epoch::{self, End, Mishap, TooLittleRoom};
 use crate::log::{end_stage, log};
 use crate::order::{Operation, Order};
 use crate::pool::{Joiner, Member};
@@ -250,7 +250,7 @@ impl Driver {
         self.course.false_starts += u32::from(has_run || !is_news);
         let has_hope = self.course.fruitless_epochs < FRUITLESS_EPOCHS
             && self.course.false_starts < FALSE_STARTS;
-        if error.is::<TooLittleMemory>()
+        if error.is::<TooLittleRoom>()
             && self.course.can_recover()
             && (self.course.pool.overlook_faults()
                 || has_hope && self.await_more_nodes(&error, members))
@@ -261,7 +261,7 @@ impl Driver {
                 self.course.false_starts -= 1;
             }
             if has_run {
-                let cause = "the nodes that were left had too little memory".into();
+                let cause = "the nodes that were left had too little room".into();
                 self.course.outage.get_or_insert((cause, self.course.stopped_at));
             }
             return Ok(());

@@ -77,6 +77,7 @@ fn run_with(outlets: Outlets, mut recipe: Recipe, site: &Site) -> Result<u8> {
         exit_status: None,
         outputs: Default::default(),
         originals: Originals::of_launcher(site.output_is_log)?,
+        allowance: Default::default(),
         lacks_facts: false,
         later_scratch: Vec::new(),
     };

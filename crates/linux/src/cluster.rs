@@ -8,10 +8,12 @@ use tessellate_types::{CpuModel, CycleCounter, JobTime};
 pub struct Cluster {
     pub cpus: u32,
     pub memory_bytes: u64,
-    /// What the tightest node allows, since all threads may be gathered on one.
+    /// What the tightest node allows, since all threads may be gathered on one. It never falls.
     pub most_threads: u32,
     /// What the node that runs forked children allows.
     pub most_children: u32,
+    /// The highest soft and hard limits that any of the job's launchers has had, by resource number.
+    pub limits: Vec<[u64; 2]>,
     pub cpu_model: CpuModel,
     /// `CLOCK_REALTIME` when the job clock read zero.
     pub realtime_at_zero: Duration,
@@ -23,6 +25,10 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    pub fn limit(&self, resource: u32) -> [u64; 2] {
+        self.limits.get(resource as usize).copied().unwrap_or_default()
+    }
+
     /// When `CLOCK_REALTIME` reads `time`.
     pub fn job_time_at(&self, time: Duration) -> JobTime {
         JobTime(0) + time.saturating_sub(self.realtime_at_zero)

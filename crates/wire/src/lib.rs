@@ -28,6 +28,8 @@ pub use tree::{Answer, Down, Order, Up};
 
 /// How a [`ToLauncher::Failed`] begins if more nodes would have averted it.
 pub const OUT_OF_MEMORY: &str = "out of memory";
+/// The same, if its host allows it no more threads.
+pub const OUT_OF_THREADS: &str = "cannot start a thread";
 
 /// Chosen by a worker, to match a reply with its call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use tessellate_net::{Lane, Mesh};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{JobTime, NodeId, OWN_FAILURE};
-use tessellate_wire::{Plan, ToLauncher};
+use tessellate_wire::{OUT_OF_THREADS, Plan, ToLauncher};
 
 use crate::cores::Cores;
 use crate::messages::{Peer, PeerReply};
@@ -101,7 +101,7 @@ impl Link {
             work()
         };
         if let Err(error) = tessellate_sys::thread::try_start(name, work) {
-            self.fail(format!("cannot start a thread: {error}: raise `ulimit -u`"));
+            self.fail(format!("{OUT_OF_THREADS}: {error}: raise `ulimit -u`"));
         }
     }
 }

@@ -9,6 +9,8 @@ pub const STEPS: &[Step] = &[
     Step::Zeroes("Nodes::Hosts", &["listed"]),
     Step::Zeroes("Venue", &["listed"]),
     // Limits and budgets.
+    Step::Zeroes("JobRecord", &["allowance"]),
+    Step::Zeroes("Cluster", &["limits"]),
     // What a repeated command is held to.
     // The job's files.
     // Streams.

@@ -55,10 +55,10 @@ pub struct Mishap {
     text: String,
 }
 
-/// The checkpoint does not fit on the members, or the program has outgrown them.
+/// The checkpoint does not fit on the members, or the program's heap or threads have outgrown them.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct TooLittleMemory(String);
+pub struct TooLittleRoom(String);
 
 impl Mishap {
     fn of(node: NodeId, text: String) -> Mishap {

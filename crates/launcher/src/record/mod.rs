@@ -1,5 +1,6 @@
 //! The job's record: what is in it, and how one launcher comes to hold it and keeps it.
 
+mod allowance;
 mod holder;
 mod keeper;
 mod stamp;
@@ -11,6 +12,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::Path;
 
+pub use allowance::Allowance;
 use anyhow::{Context, Result, ensure};
 pub use holder::Holder;
 pub use keeper::{BEAT, Deposed, Keeper};
@@ -62,6 +64,7 @@ pub struct JobRecord {
     pub outputs: Outputs,
     /// The descriptors that the program started with.
     pub originals: Originals,
+    pub allowance: Allowance,
     /// An earlier release began it, and did not note all that a repeated command is held to.
     pub lacks_facts: bool,
     /// What `$TMPDIR` has been called since the first submission. A child may have told the program.

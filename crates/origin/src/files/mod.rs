@@ -25,6 +25,7 @@ mod named_pipes;
 mod observed;
 mod open;
 mod outside;
+mod quota;
 mod read;
 mod request;
 mod resolve;

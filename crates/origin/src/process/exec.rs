@@ -6,7 +6,6 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::process::{Resource, getrlimit};
 use tessellate_hostfs::magic_link;
 use tessellate_hostfs::scratch::text_to_present;
 use tessellate_linux::calls::{Caller, Command, SigSet, TimerId};
@@ -32,26 +31,29 @@ pub fn fork(
     (parent, blocked): (Caller, SigSet),
     clear_handlers: bool,
     stopped_bytes: Option<u64>,
-) -> Result<Tid, Errno> {
+) -> Result<Result<Tid, Errno>, Interrupted> {
     // Each takes a descriptor here and another on node 0, and a thread there.
-    let descriptors = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+    let [_, descriptors] = job.cluster.limit(libc::RLIMIT_NOFILE);
     let most = (descriptors - descriptors / 4)
         .min(job.cluster.most_threads.min(job.cluster.most_children).into());
     if job.table.lock().processes.len() as u64 > most {
         job.events.warn(&format!(
             "fork: there is room for only {most} forked children: raise `ulimit -Hn` or `ulimit -u`"
         ));
-        return Err(Errno::EAGAIN);
+        return Ok(Err(Errno::EAGAIN));
     }
     if !tessellate_sys::limits::has_room_for_tasks(SPARE_TASKS) {
-        job.events.warn("fork: there is no room for another process: raise `ulimit -u`");
-        return Err(Errno::EAGAIN);
+        return lack_room(job, "fork: there is no room for another process: raise `ulimit -u`")
+            .map(Err);
     }
     loop {
-        let placeholder = Placeholder::new(job, None, parent.process).map_err(|error| {
-            job.events.warn(&format!("fork: the launcher cannot start a process: {error}"));
-            Errno::EAGAIN
-        })?;
+        let placeholder = match Placeholder::new(job, None, parent.process) {
+            Ok(placeholder) => placeholder,
+            Err(error) => {
+                let why = format!("fork: the launcher cannot start a process: {error}");
+                return lack_room(job, &why).map(Err);
+            }
+        };
         let id = Tid(placeholder.pid);
         let play = |bytes: u64| longest_play(bytes.max(job.usage().resident_bytes));
         let deadline = stopped_bytes.map(|bytes| job.events.now() + play(bytes));
@@ -65,14 +67,32 @@ pub fn fork(
             true => Err(Errno::EAGAIN),
             false => Ok(table.fork((parent, blocked), id, clear_handlers, deadline)),
         };
-        if job.update(fork)? {
+        let is_new = match job.update(fork) {
+            Ok(is_new) => is_new,
+            Err(errno) => return Ok(Err(errno)),
+        };
+        if is_new {
             job.reserved.lock().insert(id, placeholder);
             job.make_own_group();
             job.mirror_group(id);
             job.files.fork(parent.process, id);
-            return Ok(id);
+            return Ok(Ok(id));
         }
     }
+}
+
+/// The program is refused only by the limits that it was given, and not by a later launcher's lower ones.
+fn lack_room(job: &OriginState, why: &str) -> Result<Errno, Interrupted> {
+    let own = tessellate_sys::limits::of_process(0);
+    let is_lower = |resource: u32, which: usize| {
+        own[resource as usize][which] < job.cluster.limit(resource)[which]
+    };
+    if is_lower(libc::RLIMIT_NPROC, 0) || is_lower(libc::RLIMIT_NOFILE, 1) {
+        job.events.halt(&format!("{why}; the job began with a higher `ulimit -u` or `ulimit -Hn`"));
+        return Err(Interrupted);
+    }
+    job.events.warn(why);
+    Ok(Errno::EAGAIN)
 }
 
 pub fn spawn(

@@ -107,7 +107,7 @@ pub(crate) fn serve(
             (caller, blocked),
             clear_handlers,
             stops_job.then_some(dirty_bytes),
-        )),
+        )?),
         ProcessCall::Spawn { command, blocked, cpu_time } => {
             job.table.lock().note_time_before_exec(own, cpu_time);
             if let Some(tracker) = job.files.tracker() {

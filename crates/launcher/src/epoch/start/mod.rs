@@ -30,13 +30,14 @@ pub use self::keeping::{order_abandoning, order_keeping};
 use super::origin::events::OriginEvents;
 use super::rounds::Rounds;
 use super::supervisor::Supervisor;
-use super::{Mishap, TooLittleMemory};
+use super::{Mishap, TooLittleRoom};
 use crate::Recipe;
 use crate::commit::{Manifest, Opened, SavedNode, Stored, Unrestorable, absent_stores};
 use crate::course::Course;
 use crate::live::{Event, LiveEpoch};
 use crate::log::{end_stage, log};
 use crate::pool::Member;
+use crate::record::Allowance;
 
 /// Copies that were found damaged, each with its store.
 type Damaged = BTreeSet<(Segment, String)>;
@@ -60,6 +61,10 @@ pub fn start(
         }
     };
     opened.coordinator.settle()?;
+    let allowance = Allowance::of(&plan.cluster);
+    if course.can_recover() && course.board.keeper.record().allowance != allowance {
+        course.board.keeper.update(|record| record.allowance = allowance)?;
+    }
     let (coordinator, cluster, pid) =
         (opened.coordinator, plan.cluster.clone(), job.origin().pid());
     job.origin().note_store_disks(&coordinator.disks);
@@ -107,6 +112,8 @@ fn restore(
     let (plan, reports) = plan::gather(course, job, supervisor, coordinator, former)?;
     if let Some(manifest) = &manifest {
         check_room(manifest, &coordinator.members, &plan)?;
+        let threads = manifest.nodes.iter().map(|it| it.image.threads.len()).sum();
+        plan::check_newcomers(course, &coordinator.members, &reports, threads)?;
     }
     disks::check(&plan, course, coordinator, manifest.is_none())?;
     plan::announce(&plan, job, supervisor)?;
@@ -159,7 +166,7 @@ fn check_room(manifest: &Manifest, members: &[Member], plan: &Plan) -> Result<()
     let needed = manifest.resident_bytes();
     ensure!(
         needed <= room,
-        TooLittleMemory(format!(
+        TooLittleRoom(format!(
             "too little memory is left: {} MiB, for {} MiB; resume with more nodes or memory",
             room >> 20,
             needed.div_ceil(1 << 20)

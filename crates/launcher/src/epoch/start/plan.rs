@@ -4,11 +4,12 @@ mod fitness;
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use tessellate_linux::Cluster;
+use tessellate_origin::Host;
 use tessellate_policy::{Urgency, Watermarks};
-use tessellate_sys::cpu;
 use tessellate_sys::memory::guest_share;
+use tessellate_sys::{cpu, limits};
 use tessellate_types::{Capacity, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, Lending, NodeReport, Order, Placement, Plan};
 
@@ -16,11 +17,13 @@ use crate::commit::Coordinator;
 use crate::course::Course;
 use crate::epoch::supervisor::Supervisor;
 use crate::live::{Event, LiveEpoch};
+use crate::pool::Member;
+use crate::record::Allowance;
 use crate::{Nodes, Recipe, tell_user};
 
 /// Waits to hear what each node offers. Also returns that.
 pub fn gather(
-    Course { recipe, pool, budgets, .. }: &Course,
+    course @ Course { recipe, pool, budgets, .. }: &Course,
     job: &LiveEpoch,
     supervisor: &mut Supervisor,
     coordinator: &Coordinator,
@@ -42,7 +45,7 @@ pub fn gather(
         let given = recipe.memory_per_node.or(allowed).map(|it| it / PAGE_SIZE * PAGE_SIZE);
         given.unwrap_or_else(|| budgets.of(place, &addresses, &memories))
     }));
-    let plan = make(recipe, &budgets, &reports, job.mesh.now(), former, job.is_traced())?;
+    let plan = make(course, &budgets, &reports, job.mesh.now(), former, job.is_traced())?;
     if former.is_none() {
         warn_of_overreach(recipe, &addresses, &reports);
         if let Some((_, address)) = reports.iter().zip(&addresses).find(|it| !it.0.can_reserve) {
@@ -53,6 +56,26 @@ pub fn gather(
         }
     }
     Ok((plan, reports))
+}
+
+/// A newcomer is turned away, rather than halt a job that the other nodes can run.
+pub fn check_newcomers(
+    Course { recipe, proven, .. }: &Course,
+    members: &[Member],
+    reports: &[NodeReport],
+    threads: usize,
+) -> Result<()> {
+    let is_spread = recipe.placement == Placement::Spread;
+    let needed = if is_spread { threads.div_ceil(members.len()) } else { threads };
+    for (member, report) in members.iter().zip(reports) {
+        let most = report.most_threads.min(report.most_threads_in_worker) as usize;
+        ensure!(
+            needed <= most || proven.is_empty() || proven.contains(&member.name),
+            "the node ({}) allows only {most} threads, and must hold {needed}: raise its `ulimit -u`",
+            member.address
+        );
+    }
+    Ok(())
 }
 
 /// Returns once every worker can serve its peers.
@@ -79,7 +102,7 @@ pub fn room_for_others(plan: &Plan) -> u64 {
 
 /// It is node 0's: see [`Plan::for_node`].
 fn make(
-    recipe: &Recipe,
+    Course { recipe, board, host, .. }: &Course,
     budgets: &[u64],
     reports: &[NodeReport],
     now: JobTime,
@@ -100,7 +123,7 @@ fn make(
     let known = former.map(|it| it.counter).filter(|it| it.ticks_per_ms > 0);
     let mut counter = known.unwrap_or_else(|| cpu::counter::measure(now));
     counter.only_boot.take_if(|boot| reports.iter().any(|report| report.boot != Some(*boot)));
-    let present = Cluster {
+    let mut present = Cluster {
         allows_refusals: std::env::var_os(tessellate_linux::ALLOW_REFUSALS)
             .is_some_and(|it| it == "1"),
         counter,
@@ -112,15 +135,20 @@ fn make(
             recipe.placement,
         ),
         most_children: reports[0].most_children,
+        limits: host.as_ref().map_or_else(|| limits::of_process(0), Host::first_limits),
         cpu_model: cpu_model.map_err(|why| anyhow!(why))?,
         realtime_at_zero: since_1970.saturating_sub(Duration::from_nanos(now.0)),
     };
+    board.keeper.record().allowance.raise(&mut present);
+    // An earlier release noted it only there.
+    former.inspect(|it| Allowance::of(it).raise(&mut present));
     // The guest has been told about its machine, and may rely on that.
     let cluster = Cluster {
         counter,
         cpu_model: present.cpu_model.clone(),
         most_threads: present.most_threads,
         most_children: present.most_children,
+        limits: present.limits.clone(),
         allows_refusals: present.allows_refusals || former.is_some_and(|it| it.allows_refusals),
         ..former.cloned().unwrap_or(present)
     };
@@ -162,7 +190,7 @@ fn warn_of_overreach(recipe: &Recipe, addresses: &[String], reports: &[NodeRepor
 }
 
 /// From what each node's host and its worker allow. Threads that may be gathered must fit on any one node.
-/// Those that are left spread must fit on half of them, since a job outlasts the loss of the rest.
+/// Those that are left spread must fit on half of them, since a job keeps its limit through the loss of the rest.
 fn most_threads(limits: impl ExactSizeIterator<Item = (u32, u32)>, placement: Placement) -> u32 {
     let workers = if placement == Placement::Spread { (limits.len() as u32 / 2).max(1) } else { 1 };
     limits.map(|(host, worker)| host.min(worker.saturating_mul(workers))).fold(u32::MAX, u32::min)

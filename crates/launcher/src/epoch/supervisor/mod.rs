@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Error, Result, anyhow};
 use tessellate_net::Loss;
 use tessellate_types::NodeId;
-use tessellate_wire::{HEARTBEAT, NodeStats, OUT_OF_MEMORY, Order};
+use tessellate_wire::{HEARTBEAT, NodeStats, OUT_OF_MEMORY, OUT_OF_THREADS, Order};
 
 use self::rota::Rota;
 use self::silence::Silences;
 use super::fleet::Fleet;
-use super::{Mishap, TooLittleMemory};
+use super::{Mishap, TooLittleRoom};
 use crate::live::{Event, LiveEpoch, Trouble};
 use crate::log::end_stage;
 
@@ -171,8 +171,10 @@ impl<'a> Supervisor<'a> {
         }
         let name = self.fleet.name(node);
         let (loss, witness) = match trouble {
-            Trouble::Failed(why) if why.starts_with(OUT_OF_MEMORY) => {
-                return TooLittleMemory(format!("{name}: {why}")).into();
+            Trouble::Failed(why)
+                if [OUT_OF_MEMORY, OUT_OF_THREADS].iter().any(|it| why.starts_with(it)) =>
+            {
+                return TooLittleRoom(format!("{name}: {why}")).into();
             }
             Trouble::Failed(why) => return anyhow!("{name}: {why}"),
             Trouble::Panicked(why) => {

@@ -1,0 +1,1 @@
+../../common/takes-all.c
