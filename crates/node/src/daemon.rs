@@ -8,7 +8,7 @@ use std::process::{self, Child};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::{Context, Result, bail};
@@ -18,21 +18,16 @@ use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use tessellate_net::{Credentials, Gate, Hatch, Purpose, Seat, Session};
 use tessellate_store::Store;
-use tessellate_sys::process::{Handle, can_free_the_killed, is_stuck, pid_space};
+use tessellate_sys::process::{Handle, can_free_the_killed, pid_space};
 
 use crate::tenancy::{Claim, Ending, GRACE, Processes, SILENCE_LIMIT, Started};
 use crate::trustees::Trustees;
 use crate::wards::Wards;
-use crate::{child, lifeline};
+use crate::{child, freeing, lifeline};
 
 const SECOND: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 const BETWEEN_SIGNS: Duration = Duration::from_secs(1);
 const REMEMBERED_ENDINGS: usize = 16;
-/// Less than a launcher waits for a new worker.
-const EXIT_PATIENCE: Duration = Duration::from_secs(8);
-const LOOK: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
-/// A killed worker that waits for a disk in so many looks in a row is left behind.
-const LOOKS_AT_THE_STUCK: u32 = 5;
 
 struct Daemon {
     credentials: Credentials,
@@ -61,6 +56,7 @@ struct Tenant {
     /// Since one was last opened, the seconds in which there was none.
     seconds_alone: AtomicU64,
     is_fenced: AtomicBool,
+    is_killed: AtomicBool,
 }
 
 /// Serves any number of jobs, one after another or at once, until the process is killed.
@@ -76,6 +72,7 @@ pub fn serve(
     // And this. A write beyond `ulimit -f` must fail its checkpoint, and not kill the writer.
     tessellate_sys::outsiders::ignore(&[rustix::process::Signal::XFSZ.as_raw()]);
     tessellate_sys::thread::be_patient();
+    tessellate_sys::memory::limit_arenas(tessellate_sys::memory::FEW_ARENAS);
     let (workers, endings, trustees) = Default::default();
     let daemon = Arc::new(Daemon { credentials, store, workers, endings, trustees });
     loop {
@@ -116,7 +113,7 @@ impl Daemon {
         let claim: Claim = session.receive()?;
         let (node, limits) = (claim.assignment.node, claim.assignment.membership.limits);
         session.keep_alive(limits.stretch(SILENCE_LIMIT))?;
-        let (tenant, is_new) = match self.find_or_start(&claim) {
+        let (tenant, is_new) = match giving_signs(&mut session, || self.find_or_start(&claim)) {
             Ok(found) => found,
             Err(error) => {
                 return Ok(session.send(&Some(Started::Err((node, format!("{error:#}")))))?);
@@ -136,7 +133,8 @@ impl Daemon {
             return Ok(session.send(&Some(started))?);
         }
         if tenant.attend(&mut session, started).is_ok() {
-            return Ok(session.send(&self.evict(&tenant))?);
+            let ending = giving_signs(&mut session, || self.evict(&tenant));
+            return Ok(session.send(&Some(ending))?);
         }
         tenant.connections.fetch_sub(1, Ordering::SeqCst);
         drop(session);
@@ -147,14 +145,15 @@ impl Daemon {
         Ok(())
     }
 
-    /// Their launcher may have died just now. A new worker measures the free memory as it starts,
-    /// and gigabytes take seconds to free.
+    /// This job's, whose launcher may have died just now, and any other job's that has yet to free its memory.
     fn end_predecessors(&self, seat: Seat) {
-        let is_outdated =
-            |old: &&Arc<Tenant>| old.seat.job == seat.job && old.seat.epoch < seat.epoch;
+        let is_outdated = |old: &&Arc<Tenant>| {
+            old.seat.job == seat.job && old.seat.epoch < seat.epoch
+                || old.is_killed.load(Ordering::SeqCst)
+        };
         let outdated: Vec<_> = self.workers.lock().values().filter(is_outdated).cloned().collect();
         for tenant in outdated {
-            tenant.put_down(EXIT_PATIENCE);
+            tenant.put_down(freeing::PATIENCE);
             self.receive_trustee(&tenant);
         }
     }
@@ -198,7 +197,7 @@ impl Daemon {
         let pidfd = Handle::open(Pid::from_child(&worker))
             .inspect_err(|_| drop(child::end(&mut worker)))?;
         let (pid, process) = (worker.id(), Mutex::new(worker));
-        let (connections, seconds_alone, is_fenced) = Default::default();
+        let (connections, seconds_alone, is_fenced, is_killed) = Default::default();
         let tenant = Arc::new(Tenant {
             seat,
             token,
@@ -212,6 +211,7 @@ impl Daemon {
             connections,
             seconds_alone,
             is_fenced,
+            is_killed,
         });
         workers.insert(seat, tenant.clone());
         Ok((tenant, true))
@@ -256,14 +256,14 @@ impl Daemon {
     }
 }
 
-/// The holder must not blame this node for the time that those below it take.
+/// The holder must not blame this node for the time that those below it take, or that memory takes to free.
 fn giving_signs<T>(session: &mut Session, work: impl FnOnce() -> T) -> T {
     thread::scope(|scope| {
         let (_until_done, done) = mpsc::channel::<()>();
         // Without a thread, the work has as long as a node with none below it.
         let _ = thread::Builder::new().spawn_scoped(scope, move || {
             while done.recv_timeout(BETWEEN_SIGNS) == Err(RecvTimeoutError::Timeout)
-                && session.send(&None::<Started>).is_ok()
+                && session.send(&None::<()>).is_ok()
             {}
         });
         work()
@@ -271,18 +271,10 @@ fn giving_signs<T>(session: &mut Session, work: impl FnOnce() -> T) -> T {
 }
 
 impl Tenant {
-    /// Kills the worker, and waits for its end. Says whether it is stuck instead: then it will never
-    /// run again, and has no memory to give back.
+    /// See [`freeing::put_down`].
     fn put_down(&self, patience: Duration) -> bool {
-        let _ = self.pidfd.kill_and_free();
-        let (began, mut looks) = (Instant::now(), 0);
-        while looks < LOOKS_AT_THE_STUCK && began.elapsed() < patience {
-            if poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&LOOK)) == Ok(1) {
-                return false;
-            }
-            looks = if is_stuck(self.pid) { looks + 1 } else { 0 };
-        }
-        looks == LOOKS_AT_THE_STUCK
+        self.is_killed.store(true, Ordering::SeqCst);
+        freeing::put_down(&self.pidfd, self.pid, patience)
     }
 
     fn reap_later(self: Arc<Self>) -> io::Result<()> {

@@ -13,6 +13,7 @@
 
 mod child;
 mod daemon;
+mod freeing;
 pub mod lifeline;
 mod local;
 mod tenancy;

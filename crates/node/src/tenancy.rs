@@ -4,9 +4,10 @@
 //! ```text
 //! daemon:  its process id
 //! holder:  a Claim
-//! daemon:  None, each second while it starts those below it
+//! daemon:  None, each second while it waits for memory, or starts those below it
 //! daemon:  the process ids of its whole branch, or who could not be started and why
 //! holder:  (), when it wants the branch ended
+//! daemon:  None, each second while the worker frees its memory
 //! daemon:  how its worker ended, when it has
 //! ```
 //!
@@ -96,6 +97,15 @@ struct Notice {
     bell: OwnedFd,
     /// It is to be left to another holder, and not ended.
     is_released: AtomicBool,
+    /// The daemon has said that the worker is still ending.
+    has_sign: AtomicBool,
+}
+
+impl Notice {
+    fn new() -> io::Result<Notice> {
+        let (is_released, has_sign) = Default::default();
+        Ok(Notice { bell: eventfd(0, EventfdFlags::CLOEXEC)?, is_released, has_sign })
+    }
 }
 
 /// The thread that keeps a control connection open.
@@ -140,8 +150,7 @@ impl Claim {
     fn keeper(&self, node: NodeId, credentials: &Credentials) -> io::Result<Keeper> {
         let mut claim = self.clone();
         claim.assignment.node = node;
-        let notice = Notice { bell: eventfd(0, EventfdFlags::CLOEXEC)?, is_released: false.into() };
-        Ok(Keeper { credentials: credentials.clone(), claim, notice: Arc::new(notice) })
+        Ok(Keeper { credentials: credentials.clone(), claim, notice: Arc::new(Notice::new()?) })
     }
 }
 
@@ -149,6 +158,11 @@ impl Tenancy {
     /// Has the workers killed, without waiting.
     pub fn end(&self) {
         rustix::io::write(&self.notice.bell, &1_u64.to_ne_bytes()).expect("the counter has room");
+    }
+
+    /// Whether its daemon has said, since the last call, that the worker is still freeing its memory.
+    pub fn is_freeing(&self) -> bool {
+        self.notice.has_sign.swap(false, SeqCst)
     }
 
     pub(crate) fn release(self) {
@@ -246,7 +260,12 @@ impl Keeper {
         if either[0].revents().is_empty() {
             session.send(&())?;
         }
-        session.receive()
+        loop {
+            match session.receive()? {
+                Some(ending) => return Ok(ending),
+                None => self.notice.has_sign.store(true, SeqCst),
+            }
+        }
     }
 
     fn has_notice(&self) -> bool {
@@ -262,8 +281,7 @@ mod tests {
     /// The launcher asks twice about the head of a branch, and takes `Closed` for proof of death.
     #[test]
     fn a_daemon_that_was_out_of_reach_is_never_said_to_be_gone() {
-        let bell = eventfd(0, EventfdFlags::CLOEXEC).unwrap();
-        let notice = Arc::new(Notice { bell, is_released: false.into() });
+        let notice = Arc::new(Notice::new().unwrap());
         let (report, ending) = mpsc::channel();
         let mut tenancy = Tenancy { node: NodeId(0), notice, ending, afterwards: || Error::Silent };
         assert!(report.send(Err(Error::Silent)).is_ok());

@@ -1,9 +1,10 @@
-//! The [trustees](tessellate_sys::process::trustee) that ended workers have left, until their successors come.
+//! The [trustees](tessellate_sys::process::trustee) that ended workers have left. Each is listed until its
+//! memory is back, whoever has it.
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{mem, thread};
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -13,24 +14,40 @@ use tessellate_net::Seat;
 use tessellate_sys::process::Handle;
 use tessellate_sys::process::trustee::await_pid;
 
+use crate::freeing::{PATIENCE, put_down};
+
 /// Longer than a lost node's lease and a roll call. The job may have halted, or gone on without this node.
 const UNCLAIMED: Timespec = Timespec { tv_sec: 15, tv_nsec: 0 };
-const EXIT_PATIENCE: Timespec = Timespec { tv_sec: 4, tv_nsec: 0 };
 const GREETING_PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Default)]
-pub struct Trustees(Arc<Mutex<Vec<Waiting>>>);
+pub struct Trustees(Arc<Mutex<Vec<Arc<Trustee>>>>);
 
-struct Waiting {
+struct Trustee {
+    /// Of the worker that left it.
     seat: Seat,
-    socket: OwnedFd,
-    has_pages: bool,
-    process: Arc<Handle>,
+    pid: Pid,
+    process: Handle,
+    state: Mutex<State>,
+}
+
+enum State {
+    /// For the job's next worker.
+    Waiting(OwnedFd),
+    Serving(Seat),
+    Ending,
 }
 
 impl Trustees {
     /// For the worker that had the other end of `socket`, once it has been killed.
     pub fn receive(&self, seat: Seat, socket: OwnedFd) {
+        // It may have been loading from its predecessor's.
+        for trustee in self.0.lock().iter() {
+            let mut state = trustee.state.lock();
+            if matches!(*state, State::Serving(heir) if heir == seat) {
+                *state = State::Ending;
+            }
+        }
         let Some((pid, has_pages)) = await_pid(&socket, Some(GREETING_PATIENCE)) else {
             // One that is only late ends as soon as it has greeted, and must be reaped.
             let reap_late = move || {
@@ -40,52 +57,65 @@ impl Trustees {
             };
             return drop(thread::Builder::new().name("trustee".into()).spawn(reap_late));
         };
-        let Ok(process) = Handle::open(pid).map(Arc::new) else {
+        let Ok(process) = Handle::open(pid) else {
             drop(socket);
             return reap(pid);
         };
-        self.0.lock().push(Waiting { seat, socket, has_pages, process: process.clone() });
-        let trustees = self.clone();
+        let state = Mutex::new(if has_pages { State::Waiting(socket) } else { State::Ending });
+        let trustee = Arc::new(Trustee { seat, pid, process, state });
+        self.0.lock().push(trustee.clone());
+        let (trustees, watched) = (self.clone(), trustee.clone());
         let watch = move || {
-            if !has_pages {
-                // It stays listed meanwhile, so that a new worker waits for the memory.
-                let _ = process.kill_and_free();
+            if has_pages {
+                watched.await_end(&UNCLAIMED);
             }
-            has_ended(&process, &UNCLAIMED);
-            trustees.take(|it| it == seat).into_iter().for_each(Waiting::end);
-            reap(pid);
+            trustees.see_off(&watched);
         };
         if thread::Builder::new().name("trustee".into()).spawn(watch).is_err() {
-            self.take(|it| it == seat).into_iter().for_each(Waiting::end);
-            reap(pid);
+            self.see_off(&trustee);
         }
     }
 
-    /// For a new worker. It measures the free memory as it starts, so any other trustee must go first.
+    /// For a new worker. Any trustee that is of no use to it or another has gone when this returns.
     pub fn hand_over(&self, seat: Seat) -> Option<OwnedFd> {
-        let mut all = self.take(|_| true);
-        let own = all
-            .iter()
-            .rposition(|it| it.seat.job == seat.job && it.has_pages)
-            .map(|it| all.remove(it));
-        all.into_iter().for_each(Waiting::end);
-        own.map(|it| it.socket)
+        let all = self.0.lock().clone();
+        let mut own = all.iter().rev().filter(|it| it.seat.job == seat.job);
+        let socket = own.find_map(|it| it.take_socket(State::Serving(seat)));
+        all.iter().for_each(|it| it.end_unless_serving());
+        socket
     }
 
-    fn take(&self, is_wanted: impl Fn(Seat) -> bool) -> Vec<Waiting> {
-        self.0.lock().extract_if(.., |it| is_wanted(it.seat)).collect()
-    }
-}
-
-impl Waiting {
-    fn end(self) {
-        let _ = self.process.kill_and_free();
-        has_ended(&self.process, &EXIT_PATIENCE);
+    fn see_off(&self, trustee: &Arc<Trustee>) {
+        trustee.end_unless_serving();
+        reap(trustee.pid);
+        self.0.lock().retain(|it| !Arc::ptr_eq(it, trustee));
     }
 }
 
-fn has_ended(process: &Handle, patience: &Timespec) -> bool {
-    retry_on_intr(|| poll(&mut [PollFd::new(process, PollFlags::IN)], Some(patience))) == Ok(1)
+impl Trustee {
+    /// If it is waiting.
+    fn take_socket(&self, next: State) -> Option<OwnedFd> {
+        let mut state = self.state.lock();
+        match mem::replace(&mut *state, next) {
+            State::Waiting(socket) => Some(socket),
+            other => {
+                *state = other;
+                None
+            }
+        }
+    }
+
+    fn end_unless_serving(&self) {
+        drop(self.take_socket(State::Ending));
+        if matches!(*self.state.lock(), State::Ending) {
+            put_down(&self.process, self.pid.as_raw_pid() as u32, PATIENCE);
+        }
+    }
+
+    fn await_end(&self, patience: &Timespec) {
+        let end = &mut [PollFd::new(&self.process, PollFlags::IN)];
+        let _ = retry_on_intr(|| poll(end, Some(patience)));
+    }
 }
 
 fn reap(pid: Pid) {

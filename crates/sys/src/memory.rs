@@ -21,6 +21,9 @@ pub fn cgroup_bytes() -> Option<u64> {
     crate::limits::cgroup("memory", "memory.limit_in_bytes")
 }
 
+/// For a process that lasts for many epochs, each of which has new threads.
+pub const FEW_ARENAS: usize = 4;
+
 /// Each of glibc's arenas stays as large as it ever was, and by default there are eight for each core.
 pub fn limit_arenas(count: usize) {
     #[cfg(target_env = "gnu")]

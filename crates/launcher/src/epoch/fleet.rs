@@ -83,9 +83,9 @@ impl Fleet {
         doubtful.retain(|&node| {
             let mut end = leases_end[node.index()];
             end = if tree.depth(node) > 1 { end.max(time_to_answer) } else { end };
-            let is_silent = !self.is_gone_by(node, end);
-            is_silent.then(|| thread::sleep(end.saturating_duration_since(Instant::now())));
-            is_silent
+            let is_left = !self.is_gone_by(node, end);
+            is_left.then(|| thread::sleep(end.saturating_duration_since(Instant::now())));
+            self.tenancies.remove(&node).is_none_or(|it| !it.is_freeing()) && is_left
         });
         doubtful
     }
@@ -106,7 +106,7 @@ impl Fleet {
 
     fn is_gone_by(&mut self, node: NodeId, deadline: Instant) -> bool {
         let left = deadline.saturating_duration_since(Instant::now());
-        match self.tenancies.remove(&node).map(|mut it| it.await_end(left)) {
+        match self.tenancies.get_mut(&node).map(|it| it.await_end(left)) {
             Some(Ok(_) | Err(Error::Closed)) => true,
             // That is no proof, but nothing more will be heard, so the node is not called silent.
             Some(Err(Error::Vacant)) => {
@@ -130,8 +130,15 @@ impl Fleet {
 
 impl Drop for Fleet {
     fn drop(&mut self) {
-        let deadline = Instant::now() + DAEMON_PATIENCE;
-        self.end_all().into_iter().for_each(|node| _ = self.is_gone_by(node, deadline));
+        let mut deadline = Instant::now() + DAEMON_PATIENCE;
+        // A daemon that ends with the job cannot make the next one wait for the memory.
+        for node in self.end_all() {
+            while !self.is_gone_by(node, deadline)
+                && self.tenancies.get(&node).is_some_and(Tenancy::is_freeing)
+            {
+                deadline = Instant::now() + DAEMON_PATIENCE;
+            }
+        }
     }
 }
 

@@ -106,12 +106,22 @@ pub fn is_known_dead(pid: u32, space: Option<u64>) -> bool {
 
 /// Whether each thread that it has left is in a wait that no signal ends, as for a disk.
 pub fn is_stuck(pid: u32) -> bool {
+    let states = states_of_threads(pid);
+    !states.is_empty() && states.iter().all(|&it| it == Some('D')) && pid_space().is_some()
+}
+
+/// Whether any of its threads has a core, or wants one.
+pub fn is_running(pid: u32) -> bool {
+    states_of_threads(pid).contains(&Some('R')) && pid_space().is_some()
+}
+
+/// But for zombies.
+fn states_of_threads(pid: u32) -> Vec<Option<char>> {
     let state = |thread: io::Result<fs::DirEntry>| {
         Some(Stat::parse(&fs::read(thread.ok()?.path().join("stat")).ok()?)?.0.state)
     };
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten();
-    let states = Vec::from_iter(threads.map(state).filter(|&it| it != Some('Z')));
-    !states.is_empty() && states.iter().all(|&it| it == Some('D')) && pid_space().is_some()
+    threads.map(state).filter(|&it| it != Some('Z')).collect()
 }
 
 /// Whether our `/proc` lacks it, or has it as a zombie.
