@@ -6,6 +6,15 @@
 
 **Cause.** Each call that blocks takes a thread of the launcher too (crates/origin/src/pool.rs:41), so a waiting thread counts twice on the launcher's machine, which is usually node 0's. `guest_threads` (crates/sys/src/limits.rs:28) leaves only a quarter for all others. When the pool cannot grow, the launcher exits. Read, and the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** The launcher's threads for calls and the guest's threads now share seven eighths of the limit. When they reach that, the calls that have waited longest take turns, in `crates/origin/src/pool.rs`.
+The guest's thread is poked as for a signal, finds none, and makes its call again. An eighth of the pool is kept for new calls, so the write that wakes a reader does not queue behind readers.
+
+| Option | Why, or why not |
+|---|---|
+| Allow the guest only half of the limit | It takes threads from every program, for the few whose threads all wait |
+| Wait for descriptors on one epoll thread | Locks, `wait4`, `sigwait` and the opening of a named pipe cannot be polled, and each call would need a second way to wait |
+| **Take turns** | It uses only what signals and migrations use already, and does nothing below the limit |
+
+**Cost.** At the limit, each of the pool's threads changes its call five times a second, and a call that is out of turn sees its data that much later.
 
 **Test.** `tests/bugs/cases/waiting-threads-count-twice-against-the-limit`.

@@ -31,8 +31,8 @@ mod stand_in;
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 
 pub use adopted::{AdoptedFiles, AdoptedMapping};
 pub use epoch::{Cut, NotNow};
@@ -133,7 +133,8 @@ impl Origin {
         mark: Mark,
     ) -> Origin {
         let pid = table.job;
-        let job = Arc::new(OriginState {
+        let most_guests = tessellate_sys::limits::guest_threads() as usize;
+        let job = Arc::new_cyclic(|job: &Weak<OriginState>| OriginState {
             table: Mutex::new(table),
             table_changed: Condvar::new(),
             deadlines_changed: Condvar::new(),
@@ -149,7 +150,7 @@ impl Origin {
             is_retired: RwLock::default(),
             held_calls: RwLock::default(),
             has_halted: AtomicBool::default(),
-            pool: Arc::default(),
+            pool: Pool::new(job.clone(), most_guests),
             reserved: Mutex::default(),
             zombies: Mutex::default(),
             remains: Default::default(),
@@ -202,9 +203,9 @@ impl Origin {
             }
         }
         let cancel = job.admit(key);
-        self.0
-            .pool
-            .run(move || reply(job.serve_admitted(key, Asker::Far(key.0), caller, call, &cancel)));
+        let serve =
+            move || reply(job.serve_admitted(key, Asker::Far(key.0), caller, call, &cancel));
+        self.0.pool.run_call(caller.thread, serve);
     }
 
     /// As [`Origin::submit`], for a node whose calls are cheap, on a thread that can block.
@@ -279,6 +280,17 @@ impl Origin {
         *known = Usage { peak_resident_bytes, ..usage };
         // A forked child may be waiting for room.
         self.0.deadlines_changed.notify_all();
+    }
+}
+
+impl pool::Guests for Weak<OriginState> {
+    fn count(&self) -> usize {
+        let of = |table: &Table| table.processes.values().map(|it| it.threads.len()).sum();
+        self.upgrade().map_or(0, |job| of(&job.table.lock()))
+    }
+
+    fn poke(&self, thread: Tid) {
+        self.upgrade().inspect(|job| job.events.poke(thread));
     }
 }
 

@@ -1,18 +1,36 @@
 //! Threads for calls that may block. There is always one to spare: a call may be waiting for a
-//! later one, as a read of a pipe waits for the write. The guest's thread count bounds them.
+//! later one, as a read of a pipe waits for the write.
+//!
+//! The host counts these threads and the guest's against one limit. Near that, the calls that have waited
+//! longest take turns: the guest's thread is poked, finds no signal, and makes its call again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tessellate_hostfs::start_thread;
+use tessellate_types::Tid;
 
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
+const TICK: Duration = Duration::from_millis(5);
+const TICKS_PER_TURN: usize = 40;
 
-type Task = Box<dyn FnOnce() + Send>;
+struct Task {
+    caller: Option<Tid>,
+    work: Box<dyn FnOnce() + Send>,
+}
 
-#[derive(Default)]
+pub(crate) trait Guests: Send + Sync {
+    fn count(&self) -> usize;
+    fn poke(&self, thread: Tid);
+}
+
 pub(crate) struct Pool {
+    guests: Box<dyn Guests>,
+    /// How many threads the host allows the guest.
+    most_guests: usize,
     queue: Mutex<Queue>,
     has_work: Condvar,
 }
@@ -20,33 +38,117 @@ pub(crate) struct Pool {
 #[derive(Default)]
 struct Queue {
     tasks: VecDeque<Task>,
+    threads: usize,
     idle_threads: usize,
     /// One of them is awake, and will see the first task for itself.
     is_polled: bool,
+    /// The callers that are being served and have not been poked, by the order in which they came.
+    served: BTreeMap<u64, Tid>,
+    begun: u64,
+    turns: Option<Turns>,
+}
+
+/// While the pool has more threads than it is sure of.
+struct Turns {
+    most_threads: usize,
+    poked: HashSet<Tid>,
+    waiting: VecDeque<Task>,
 }
 
 impl Pool {
-    pub fn run(self: &Arc<Pool>, task: impl FnOnce() + Send + 'static) {
-        let mut queue = self.queue.lock();
-        queue.tasks.push_back(Box::new(task));
+    pub fn new(guests: impl Guests + 'static, most_guests: usize) -> Arc<Pool> {
+        let (queue, has_work) = Default::default();
+        Arc::new(Pool { guests: Box::new(guests), most_guests, queue, has_work })
+    }
+
+    /// Half of the quarter that the guest may not have.
+    fn sure_threads(&self) -> usize {
+        (self.most_guests / 6).max(8)
+    }
+
+    pub fn run(self: &Arc<Pool>, work: impl FnOnce() + Send + 'static) {
+        self.enqueue(self.queue.lock(), Task { caller: None, work: Box::new(work) });
+    }
+
+    pub fn run_call(self: &Arc<Pool>, caller: Tid, work: impl FnOnce() + Send + 'static) {
+        let (mut queue, task) =
+            (self.queue.lock(), Task { caller: Some(caller), work: Box::new(work) });
+        if let Some(turns) = &mut queue.turns
+            && turns.poked.remove(&caller)
+        {
+            return turns.waiting.push_back(task);
+        }
+        self.enqueue(queue, task);
+    }
+
+    fn enqueue(self: &Arc<Pool>, mut queue: MutexGuard<Queue>, task: Task) {
+        queue.tasks.push_back(task);
         if queue.is_polled && queue.tasks.len() == 1 {
             return;
         }
-        let is_covered = queue.tasks.len() <= queue.idle_threads;
-        drop(queue);
-        if is_covered {
+        if queue.tasks.len() <= queue.idle_threads {
+            drop(queue);
             self.has_work.notify_one();
-        } else {
+        } else if queue.turns.is_none() && queue.threads == self.sure_threads() {
+            let (poked, waiting) = Default::default();
+            queue.turns = Some(Turns { most_threads: queue.threads, poked, waiting });
+            drop(queue);
             let pool = self.clone();
-            tessellate_hostfs::start_thread("origin-call", move || pool.work());
+            start_thread("origin-turns", move || {
+                while pool.deal_turns() {
+                    thread::sleep(TICK)
+                }
+            });
+        } else if queue.turns.as_ref().is_none_or(|it| queue.threads < it.most_threads) {
+            queue.threads += 1;
+            drop(queue);
+            self.add_thread();
         }
+    }
+
+    fn add_thread(self: &Arc<Pool>) {
+        let pool = self.clone();
+        start_thread("origin-call", move || pool.work());
+    }
+
+    /// Says whether there is still a need for it.
+    fn deal_turns(self: &Arc<Pool>) -> bool {
+        let most = self.sure_threads() + self.most_guests.saturating_sub(self.guests.count());
+        // The rest are for new calls.
+        let usual = most - most / 8;
+        let mut guard = self.queue.lock();
+        let Queue { tasks, threads, idle_threads, served, turns: present, .. } = &mut *guard;
+        let turns = present.as_mut().expect("only this thread ends them");
+        turns.most_threads = most;
+        let taken = *threads - *idle_threads + tasks.len();
+        let admitted = usual.saturating_sub(taken).min(turns.waiting.len());
+        tasks.extend(turns.waiting.drain(..admitted));
+        let next = turns.waiting.len().min(usual.div_ceil(TICKS_PER_TURN));
+        let excess = (taken + admitted + next).saturating_sub(usual);
+        let poked = Vec::from_iter((0..excess).map_while(|_| Some(served.pop_first()?.1)));
+        turns.poked.extend(&poked);
+        let new = tasks.len().saturating_sub(*idle_threads).min(most.saturating_sub(*threads));
+        *threads += new;
+        let has_news = admitted > 0 || *threads > most;
+        let goes_on = *threads >= self.sure_threads() || !turns.waiting.is_empty();
+        present.take_if(|_| !goes_on);
+        drop(guard);
+        has_news.then(|| self.has_work.notify_all());
+        (0..new).for_each(|_| self.add_thread());
+        poked.into_iter().for_each(|it| self.guests.poke(it));
+        goes_on
     }
 
     fn work(&self) {
         let mut queue = self.queue.lock();
-        loop {
-            while let Some(task) = queue.tasks.pop_front() {
-                MutexGuard::unlocked(&mut queue, task);
+        while queue.turns.as_ref().is_none_or(|it| queue.threads <= it.most_threads) {
+            if let Some(Task { caller, work }) = queue.tasks.pop_front() {
+                let number = queue.begun;
+                queue.begun += 1;
+                queue.served.extend(caller.map(|it| (number, it)));
+                MutexGuard::unlocked(&mut queue, work);
+                queue.served.remove(&number);
+                continue;
             }
             queue.idle_threads += 1;
             if !std::mem::replace(&mut queue.is_polled, true) {
@@ -58,8 +160,13 @@ impl Pool {
                 && self.has_work.wait_for(&mut queue, IDLE_LIMIT).timed_out();
             queue.idle_threads -= 1;
             if is_spare && queue.tasks.is_empty() {
-                return;
+                break;
             }
+        }
+        queue.threads -= 1;
+        if !queue.tasks.is_empty() {
+            // It may have been woken for one of them.
+            self.has_work.notify_one();
         }
     }
 }
