@@ -6,6 +6,8 @@
 
 **Cause.** each epoch has new threads, which glibc gives other arenas, and each arena stays as large as it ever was. A worker limits them (crates/worker/src/lib.rs:91, crates/sys/src/memory.rs:30), and the launcher does not. Confirmed: with MALLOC_ARENA_MAX=1 it stays at 17 MB. So the bound is eight arenas for each core of the machine. Also, each `join` under --nodes leaves a "lookout" thread.
 
-**Open.** No fix has been tried yet.
+**Fix.** A launcher and a daemon now have four of glibc's arenas at most, however many cores the machine has.
+
+**Left.** Each `join` under `--nodes` still leaves its lookout thread, which takes a stack that is hardly used.
 
 **Test.** `tests/bugs/cases/launcher-grows-with-each-epoch`.
