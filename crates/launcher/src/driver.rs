@@ -1,5 +1,6 @@
 //! A job as a sequence of epochs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, ensure};
@@ -250,6 +251,9 @@ impl Driver {
         self.course.false_starts += u32::from(has_run || !is_news);
         let has_hope = self.course.fruitless_epochs < FRUITLESS_EPOCHS
             && self.course.false_starts < FALSE_STARTS;
+        if error.is::<TooLittleRoom>() && self.take_back_drained(&error, members.len()) {
+            return Ok(());
+        }
         if error.is::<TooLittleRoom>()
             && self.course.can_recover()
             && (self.course.pool.overlook_faults()
@@ -294,6 +298,17 @@ impl Driver {
         }
         self.course.outage.get_or_insert((mishap.to_string(), self.course.stopped_at));
         Ok(())
+    }
+
+    /// The others may turn out to have less room than they had when the user's drain was accepted.
+    fn take_back_drained(&mut self, why: &Error, members: usize) -> bool {
+        let Course { board, pool, .. } = &mut self.course;
+        let is_drain = |it: &Arc<Order>| it.is_asked && matches!(it.operation, Operation::Drain(_));
+        let Some(order) = board.next_order().filter(is_drain) else { return false };
+        let Some(name) = order.carried_out_on.get() else { return false };
+        pool.join(name, members);
+        board.answer(&order, Err(format!("{name} stays, since without it {why:#}")));
+        true
     }
 
     /// A spare or a joining node may have an unsuitable CPU or kernel, which must not halt the job.
