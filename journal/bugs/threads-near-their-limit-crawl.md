@@ -6,6 +6,7 @@
 
 **Cause.** Each stack is a region, and a node keeps rights to (65,530 - 2,048 - 6 x threads) / 2 regions (crates/sys/src/limits.rs:65). From about 7,900 threads that is fewer than the threads. `leave_room` (crates/paging/src/memory/cached_mappings.rs:141) then forgets every right, again and again, so each thread traps and calls mprotect whenever it wakes. Read; perf shows mprotect as the largest cost of guest threads in the midst of the barriers.
 
-**Open.** No fix has been tried yet.
+**Fix.** A thread's host takes four mappings, and the six that were counted included the guest's stack and guard, which then counted again as a region. The node now counts four and a half, and its workbenches as it makes them.
+So it keeps the rights to all stacks up to the limit of 9,556. The case counts those rights, where it used to compare times.
 
 **Test.** `tests/bugs/cases/threads-near-their-limit-crawl`.

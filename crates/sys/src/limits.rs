@@ -10,8 +10,10 @@ use crate::mapped::Mapped;
 
 /// A guest thread's timers: one for the lease, and one for profiling.
 const TIMERS_PER_THREAD: u64 = 2;
-/// A guest thread's host has two stacks and the like, each with its guard.
-const MAPPINGS_PER_THREAD: u64 = 6;
+/// A guest thread's host has two stacks, each with its guard.
+const MAPPINGS_PER_HOST: u64 = 4;
+/// With the guest's own stack and guard.
+const MAPPINGS_PER_THREAD: u64 = MAPPINGS_PER_HOST + 2;
 /// For the runtime's code, its heaps and its own threads.
 const OTHER_MAPPINGS: u64 = 2048;
 
@@ -63,7 +65,9 @@ pub fn forked_children() -> u32 {
 /// How many of the guest's regions can be accessible beside so many of its threads. Each may take a
 /// mapping, and so may the gap after it.
 pub fn guest_regions(threads: usize) -> usize {
-    let taken = OTHER_MAPPINGS + threads as u64 * MAPPINGS_PER_THREAD;
+    let (threads, workbenches) = (threads as u64, crate::mapped::count());
+    // Some threads have a large buffer too.
+    let taken = OTHER_MAPPINGS + threads * MAPPINGS_PER_HOST + threads / 2 + 2 * workbenches;
     (most_mappings().saturating_sub(taken) / 2).max(OTHER_MAPPINGS / 8) as usize
 }
 

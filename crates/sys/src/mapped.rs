@@ -2,8 +2,17 @@
 
 use std::io;
 use std::ptr;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::checked;
+
+static COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// How many this process has.
+pub fn count() -> u64 {
+    COUNT.load(Relaxed)
+}
 
 /// It is handed out only as addresses, since translated code reads and writes it at any time.
 pub struct Mapped {
@@ -17,6 +26,7 @@ impl Mapped {
         // SAFETY: without `MAP_FIXED` it replaces nothing.
         let start = unsafe { libc::mmap(ptr::null_mut(), len as usize, prot, flags, -1, 0) };
         let mapped = Mapped { start: checked(start as i64)? as u64, len };
+        COUNT.fetch_add(1, Relaxed);
         for advice in [libc::MADV_DONTDUMP, libc::MADV_NOHUGEPAGE] {
             // SAFETY: neither changes any contents. A kernel without huge pages refuses the second.
             unsafe { libc::madvise(start, len as usize, advice) };
@@ -47,6 +57,7 @@ impl Mapped {
 
 impl Drop for Mapped {
     fn drop(&mut self) {
+        COUNT.fetch_sub(1, Relaxed);
         // SAFETY: we mapped it, and whoever uses its addresses keeps it alive.
         unsafe { libc::munmap(self.start as _, self.len as usize) };
     }
