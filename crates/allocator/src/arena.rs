@@ -8,9 +8,6 @@ use crate::runs::Runs;
 use crate::spans::Spans;
 use crate::{Advice, PAGE, limits, mixed, system};
 
-/// Room in earlier threads' slabs, and in those of other sizes, is left unused until a tier's slabs have this
-/// much room, and a sixteenth of all slabs' size. Holes among large blocks are no reason to scatter tiny ones.
-const TOLERATED_ROOM: usize = 2 << 20;
 /// In pages.
 const LARGEST_LEGACY: usize = 1024;
 /// Whoever goes through a series in order needs long runs to read ahead in. They grow with the heap.
@@ -291,8 +288,12 @@ impl Arena {
         &self.room[Tier::of(size).index()]
     }
 
+    /// Until then, room in earlier threads' slabs, and in those of other sizes, is left unused. Holes among
+    /// large blocks are no reason to scatter tiny ones.
     fn is_wasteful(&self, tier: Tier) -> bool {
-        self.room[tier.index()].get() > TOLERATED_ROOM + self.slab_bytes.get() / 16
+        let room = self.room[tier.index()].get().saturating_sub(self.slab_bytes.get() / 16) / 2;
+        // While threads are being made, a look at the slack is a miss.
+        room > limits::LEAST_SLACK && room > limits::slack_bytes()
     }
 
     fn open_slab(&'static self, class: Class) -> Option<&'static Run> {

@@ -17,8 +17,6 @@ use crate::series::Series;
 use crate::sites::Credits;
 use crate::system::Situation;
 
-/// A thread that exits leaves a batch that is no larger than this to the heap's next thread.
-const LEFT_IN_OUTBOX: usize = 1 << 20;
 /// A heap may grow by this share of its size before it looks for blocks that have come back.
 const UNCOLLECTED_SHARE: usize = 64;
 const MANY_HEAPS: u16 = 200;
@@ -164,13 +162,19 @@ pub fn post(Label { owner, tier }: Label, blocks: &[usize]) -> bool {
 
 /// What only the heap's own thread may do.
 impl Heap {
-    /// An idle heap whose pages are on this node, or else a new one.
+    /// An idle heap whose pages are on this node, or else a new one, or else any idle one.
     pub fn adopt(situation: &Situation) -> Option<&'static Heap> {
         let &Situation { node, is_one_of_few, node_pages } = situation;
-        let pool = layout::pool(node, is_one_of_few)?;
-        let pop = || pool.pop(|id| &HeapId(id as u16).heap().next_in_pool);
-        let idle = core::iter::from_fn(pop).map(|id| HeapId(id as u16)).find(|id| id.is_usable());
-        let id = idle.or_else(HeapId::claim)?;
+        let idle_on = |node| {
+            let pool = layout::pool(node, is_one_of_few)?;
+            let pop = || pool.pop(|id| &HeapId(id as u16).heap().next_in_pool);
+            core::iter::from_fn(pop).map(|id| HeapId(id as u16)).find(|id| id.is_usable())
+        };
+        let mut idle = idle_on(node);
+        let id = idle.or_else(HeapId::claim).or_else(|| {
+            idle = (1..layout::POOLS).find_map(|step| idle_on(node + step));
+            idle
+        })?;
         let heap = id.heap();
         heap.node.set(node);
         idle.inspect(|id| id.inbox().set_deserted(false));
@@ -192,7 +196,8 @@ impl Heap {
 
     /// It goes back to the pool that it came from, so that no pool outgrows its node's threads.
     pub fn retire(&'static self, node: usize) {
-        self.outbox.flush_over(LEFT_IN_OUTBOX, send_all);
+        // A smaller batch is left to the heap's next thread.
+        self.outbox.flush_over(limits::slack_bytes(), send_all);
         self.empty_caches();
         self.credits.withdraw();
         // The threads that collect results stay on the first node.
@@ -306,6 +311,24 @@ impl Heap {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// It uses up all the heaps, so it has a process to itself.
+    #[test]
+    fn the_last_heaps_serve_any_node() {
+        const ALONE: &str = "TEST_IS_ALONE";
+        if std::env::var_os(ALONE).is_none() {
+            let mut test = std::process::Command::new(std::env::current_exe().unwrap());
+            let output =
+                test.arg("the_last_heaps_serve_any_node").env(ALONE, "1").output().unwrap();
+            return assert!(output.status.success(), "{output:?}");
+        }
+        let on = |node| Heap::adopt(&Situation { node, is_one_of_few: false, node_pages: 1 << 20 });
+        let heap = on(3).unwrap();
+        while HeapId::claim().is_some() {}
+        assert!(on(7).is_none());
+        heap.retire(3);
+        assert!(on(7).is_some_and(|it| it.id() == heap.id()));
+    }
 
     /// Otherwise `malloc_trim` would take a relay for its inbox.
     #[test]

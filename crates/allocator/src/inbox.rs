@@ -24,10 +24,6 @@ const TRICKLED_BLOCKS: usize = 64 << 10;
 const SPILLED_BLOCKS: usize = 4 << 20;
 /// A large heap can wait for this share of its memory, and give the same share of that to its trays.
 const TOLERATED_SHARE: usize = 32;
-/// Far less than may wait in that thread's outbox.
-const FROM_EACH_THREAD: usize = 256 << 10;
-const MOST_FROM_EACH_THREAD: usize = 2 << 20;
-const DESERTED_BYTES: usize = 2 << 20;
 /// Beside a count of writers: the tray is closed, and a thread waits for them.
 const AWAITED: u32 = 1 << 31;
 
@@ -115,7 +111,8 @@ impl Inbox {
 
     fn reserve(&'static self, tier: Tier, count: usize) -> Option<(Slots, Posted)> {
         let usual_bytes = BATCHES * limits::waiting_bytes();
-        let from_crowd = usize::from(HeapId::next().0) * FROM_EACH_THREAD;
+        // From each thread, far less than may wait in its outbox.
+        let from_crowd = usize::from(HeapId::next().0) * limits::slack_bytes() / 4;
         self.trays.with(|trays| {
             let from_crowd = if self.expects_crowd.load(Relaxed) { from_crowd } else { 0 };
             let (open, tolerated) =
@@ -127,8 +124,11 @@ impl Inbox {
             let bytes = self.bytes.load(Relaxed) + count * tier.largest();
             self.bytes.store(bytes, Relaxed);
             let most_blocks = tolerated / TOLERATED_SHARE / size_of::<usize>();
-            let usual_bytes =
-                if self.is_deserted.load(Relaxed) { DESERTED_BYTES } else { usual_bytes };
+            let usual_bytes = if self.is_deserted.load(Relaxed) {
+                BATCHES * limits::slack_bytes()
+            } else {
+                usual_bytes
+            };
             let is_full = bytes
                 > usual_bytes.max(tolerated) * self.overestimate.load(Relaxed).max(1)
                 || range.end > most_blocks.clamp(USUAL_BLOCKS / 4 * 3, SPILLED_BLOCKS / 4);
@@ -169,7 +169,7 @@ impl Inbox {
 
     /// Whether whoever empties it has fallen so far behind that no more should be left there.
     pub fn is_overflowing(&self) -> bool {
-        let of_threads = usize::from(HeapId::next().0) * MOST_FROM_EACH_THREAD;
+        let of_threads = usize::from(HeapId::next().0) * BATCHES * limits::slack_bytes();
         let most = BATCHES * (limits::MOST_WAITING_BYTES + self.tolerated_bytes.load(Relaxed))
             + of_threads;
         self.bytes.load(Relaxed) / self.overestimate.load(Relaxed).max(1) > most

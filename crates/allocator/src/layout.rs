@@ -171,10 +171,12 @@ fn claim(counter: &AtomicUsize, most: usize) -> Option<usize> {
     counter.fetch_update(Relaxed, Relaxed, |count| (count < most).then_some(count + 1)).ok()
 }
 
+pub const POOLS: usize = HEAP_SPAN / EXTENT;
+
 /// A node's idle heaps: those of a pipeline's stages, or those of workers.
 pub fn pool(node: usize, is_stage: bool) -> Option<&'static Pool> {
     // SAFETY: the place of heap 0 is mapped, and holds only these and the relays.
-    let pools = unsafe { &*((base()? + node * EXTENT % HEAP_SPAN) as *const [Pool; 2]) };
+    let pools = unsafe { &*((base()? + node % POOLS * EXTENT) as *const [Pool; 2]) };
     Some(&pools[usize::from(is_stage)])
 }
 

@@ -53,7 +53,8 @@ pub fn collected_bytes(node_pages: usize) -> usize {
 
 /// How much of other heaps' memory may wait in a node's relay, in each tier. Natively there are no nodes.
 pub fn relayed_bytes(node_pages: usize) -> usize {
-    ((if node_pages == 0 { pages() } else { node_pages }) / 128 * PAGE).max(MOST_WAITING_BYTES)
+    let node_bytes = PAGE * if node_pages == 0 { pages() } else { node_pages };
+    (node_bytes / 128).max(MOST_WAITING_BYTES.min(node_bytes / 32))
 }
 
 pub const MOST_WAITING_BYTES: usize = 8 << 20;
@@ -61,5 +62,13 @@ pub const MOST_WAITING_BYTES: usize = 8 << 20;
 /// How much of other heaps' memory a thread may have freed and not yet sent back, in each tier.
 pub fn waiting_bytes() -> usize {
     let share = pages() / 128 / cpus().max(HeapId::next().0.into());
-    (share * PAGE).clamp(1 << 20, MOST_WAITING_BYTES)
+    (share * PAGE).clamp(slack_bytes(), MOST_WAITING_BYTES)
+}
+
+pub const LEAST_SLACK: usize = 32 << 10;
+
+/// The unit of what each heap may leave unused, in each of a few ways. However many heaps there are, it comes
+/// to a 64th of the machine for all of them, until it is down to the least.
+pub fn slack_bytes() -> usize {
+    (pages() / 64 * PAGE / usize::from(HeapId::next().0)).clamp(LEAST_SLACK, 1 << 20)
 }
