@@ -6,6 +6,7 @@
 //! - `process` checks and reads what belongs to the process as a whole, and `threads` and `affinity` the rest.
 //! - `layout` has its mappings, `pages` their content, and `vdso` what must change in that.
 //! - `descriptors` has its open files, and `transfers` the reads and writes that our stop cut short.
+//! - `locks` looks for those that only a mapping holds.
 //! - `planting` finds room in the original for the little code that we have it run.
 //! - `signals` passes on those that come to it meanwhile.
 //! - `leftover` ends an original that never became the proxy.
@@ -15,6 +16,7 @@ mod affinity;
 mod descriptors;
 mod layout;
 mod leftover;
+mod locks;
 mod original;
 mod pages;
 mod planting;
@@ -92,6 +94,7 @@ fn look_ahead(process: &Process) -> Result<()> {
     let _ = process::check(process, &mut obstacles);
     let _ = layout::read(process, &mut obstacles);
     let _ = descriptors::take(process, &mut obstacles);
+    let _ = locks::check(process, &mut obstacles);
     obstacles.check()
 }
 
@@ -105,6 +108,7 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
     process::check_threads(&process, &original, &mut obstacles)?;
     let mut layout = layout::read(&process, &mut obstacles)?;
     let descriptors = descriptors::take(&process, &mut obstacles)?;
+    locks::check(&process, &mut obstacles)?;
     threads::check(&original, &layout, &mut obstacles)?;
     let left_behind = semaphores::check(&original, &mut obstacles)?;
     // Only now is it safe to have it make system calls.

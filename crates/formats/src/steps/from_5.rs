@@ -13,6 +13,7 @@ pub const STEPS: &[Step] = &[
     Step::Zeroes("Cluster", &["limits"]),
     // What a repeated command is held to.
     // The job's files.
+    Step::Zeroes("SavedTable", &["views"]),
     // Streams.
     Step::Zeroes("SavedOutput", &["borders"]),
     // Processes and signals.

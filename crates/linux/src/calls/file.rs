@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessellate_types::{Addr, FileId, FileVersion, JobTime};
+use tessellate_types::{Addr, FileId, FileVersion, JobTime, Span};
 
 use super::{
-    Accepted, Copies, DirectAccess, Entry, EpollEvent, Image, Incoming, Occasion, Overlap,
-    RangeLock, SocketCall, Status, Survey, TimerReading, TimerSetting, Timestamp,
+    Accepted, Copies, DirectAccess, Entry, EpollEvent, Image, Incoming, NewMapping, Occasion,
+    Overlap, RangeLock, SocketCall, Status, Survey, TimerReading, TimerSetting, Timestamp,
 };
 use crate::Errno;
 
@@ -155,9 +155,8 @@ pub enum FileCall {
     // Mappings.
     /// Gets `Mappable`, or the error that `mmap` would give for this descriptor.
     Map { fd: Fd, shared: bool, write: bool, len: u64 },
-    /// Follows every change to the mappings of files. The caller has made those that it asked to, and
-    /// has unmapped some of these files. Gets the `Number` 1 if a sweep is due.
-    Remapped(Vec<FileId>),
+    /// Follows every change to the mappings of files. Gets the `Number` 1 if a sweep is due.
+    Remapped { made: Option<NewMapping>, gone: Vec<(FileId, Span)> },
     /// A private mapping of the file is about to become writable.
     WillCopy(FileId),
     /// Gets `Bytes`, which are short at the end of the file. Pages that `will_be_saved` are

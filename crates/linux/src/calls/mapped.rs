@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessellate_types::FileId;
+use tessellate_types::{Addr, FileId, Span};
 
 use super::Fd;
 
@@ -78,4 +78,13 @@ pub struct Overlap {
     pub was_copied: bool,
     /// Its shared mappings hold nothing.
     pub is_direct: bool,
+}
+
+/// A mapping of a file that the caller has just made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewMapping {
+    pub file: FileId,
+    pub span: Span,
+    /// Where it began before `mremap`. Otherwise it is of the descriptor of the caller's last `Map`.
+    pub moved_from: Option<Addr>,
 }

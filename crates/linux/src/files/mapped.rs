@@ -21,8 +21,8 @@ use tessellate_types::{Addr, Backing, FileId, PAGE_SIZE, Prot, Region, Span, USE
 
 use super::ask::{Sequel, answer, ask, ask_number, conclude};
 use crate::calls::{
-    Call, Caller, Change, Copies, Fd, FileCall, FileReply, Occasion, Overlap, Prerequisite,
-    ProcessCall, Reply, Subject,
+    Call, Caller, Change, Copies, Fd, FileCall, FileReply, NewMapping, Occasion, Overlap,
+    Prerequisite, ProcessCall, Reply, Subject,
 };
 use crate::context::query;
 use crate::memory::is_seen_privately;
@@ -59,10 +59,14 @@ pub fn map(
 
 /// Follows [`map`], once the mapping has been made or has failed, and any unmapping of a file. The
 /// origin keeps mapped files open, and with them the space of those that have been deleted.
-pub fn remapped(machine: &mut dyn Machine, caller: Caller, gone: &[Region]) {
-    let mut gone: Vec<FileId> = gone.iter().filter_map(|it| it.mapping.file()).collect();
-    gone.dedup();
-    if ask_number(machine, caller, FileCall::Remapped(gone)) == Ok(1) {
+pub fn remapped(
+    machine: &mut dyn Machine,
+    caller: Caller,
+    made: Option<NewMapping>,
+    gone: &[Region],
+) {
+    let gone = gone.iter().filter_map(|it| Some((it.mapping.file()?, it.span))).collect();
+    if ask_number(machine, caller, FileCall::Remapped { made, gone }) == Ok(1) {
         turn(machine.job(), caller, |job| sweep(job, caller));
     }
 }

@@ -9,7 +9,7 @@ use super::layout::{LOW_AREA, STACK_AREA};
 use super::{
     Contents, alone_if, children, commit, heaps, limits, note_unmapped, pages, shared_files,
 };
-use crate::calls::Fd;
+use crate::calls::{Fd, NewMapping};
 use crate::context::{Context, SysResult};
 use crate::{Errno, Machine, Place, files, loader};
 
@@ -40,7 +40,11 @@ pub fn mmap(
         replaced.push(Region { span: Span::at(addr, 0), mapping });
     }
     match mapping.backing {
-        Backing::File { .. } => files::remapped(cx.machine, cx.thread.caller(), &replaced),
+        Backing::File { file, .. } => {
+            let span = start.as_ref().ok().map(|&it| Span::at(Addr(it), len));
+            let made = span.map(|span| NewMapping { file, span, moved_from: None });
+            files::remapped(cx.machine, cx.thread.caller(), made, &replaced)
+        }
         Backing::Zeroes => note_unmapped(cx, &replaced),
     }
     Ok(Region { span: Span::at(Addr(start?), len), mapping })

@@ -129,7 +129,7 @@ fn alone_if<T>(
 /// Lets the origin close the files of regions that have gone.
 fn note_unmapped(cx: &mut Context, gone: &[Region]) {
     if gone.iter().any(|region| region.mapping.file().is_some()) {
-        files::remapped(cx.machine, cx.thread.caller(), gone);
+        files::remapped(cx.machine, cx.thread.caller(), None, gone);
     }
 }
 

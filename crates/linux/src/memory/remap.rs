@@ -9,8 +9,9 @@ use super::populate::copy_if_locked;
 use super::{
     Contents, alone_if, children, commit, heaps, limits, map, note_unmapped, pages, shared_files,
 };
+use crate::calls::NewMapping;
 use crate::context::{Context, SysResult};
-use crate::{Errno, Place};
+use crate::{Errno, Place, files};
 
 pub fn mremap(
     cx: &mut Context,
@@ -63,6 +64,11 @@ pub fn mremap(
     };
     let grown = Span { start: moved + kept.len(), end: moved + new_len };
     copy_if_locked(cx.machine, Region { span: grown, ..source });
+    if let Some(file) = source.mapping.file().filter(|_| !is_shrinking_in_place) {
+        let made = NewMapping { file, span: Span::at(moved, new_len), moved_from: Some(start) };
+        let gone = Vec::from_iter((!has(MREMAP_DONTUNMAP)).then_some(source));
+        files::remapped(cx.machine, cx.thread.caller(), Some(made), &gone);
+    }
     let tail = Contents::of(cx.machine, Span { start: kept.end, end: old.end });
     map::unmap(cx, &tail);
     note_unmapped(cx, &tail.regions);

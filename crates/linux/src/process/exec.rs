@@ -91,7 +91,7 @@ fn replace_program(cx: &mut Context, Command { path, args, env }: Command) -> Sy
     let registers = executable.load(cx.machine, caller).unwrap_or_else(|errno| {
         cx.machine.halt(&format!("execve cannot load {}: {errno:?}", path.escape_ascii()))
     });
-    files::remapped(cx.machine, caller, &old);
+    files::remapped(cx.machine, caller, None, &old);
     cx.machine.set_vector_state(&VectorState::initial())?;
     let signals = cx.thread.signals.inherited();
     *cx.thread = Thread::new(caller, registers, signals);

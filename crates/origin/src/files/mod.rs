@@ -38,6 +38,7 @@ mod stamp;
 mod table;
 mod telling;
 mod timer;
+mod views;
 mod wait;
 mod write;
 mod written;

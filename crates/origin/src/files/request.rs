@@ -177,8 +177,8 @@ impl Request<'_> {
             }
 
             Map { fd, shared, write, len } => self.map(fd, shared, write, len),
-            Remapped(ref gone) => {
-                self.let_go_of_locks(gone)?;
+            Remapped { made, ref gone } => {
+                self.follow_mappings(made, gone)?;
                 Ok(FileReply::Number(mapped.on_remapped(self.caller.thread, gone).into()))
             }
             WillCopy(file) => {

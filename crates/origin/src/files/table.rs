@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{RangeBounds, RangeInclusive};
 use std::os::fd::AsFd;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use tessellate_hostfs::Inode;
 use tessellate_linux::Errno;
@@ -13,6 +13,7 @@ use tessellate_types::Tid;
 
 use super::Description;
 use super::named_pipes::WaitingReaders;
+use super::views::Views;
 
 /// The hidden numbers below those of any thread's call.
 pub const FOR_MAPPINGS: RangeInclusive<Fd> = Fd(i32::MIN)..=Fd(i32::MIN / 2);
@@ -38,8 +39,7 @@ pub struct Table {
     /// Whether the process has ever asked for a lock that closing any descriptor releases.
     pub has_posix_locks: bool,
     pub waiting_readers: WaitingReaders,
-    /// The descriptions from which the process has mappings, in case it goes on to lock one.
-    pub mapped: Vec<Weak<Description>>,
+    pub views: Views,
     /// Whether it is the program's, whose pid is the launcher's, so that `/proc/PID` must follow it.
     is_shown: bool,
 }
@@ -53,7 +53,7 @@ impl Table {
             limit,
             has_posix_locks: false,
             waiting_readers: WaitingReaders::default(),
-            mapped: Vec::new(),
+            views: Views::default(),
             is_shown: false,
         }
     }
@@ -88,12 +88,13 @@ impl Table {
 
     pub fn forked(&self) -> Table {
         self.waiting_readers.open_for_child();
-        let slots = self.slots.clone().split_off(&Fd(0));
+        let mut slots = self.slots.clone();
+        slots.retain(|fd, _| fd.0 >= 0 || FOR_MAPPINGS.contains(fd));
         Table {
             slots,
             has_posix_locks: false,
             waiting_readers: WaitingReaders::default(),
-            mapped: Vec::new(),
+            views: self.views.forked(),
             is_shown: false,
             cwd: self.cwd.clone(),
             ..*self
@@ -118,10 +119,10 @@ impl Table {
         }
     }
 
-    /// The process has lost a mapping of the file.
-    pub fn take_kept_for_mappings(&mut self, inode: Inode) -> Vec<Arc<Description>> {
-        self.mapped.retain(|it| it.upgrade().is_some_and(|it| it.inode != inode));
-        let gone = self.slots.extract_if(FOR_MAPPINGS, |_, slot| slot.file.inode == inode);
+    /// Those of the file's that no mapping holds any more.
+    pub fn take_unmapped(&mut self, inode: Inode) -> Vec<Arc<Description>> {
+        let is_unmapped = |it: &Slot| it.file.inode == inode && !self.views.include(&it.file);
+        let gone = self.slots.extract_if(FOR_MAPPINGS, |_, slot| is_unmapped(slot));
         gone.map(|(_, slot)| slot.file).collect()
     }
 

@@ -34,7 +34,7 @@ impl Files {
             // These go on with an earlier call.
             | ReadMore | ReadLocated { .. } | Unread { .. } | WriteMore(_) | GiveUp
             // These are our own, for mappings.
-            | Map { .. } | Remapped(_) | WillCopy(_) | ReadMapped { .. } | AccessMapped { .. }
+            | Map { .. } | Remapped { .. } | WillCopy(_) | ReadMapped { .. } | AccessMapped { .. }
             | ReviewDirect { .. } | ListCopies(_) | MakeDirect(_) | NoteDropped(_)
             | NoteStoresDropped(_) | NoteSaved(_) | WriteMapped { .. } | ForgetMapped(..)
             | MappedLen(_) | SyncMapped(_) | BeginSweep | EndSweep(_) | ListChanged | TakeChanged

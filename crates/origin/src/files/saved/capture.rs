@@ -11,6 +11,7 @@ use rustix::process::geteuid;
 use tessellate_hostfs::{Attributes, Inode, Location, Translation, examine, magic_link};
 use tessellate_linux::calls::{Caller, Fd};
 use tessellate_rollback::{OpenFile, OpenFiles, Role};
+use tessellate_types::{FileId, Span};
 
 use super::channels::{SavedPipe, SavedSocket};
 use super::kernel::Info;
@@ -37,7 +38,14 @@ impl Census {
     fn table(&mut self, table: &Table) -> SavedTable {
         let slots = table.iter().map(|(fd, it)| (fd, self.index(&it.file), it.close_on_exec));
         let (slots, &Table { umask, limit, has_posix_locks, .. }) = (slots.collect(), table);
-        SavedTable { slots, cwd: self.index(&table.cwd), umask, limit, has_posix_locks }
+        let (cwd, views) = (self.index(&table.cwd), Vec::new());
+        SavedTable { slots, cwd, umask, limit, has_posix_locks, views }
+    }
+
+    /// Once it has every table. A description that is in none can never be locked.
+    fn views(&self, table: &Table) -> Vec<(FileId, Span, Index)> {
+        let index = |it: Arc<Description>| self.by_real_number.get(&it.as_raw_fd()).copied();
+        table.views.live().filter_map(|(file, span, it)| Some((file, span, index(it)?))).collect()
     }
 }
 
@@ -80,7 +88,8 @@ impl Files {
         let mut census = Census::default();
         let live = self.tables.read().clone();
         let tables = live.iter().map(|(&process, table)| (process, census.table(&table.lock())));
-        let tables: BTreeMap<_, _> = tables.collect();
+        let mut tables: BTreeMap<_, _> = tables.collect();
+        tables.iter_mut().for_each(|(process, it)| it.views = census.views(&live[process].lock()));
         ensure!(!tables.is_empty(), "the job has ended");
         let (mapped, next_mapped) = self.mapped.all();
         let rollback = self.rollback.as_ref().expect("checkpoints are on");

@@ -15,7 +15,7 @@ use serde_bytes::ByteBuf;
 use tessellate_hostfs::{Attributes, Location};
 use tessellate_linux::calls::{EpollEvent, Fd, Image};
 use tessellate_rollback::Key;
-use tessellate_types::{FileId, Tid};
+use tessellate_types::{FileId, Span, Tid};
 
 use self::channels::{SavedPipe, SavedSocket};
 use super::description::Former;
@@ -51,6 +51,8 @@ struct SavedTable {
     umask: u32,
     limit: u64,
     has_posix_locks: bool,
+    /// The mappings whose descriptions are still open.
+    views: Vec<(FileId, Span, Index)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

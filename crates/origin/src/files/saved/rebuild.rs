@@ -131,6 +131,9 @@ impl SavedTable {
         for &(fd, index, close_on_exec) in &self.slots {
             table.put(fd, all[index].clone(), close_on_exec);
         }
+        for &(file, span, index) in &self.views {
+            table.views.add(file, span, Arc::downgrade(&all[index]));
+        }
         table
     }
 }
