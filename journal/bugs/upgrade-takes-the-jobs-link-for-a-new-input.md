@@ -6,8 +6,11 @@
 
 **Cause.** restore/others.rs:639 `may_be_unlogged_work` allows for an old log's or a child's work only if it is a regular file. Only read.
 
-**Fix.** After an older release, `resume` puts the first link back and sets the other aside. The same command is refused. An old log is now known by its label, since it may name no regular file.
+**Fix.** An old log is known by its label, since it may name no regular file. A link is the job's if it was made before that log's last record, and got its name just after that at the latest, as a regular file is.
+If the two fall within one tick of the clock, the job must also have made a name that has gone. `resume` then puts the first link back, and goes on.
 
-**Cost.** That refusal.
+**What failed.** To take every such link for the job's [set a user's new one aside](upgrade-sets-a-new-link-aside.md). To halt at every one needed an `rm`, and for a time the case accepted that.
+
+**Cost.** A link that the old job made after its last record still halts it.
 
 **Test.** `tests/bugs/cases/upgrade-takes-the-jobs-link-for-a-new-input`.

@@ -22,4 +22,4 @@ changes neither, and [was lost](../bugs/rollback-misses-an-undated-write-to-new-
 **On a server** the proof replaces the copy of an end, and the keeping of a new file. It does not replace the new inode for `>>`, nor the keeping of a new file that the job appends to:
 another machine's line may arrive between the proof and the cut, and only an inode that stays can take it.
 
-**What is left.** A store that comes between the proof and the cut is lost, as one between a copy and the cut was. It is a store to bytes that the job is about to write again, and natively too the later write wins.
+A write between the proof and the cut has [a page of its own](proofs-that-go-stale.md).

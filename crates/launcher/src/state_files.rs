@@ -69,8 +69,15 @@ impl StateFiles {
         Some(StateFiles::of_user().ok()?.0.join(format!("undo/{:016x}", job.0)))
     }
 
+    /// For a note of how far that log has come.
+    pub fn tally(&self, job: JobId) -> PathBuf {
+        self.0.join(format!("undo/{:016x}.tally", job.0))
+    }
+
     /// For a job that will not be resumed.
     pub fn remove_spare_log(job: JobId) {
+        let places = [StateFiles::of_user(), StateFiles::of_machine()].into_iter().flatten();
+        places.for_each(|it| _ = fs::remove_file(it.tally(job)));
         let _ = StateFiles::spare_log(job).map(fs::remove_dir_all);
     }
 

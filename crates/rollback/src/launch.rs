@@ -18,7 +18,7 @@ use tessellate_types::Epoch;
 use crate::awaited::Awaited;
 use crate::given::{Given, Settings};
 use crate::locks::Locks;
-use crate::log::Fence;
+use crate::log::{Fence, Tally};
 use crate::standing::Standing;
 use crate::tracker::Tracker;
 
@@ -120,8 +120,11 @@ impl Launch {
     }
 
     pub fn raise_fence(&self, epoch: Epoch) -> Result<Fence> {
-        let Settings { directory, spare_directory, .. } = &self.settings;
-        Fence::raise(&self.directory, epoch, directory.is_some(), spare_directory.clone())
+        let Settings { directory, spare_directory, tallies, .. } = &self.settings;
+        let mut fence =
+            Fence::raise(&self.directory, epoch, directory.is_some(), spare_directory.clone())?;
+        fence.tally = Tally::at(tallies.clone());
+        Ok(fence)
     }
 
     /// A later launcher on this machine knows by it what an earlier one has left running.

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use tessellate_hostfs::{Attributes, Location, Mounts, Time, Translation};
@@ -127,11 +126,6 @@ impl SavedFiles {
         let is_given =
             |entry: &Entry| matches!(entry, Entry::File(it) if self.files[it].given.is_some());
         self.names.iter().filter(move |(_, entry)| !is_given(entry)).map(|(name, _)| name)
-    }
-
-    /// An input to which others have written new bytes since that time.
-    pub fn input_rewritten_since(&self, time: SystemTime) -> Option<&Location> {
-        self.inputs.rewritten_since(time, &|it| self.names.contains_key(it))
     }
 
     pub fn blocks(&self) -> impl Iterator<Item = &Block> {

@@ -140,6 +140,21 @@ impl FileView {
         self.futex(offset, libc::FUTEX_WAKE_BITSET, count.min(i32::MAX as u32), None, bitset)
     }
 
+    /// A pipe that holds the file's own pages. It has what is written to them until it is read, even
+    /// if they have been cut off the file meanwhile.
+    pub fn pin(self) -> io::Result<io::PipeReader> {
+        let (reader, writer) = io::pipe()?;
+        let iov_len = (self.bytes.end - self.bytes.start) as usize;
+        let pages = libc::iovec { iov_base: self.start as _, iov_len };
+        // SAFETY: the kernel only reads the view, which is mapped.
+        let count =
+            unsafe { libc::vmsplice(writer.as_raw_fd(), &pages, 1, libc::SPLICE_F_NONBLOCK) };
+        match checked(count as i64)? as usize == iov_len {
+            true => Ok(reader),
+            false => Err(io::ErrorKind::OutOfMemory.into()),
+        }
+    }
+
     fn futex(
         &self,
         offset: u64,

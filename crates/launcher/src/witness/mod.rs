@@ -7,6 +7,7 @@
 //!    the user's [`StateFiles`]. If the stores are inside the directory, and one snapshot would take all
 //!    those back, so are the machine's and an [`Xattr`]. A record in etcd is never old, so there the undo log
 //!    has a stamp of the revision, which is held to the same rule.
+//!    The undo log itself notes each of its records in one of those state files' directories.
 //! 2. Every witness can lag or be lost. So a directory whose seal does not show it to be the
 //!    original is used only on the user's word.
 //! 3. With no witness left, its [`Trust`] has the undo log halt at a file that a forgotten run wrote.
@@ -16,7 +17,7 @@
 mod xattr;
 
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once};
 use std::{io, thread};
 
@@ -25,7 +26,7 @@ use parking_lot::Mutex;
 use tessellate_rollback::{Trust, note_lack_of_witnesses};
 use tessellate_store::{Client, Routine};
 use tessellate_sys::ours;
-use tessellate_types::Epoch;
+use tessellate_types::{Epoch, JobId};
 pub use xattr::Xattr;
 
 use crate::job_dir::{JobDir, is_local};
@@ -191,6 +192,16 @@ fn note_on_machine(record: &JobRecord, job_dir: &Path, settled: Option<u64>) -> 
         }
         _ => Ok(()),
     }
+}
+
+/// Where the undo log can note how far it has come, out of reach of a snapshot of the job's directory.
+pub fn tallies(job_dir: &Path, job: JobId) -> Vec<PathBuf> {
+    let places = [StateFiles::of_user(), StateFiles::of_machine()].into_iter().flatten();
+    let apart =
+        places.filter(|it| device(it.directory()) != device(job_dir) && it.can_be_written());
+    // The first is written, and anybody could make the machine's while it is not there.
+    let is_ours = |it: &Path| ours::make_directory(it).and_then(|_| ours::check_owner(it)).is_ok();
+    apart.skip_while(|it| !is_ours(it.directory())).map(|it| it.tally(job)).collect()
 }
 
 /// That of the nearest directory, if it is not there yet.

@@ -45,6 +45,8 @@ pub struct Watch {
     pub has_lost_track: bool,
     /// Its length when the generation began.
     pub len_at_cut: u64,
+    /// What the last rollback took off its end, and the job has yet to write again.
+    pub undone: Range<u64>,
     /// Whether others have added to it since the job first wrote it.
     pub has_others_lines: bool,
     /// Whether others have done more than to add to it.

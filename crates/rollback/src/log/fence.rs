@@ -21,6 +21,7 @@ use tessellate_sys::process::first_thread;
 use tessellate_types::Epoch;
 
 use super::spare::Spare;
+use super::tally::Tally;
 
 const PREFIX: &str = "epoch-";
 /// A tool with our id, in another container, has no descriptor this high.
@@ -36,6 +37,7 @@ pub struct Fence {
     /// Whether a launcher might need the directory after this machine has lost power.
     pub is_durable: bool,
     pub spare: Mutex<Spare>,
+    pub(crate) tally: Tally,
     directory: PathBuf,
     /// The same. Its log says what the next rollback writes, so nobody else may put another in its place.
     held: Held,
@@ -58,8 +60,9 @@ impl Fence {
         let gate = held.path.join(format!("{PREFIX}{}", epoch.0));
         let root = gate.join(PathBuf::from_iter(directory.iter().map(|_| "..")));
         let (directory, spare) = (directory.to_owned(), Spare::at(spare).into());
+        let (tally, open_root) = Default::default();
         let mut fence =
-            Fence { epoch, is_durable, spare, directory, held, gate, root, open_root: None };
+            Fence { epoch, is_durable, spare, tally, directory, held, gate, root, open_root };
         match fs::create_dir(&fence.gate) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             made => made.with_context(|| format!("making {}", fence.gate.display()))?,
@@ -191,6 +194,7 @@ impl Fence {
     /// The mark, the list and the output's copies stay, for a launcher that comes after the job has ended.
     pub fn clear_directory(&self) -> Result<()> {
         self.spare.lock().remove();
+        self.tally.remove();
         let can_go = |name: &String| {
             name != FINISHED
                 && name != OUTPUT_LIST

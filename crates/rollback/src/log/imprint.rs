@@ -32,6 +32,13 @@ impl Imprint {
         matches!(self, Imprint::Dated(0, _) | Imprint::Measured(0) | Imprint::Summed(0, _))
     }
 
+    pub fn file_len(self) -> Option<u64> {
+        match self {
+            Imprint::Unknown => None,
+            Imprint::Dated(len, _) | Imprint::Measured(len) | Imprint::Summed(len, _) => Some(len),
+        }
+    }
+
     /// As far as the status tells.
     pub fn fits(self, status: &Statx) -> bool {
         match self {

@@ -14,6 +14,7 @@ pub mod imprint;
 pub mod kept;
 pub mod notes;
 mod spare;
+mod tally;
 mod upgrade;
 
 use std::fs::{self, File};
@@ -27,6 +28,7 @@ pub use fence::{Fence, OUTPUT_COPY, OUTPUT_LIST, remove_if_there};
 pub use frame::{frame, unframe};
 use rustix::fs::{AtFlags, CWD, Statx};
 use serde::{Deserialize, Serialize};
+pub use tally::Tally;
 use tessellate_formats::{self as formats, Kind};
 use tessellate_hostfs::{Attributes, FileIdentity, Location, Time, boot_id, examine_at, time};
 pub use upgrade::{has_older_log, upgrade};
@@ -218,6 +220,7 @@ impl Log {
             // No successor has sealed the log without these records. The note may lag, or be lost.
             self.fence.check()?;
             let _ = length.write_all_at(&frame(&synced), 0);
+            self.fence.tally.note(self.mark, synced);
             self.fence.spare.lock().follow(&self.fence, self.mark, true);
             return Ok(());
         }
@@ -353,6 +356,7 @@ pub fn discard_before(fence: &Fence, mark: Mark) -> Result<()> {
 
 /// For a log that has been undone. The newest go first, so that what a crash leaves is true.
 pub fn discard_undone(fence: &Fence, except: Option<Mark>) -> Result<()> {
+    fence.tally.forget();
     let spared = except.map(|mark| mark.to_string());
     if let Some(floor) = floor(fence)? {
         set_floor(fence, floor, |name| Some(name) == spared.as_ref())?;

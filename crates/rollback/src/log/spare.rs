@@ -252,7 +252,7 @@ fn sweep(all: &Path) {
     for entry in fs::read_dir(all).into_iter().flatten().flatten() {
         let age = entry.metadata().and_then(|it| it.modified()).map(|it| it.elapsed());
         if matches!(age, Ok(Ok(age)) if age > LIFETIME) {
-            let _ = fs::remove_dir_all(entry.path());
+            let _ = fs::remove_dir_all(entry.path()).or_else(|_| fs::remove_file(entry.path()));
         }
     }
 }

@@ -284,8 +284,10 @@ impl Plan<'_> {
         }
         remove_if_there(&self.fence.through(&draft))?;
         blocks.values().try_for_each(|block| source.read(block).map(drop))?;
-        self.complete(key, None, None, observer)?;
-        fs::remove_file(self.fence.through(old))?;
+        self.discard(old, observer, || {
+            self.complete(key, None, None, observer)?;
+            Ok(fs::remove_file(self.fence.through(old))?)
+        })?;
         Ok(true)
     }
 
@@ -377,15 +379,18 @@ impl Plan<'_> {
                     patch => patch.transpose()?,
                 };
             if let Some(patch) = &patch {
-                self.spare_doubtful_bytes(&old, patch, (key, wanted), observer)?;
+                self.spare_doubtful_bytes(&old, patch, false, (key, wanted), observer)?;
             }
             let len = old.metadata()?.len();
             // Those on other machines show only by what they have appended.
             let is_shared =
                 staged.is_some() && self.tails.get(&key).is_some_and(|it| it.is_shared(len));
-            self.spare_others_bytes(&old, patch.as_ref(), true, (key, wanted), observer)?;
+            let start = self.start_of_others_bytes(&old, patch.as_ref(), true, (key, wanted))?;
+            self.spare_others_bytes(&old, start, (key, wanted), observer)?;
             let is_open = || wanted.saved.given.is_none() && self.has_other_writer(name);
-            if wanted.is_appended && (is_shared || is_open()) {
+            // Another machine may append a line just after the copy.
+            let is_exposed = wanted.is_remote && staged.is_some();
+            if wanted.is_appended && (is_shared || is_exposed || is_open()) {
                 self.keep_for_others(name, key, observer)?;
             }
         }

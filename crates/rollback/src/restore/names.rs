@@ -79,12 +79,13 @@ impl Plan<'_> {
         // A draft replaces a file in one step. Others would make a missing name again, to append.
         if !matches!(file.way, Way::Draft(_)) || regular(name)?.is_none() {
             self.clear(name, observer)?;
-        } else {
-            self.spare(name, observer)?;
         }
         let fenced = self.fence.through(name);
         if let Way::Draft(draft) = &file.way {
-            fs::rename(draft, &fenced)?;
+            self.discard(name, observer, || {
+                self.spare(name, observer)?;
+                Ok(fs::rename(draft, &fenced)?)
+            })?;
             file.way = Way::Name(fenced);
         } else {
             let found = file.way.open()?;

@@ -55,7 +55,10 @@ impl Plan<'_> {
         if is_unread || is_log || has_namesake() || self.has_anothers_file(name, &self.owners)? {
             return Ok(false);
         }
-        if status.stx_size > 0 && !self.is_proven(&file, key, wanted) {
+        // First, so that nobody opens it after the proof.
+        let place =
+            self.move_out_of_sight(name, format!("awaited-{}", self.scratch.next_label()))?;
+        if file.metadata()?.len() > 0 && !self.is_proven(&file, key, wanted) {
             let copy = |mut to: &File| {
                 (&*file).rewind()?;
                 io::copy(&mut &*file, &mut to).map(drop)
@@ -64,8 +67,6 @@ impl Plan<'_> {
                 self.copy_aside(name, self.label_of_new(name), Whose::LikelyOurs, copy)?;
             self.warn_of_new(&aside, observer);
         }
-        let place =
-            self.move_out_of_sight(name, format!("awaited-{}", self.scratch.next_label()))?;
         let attributes = wanted.saved.attributes.changed.clone();
         self.launch.awaited.put_by(name, PutBy { place, attributes });
         Ok(true)

@@ -115,17 +115,24 @@ impl Plan<'_> {
 
     /// No length or time need show another's write to a file that the job has made.
     fn spare_if_unproven(&self, name: &Location, observer: &dyn Observer) -> Result<()> {
-        let made = regular(name)?.filter(|it| it.stx_size > 0);
-        let Some((key, wanted)) = made.and_then(|it| self.made_file(Inode::of_statx(&it))) else {
+        let made = regular(name)?.filter(|it| it.stx_size > 0).as_ref().map(Inode::of_statx);
+        let Some((inode, (key, wanted))) = made.and_then(|it| Some((it, self.made_file(it)?)))
+        else {
             return Ok(());
         };
-        // Another machine may append a line just after the proof.
-        if !(wanted.is_remote && wanted.is_appended)
-            && self.open_named(name).is_ok_and(|it| self.is_proven(&it, key, wanted))
-        {
+        let can_go = |name: &Location| {
+            self.open_named(name).is_ok_and(|it| {
+                self.is_proven(&it, key, wanted) && !self.has_late_writer(name, &it, inode)
+            })
+        };
+        if !wanted.is_remote && can_go(name) {
             return Ok(());
         }
         let aside = self.move_out_of_sight(name, self.label_of_new(name))?;
+        // On a server it is proved only once nobody can open it. Whoever appends may have it open.
+        if wanted.is_remote && !wanted.is_appended && can_go(&aside) {
+            return Ok(fs::remove_file(self.fence.through(&aside))?);
+        }
         self.warn_of_new(&aside, observer);
         Ok(())
     }
@@ -180,11 +187,13 @@ impl Plan<'_> {
         if self.keep_for_readers(location, observer)? {
             return Ok(());
         }
-        self.spare(location, observer)?;
         let Some(status) = location.status()? else { return Ok(()) };
         let fenced = self.fence.through(location);
         if !FileType::from_raw_mode(status.st_mode).is_dir() {
-            return Ok(fs::remove_file(fenced)?);
+            return self.discard(location, observer, || {
+                self.spare(location, observer)?;
+                Ok(location.status()?.map_or(Ok(()), |_| fs::remove_file(fenced))?)
+            });
         }
         self.unlock_directory(location)?;
         for entry in fs::read_dir(&fenced)?.collect::<Result<Vec<_>, _>>()? {

@@ -163,7 +163,7 @@ impl Plan<'_> {
         lockers.chain(storers).any(|it| self.is_stranger(it))
     }
 
-    fn is_stranger(&self, process: Pid) -> bool {
+    pub(super) fn is_stranger(&self, process: Pid) -> bool {
         let mut launchers = Vec::from_iter(self.earlier_launchers().map(|it| it.0.process));
         launchers.extend(own_number());
         !launchers.contains(&process)

@@ -2,11 +2,12 @@
 //!
 //! No call cuts a file only if it has not grown. So we keep others out with a lease, or, if one has
 //! the file open, take out a range of known bytes, which leaves whatever follows in the file.
-//! If neither can be done, the file is not cut. On a server neither holds for other machines.
+//! If neither can be done, a log is not cut, and any other file is cut over a [net](super::net).
+//! On a server none of that holds for other machines.
 
 use std::fmt;
 use std::fs::File;
-use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
+use std::io::{self, ErrorKind, IoSlice, Seek, SeekFrom};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::thread::sleep;
@@ -14,16 +15,18 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl, fcntl_setfl, fstatvfs, seek};
+use rustix::io::{ReadWriteFlags, pwritev2};
 use tessellate_hostfs::terminal::SIGNATURE;
 use tessellate_hostfs::{disk, inode_of, reopen_as_owner};
 use tessellate_sys::lease::Lease;
 
+use super::net::{await_quiet, cut_over_net};
 use super::{Plan, Wanted};
 
 const MOST_TRIES_FOR_LEASE: usize = 20;
 const MOST_TRIES_FOR_PADDING: usize = 100;
-/// A step that writes nothing for so long is taken to be idle, where no range can be taken out.
-const QUIET_TIME: Duration = Duration::from_millis(200);
+/// If it lands too late, only empty lines are set aside with others' bytes.
+pub const PADDING: u8 = b'\n';
 
 /// Somebody may be appending to the file, so it still has all its bytes.
 #[derive(Debug)]
@@ -115,18 +118,18 @@ pub fn shorten_beside_step(
     len: u64,
     mut spare: impl FnMut(&File) -> Result<()>,
 ) -> Result<()> {
-    let mut shorten = || {
-        if len > 0 && take_out(file, len, b"", &mut spare)? {
-            return Ok(());
-        }
-        shorten_if_quiet(file, len, &mut spare)
+    let mut shorten = || match len > 0 && take_out(file, len, b"", &mut spare)? {
+        true => Ok(None),
+        false => await_quiet(file, &mut spare).map(Some),
     };
     let flags = fcntl_getfl(given)?;
     fcntl_setfl(given, flags | OFlags::APPEND)?;
     let outcome = shorten();
     seek(given, rustix::fs::SeekFrom::End(0))?;
     fcntl_setfl(given, flags)?;
-    outcome
+    let Some(end) = outcome? else { return Ok(()) };
+    let cut = cut_over_net(file, Some(given), len, end);
+    cut.inspect_err(|_| _ = seek(given, rustix::fs::SeekFrom::End(0)))
 }
 
 /// For a description that is the job's alone, as after `>out`. Others may append by the file's name.
@@ -139,7 +142,7 @@ pub fn shorten_output(
     // No lease keeps other machines out. A new inode would cut its readers short, whereas a line that
     // is lost in the instant of the cut would be written over natively too.
     if disk::may_be_remote(&*file) {
-        return shorten_beside_step(file, given, len, spare);
+        return shorten_if_quiet(file, len, spare);
     }
     match shorten_given(file, given, len, &mut spare) {
         Err(error) if error.is::<InUse>() => shorten_beside_step(file, given, len, spare),
@@ -147,18 +150,22 @@ pub fn shorten_output(
     }
 }
 
-fn shorten_if_quiet(
+/// For a local file that must keep its inode, though no lease can be had.
+pub fn shorten_in_use(
     file: &File,
     len: u64,
     mut spare: impl FnMut(&File) -> Result<()>,
 ) -> Result<()> {
+    if len > 0 && take_out(file, len, b"", &mut spare)? {
+        return Ok(());
+    }
     let end = file.metadata()?.len();
     spare(file)?;
-    sleep(QUIET_TIME);
-    ensure!(
-        file.metadata()?.len() == end,
-        "another process is writing to it, so its end cannot be taken off; go on once that has finished"
-    );
+    cut_over_net(file, None, len, end)
+}
+
+fn shorten_if_quiet(file: &File, len: u64, spare: impl FnMut(&File) -> Result<()>) -> Result<()> {
+    await_quiet(file, spare)?;
     Ok(file.set_len(len)?)
 }
 
@@ -215,7 +222,7 @@ fn shorten_given(
 }
 
 /// `None` if somebody keeps it open.
-fn have_alone(file: &impl AsFd) -> Option<Lease<'_>> {
+pub fn have_alone(file: &impl AsFd) -> Option<Lease<'_>> {
     for _ in 0..MOST_TRIES_FOR_LEASE {
         match Lease::take(file.as_fd()) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => sleep(Duration::from_millis(1)),
@@ -255,17 +262,22 @@ fn pad(file: &File, len: u64, instead: &[u8], end: u64) -> io::Result<Option<Cut
     let mut stays = vec![0; (len - from) as usize];
     file.read_exact_at(&mut stays, from)?;
     stays.extend(instead);
-    // If it lands too late, only empty lines are set aside with others' bytes.
-    let padding = vec![b'\n'; (to - end) as usize + stays.len()];
+    let padding = vec![PADDING; (to - end) as usize + stays.len()];
     fallocate(file, FallocateFlags::KEEP_SIZE, end, padding.len() as u64)?;
-    let mut appender = File::from(reopen_as_owner(file, OFlags::WRONLY | OFlags::APPEND)?);
-    if appender.write(&padding)? < padding.len() {
-        return Err(ErrorKind::StorageFull.into());
-    } else if appender.stream_position()? != end + padding.len() as u64 {
+    if append(file, &padding)? != end + padding.len() as u64 {
         return Ok(None);
     }
     file.write_all_at(&stays, to)?;
     Ok(Some(Cut { from, to, stays }))
+}
+
+/// Returns where the bytes end. It opens nothing, since to close that would release the program's locks.
+pub fn append(mut file: &File, bytes: &[u8]) -> io::Result<u64> {
+    let offset = file.stream_position()?;
+    let count = pwritev2(file, &[IoSlice::new(bytes)], u64::MAX, ReadWriteFlags::APPEND)?;
+    let end = file.stream_position()?;
+    file.seek(SeekFrom::Start(offset))?;
+    if count < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(end) }
 }
 
 #[test]
@@ -274,7 +286,7 @@ fn only_the_end_goes_whatever_the_lengths() {
     for len in [1, 4095, 4096, 4097, 8192] {
         for end in [len + 1, 12_288, 20_000] {
             let mut other = tempfile::NamedTempFile::new().unwrap();
-            other.write_all(&text[..end]).unwrap();
+            io::Write::write_all(&mut other, &text[..end]).unwrap();
             let mut file = other.reopen().unwrap();
             let left = match shorten_shared(&mut file, None, len as u64, |_| Ok(())) {
                 Err(error) if error.is::<InUse>() && !disk::can_collapse(&file) => end,

@@ -15,8 +15,6 @@ sed 's/ON("ln") failed = link/ON("ln") failed = symlink/' "$here/turns.c" | cc -
 echo 1 >s1; echo 2 >s2; ln -s s1 in
 ts=$old begin "load in" "ln s2 next" "mv next in" "meet a" "load in" print
 at a; kill_launcher; pass a; resume; ends 40 $job || unsure "the job did not end"
-# Nothing shows whose link it is, so it may have to be moved away.
-[ $status != 125 ] || { grep -q 'the link .*move it away' "$dir/err" && rm in && resume && ends 40 $job; }
 [ $status = 0 ] || bug "status $status: $(tail -n 1 "$dir/err")"
 [ "$(cat "$dir/out")" = 3 ] || bug "status 0 with $(cat "$dir/out"), where Linux gives 3"
 holds "the native answer"
