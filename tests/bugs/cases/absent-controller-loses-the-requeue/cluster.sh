@@ -1,0 +1,1 @@
+../requeue-is-refused-beside-a-cut-off-launcher/cluster.sh
