@@ -84,6 +84,8 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [nobody there](failures/nobody-there.md): waiting, taking machines back, warnings, the default standby and slow nodes
 - [what a standby may use](failures/standby-world.md): proving that a path is shared, and giving a job back
 - [checkpoint pipeline](failures/checkpoint-pipeline.md): stripes, partners, and who inherits a lost node
+- [proofs-that-go-stale](failures/proofs-that-go-stale.md): How a rollback keeps what others write between its proof and its cut
+- [whole-writes](failures/whole-writes.md): Keeping the borders of writes in held output, beside standard error and in replayed input
 
 ## Speed on one node
 
