@@ -16,7 +16,7 @@ submit --no-kill
 launcher=$(pids 0 "run --requeue"); kill -STOP $launcher
 slurm scancel --signal=USR1 "$id" || unsure "cannot warn the job"
 sleep 1
-[ -n "${CONTROL:-}" ] || kill $(pids 9 "slurmctld -D")
+[ -n "${CONTROL:-}" ] || pids 9 "slurmctld -D" | xargs kill
 sleep 1; kill -CONT $launcher
 within 60 grep -q "stopped at checkpoint" "$dir/err" || unsure "the job did not stop"
 [ -n "${CONTROL:-}" ] || { sleep 45; on 9 /usr/sbin/slurmctld -D >>"$dir/slurm.log" 2>&1 & disown; }
