@@ -13,7 +13,7 @@ use crate::Host;
 use crate::orders::own_directory;
 
 /// Not `$TMPDIR`, which a scheduler empties when the job fails, and a later launcher may not have.
-const PLACES: [&str; 2] = ["/var/tmp", "/tmp"];
+pub const PLACES: [&str; 2] = ["/var/tmp", "/tmp"];
 const OF_OTHER_MACHINES: [u32; 14] = [
     0x0000_6969, // NFS
     0x0bd0_0bd0, // Lustre

@@ -76,7 +76,7 @@ fn forget_elsewhere(record: &JobRecord, site: &Site) {
         Ok(mut pool) => commit::forget(&mut pool, record, stores),
         Err(_) => stores,
     };
-    commit::warn_of_leftovers(record, left);
+    commit::see_to_leftovers(record, left);
 }
 
 /// Whether a launcher of that job has used the directory.

@@ -118,6 +118,13 @@ impl Store {
         let _ = directory.job(job).collect_unless_busy(sweep);
     }
 
+    /// Like [`Client::forget`], on the store's own machine and without its daemon.
+    pub fn forget_unserved(path: &Path, job: JobId, epoch: Epoch) -> Result<(), Cause> {
+        let directory = Directory(path.into());
+        let _ = directory.remove_dead_drafts();
+        directory.job(job).forget(epoch)
+    }
+
     pub fn machine(&self) -> &Machine {
         &self.machine
     }

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
+use tessellate_hosts::slurm::send_janitors;
+use tessellate_hosts::{Access, Venue};
 use tessellate_origin::{Host, Origin, Tail};
 use tessellate_rollback::{OUTPUT_LIST, Outputs};
 use tessellate_store::{Error, Inventory, Reader, Routine};
@@ -159,7 +161,7 @@ fn close(keeper: &Keeper, pool: &mut Pool, is_recorded: bool) -> Result<()> {
         let left = forget(pool, &record, record.stores.iter().filter(|it| !is_local(it)).collect());
         // A standing node that is down has been reported as lost.
         if matches!(record.recipe.nodes, Nodes::Hired(_)) {
-            warn_of_leftovers(&record, left);
+            see_to_leftovers(&record, left);
         }
     } else {
         shut_successors_out(pool, &record)?;
@@ -207,7 +209,21 @@ pub fn forget<'a>(pool: &mut Pool, record: &JobRecord, stores: Vec<&'a Name>) ->
     silent.into_iter().chain(failures(pool, dead)).map(|it| it.0).collect()
 }
 
-pub fn warn_of_leftovers(record: &JobRecord, left: Vec<&Name>) {
+/// For stores that could not be emptied. Under Slurm that is left to small jobs on their nodes.
+pub fn see_to_leftovers(record: &JobRecord, mut left: Vec<&Name>) {
+    let hosts = Vec::from_iter(left.iter().copied().filter_map(|it| pool::host_with(it)));
+    if let Nodes::Hired(Venue { access: Access::Srun, store, .. }) = &record.recipe.nodes
+        && !hosts.is_empty()
+    {
+        let sent = send_janitors(&hosts, (record.job, record.standing.epoch), store.as_deref());
+        left.retain(|it| pool::host_with(it).is_none_or(|host| !sent.contains(&host)));
+        if !sent.is_empty() {
+            let list = tessellate_report::host_list(sent);
+            tell_user(format_args!(
+                "old checkpoints are still on {list}: Slurm has a job `tessellate-forget` for each, to remove them"
+            ));
+        }
+    }
     if !left.is_empty() {
         let place = match left.iter().all(|name| pool::is_mirror(name)) {
             true => "tessellate-* in /var/tmp or /tmp there",

@@ -16,7 +16,7 @@ pub use bulk::Stored;
 pub use coordinator::Coordinator;
 pub use ending::{
     check_outputs, conclude, conclude_for_another, drop_copies, forget, give_up, is_closed,
-    is_outdated, warn_of_leftovers,
+    is_outdated, see_to_leftovers,
 };
 pub use errors::{Lost, absent_stores, is_dropped_connection, is_refusal};
 pub use manifest::{Ending, Manifest, SavedNode, Stage};

@@ -23,6 +23,7 @@ use crate::state_files::StateFiles;
 use crate::{Site, tell_user};
 
 const MIRROR_PREFIX: &str = "the disk of ";
+const OWN_PREFIX: &str = "host-";
 /// For a job whose hosts have no room for the second copy.
 pub const OTHER_PLACES: &str = "give --store DIR to keep both copies on a disk that each node has, \
                                 or --job-dir-is-replicated if the shared file system itself keeps \
@@ -302,7 +303,12 @@ fn served(
 }
 
 fn name_of(host: &Host) -> Name {
-    format!("host-{}", host.name)
+    format!("{OWN_PREFIX}{}", host.name)
+}
+
+/// The host on whose own disk this store is.
+pub fn host_with(store: &str) -> Option<&str> {
+    store.strip_prefix(MIRROR_PREFIX).or(store.strip_prefix(OWN_PREFIX))
 }
 
 pub fn mirror_of(host: &str) -> Name {

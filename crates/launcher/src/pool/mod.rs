@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-pub use hired::{OTHER_PLACES, is_mirror, mirror_of};
+pub use hired::{OTHER_PLACES, host_with, is_mirror, mirror_of};
 pub use left_out::LeftOut;
 pub use local::stores_in;
 pub use loopback::hidden_on_loopback;

@@ -20,5 +20,5 @@ segments() { find "$dir/disks" -name '*-node*' | grep .; }
 segments || unsure "the mirrors hold nothing"
 touch "$dir/end"
 run_on "$([ "${CONTROL:-}" ] && echo n1,n2 || echo n3,n4)" || unsure "it did not go on"
-! segments || bug "the mirrors on the first nodes still hold the job's memory"
+within 60 eval '! segments' || bug "the mirrors on the first nodes still hold the job's memory"
 holds "the mirrors are empty"
