@@ -6,6 +6,7 @@
 
 mod brief;
 mod office;
+mod queue;
 mod trial;
 mod watch;
 
@@ -31,6 +32,7 @@ pub use self::office::{
     Commission, ask_for_status, await_standby, await_vacancy, catch_up_on_log, commission,
     has_ended, holds, sources,
 };
+use self::queue::Place;
 use self::trial::Question;
 pub use self::trial::Trial;
 use self::watch::{Sight, TURN, Verdict, Watch};
@@ -85,7 +87,7 @@ impl Succession {
     }
 
     /// A line from the daemon says that another still hears the launcher. Its input ends if it does itself.
-    fn judge(&self) -> Verdict {
+    fn judge(&self, place: &mut Option<Place>) -> Verdict {
         let (signs, input) = mpsc::channel();
         thread::spawn(move || {
             io::stdin().lines().map_while(Result::ok).try_for_each(|_| signs.send(()))
@@ -104,6 +106,12 @@ impl Succession {
                 }
                 Sight::Unreadable
             });
+            if watch.is_worried() {
+                let take = || Place::take(self.job_dir(), self.launcher, self.rank);
+                watch.wait_for(place.get_or_insert_with(take).ahead());
+            } else {
+                *place = None;
+            }
             if let Some(verdict) = watch.see(sight, began.elapsed()) {
                 return verdict;
             }
@@ -165,8 +173,8 @@ pub fn serve_deputy(succession: &str, own_key: Option<&Path>) -> Result<()> {
     if let Some(question) = &succession.question {
         return Ok(write!(io::stdout(), "{}", succession.answer(question)?)?);
     }
-    let steps = slurm::steps();
-    match succession.judge() {
+    let (steps, mut place) = (slurm::steps(), None);
+    match succession.judge(&mut place) {
         Verdict::Attended => {}
         Verdict::Over => end_allocation(),
         Verdict::Blind => leave_to_others(succession.ranks, steps, || Ok(Sight::Nothing)),
@@ -177,6 +185,7 @@ pub fn serve_deputy(succession: &str, own_key: Option<&Path>) -> Result<()> {
         Verdict::Deserted => {
             let why = succession.command(own_key).map_or_else(|it| it, |mut it| it.exec().into());
             succession.tell(DECLINES, &why);
+            drop(place);
             let look = || look(succession.job_dir(), succession.launcher);
             leave_to_others(succession.ranks, steps, look);
         }

@@ -6,7 +6,7 @@ use tessellate_record::Version;
 
 /// How long the record must stand still, besides the job's patience and what any successor allows.
 const STILLNESS: Duration = Duration::from_secs(4);
-/// Each node's deputy gives the one before it this long.
+/// Each node's deputy gives each one that is waiting before it this long.
 pub const TURN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,6 +48,16 @@ pub struct Watch<V = Version> {
 impl<V: Copy + PartialEq> Watch<V> {
     pub fn new(rank: u32) -> Self {
         Watch { turn: TURN * rank, still: None, last_sight: Duration::ZERO }
+    }
+
+    /// Whether the record has stood still for longer than a living launcher leaves it.
+    pub fn is_worried(&self) -> bool {
+        self.still.is_some_and(|(_, since)| self.last_sight - since >= STILLNESS)
+    }
+
+    /// For when so many deputies are known to come first.
+    pub fn wait_for(&mut self, ahead: u32) {
+        self.turn = TURN * ahead;
     }
 
     pub fn see(&mut self, sight: Sight<V>, now: Duration) -> Option<Verdict> {
