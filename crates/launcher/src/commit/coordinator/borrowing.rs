@@ -4,7 +4,7 @@
 
 use std::mem;
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 
 use super::Coordinator;
 use super::striping::Berth;
@@ -56,6 +56,18 @@ impl Coordinator {
         self.borrowed.push(store);
         self.on_change();
         Ok(self.replica_for(0).is_some())
+    }
+
+    /// For a failed disk that could not be spared: leaves it out, now that the newcomer's can be had.
+    /// Says whether there are then two machines, and returns any other `error`.
+    pub fn replace_disk(&mut self, error: Error, joiner: &Joiner) -> Result<bool> {
+        if self.wants_another_disk()
+            && self.borrow_store_of(joiner)?
+            && self.leave_out_culprit(&error)
+        {
+            return Ok(self.replica_for(0).is_some());
+        }
+        Err(error)
     }
 
     /// With mirrors it is the node's mirror that would be used, and that goes by another name.

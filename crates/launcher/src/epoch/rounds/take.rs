@@ -42,7 +42,12 @@ impl Rounds {
         if let (Operation::Checkpoint, Some(order)) = (operation, order) {
             self.coordinator.leaving.extend(order.exchange.leaving.iter().cloned());
         }
-        let mut has_two_machines = self.coordinator.check_machines()?;
+        let mut has_two_machines = match (self.coordinator.check_machines(), operation) {
+            (Err(error), Operation::Join(joiner)) => {
+                self.coordinator.replace_disk(error, joiner)?
+            }
+            (checked, _) => checked?,
+        };
         if let Operation::Join(joiner) = operation
             && (!has_two_machines || self.coordinator.wants_another_disk())
         {

@@ -1,0 +1,1 @@
+../dead-disk-ends-all-checkpoints/disks.sh
