@@ -22,7 +22,7 @@ pub struct Shelf {
 }
 
 impl Shelf {
-    fn is_near(&self, other: &Shelf, members: usize) -> bool {
+    pub(super) fn is_near(&self, other: &Shelf, members: usize) -> bool {
         self.position.zip(other.position).is_some_and(|(a, b)| a.abs_diff(b) < members / 2)
     }
 }

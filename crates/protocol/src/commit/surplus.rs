@@ -10,7 +10,7 @@ use super::{Roll, Shelves};
 pub type Copies<Store> = BTreeMap<Store, BTreeSet<Segment>>;
 
 /// The copies of `needs` that `members` have beyond two on different machines. Those two are in
-/// different domains if any are, and otherwise where there is most room.
+/// different domains and far apart if any are, and otherwise where there is most room.
 pub(super) fn surplus<Store: Ord + Clone>(
     needs: &BTreeSet<Segment>,
     members: &Roll<Store>,
@@ -27,7 +27,8 @@ pub(super) fn surplus<Store: Ord + Clone>(
         let pairs = holders.iter().flat_map(|&a| holders.iter().map(move |&b| [a, b]));
         let apart = pairs.filter(|[a, b]| shelves[*a].machine != shelves[*b].machine);
         let merit = |&[a, b]: &[&Store; 2]| {
-            (shelves[a].domain != shelves[b].domain, rooms[a].min(rooms[b]))
+            let is_far = !shelves[a].is_near(&shelves[b], members.len());
+            (shelves[a].domain != shelves[b].domain, is_far, rooms[a].min(rooms[b]))
         };
         let Some(pair) = apart.max_by_key(merit) else { continue };
         for store in holders.iter().filter(|it| !pair.contains(it)) {
@@ -59,6 +60,21 @@ mod tests {
         };
         let shelves = stores.iter().map(shelf).enumerate().collect();
         surplus(&[part].into(), &(0..stores.len() - 1).collect(), &shelves).into_keys().collect()
+    }
+
+    #[test]
+    fn two_neighbours_are_not_left_with_both_copies_for_the_sake_of_room() {
+        let (job, epoch, checkpoint) = (JobId(1), Epoch(0), Checkpoint(1));
+        let part = Segment { job, epoch, checkpoint, author: Author::Files };
+        let shelf = |it: usize| Shelf {
+            machine: it,
+            domain: it,
+            position: Some(it),
+            room_bytes: 9 - it as u64,
+            segments: [0, 1, 4].contains(&it).then_some((part, 10)).into_iter().collect(),
+        };
+        let shelves = (0..6).map(|it| (it, shelf(it))).collect();
+        assert!(!surplus(&[part].into(), &(0..6).collect(), &shelves).contains_key(&4));
     }
 
     #[test]
