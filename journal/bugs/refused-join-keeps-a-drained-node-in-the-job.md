@@ -4,8 +4,11 @@
 
 **Showed.** A job has three standing nodes, named by address. The operator gives `join` the third one again, by its host name, and is told with status 125 that it "could not be used". Later `drain` of that node says "is drained", with status 0. But the node is still in the job, under the name that was refused: it runs a third of the threads and holds copies. When it is switched off, the job goes back to its checkpoint.
 
-**Cause.** crates/launcher/src/pool/choice.rs:134 (`join`) makes the name a candidate and raises `wanted`, and nothing undoes that when crates/launcher/src/epoch/rounds/mod.rs:161 answers that it could not be used. The roll call lists a store under one name only (commit/roll_call.rs:159), so the second name takes over once the first is drained, and `verdict_on` says "is drained" without looking whether that store is still a member's. Read, and confirmed by `status`.
+**Cause.** `join` made the name a candidate, and nothing undid that when it could not be used. A roll call lists a store under one name, so the second took over once the first was drained.
 
-**Open.** No fix has been tried yet.
+**Fix.** `join` refuses a store that a member has, before it changes anything. A second name that gets in otherwise, as a spare's, is dropped by the first roll call that finds both, and the member's name is the one
+that stays. A newcomer that could not be used is turned away again, and takes the place that it had added with it.
+
+**Cost.** `join` lists the members' stores first, and waits 2 s for a silent one.
 
 **Test.** `tests/bugs/cases/refused-join-keeps-a-drained-node-in-the-job`.

@@ -336,7 +336,7 @@ class Recorder:
         return [n for member in state['nodes'] for n in self.nodes if member['address'].startswith(n.ip + ':')]
 
     def rejoin(self):
-        for node in self.nodes * 2 or range(self.size):  # One that was used only because it was needed leaves when another joins.
+        for node in self.nodes or range(self.size):
             state = self.fresh_state() and self.ensure() or self.ensure()
             if len(state['nodes']) >= self.size:
                 return

@@ -50,6 +50,8 @@ pub struct Scene {
     pub epoch: Epoch,
     pub names: Vec<Name>,
     pub nodes: Vec<NodeStatus>,
+    /// The members on the launcher's machine, unless all are, and so only stand in for machines.
+    pub beside_launcher: Vec<Name>,
     /// What it is waiting for.
     pub stall: Option<String>,
     /// The same, between epochs.
@@ -71,6 +73,7 @@ impl Board {
             epoch,
             names: vec![],
             nodes: vec![],
+            beside_launcher: vec![],
             stall: None,
             awaited: None,
             crash: None,

@@ -16,7 +16,7 @@ use rustix::net::{
 };
 use rustix::process::geteuid;
 use tessellate_net::Credentials;
-use tessellate_store::Client;
+use tessellate_store::{Client, Inventory, Routine};
 use tessellate_sys::ours;
 use tessellate_types::{NodeId, Tid};
 use tessellate_wire::{Placement, ToWorker};
@@ -30,6 +30,8 @@ use crate::status::{State, Status};
 use crate::{inspect, tell_user};
 
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(30);
+/// A member that is slower is found out by the next roll call.
+const GLANCE: Duration = Duration::from_secs(2);
 const BETWEEN_NOTES: Duration = Duration::from_secs(2);
 
 pub struct Control {
@@ -148,8 +150,14 @@ impl Control {
         check_exists(node, scene.names.len())?;
         let (name, host) =
             (scene.names[node.index()].clone(), scene.nodes[node.index()].host.clone());
+        let has_launcher = scene.beside_launcher.contains(&name);
         drop(scene);
         let answer = self.order(Ok(Operation::Drain(name.clone())))?;
+        ensure!(
+            !has_launcher,
+            "{host} has left the job's nodes, but keep it up: the launcher is there. To free it, stop \
+             the job with SIGTERM, and `tessellate resume` it on another machine"
+        );
         // A store in the job's directory has a number, which need not be that of its host.
         let is_plain = name.contains(&host) || host == crate::host_name();
         Ok(if is_plain { answer } else { answer.replacen(&name, &host, 1) })
@@ -163,9 +171,25 @@ impl Control {
         let (name, label, post) = enlisted.recv()??;
         let daemon = post.summon().with_context(|| format!("cannot use {label}"))?;
         let record = self.board.keeper.record();
-        Client::new(self.credentials.clone(), record.job, record.standing.epoch)
-            .list(&daemon.address)?;
+        let client = Client::new(self.credentials.clone(), record.job, record.standing.epoch);
+        if let Some(member) = self.twin_of(&name, &client.list(&daemon.address)?, client) {
+            post.note_departure(true);
+            bail!("{label} is in the job already, as {member}");
+        }
         Ok(Operation::Join(Joiner { name, label, daemon }))
+    }
+
+    /// The address of a member that has this store, under another name.
+    fn twin_of(&self, name: &str, store: &Inventory, mut client: Client) -> Option<String> {
+        let scene = self.board.scene.lock();
+        let others = scene.names.iter().zip(&scene.nodes).filter(|it| it.0 != name);
+        let others = Vec::from_iter(others.map(|it| it.1.address.clone()));
+        drop(scene);
+        client.patience = GLANCE;
+        let answers = client.everywhere::<Inventory>(&others, Routine::List);
+        let is_same =
+            |it: &Result<Inventory, _>| it.as_ref().is_ok_and(|it| it.identity == store.identity);
+        others.into_iter().zip(answers).find(|it| is_same(&it.1)).map(|it| it.0)
     }
 
     fn place(&self, nodes: u16) -> Result<()> {

@@ -17,13 +17,13 @@ use crate::order::{Operation, Order};
 use crate::pool::{Joiner, Member};
 use crate::record::{Deposed, Standing};
 use crate::signals::{self, is_forced};
-use crate::steward::{examination, sides};
+use crate::steward::examination;
 use crate::stopped::Stopped;
 use crate::{tell_user, warn_user};
 
 /// After this many epochs in a row without a checkpoint, the job is getting nowhere.
 const FRUITLESS_EPOCHS: u32 = 30;
-/// Or after this many in which no thread even ran.
+/// Or after this many in which no thread even ran, and whose failures named no new node.
 const FALSE_STARTS: u32 = 6;
 
 pub struct Driver {
@@ -243,10 +243,14 @@ impl Driver {
         // The user hears only of the first failure of a recovery.
         log("failure", serde_json::json!({ "text": format!("{error:#}") }));
         let has_run = self.course.false_starts == 0 && self.course.has_run();
-        // Machines may go down one after another, and each can do so for the first time only once.
-        let lost = error.downcast_ref::<Mishap>().filter(|it| !it.is_panic && it.accuser.is_none());
-        let is_news =
-            lost.is_some_and(|it| self.course.pool.is_blameless(&members[it.node.index()].name));
+        // Machines and links may fail one after another, and each node can be named for the first time only once.
+        let (pool, lost) = (&mut self.course.pool, error.downcast_ref::<Mishap>());
+        let lost = lost.filter(|it| !it.is_panic);
+        let named = lost.iter().flat_map(|it| [Some(it.node), it.accuser]).flatten();
+        let is_news = named.filter(|it| pool.suspect(&members[it.index()].name)).count() > 0;
+        if lost.is_some_and(|it| !it.is_dead) {
+            pool.doubt_links();
+        }
         self.course.fruitless_epochs += u32::from(has_run || !is_news);
         self.course.false_starts += u32::from(has_run || !is_news);
         let has_hope = self.course.fruitless_epochs < FRUITLESS_EPOCHS
@@ -285,12 +289,7 @@ impl Driver {
             self.course.pool.note_failure(name);
         }
         match mishap.accuser {
-            Some(accuser) => {
-                let Course { pool, board, .. } = &mut self.course;
-                let pair = [accuser, mishap.node].map(|it| &members[it.index()]);
-                let [own, other] = sides(pool, board, members, pair);
-                own.iter().for_each(|one| other.iter().for_each(|it| pool.note_quarrel(one, it)));
-            }
+            Some(accuser) => self.course.pool.note_quarrel(&members[accuser.index()].name, name),
             None => self.course.pool.blame(name),
         }
         if has_run {

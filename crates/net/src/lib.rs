@@ -8,7 +8,7 @@
 //!   handed them by the node's daemon through a [`Hatch`]. On the launcher's machine, a [`Line`] is
 //!   a short cut through shared memory.
 //!
-//! Whoever sends many bytes, in either layer, is paced by [`bulk`].
+//! Whoever sends many bytes, in either layer, is paced by [`bulk`]. A [`sounding`] finds the links that lose them.
 
 pub mod bulk;
 mod error;
@@ -17,6 +17,7 @@ pub mod fuzz;
 mod hatch;
 mod mesh;
 mod secure;
+pub mod sounding;
 
 pub use bulk::{Class, Packing, pack, unpack};
 pub use error::Error;

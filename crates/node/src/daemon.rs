@@ -18,7 +18,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use tessellate_net::{Credentials, Gate, Hatch, Purpose, Seat, Session};
 use tessellate_store::Store;
-use tessellate_sys::process::{Handle, can_free_the_killed, pid_space};
+use tessellate_sys::process::{Handle, can_free_the_killed, kernel, pid_space};
 
 use crate::tenancy::{Claim, Ending, GRACE, Processes, SILENCE_LIMIT, Started};
 use crate::trustees::Trustees;
@@ -91,6 +91,11 @@ pub fn serve(
                     tessellate_doctor::answer(session, &daemon.credentials, daemon.store.as_ref())
                 });
             }
+            (Purpose::Sounding, session) => {
+                let daemon = daemon.clone();
+                let _ = thread::Builder::new()
+                    .spawn(move || tessellate_net::sounding::answer(session, &daemon.credentials));
+            }
             (Purpose::Lifeline, session) => {
                 let daemon = daemon.clone();
                 let _ = thread::Builder::new()
@@ -125,7 +130,8 @@ impl Daemon {
         tenant.connections.fetch_add(1, Ordering::SeqCst);
         tenant.seconds_alone.store(0, Ordering::SeqCst);
         let (daemon_pid, worker_pid) = (process::id(), tenant.pid);
-        let own = Processes { node, daemon_pid, worker_pid, pid_space: pid_space() };
+        let own =
+            Processes { node, daemon_pid, worker_pid, pid_space: pid_space(), kernel: kernel() };
         let start = || tenant.wards.start(&claim, &self.credentials, own);
         let started = if tenant.levels == 0 { start() } else { giving_signs(&mut session, start) };
         if started.is_err() {

@@ -62,6 +62,7 @@ pub struct Processes {
     pub worker_pid: u32,
     /// Where those numbers mean something.
     pub pid_space: Option<u64>,
+    pub kernel: Option<u64>,
 }
 
 impl Processes {

@@ -89,6 +89,12 @@ pub fn queueing(fd: BorrowedFd) -> std::time::Duration {
     std::time::Duration::from_micros(smoothed_us.saturating_sub(shortest_us).into())
 }
 
+/// How many segments a TCP connection has ever sent again, and how many are unacknowledged now.
+pub fn losses(fd: BorrowedFd) -> (u32, u32) {
+    // Places of `tcpi_total_retrans` and `_unacked`.
+    tcp_info(fd, [25, 6]).into()
+}
+
 fn tcp_info<const N: usize>(fd: BorrowedFd, places: [usize; N]) -> [u32; N] {
     let mut info = [0_u32; 58];
     let mut len = size_of_val(&info) as socklen_t;

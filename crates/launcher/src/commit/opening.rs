@@ -114,6 +114,9 @@ pub fn reopen(
                 warn_of_left_out(failure);
                 pool.left_out.add(name);
             }
+            if !is_of_disk {
+                pool.doubt_links();
+            }
             can_do_without = culprit.as_ref().is_some_and(|name| pool.is_failing_mirror(name));
             has_fallen_silent = matches!(cause, Cause::Silent)
                 && culprit.is_some_and(|name| pool.silent.insert(name));
@@ -128,6 +131,10 @@ pub fn reopen(
         }
         let has_changed = mem::replace(&mut absent, pool.absent.clone()) != absent;
         if (has_changed || attempt < ATTEMPTS as usize) && pool.stand_in_for_absent() {
+            continue;
+        }
+        if !matches!(error.downcast_ref(), Some(store::Error::At { .. })) && pool.call_on_shunned()
+        {
             continue;
         }
         // Waiting uses up no attempt.

@@ -113,10 +113,9 @@ pub fn roll_call(
     has_run: bool,
 ) -> Answers {
     let just_waited_for = std::mem::take(&mut pool.just_waited_for);
-    let mut names = Vec::from_iter(names);
-    names.sort_by_key(|name| !pool.is_candidate(name));
+    let names = pool.by_seniority(names);
     // Not over the tree, which would vouch for a node that only we cannot reach.
-    let answers = at_each(&names, |name| {
+    let mut answers = at_each(&names, |name| {
         let (mut client, name) = (client.clone(), name.into());
         let is_doubtful = pool.silent.contains(&name)
             || !pool.is_candidate(&name)
@@ -134,17 +133,20 @@ pub fn roll_call(
             .filter(|it| **it == Cause::Stuck || pool.silent.contains(&name));
         known
             .cloned()
+            .or(pool.does_without(&name).then_some(Cause::Silent))
             .map_or_else(
                 || ask(store.clone()),
                 |cause| Err(Error::At { store: store.clone(), cause }),
             )
             .or_else(|error| pool.stand_in(&name).map_or(Err(error), ask))
     });
+    sound(pool, client.limits, &names, &mut answers);
     pool.silent.clear();
     let absent = names.iter().zip(&answers).filter(|(_, answer)| answer.is_err());
     pool.absent = absent.map(|(&name, _)| name.clone()).collect();
     let (mut present, mut diskless, mut identities) =
         (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+    let is_same = |a: &Inventory, b: &Inventory| a.identity == b.identity && a.machine == b.machine;
     for (name, answer) in names.into_iter().cloned().zip(answers) {
         if let Err(error @ Error::At { store, cause }) = &answer
             && error.is_of_disk()
@@ -161,11 +163,36 @@ pub fn roll_call(
                     Member { address, store: inventory.identity.clone(), ..pool.locate(&name) };
                 present.insert(name, (member, inventory));
             }
+            // A disk that was cloned for another machine is no second name.
+            Ok((_, twin)) if present.values().any(|(_, it)| is_same(it, &twin)) => {
+                pool.forget_alias(&name)
+            }
             Err(error) if is_silence(&error) => drop(pool.silent.insert(name)),
             _ => {}
         }
     }
     Answers { present, diskless }
+}
+
+/// Has the daemons that answered test their links, and sets aside the answers of those that are then shunned.
+fn sound(
+    pool: &mut Pool,
+    limits: Limits,
+    names: &[&Name],
+    answers: &mut [Result<(String, Inventory), Error>],
+) {
+    let is_its_own = |name: &Name, answer: &Result<(String, _), Error>| match answer {
+        Ok((address, _)) => *address == pool.locate(name).address,
+        Err(error) => error.is_of_disk(),
+    };
+    let both = names.iter().copied().zip(&*answers);
+    let up = BTreeSet::from_iter(both.filter(|it| is_its_own(it.0, it.1)).map(|it| it.0));
+    pool.sound(&up, limits);
+    for (name, answer) in names.iter().zip(answers) {
+        if up.contains(name) && pool.does_without(name) {
+            *answer = Err(Error::At { store: pool.locate(name).address, cause: Cause::Silent });
+        }
+    }
 }
 
 /// A store whose ledger is damaged takes nothing until it is fenced, which begins a new one. It is

@@ -52,6 +52,8 @@ pub struct Mishap {
     pub accuser: Option<NodeId>,
     /// Its worker met a bug of ours.
     pub is_panic: bool,
+    /// Its worker or daemon is known to have ended, so the network is not to blame.
+    pub is_dead: bool,
     text: String,
 }
 
@@ -62,7 +64,7 @@ pub struct TooLittleRoom(String);
 
 impl Mishap {
     fn of(node: NodeId, text: String) -> Mishap {
-        Mishap { node, accuser: None, is_panic: false, text }
+        Mishap { node, accuser: None, is_panic: false, is_dead: false, text }
     }
 }
 
@@ -156,7 +158,11 @@ fn show(course: &Course, members: &[Member], fleet: &Fleet) {
         pids: vec![worker.daemon_pid, worker.worker_pid],
         ..NodeStatus::default()
     });
+    let here = tessellate_sys::process::kernel();
+    let beside = members.iter().zip(&fleet.workers).filter(|it| it.1.kernel == here);
+    let beside = Vec::from_iter(beside.map(|it| it.0.name.clone()));
     let mut scene = course.board.scene.lock();
+    scene.beside_launcher = if beside.len() < members.len() { beside } else { Vec::new() };
     scene.epoch = fleet.membership.epoch;
     scene.names = members.iter().map(|member| member.name.clone()).collect();
     scene.nodes = nodes.collect();

@@ -46,14 +46,25 @@ impl Pool {
     }
 
     pub(super) fn is_unwelcome(&self, name: &Name) -> bool {
-        self.is_warned(name) || self.conduct.get(name).is_some_and(|it| it.is_barred())
+        // One that the job has had to take back keeps its place until it fails again.
+        let is_barred = self.conduct.get(name).is_some_and(|it| it.is_barred());
+        self.is_warned(name)
+            || self.shunned.contains(name)
+            || is_barred && !self.expected.contains(name)
     }
 
     /// For when threads are about to run on these.
     pub fn note_members(&mut self, members: &[Name]) {
         let members = BTreeSet::from_iter(members.iter().cloned());
+        for (name, has_made_room) in mem::take(&mut self.newcomers) {
+            if !members.contains(&name) && self.candidates.contains(&name) {
+                self.wanted = members.len().max(self.wanted - usize::from(has_made_room));
+                self.turn_away(&name);
+            }
+        }
         (&self.expected - &members).iter().for_each(|name| self.note_failure(name));
-        self.expected = members;
+        self.shunned.retain(|name| !members.contains(name));
+        (self.expected, self.needs_shunned) = (members, false);
     }
 
     /// Starts its rest. That is done once, however many attempts it spoils before threads run again.
@@ -81,9 +92,9 @@ impl Pool {
         self.conduct.remove(name);
     }
 
-    /// Whether it has not failed since the last checkpoint.
-    pub fn is_blameless(&self, name: &Name) -> bool {
-        !self.strikes.contains_key(name)
+    /// For a node that a failure names. Says whether none has since the last checkpoint.
+    pub fn suspect(&mut self, name: &Name) -> bool {
+        self.suspects.insert(name.clone())
     }
 
     pub fn blame(&mut self, name: &Name) {
@@ -103,7 +114,8 @@ impl Pool {
 
     /// For when the members have too little memory. Says whether that may bring any node back.
     pub fn overlook_faults(&mut self) -> bool {
-        self.has_passed_over && !mem::replace(&mut self.needs_all, true)
+        (self.has_passed_over || !self.shunned.is_empty())
+            && !mem::replace(&mut self.needs_all, true)
     }
 
     pub fn note_quarrel(&mut self, accuser: &Name, accused: &Name) {
@@ -113,6 +125,7 @@ impl Pool {
     /// For when the job has made progress.
     pub fn forgive(&mut self) {
         self.strikes.clear();
+        self.suspects.clear();
         self.needs_all = false;
     }
 
@@ -131,7 +144,11 @@ impl Pool {
     }
 
     /// Adds a node that the user has named, whatever its past. It follows the present `members`.
+    /// If it is new, and the next threads run without it, it is turned away again.
     pub fn join(&mut self, name: &Name, members: usize) {
+        if !self.candidates.contains(name) {
+            self.newcomers.push((name.clone(), members >= self.wanted));
+        }
         self.candidates.retain(|candidate| candidate != name);
         let place = members.min(self.candidates.len());
         self.candidates.insert(place, name.clone());
@@ -146,30 +163,55 @@ impl Pool {
         self.welcome(name);
     }
 
+    /// The names in the order in which they may claim a store that answers to several.
+    pub fn by_seniority<'a>(&self, names: &'a BTreeSet<Name>) -> Vec<&'a Name> {
+        let mut names = Vec::from_iter(names);
+        let place = |name: &Name| self.candidates.iter().position(|it| it == name);
+        names.sort_by_cached_key(|name| place(self.host_of_store(name)).unwrap_or(usize::MAX));
+        names
+    }
+
+    /// For a second name of a store that has answered. Or it would stay when the first is drained.
+    pub fn forget_alias(&mut self, name: &Name) {
+        if self.candidates.contains(name) {
+            let is_new =
+                self.newcomers.iter().any(|(it, has_made_room)| it == name && *has_made_room);
+            self.wanted -= usize::from(is_new);
+            self.turn_away(name);
+        }
+    }
+
     /// For one that has been found to be up, and within the others' reach.
     pub fn welcome(&mut self, name: &Name) {
         self.quarrels.retain(|(one, other)| one != name && other != name);
         self.strikes.remove(name);
         self.silent.remove(name);
+        self.shunned.remove(name);
         self.expected.insert(name.clone());
     }
 }
 
-/// Drops whoever is in the most quarrels, until there is none. In a tie the accused goes.
-fn at_peace<'a>(mut names: Vec<&'a Name>, quarrels: &BTreeSet<(Name, Name)>) -> Vec<&'a Name> {
-    loop {
-        let mut scores = BTreeMap::<&Name, (u32, u32)>::new();
-        for (accuser, accused) in quarrels {
-            if names.contains(&accuser) && names.contains(&accused) {
-                scores.entry(accuser).or_default().0 += 1;
-                let score = scores.entry(accused).or_default();
-                *score = (score.0 + 1, score.1 + 1);
-            }
+/// Drops whoever quarrels with the most others, until none does. In a tie the accused goes, or else
+/// the later of the `names`.
+fn at_peace<'a>(names: Vec<&'a Name>, quarrels: &BTreeSet<(Name, Name)>) -> Vec<&'a Name> {
+    let places = BTreeMap::from_iter(names.iter().copied().zip(0..));
+    // For each, its foes, and whether they accuse it.
+    let mut foes = vec![BTreeMap::<usize, bool>::new(); names.len()];
+    for (accuser, accused) in quarrels {
+        if let (Some(&accuser), Some(&accused)) = (places.get(accuser), places.get(accused)) {
+            foes[accuser].entry(accused).or_default();
+            foes[accused].insert(accuser, true);
         }
-        let Some((worst, _)) = scores.into_iter().max_by_key(|&(_, score)| score) else {
-            return names;
+    }
+    let mut names = Vec::from_iter(names.into_iter().map(Some));
+    loop {
+        let score = |&it: &usize| (foes[it].len(), foes[it].values().filter(|&&it| it).count());
+        let Some(worst) = (0..foes.len()).filter(|&it| !foes[it].is_empty()).max_by_key(score)
+        else {
+            return names.into_iter().flatten().collect();
         };
-        names.retain(|name| *name != worst);
+        names[worst] = None;
+        mem::take(&mut foes[worst]).keys().for_each(|&it| _ = foes[it].remove(&worst));
     }
 }
 

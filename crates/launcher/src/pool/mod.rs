@@ -1,12 +1,14 @@
 //! The machines that a job may use, and the choice among them for each epoch.
 
 mod attendance;
+mod chart;
 mod choice;
 mod chorus;
 mod conduct;
 mod cores;
 mod hired;
 mod left_out;
+mod links;
 mod local;
 mod loopback;
 mod post;
@@ -19,6 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+pub use chart::Chart;
 pub use hired::{OTHER_PLACES, host_with, is_mirror, mirror_of};
 pub use left_out::LeftOut;
 pub use local::stores_in;
@@ -91,6 +94,14 @@ pub struct Pool {
     has_passed_over: bool,
     /// Pairs that could not reach each other: the accuser, and the accused.
     quarrels: BTreeSet<(Name, Name)>,
+    /// Those that `join` has added since threads last ran, and whether each has raised `wanted`.
+    newcomers: Vec<(Name, bool)>,
+    /// See [`links`].
+    shunned: BTreeSet<Name>,
+    needs_shunned: bool,
+    doubts_links: bool,
+    /// Those that a failure has named since the last checkpoint.
+    suspects: BTreeSet<Name>,
 }
 
 /// A node whose daemon is up.
@@ -170,6 +181,11 @@ impl Pool {
             is_in_haste: true,
             has_tried_newcomers: false,
             quarrels,
+            newcomers: Vec::new(),
+            shunned: BTreeSet::new(),
+            needs_shunned: false,
+            doubts_links: false,
+            suspects: BTreeSet::new(),
         };
         pool.chorus.lock().seat(pool.veterans.clone(), &pool.candidates);
         if needs_stores || !pool.is_local() {
@@ -293,8 +309,13 @@ impl Pool {
     }
 
     pub fn is_candidate(&self, name: &Name) -> bool {
+        self.candidates.contains(self.host_of_store(name))
+    }
+
+    /// The node that a mirror is beside, or else the name itself.
+    fn host_of_store<'a>(&'a self, name: &'a Name) -> &'a Name {
         let mut mirrors = self.hired.iter().flat_map(|hired| hired.mirrors.iter().flatten());
-        self.candidates.contains(mirrors.find(|it| it.1 == name).map_or(name, |it| it.0))
+        mirrors.find(|it| it.1 == name).map_or(name, |it| it.0)
     }
 
     pub fn is_local(&self) -> bool {

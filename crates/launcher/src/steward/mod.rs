@@ -17,14 +17,15 @@ use tessellate_store::{Client, at_each};
 use crate::board::{Applicant, Board};
 use crate::options::Name;
 use crate::order::{Answer, Exchange, Operation};
-use crate::pool::{Joiner, Member, Pool};
+use crate::pool::{Chart, Joiner, Pool};
 use crate::{commit, tell_user};
 
 /// The least that nodes which are back wait for a checkpoint that is due anyway.
 const LEAST_WAIT: Duration = Duration::from_secs(30);
 /// A change of members takes about this many times as long as a checkpoint.
 const CHANGE_PER_CHECKPOINT: u32 = 3;
-const SPLIT_PATIENCE: Duration = Duration::from_secs(1);
+/// A node that is to return tests its links to so many members.
+const WITNESSES: usize = 32;
 const BETWEEN_EXAMINATIONS: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -128,8 +129,8 @@ fn patience(board: &Board, members: usize, returning: usize) -> Duration {
     }
 }
 
-/// What it returns takes seconds, and finds which of `names` take new connections and can reach the
-/// nodes that they could not before.
+/// What it returns takes seconds, and finds which of `names` take new connections, can reach the
+/// nodes that they could not before, and have sound links to the members.
 pub fn examination(
     pool: &Pool,
     board: &Board,
@@ -138,6 +139,10 @@ pub fn examination(
     let client = commit::client(pool, &board.keeper.record());
     let describe = |name: &Name| Some((pool.joiner(name)?, pool.estranged_from(name)));
     let nodes = Vec::from_iter(names.iter().filter_map(describe));
+    let members = Vec::from_iter(board.scene.lock().names.iter().cloned());
+    let witnesses = members.iter().step_by(members.len().div_ceil(WITNESSES).max(1));
+    let witnesses = witnesses.filter(|it| !names.contains(*it)).filter_map(|it| pool.joiner(it));
+    let (witnesses, sounder) = (Vec::from_iter(witnesses), pool.sounder(client.limits));
     move || {
         let is_fit = |address: &str| {
             let own = nodes.iter().filter(|it| it.0.daemon.address == address);
@@ -149,32 +154,13 @@ pub fn examination(
         };
         let verdicts =
             at_each(&Vec::from_iter(nodes.iter().map(|it| &it.0.daemon.address)), is_fit);
-        nodes.into_iter().zip(verdicts).filter(|it| it.1).map(|((node, _), _)| node).collect()
+        let fit = nodes.into_iter().zip(verdicts).filter(|it| it.1).map(|((node, _), _)| node);
+        let fit = Vec::from_iter(fit);
+        let Some(sounder) = sounder.filter(|_| !fit.is_empty()) else { return fit };
+        let all = Vec::from_iter(fit.iter().chain(&witnesses).map(|it| it.daemon.address.clone()));
+        let (count, chart) = (fit.len(), Chart::sound(&sounder, &all, fit.len()));
+        (0..).zip(fit).filter(|it| chart.is_sound(it.0, count)).map(|it| it.1).collect()
     }
-}
-
-/// For a `pair` that could not reach each other: the `members` on the side of each, if the network is
-/// split in two. Otherwise each has only itself on its side.
-pub fn sides(pool: &Pool, board: &Board, members: &[Member], pair: [&Member; 2]) -> [Vec<Name>; 2] {
-    let mut client = commit::client(pool, &board.keeper.record());
-    client.patience = client.limits.stretch(SPLIT_PATIENCE);
-    let others = Vec::from_iter(
-        members.iter().filter(|it| !pair.contains(it) && !pool.silent.contains(&it.name)),
-    );
-    let mut sides = pair.map(|it| vec![it.name.clone()]);
-    if pair.iter().any(|it| pool.silent.contains(&it.name)) {
-        return sides;
-    }
-    let addresses = Vec::from_iter(others.iter().map(|it| it.address.as_str()));
-    let views = at_each(&pair.map(|it| &it.address), |via| client.are_same_from(via, &addresses));
-    for (place, member) in others.iter().enumerate() {
-        match (views[0][place], views[1][place]) {
-            (Some(true), Some(false)) => sides[0].push(member.name.clone()),
-            (Some(false), Some(true)) => sides[1].push(member.name.clone()),
-            _ => {}
-        }
-    }
-    sides
 }
 
 fn is_within_reach(client: &Client, address: &str, others: &[&str]) -> bool {

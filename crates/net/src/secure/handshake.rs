@@ -47,6 +47,8 @@ pub enum Purpose {
     Doctor,
     /// To hear of its signals, and to be missed by it.
     Lifeline,
+    /// To test the way to it, or from it.
+    Sounding,
 }
 
 pub struct Ciphers {

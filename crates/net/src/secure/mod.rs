@@ -13,3 +13,4 @@ pub use handover::Handover;
 pub use handshake::{Credentials, Purpose};
 pub use key::Key;
 pub use session::Session;
+pub(crate) use session::connect;

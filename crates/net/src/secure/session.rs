@@ -58,7 +58,7 @@ impl Session {
         }
     }
 
-    fn dial_once<T: DeserializeOwned>(
+    pub(crate) fn dial_once<T: DeserializeOwned>(
         socket: TcpStream,
         credentials: &Credentials,
         purpose: Purpose,
@@ -234,7 +234,7 @@ fn await_greeting(mut socket: &TcpStream, patience: Duration) -> Result<Greeting
 }
 
 /// Tries each address that the name has.
-fn connect(address: &str, patience: Duration) -> Result<TcpStream, Error> {
+pub(crate) fn connect(address: &str, patience: Duration) -> Result<TcpStream, Error> {
     let mut failure = io::Error::new(ErrorKind::NotFound, "the name has no address");
     for candidate in address.to_socket_addrs().map_err(|_| Error::Nameless)? {
         match TcpStream::connect_timeout(&candidate, patience) {

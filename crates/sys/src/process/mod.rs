@@ -90,9 +90,15 @@ pub fn is_shell(program: &Path) -> bool {
     shells.lines().chain(["/bin/sh"]).flat_map(fs::canonicalize).any(|it| it == program)
 }
 
+/// Names the running kernel, which containers share.
+pub fn kernel() -> Option<u64> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(BuildHasherDefault::<DefaultHasher>::default().hash_one(boot))
+}
+
 /// Names this kernel, namespace and user. `/proc` may hide another user's processes.
 pub fn pid_space() -> Option<u64> {
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let boot = kernel()?;
     let (namespace, user) = (fs::read_link("/proc/self/ns/pid").ok()?, getuid().as_raw());
     let is_our_proc = fs::read_link("/proc/self").ok()? == Path::new(&process::id().to_string());
     let hasher = BuildHasherDefault::<DefaultHasher>::default();

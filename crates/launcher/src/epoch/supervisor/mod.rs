@@ -184,9 +184,10 @@ impl<'a> Supervisor<'a> {
             Trouble::Lost(loss, witness) => (loss, witness),
         };
         let cause = loss.is_known_dead().then(|| self.fleet.cause_of_loss(node)).flatten();
-        let accuser = witness.filter(|&witness| cause.is_none() && witness != node);
+        let is_dead = cause.is_some();
+        let accuser = witness.filter(|&witness| !is_dead && witness != node);
         let why =
             cause.unwrap_or(witness.map_or(loss.to_string(), |it| format!("for {it}, {loss}")));
-        Mishap { accuser, ..Mishap::of(node, format!("lost {name}: {why}")) }.into()
+        Mishap { accuser, is_dead, ..Mishap::of(node, format!("lost {name}: {why}")) }.into()
     }
 }

@@ -1,0 +1,1 @@
+../bad-link-of-a-bundle-halts-the-job/trade.c
