@@ -189,6 +189,7 @@ impl Origin {
         job.newborns.note_call(caller, &call);
         let is_quick = match &call {
             _ if job.are_calls_held() => false,
+            call if makes_threads(call) && job.pool.is_in_the_way() => false,
             Call::File(call) => job.files.is_quick(caller, call),
             Call::FileAgain(..) => false,
             Call::Process(call) => !process::may_block(call),
@@ -283,6 +284,10 @@ impl Origin {
     }
 }
 
+fn makes_threads(call: &Call) -> bool {
+    matches!(call, Call::Process(ProcessCall::NewThread | ProcessCall::DealIds(_)))
+}
+
 impl pool::Guests for Weak<OriginState> {
     fn count(&self) -> usize {
         let of = |table: &Table| table.processes.values().map(|it| it.threads.len()).sum();
@@ -322,6 +327,7 @@ impl OriginState {
         call: Call,
         cancel: &Cancel,
     ) -> Result<Reply, Interrupted> {
+        makes_threads(&call).then(|| self.pool.make_way());
         self.await_cut(caller, &call);
         let Served::Done(result) = self.serve(asker, caller, call, Some(cancel)) else {
             unreachable!("it may wait")

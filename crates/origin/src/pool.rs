@@ -6,8 +6,10 @@
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tessellate_hostfs::start_thread;
@@ -31,6 +33,8 @@ pub(crate) struct Pool {
     guests: Box<dyn Guests>,
     /// How many threads the host allows the guest.
     most_guests: usize,
+    /// The most that it has been seen with. A worker keeps the hosts of those that have exited.
+    peak_guests: AtomicUsize,
     queue: Mutex<Queue>,
     has_work: Condvar,
 }
@@ -48,7 +52,7 @@ struct Queue {
     turns: Option<Turns>,
 }
 
-/// While the pool has more threads than it is sure of.
+/// While the pool has as many threads as it is sure of, or more. Only [`Pool::deal_turns`] then adds any.
 struct Turns {
     most_threads: usize,
     poked: HashSet<Tid>,
@@ -57,8 +61,8 @@ struct Turns {
 
 impl Pool {
     pub fn new(guests: impl Guests + 'static, most_guests: usize) -> Arc<Pool> {
-        let (queue, has_work) = Default::default();
-        Arc::new(Pool { guests: Box::new(guests), most_guests, queue, has_work })
+        let (peak_guests, queue, has_work) = Default::default();
+        Arc::new(Pool { guests: Box::new(guests), most_guests, peak_guests, queue, has_work })
     }
 
     /// Half of the quarter that the guest may not have.
@@ -89,31 +93,47 @@ impl Pool {
         if queue.tasks.len() <= queue.idle_threads {
             drop(queue);
             self.has_work.notify_one();
-        } else if queue.turns.is_none() && queue.threads == self.sure_threads() {
+        } else if queue.turns.is_none() {
+            let pool = self.clone();
+            if queue.threads < self.sure_threads() {
+                queue.threads += 1;
+                drop(queue);
+                return start_thread("origin-call", move || pool.work());
+            }
             let (poked, waiting) = Default::default();
             queue.turns = Some(Turns { most_threads: queue.threads, poked, waiting });
             drop(queue);
-            let pool = self.clone();
             start_thread("origin-turns", move || {
                 while pool.deal_turns() {
                     thread::sleep(TICK)
                 }
             });
-        } else if queue.turns.as_ref().is_none_or(|it| queue.threads < it.most_threads) {
-            queue.threads += 1;
-            drop(queue);
-            self.add_thread();
         }
     }
 
-    fn add_thread(self: &Arc<Pool>) {
-        let pool = self.clone();
-        start_thread("origin-call", move || pool.work());
+    fn most_threads(&self) -> usize {
+        let guests = self.guests.count();
+        let peak = self.peak_guests.fetch_max(guests, Relaxed).max(guests);
+        self.sure_threads() + self.most_guests.saturating_sub(peak)
+    }
+
+    /// Whether it has threads that the guest's next ones may need.
+    pub fn is_in_the_way(&self) -> bool {
+        let most = self.most_threads() + self.sure_threads() / 8;
+        self.queue.lock().threads > most
+    }
+
+    /// For a call that makes threads. The pool takes a moment to shrink, unless its calls cannot be poked.
+    pub fn make_way(&self) {
+        let began = Instant::now();
+        while self.is_in_the_way() && began.elapsed() < IDLE_LIMIT {
+            thread::sleep(TICK);
+        }
     }
 
     /// Says whether there is still a need for it.
     fn deal_turns(self: &Arc<Pool>) -> bool {
-        let most = self.sure_threads() + self.most_guests.saturating_sub(self.guests.count());
+        let most = self.most_threads();
         // The rest are for new calls.
         let usual = most - most / 8;
         let mut guard = self.queue.lock();
@@ -130,12 +150,19 @@ impl Pool {
         let new = tasks.len().saturating_sub(*idle_threads).min(most.saturating_sub(*threads));
         *threads += new;
         let has_news = admitted > 0 || *threads > most;
-        let goes_on = *threads >= self.sure_threads() || !turns.waiting.is_empty();
+        let goes_on = *threads >= self.sure_threads() || new > 0 || !turns.waiting.is_empty();
         present.take_if(|_| !goes_on);
         drop(guard);
         has_news.then(|| self.has_work.notify_all());
-        (0..new).for_each(|_| self.add_thread());
         poked.into_iter().for_each(|it| self.guests.poke(it));
+        for _ in 0..new {
+            let pool = self.clone();
+            // Others may have taken the room. To wait for it here would hold up the pokes that make it.
+            if thread::Builder::new().name("origin-call".into()).spawn(move || pool.work()).is_err()
+            {
+                self.queue.lock().threads -= 1;
+            }
+        }
         goes_on
     }
 
