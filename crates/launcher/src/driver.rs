@@ -255,7 +255,7 @@ impl Driver {
         self.course.false_starts += u32::from(has_run || !is_news);
         let has_hope = self.course.fruitless_epochs < FRUITLESS_EPOCHS
             && self.course.false_starts < FALSE_STARTS;
-        if error.is::<TooLittleRoom>() && self.take_back_drained(&error, members.len()) {
+        if error.is::<TooLittleRoom>() && self.take_back_drained(members.len()) {
             return Ok(());
         }
         if error.is::<TooLittleRoom>()
@@ -300,13 +300,16 @@ impl Driver {
     }
 
     /// The others may turn out to have less room than they had when the user's drain was accepted.
-    fn take_back_drained(&mut self, why: &Error, members: usize) -> bool {
+    fn take_back_drained(&mut self, members: usize) -> bool {
         let Course { board, pool, .. } = &mut self.course;
         let is_drain = |it: &Arc<Order>| it.is_asked && matches!(it.operation, Operation::Drain(_));
         let Some(order) = board.next_order().filter(is_drain) else { return false };
         let Some(name) = order.carried_out_on.get() else { return false };
         pool.join(name, members);
-        board.answer(&order, Err(format!("{name} stays, since without it {why:#}")));
+        board.answer(
+            &order,
+            Err(format!("{name} stays, since the other nodes have too little room")),
+        );
         true
     }
 
