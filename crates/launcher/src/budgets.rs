@@ -6,16 +6,43 @@ use tessellate_sys::memory::guest_share;
 use tessellate_types::{Capacity, PAGE_SIZE};
 use tessellate_wire::NodeMemory;
 
+/// A worker may need this whatever its budget, so it would gain nothing by making room.
+const LEAST_MARGIN: u64 = 160 << 20;
+
 /// What the job has had of each host. Nodes with the same host name all report the same free memory.
 #[derive(Default)]
 pub struct Budgets(BTreeMap<String, u64>);
+
+#[derive(Clone, Copy)]
+pub struct Share {
+    pub budget_bytes: u64,
+    /// What the worker may take besides.
+    pub margin_bytes: u64,
+}
+
+impl Share {
+    /// The user has said what the node can hold.
+    pub fn given(bytes: u64) -> Share {
+        Share { budget_bytes: bytes / PAGE_SIZE * PAGE_SIZE, margin_bytes: u64::MAX }
+    }
+
+    /// Of what a scheduler allows.
+    pub fn granted(bytes: u64) -> Share {
+        Share::of(bytes, guest_share(bytes))
+    }
+
+    fn of(all: u64, budget: u64) -> Share {
+        // An eighth of the rest is for the daemon and the launcher.
+        Share { margin_bytes: ((all - budget) / 8 * 7).max(LEAST_MARGIN), ..Share::given(budget) }
+    }
+}
 
 impl Budgets {
     /// For the node at `place`, if neither the user nor a scheduler has given a figure.
     ///
     /// Memory that others have taken since an earlier epoch comes out of the margin first, as it would have
     /// if that epoch had gone on. The budget falls only to what the host can no longer supply.
-    pub fn of(&self, place: usize, addresses: &[String], memories: &[NodeMemory]) -> u64 {
+    pub fn of(&self, place: usize, addresses: &[String], memories: &[NodeMemory]) -> Share {
         let own = host(&addresses[place]);
         let neighbours = || addresses.iter().zip(memories).filter(|it| host(it.0) == own);
         let NodeMemory { free_bytes, limit_bytes, .. } = memories[place];
@@ -23,7 +50,8 @@ impl Budgets {
         let free = free_bytes + neighbours().map(|(_, it)| it.kept_bytes).sum::<u64>();
         let earlier = self.0.get(own).map_or(0, |&it| it.min(free - free / 16));
         let share = guest_share(free).max(earlier).min(limit_bytes.map_or(u64::MAX, guest_share));
-        share / neighbours().count() as u64 / PAGE_SIZE * PAGE_SIZE
+        let (all, nodes) = (free.min(limit_bytes.unwrap_or(u64::MAX)), neighbours().count() as u64);
+        Share::of(all / nodes, share / nodes)
     }
 
     /// For an epoch whose threads are about to run.
@@ -56,8 +84,10 @@ mod tests {
             kept_bytes: kept << 20,
             limit_bytes: limit.map(|it| it << 20),
         }));
-        let capacity =
-            |place| Capacity { cores: 1, memory_bytes: budgets.of(place, &addresses, &memories) };
+        let capacity = |place| Capacity {
+            cores: 1,
+            memory_bytes: budgets.of(place, &addresses, &memories).budget_bytes,
+        };
         let capacities = Vec::from_iter((0..nodes.len()).map(capacity));
         budgets.note(nodes.iter().map(|it| it.0), &capacities);
         capacities.iter().map(|it| it.memory_bytes >> 20).collect()

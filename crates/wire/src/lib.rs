@@ -141,6 +141,8 @@ pub struct Plan {
     pub memory_budget_bytes: u64,
     /// Of every node.
     pub capacities: Vec<Capacity>,
+    /// Of every node: what its worker may take beyond its budget, for records and page tables.
+    pub margins: Vec<u64>,
     pub placement: Placement,
     pub shortcuts: Shortcuts,
     pub consistency: Consistency,

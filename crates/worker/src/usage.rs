@@ -46,6 +46,7 @@ impl RecentUsage {
 
 pub struct Accounting {
     memory: &'static Memory,
+    margin_bytes: u64,
     threads: &'static ThreadTable,
     /// What the process used in the epochs before this one.
     pub earlier_cpu_time: Mutex<Duration>,
@@ -53,9 +54,13 @@ pub struct Accounting {
 }
 
 impl Accounting {
-    pub fn new(memory: &'static Memory, threads: &'static ThreadTable) -> Accounting {
+    pub fn new(
+        memory: &'static Memory,
+        margin_bytes: u64,
+        threads: &'static ThreadTable,
+    ) -> Accounting {
         let (earlier_cpu_time, peak_overhead) = Default::default();
-        Accounting { memory, threads, earlier_cpu_time, peak_overhead }
+        Accounting { memory, margin_bytes, threads, earlier_cpu_time, peak_overhead }
     }
 
     /// For the guest, whose CPU clock must not go back when it is restored.
@@ -84,10 +89,14 @@ impl Accounting {
         }
     }
 
+    /// What does not fit in the margin comes out of the budget, or the kernel would kill the worker.
     pub fn note_overhead(&self) {
-        let now = overhead(|| self.memory.frames.resident_and_peak().0 * PAGE_SIZE);
+        let frames = &self.memory.frames;
+        let Some(now) = overhead(|| frames.resident_and_peak().0 * PAGE_SIZE) else { return };
+        let excess = (now.runtime_bytes + now.page_table_bytes).saturating_sub(self.margin_bytes);
+        frames.withhold(excess / PAGE_SIZE);
         let mut peak = self.peak_overhead.lock();
-        *peak = peak.combine(now.unwrap_or_default(), u64::max);
+        *peak = peak.combine(now, u64::max);
     }
 }
 

@@ -74,14 +74,14 @@ impl Search {
     /// Returns how many pages went.
     pub fn go_on(&mut self, is_needed: bool) -> u32 {
         let frames = &self.memory.frames;
-        let is_brimful = frames.marks.is_brimful(self.memory.tally().dirty);
+        let is_brimful = frames.present_marks().is_brimful(self.memory.tally().dirty);
         if !is_brimful {
             self.abandon();
         } else if !self.is_last_hope && !frames.is_searched() {
             self.begin();
             self.is_last_hope = true;
         }
-        if !is_needed && frames.reserved() <= frames.marks.high() {
+        if !is_needed && frames.reserved() <= frames.present_marks().high() {
             return 0;
         }
         if self.pass.is_over() {

@@ -8,7 +8,10 @@ use tessellate_protocol::coherence::NoRoom;
 
 /// The node's memory budget. A page is installed only in a frame that was reserved first.
 pub struct Frames {
+    /// As the epoch began. They are good enough for guesses.
     pub marks: Watermarks,
+    /// What the node's own records and page tables have taken of the budget.
+    withheld: AtomicU64,
     /// Resident, or promised to a transfer under way.
     reserved: AtomicU64,
     resident: AtomicU64,
@@ -24,6 +27,7 @@ impl Frames {
     pub fn new(budget: u64) -> Frames {
         Frames {
             marks: Watermarks { budget },
+            withheld: AtomicU64::new(0),
             reserved: AtomicU64::new(0),
             resident: AtomicU64::new(0),
             peak_resident: AtomicU64::new(0),
@@ -33,22 +37,34 @@ impl Frames {
         }
     }
 
+    pub fn present_marks(&self) -> Watermarks {
+        Watermarks { budget: self.marks.budget - self.withheld.load(Relaxed) }
+    }
+
+    /// So many frames of the budget are needed for something else, from now on. A quarter always stays.
+    pub fn withhold(&self, frames: u64) {
+        let frames = frames.min(self.marks.tight());
+        if self.withheld.swap(frames, Relaxed) < frames {
+            self.evictor.get().inspect(|evictor| evictor.unpark());
+        }
+    }
+
     pub fn reserve(&self, least: u32, most: u32) -> Result<u32, NoRoom> {
         self.reserve_for(Urgency::Stuck, least, most)
     }
 
     pub fn reserve_for(&self, urgency: Urgency, least: u32, most: u32) -> Result<u32, NoRoom> {
-        let mut granted = 0;
+        let (marks, mut granted) = (self.present_marks(), 0);
         let before = self.reserved.fetch_update(Relaxed, Relaxed, |reserved| {
             // The last frames are kept for pages that are needed, not just wanted.
-            let spare = self.marks.adoption_limit(urgency).saturating_sub(reserved);
+            let spare = marks.adoption_limit(urgency).saturating_sub(reserved);
             granted = spare.clamp(least.into(), most.into());
-            Some(reserved + granted).filter(|total| *total <= self.marks.budget)
+            Some(reserved + granted).filter(|total| *total <= marks.budget)
         });
         if before.is_err() {
             self.stuck.store(true, Relaxed);
         }
-        if before.map_or(true, |reserved| reserved + granted > self.marks.high()) {
+        if before.map_or(true, |reserved| reserved + granted > marks.high()) {
             self.evictor.get().inspect(|evictor| evictor.unpark());
         }
         before.map(|_| granted as u32).map_err(|_| NoRoom)
@@ -80,7 +96,7 @@ impl Frames {
 
     /// What the evictor would like to be rid of.
     pub fn excess(&self) -> u64 {
-        self.reserved().saturating_sub(self.marks.low())
+        self.reserved().saturating_sub(self.present_marks().low())
     }
 
     pub fn is_searched(&self) -> bool {

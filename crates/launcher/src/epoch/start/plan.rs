@@ -8,11 +8,11 @@ use anyhow::{Result, anyhow, ensure};
 use tessellate_linux::Cluster;
 use tessellate_origin::Host;
 use tessellate_policy::{Urgency, Watermarks};
-use tessellate_sys::memory::guest_share;
 use tessellate_sys::{cpu, limits};
 use tessellate_types::{Capacity, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, Lending, NodeReport, Order, Placement, Plan};
 
+use crate::budgets::Share;
 use crate::commit::Coordinator;
 use crate::course::Course;
 use crate::epoch::supervisor::Supervisor;
@@ -40,12 +40,12 @@ pub fn gather(
         _ => None,
     };
     let memories = Vec::from_iter(reports.iter().map(|it| it.memory));
-    let budgets = Vec::from_iter(coordinator.members.iter().enumerate().map(|(place, member)| {
-        let allowed = pool.granted_bytes(&member.name).or(granted_to_all).map(guest_share);
-        let given = recipe.memory_per_node.or(allowed).map(|it| it / PAGE_SIZE * PAGE_SIZE);
+    let shares = Vec::from_iter(coordinator.members.iter().enumerate().map(|(place, member)| {
+        let granted = pool.granted_bytes(&member.name).or(granted_to_all).map(Share::granted);
+        let given = recipe.memory_per_node.map(Share::given).or(granted);
         given.unwrap_or_else(|| budgets.of(place, &addresses, &memories))
     }));
-    let plan = make(course, &budgets, &reports, job.mesh.now(), former, job.is_traced())?;
+    let plan = make(course, &shares, &reports, job.mesh.now(), former, job.is_traced())?;
     if former.is_none() {
         warn_of_overreach(recipe, &addresses, &reports);
         if let Some((_, address)) = reports.iter().zip(&addresses).find(|it| !it.0.can_reserve) {
@@ -103,13 +103,14 @@ pub fn room_for_others(plan: &Plan) -> u64 {
 /// It is node 0's: see [`Plan::for_node`].
 fn make(
     Course { recipe, board, host, .. }: &Course,
-    budgets: &[u64],
+    shares: &[Share],
     reports: &[NodeReport],
     now: JobTime,
     former: Option<&Cluster>,
     is_traced: bool,
 ) -> Result<Plan> {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed()?;
+    let budgets = Vec::from_iter(shares.iter().map(|it| it.budget_bytes));
     let models: Vec<_> = reports.iter().map(|report| report.cpu_model.clone()).collect();
     let cpu_model = match former {
         None => cpu::common(&models),
@@ -154,7 +155,7 @@ fn make(
     };
 
     let capacity = |(report, &memory_bytes)| Capacity { cores: cpus(report), memory_bytes };
-    let capacities: Vec<_> = reports.iter().zip(budgets).map(capacity).collect();
+    let capacities: Vec<_> = reports.iter().zip(&budgets).map(capacity).collect();
 
     let mut shortcuts = recipe.shortcuts;
     if reports.len() == 1 || !can_reserve || !reports.iter().all(|it| it.can_split_pages) {
@@ -168,6 +169,7 @@ fn make(
         first_cpu: 0,
         memory_budget_bytes: budgets[0],
         capacities,
+        margins: shares.iter().map(|it| it.margin_bytes).collect(),
         placement: recipe.placement,
         shortcuts,
         consistency: recipe.consistency,
