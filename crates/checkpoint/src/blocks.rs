@@ -1,10 +1,15 @@
 //! How pages become a block of a segment, and come back.
 
+use std::borrow::Cow;
+
 use tessellate_net::{Packing, pack, unpack};
 use tessellate_store::{Buffer, Error};
 use tessellate_types::{Block, Extent, PAGE_SIZE, Page, PageSet};
 
-use crate::index::{Chunk, SavedBlock, bytes_of, sum_of};
+use crate::Reuse;
+use crate::changes::Examined;
+use crate::index::{Chunk, SavedBlock, bytes_of};
+use crate::sums::Sums;
 
 const PAGE: usize = PAGE_SIZE as usize;
 /// So much fits a core's cache, and is likely to be all of one kind.
@@ -41,16 +46,47 @@ impl Batch {
             || self.chunks.len() == Buffer::BYTES / PAGE
     }
 
+    /// One for each of its extents.
+    pub(crate) fn examine(&self, reuse: &Reuse) -> Vec<Examined> {
+        let examine = |(Chunk { extent, pages, stored, .. }, bytes)| {
+            let sums = Sums::new(pages, stored, bytes);
+            Examined { extent, staying: reuse.staying(extent, &sums), sums }
+        };
+        with_bytes(&self.chunks, &self.bytes).map(examine).collect()
+    }
+
+    /// Adds the pages that are not staying to `rest`, and calls `on_full` whenever that is. This is then empty.
+    pub(crate) fn sift(
+        &mut self,
+        examined: &[Examined],
+        rest: &mut Batch,
+        mut on_full: impl FnMut(&mut Batch) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        for ((chunk, bytes), found) in with_bytes(&self.chunks, &self.bytes).zip(examined) {
+            let chunk = Chunk { pages: chunk.pages - found.staying, ..chunk };
+            if chunk.pages.is_empty() {
+                continue;
+            }
+            for page in live_pages(chunk, bytes) {
+                rest.bytes.room()[..PAGE].copy_from_slice(page);
+                rest.bytes.advance(PAGE);
+            }
+            rest.chunks.push(chunk.live());
+            if rest.is_full() {
+                on_full(rest)?;
+            }
+        }
+        self.chunks.clear();
+        self.bytes.clear();
+        Ok(())
+    }
+
     /// Has `append` write it, packed if `may_pack` and that is worth it. It is then empty again.
     pub fn write(
         &mut self,
         may_pack: bool,
         append: impl FnOnce(&[u8]) -> Result<Block, Error>,
     ) -> Result<SavedBlock, Error> {
-        let mut rest = &self.bytes[..];
-        for chunk in &mut self.chunks {
-            chunk.sum = rest.split_off(..bytes_of(chunk.stored) as usize).map(sum_of);
-        }
         let (mut slices, mut end) = (Vec::new(), 0);
         // No slice grows, so they are packed in place.
         for start in (0..self.bytes.len()).step_by(SLICE_BYTES) {
@@ -92,14 +128,32 @@ impl SavedBlock {
         Ok(bytes)
     }
 
-    /// Each live chunk, with its stored pages among the `unpacked` bytes.
-    pub(crate) fn divide<'a>(&self, mut unpacked: &'a [u8]) -> Vec<(Chunk, &'a [u8])> {
-        let mut bytes_of = |chunk: Chunk| {
-            unpacked.split_off(..bytes_of(chunk.stored) as usize).expect("they are the block's")
-        };
-        let all = self.chunks.iter().map(|&chunk| (chunk, bytes_of(chunk)));
-        all.filter(|(chunk, _)| !chunk.pages.is_empty()).collect()
+    /// Each live chunk, with its stored pages from among the `unpacked` bytes.
+    pub(crate) fn divide<'a>(
+        &'a self,
+        unpacked: &'a [u8],
+    ) -> impl Iterator<Item = (Chunk, Cow<'a, [u8]>)> {
+        let live = with_bytes(&self.chunks, unpacked).filter(|(chunk, _)| !chunk.pages.is_empty());
+        live.map(|(chunk, bytes)| match chunk.pages.covers(chunk.stored) {
+            true => (chunk, bytes.into()),
+            false => (chunk.live(), Vec::from_iter(live_pages(chunk, bytes)).concat().into()),
+        })
     }
+}
+
+fn with_bytes<'a>(
+    chunks: &'a [Chunk],
+    mut bytes: &'a [u8],
+) -> impl Iterator<Item = (Chunk, &'a [u8])> {
+    chunks.iter().map(move |&chunk| {
+        (chunk, bytes.split_off(..bytes_of(chunk.stored) as usize).expect("they are the block's"))
+    })
+}
+
+/// From the `bytes` of all that it has stored.
+fn live_pages(chunk: Chunk, bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let stored = chunk.stored.slots().zip(bytes.chunks(PAGE));
+    stored.filter(move |(slot, _)| chunk.pages.contains(*slot)).map(|(_, page)| page)
 }
 
 #[test]

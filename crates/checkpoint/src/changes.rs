@@ -1,62 +1,33 @@
-//! What a cut has to write, and what it keeps of the last one.
-
-use std::collections::BTreeMap;
+//! What a cut has to look at, and the index that comes of it.
 
 use rustc_hash::FxHashMap;
 use tessellate_protocol::coherence::ExtentSnapshot;
-use tessellate_types::{Extent, PageSet, Segment};
+use tessellate_types::{Extent, PageSet};
 
+use crate::Reuse;
 use crate::index::{Index, SavedBlock, bytes_of};
-
-/// The last cut's index, arranged beforehand so that the next pause has little to do.
-#[derive(Default)]
-pub struct Base {
-    index: Index,
-    /// For each extent, its segment's place among the index's, and about how many of its bytes it has.
-    shares: FxHashMap<Extent, (u32, u32)>,
-    /// For each segment, whether its chunks are saved afresh.
-    is_dropped: Vec<bool>,
-}
-
-impl Base {
-    pub(crate) fn new(index: Index) -> Base {
-        let places: BTreeMap<Segment, u32> = index.segment_bytes.keys().copied().zip(0..).collect();
-        let mut shares = FxHashMap::default();
-        for saved in &index.blocks {
-            let (place, all) = (places[&saved.block.segment], saved.unpacked_bytes().max(1));
-            let share = |stored| (saved.block.len * bytes_of(stored) / all) as u32;
-            shares.extend(saved.live_chunks().map(|it| (it.extent, (place, share(it.stored)))));
-        }
-        Base { index, shares, is_dropped: vec![false; places.len()] }
-    }
-
-    /// How many bytes these extents have in each segment.
-    pub fn weigh(&self, extents: impl Iterator<Item = Extent>) -> Vec<u64> {
-        let mut weights = vec![0; self.is_dropped.len()];
-        for &(place, bytes) in extents.filter_map(|extent| self.shares.get(&extent)) {
-            weights[place as usize] += u64::from(bytes);
-        }
-        weights
-    }
-
-    /// Takes the [weights](Base::weigh) of all the unchanged extents. The chunks of segments that are mostly
-    /// dead are saved afresh, so that those can go. That keeps a part's segments within about twice its size.
-    pub fn drop_sparse_segments(&mut self, unchanged: &[Vec<u64>]) {
-        for (place, &all) in self.index.segment_bytes.values().enumerate() {
-            self.is_dropped[place] = 2 * unchanged.iter().map(|it| it[place]).sum::<u64>() <= all;
-        }
-    }
-
-    pub fn has(&self, extent: Extent) -> bool {
-        self.shares.get(&extent).is_some_and(|&(place, _)| !self.is_dropped[place as usize])
-    }
-}
+use crate::sums::Sums;
 
 pub struct Changes {
     /// One for each extent of which the node owns pages.
     pub snapshots: Vec<Vec<ExtentSnapshot>>,
-    /// It holds all of those that are unchanged.
-    pub base: Base,
+    /// It has all of those that are unchanged.
+    pub reuse: Reuse,
+}
+
+/// What was found in an extent's copy.
+pub(crate) struct Examined {
+    pub extent: Extent,
+    pub sums: Sums,
+    /// These are as the base has them, and were not written.
+    pub staying: PageSet,
+}
+
+/// One lane's work.
+#[derive(Default)]
+pub(crate) struct Written {
+    pub blocks: Vec<SavedBlock>,
+    pub examined: Vec<Examined>,
 }
 
 impl Changes {
@@ -64,32 +35,60 @@ impl Changes {
         self.snapshots.iter().flatten().filter(|snapshot| !snapshot.unchanged)
     }
 
+    /// Of the pages that are to be copied. No more are written.
     pub fn bytes(&self) -> u64 {
         self.changed().map(|snapshot| bytes_of(snapshot.pages)).sum()
     }
 
-    /// Once all that changed has been `written`.
-    pub(crate) fn into_index(self, written: Vec<SavedBlock>) -> Index {
-        let mut index = self.base.index;
-        let snapshots = self.snapshots.iter().flatten();
-        let mut unsaved: FxHashMap<_, _> = snapshots.map(|it| (it.extent, it)).collect();
-        for chunk in index.blocks.iter_mut().flat_map(|saved| &mut saved.chunks) {
-            if !unsaved.get(&chunk.extent).is_some_and(|it| it.unchanged) {
-                chunk.pages = PageSet::EMPTY;
+    /// About how many of them will be written.
+    pub fn likely_bytes(&self) -> u64 {
+        let all: u64 = self.snapshots.iter().flatten().map(|it| bytes_of(it.pages)).sum();
+        all.saturating_sub(self.reuse.staying_bytes).min(self.bytes())
+    }
+
+    /// Once every copy has been through one of the `lanes`. Also returns the sums of all its pages.
+    pub(crate) fn to_index(&self, lanes: Vec<Written>) -> (Index, FxHashMap<Extent, Sums>) {
+        let base = &*self.reuse.base;
+        let (mut sums, mut staying) = (FxHashMap::default(), FxHashMap::default());
+        for snapshot in self.snapshots.iter().flatten().filter(|it| it.unchanged) {
+            sums.insert(snapshot.extent, base.sums[&snapshot.extent].clone());
+            staying.insert(snapshot.extent, snapshot.pages);
+        }
+        let mut new = Vec::new();
+        for Written { blocks, examined } in lanes {
+            new.extend(blocks);
+            for Examined { extent, sums: now, staying: pages } in examined {
+                // The two bases share what is the same.
+                let same = base.sums.get(&extent).filter(|then| **then == now);
+                sums.insert(extent, same.cloned().unwrap_or(now));
+                staying.insert(extent, pages);
             }
+        }
+
+        let mut index = base.index.clone();
+        for chunk in index.blocks.iter_mut().flat_map(|saved| &mut saved.chunks) {
+            let pages = chunk.pages & staying.get(&chunk.extent).copied().unwrap_or_default();
+            (chunk.sum, chunk.pages) = (chunk.sum.filter(|_| pages == chunk.pages), pages);
         }
         index.blocks.retain(|saved| saved.live_chunks().next().is_some());
         let in_use = index.segments();
         index.segment_bytes.retain(|segment, _| in_use.contains(segment));
-        for saved in written {
+        for saved in new {
             *index.segment_bytes.entry(saved.block.segment).or_default() += saved.block.len;
             index.blocks.push(saved);
         }
+        index.fill_in_sums(&sums);
+        self.check(&index);
+        (index, sums)
+    }
 
+    fn check(&self, index: &Index) {
+        let snapshots = self.snapshots.iter().flatten();
+        let mut unsaved = FxHashMap::from_iter(snapshots.map(|it| (it.extent, it.pages)));
         for chunk in index.blocks.iter().flat_map(SavedBlock::live_chunks) {
-            assert_eq!(unsaved.remove(&chunk.extent).map(|it| it.pages), Some(chunk.pages));
+            let left = unsaved.get_mut(&chunk.extent).filter(|it| it.covers(chunk.pages));
+            *left.expect("a page was saved twice, or is not of the cut") -= chunk.pages;
         }
-        assert!(unsaved.is_empty(), "an extent was not saved");
-        index
+        assert!(unsaved.values().all(|it| it.is_empty()), "a page was not saved");
     }
 }

@@ -1,19 +1,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tessellate_net::Packing;
 use tessellate_types::{Block, Extent, PAGE_SIZE, PageSet, Segment};
 
-/// Where one node's pages are, as of one checkpoint. Unchanged extents stay in older segments.
-#[derive(Default, Serialize, Deserialize)]
+use crate::sums::Sums;
+
+/// Where one node's pages are, as of one checkpoint. Unchanged pages stay in older segments.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Index {
     pub blocks: Vec<SavedBlock>,
-    /// How many bytes of pages were written to each segment that is still in use.
+    /// How many bytes were written to each segment that has live pages, older indexes among them.
     pub segment_bytes: BTreeMap<Segment, u64>,
 }
 
 /// The pages of many extents, which are hashed, written and read as one.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SavedBlock {
     pub block: Block,
     /// Each extent's worth of its bytes is packed by itself. This says how, and to what length.
@@ -22,27 +25,33 @@ pub struct SavedBlock {
     pub chunks: Vec<Chunk>,
 }
 
-/// One node's pages of one extent.
+/// Some of one node's pages of one extent, which one checkpoint wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chunk {
     pub extent: Extent,
-    /// There are none if the chunk is *dead*: the extent has changed since.
+    /// Those that are *live*. The rest have changed or gone since.
     pub pages: PageSet,
-    /// The pages that are in the block. The others are all zeroes.
+    /// The pages that are in the block, live or not. Any other live ones are all zeroes.
     pub stored: PageSet,
-    /// Of the stored pages' bytes. Older formats have none.
+    /// Of the sums of the live pages that are stored. Older formats have none, or one that never matches.
     pub sum: Option<[u8; 16]>,
 }
 
 impl Chunk {
-    /// Whether these are its stored pages, wherever they have come from.
-    pub fn has_bytes(&self, bytes: &[u8]) -> bool {
-        self.sum == Some(sum_of(bytes))
+    /// As if the others had never been stored.
+    pub fn live(self) -> Chunk {
+        Chunk { stored: self.stored & self.pages, ..self }
     }
-}
 
-pub(crate) fn sum_of(bytes: &[u8]) -> [u8; 16] {
-    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer")
+    /// Whether these are its live stored pages, wherever they have come from.
+    pub fn has_bytes(&self, bytes: &[u8]) -> bool {
+        self.check(bytes).is_some()
+    }
+
+    pub(crate) fn check(&self, bytes: &[u8]) -> Option<Sums> {
+        let Chunk { pages, stored, sum, .. } = self.live();
+        Some(Sums::new(pages, stored, bytes)).filter(|it| Some(it.of_all(stored)) == sum)
+    }
 }
 
 pub(crate) fn bytes_of(pages: PageSet) -> u64 {
@@ -54,8 +63,8 @@ impl SavedBlock {
         self.chunks.iter().map(|chunk| bytes_of(chunk.stored)).sum()
     }
 
-    pub(crate) fn live_chunks(&self) -> impl Iterator<Item = &Chunk> {
-        self.chunks.iter().filter(|chunk| !chunk.pages.is_empty())
+    pub fn live_chunks(&self) -> impl Iterator<Item = Chunk> {
+        self.chunks.iter().filter(|chunk| !chunk.pages.is_empty()).map(|chunk| chunk.live())
     }
 
     /// With the pages of zeroes.
@@ -67,6 +76,14 @@ impl SavedBlock {
 impl Index {
     pub fn segments(&self) -> BTreeSet<Segment> {
         self.blocks.iter().map(|it| it.block.segment).collect()
+    }
+
+    /// For the live chunks that have none.
+    pub(crate) fn fill_in_sums(&mut self, sums: &FxHashMap<Extent, Sums>) {
+        let chunks = self.blocks.iter_mut().flat_map(|saved| &mut saved.chunks);
+        for chunk in chunks.filter(|it| it.sum.is_none() && !it.pages.is_empty()) {
+            chunk.sum = Some(sums[&chunk.extent].of_all(chunk.live().stored));
+        }
     }
 
     pub fn zero_bytes(&self) -> u64 {

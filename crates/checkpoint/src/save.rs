@@ -1,5 +1,6 @@
 //! Getting what has changed onto two machines.
 
+use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,13 +9,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessellate_store::{Cause, Error, Home, Stripe, Writer};
-use tessellate_types::{Block, Checkpoint, Extent, Page, PageSet};
+use tessellate_types::{Author, Block, Checkpoint, Extent, Page, PageSet};
 use tessellate_wire::{DISK_PATIENCE, SavedPages};
 
 use crate::backlog::{Backlog, Position};
+use crate::changes::Written;
 use crate::cost::Cost;
-use crate::index::{SavedBlock, bytes_of};
-use crate::{Base, Batch, Changes};
+use crate::index::bytes_of;
+use crate::{Base, Batch, Changes, Reuse};
 
 /// For copies that wait for a disk, on a node with no memory to spare. Handlers may add as much again.
 const LEAST_ROOM_BYTES: u64 = 16 << 20;
@@ -47,7 +49,7 @@ pub trait Node: Sync {
 
 /// A cut on its way to disk.
 ///
-/// Each stripe has a *lane*: a thread that copies pages, packs and hashes them, and writes both copies.
+/// Each stripe has a *lane*: a thread that copies and hashes pages, and packs and writes those that have changed.
 /// The copies that the program's stores force out go first. They may fill the memory that the program is
 /// not using, and only then does it wait. If it waits for a stuck disk, the checkpoint is given up.
 /// Only threads that can be left behind wait for a disk, so the next checkpoint can go elsewhere.
@@ -70,8 +72,8 @@ pub struct Saving {
 
 /// From a lane. Its first error spoils the checkpoint, but never disturbs the job.
 enum News {
-    /// All of its blocks.
-    Written(Vec<SavedBlock>),
+    /// All of its pages.
+    Written(Written),
     /// Both copies. The first lane says where the index is.
     Synced(Option<Block>),
 }
@@ -162,9 +164,9 @@ impl Saving {
         tessellate_sys::thread::mark_batch();
         let runs = runs_of(&changes);
         self.backlog.expect(changes.changed().count());
-        self.packs.store(changes.bytes() >= LEAST_PACKED_BYTES, Relaxed);
+        self.packs.store(changes.likely_bytes() >= LEAST_PACKED_BYTES, Relaxed);
         *self.runs.lock() = runs.clone();
-        self.lead(changes, stripes, patience).inspect_err(|_| {
+        self.lead(changes.into(), stripes, patience).inspect_err(|_| {
             self.backlog.abandon();
             self.node.on_room();
             // Or they would still be owed at the next cut.
@@ -174,7 +176,7 @@ impl Saving {
 
     fn lead(
         self: &Arc<Self>,
-        changes: Changes,
+        changes: Arc<Changes>,
         stripes: Vec<Stripe>,
         patience: Duration,
     ) -> Result<(Base, SavedPages), Error> {
@@ -182,15 +184,16 @@ impl Saving {
         let (send_index, index) = mpsc::channel();
         let mut index = Some(index);
         for (number, stripe) in (0..).zip(stripes) {
-            let (saving, index) = (self.clone(), index.take());
-            let lane = move || saving.report(saving.write_stripe(number, &stripe, index));
+            let (saving, changes, index) = (self.clone(), changes.clone(), index.take());
+            let lane =
+                move || saving.report(saving.write_stripe(number, &stripe, &changes.reuse, index));
             self.node.spawn("save-lane", Box::new(lane));
         }
 
         let (mut written, mut synced) = (Vec::new(), Vec::new());
         let mut hear = |written: &mut Vec<_>| {
             match self.await_news(patience)? {
-                News::Written(blocks) => written.push(blocks),
+                News::Written(lane) => written.push(lane),
                 News::Synced(index) => synced.push(index),
             }
             Ok(synced.len())
@@ -198,12 +201,15 @@ impl Saving {
         while written.len() < lanes {
             hear(&mut written)?;
         }
-        let blocks = Vec::from_iter(written.drain(..).flatten());
-        let written_bytes = blocks.iter().map(|it| it.block.len).sum();
-        let index = changes.into_index(blocks);
-        send_index.send(tessellate_formats::encode(&index)).expect("the first lane waits for it");
+        let written_bytes = written.iter().flat_map(|it| &it.blocks).map(|it| it.block.len).sum();
+        let (mut index, sums) = changes.to_index(mem::take(&mut written));
+        let bytes = tessellate_formats::encode(&index);
+        // It is dead as soon as there is another, so it must not keep a few pages' segment for ever.
+        let own = self.home.client.segment(self.checkpoint, Author::Node(self.home.node));
+        index.segment_bytes.entry(own).and_modify(|it| *it += bytes.len() as u64);
+        send_index.send(bytes).expect("the first lane waits for it");
         let (mut segments, resident_bytes) = (index.segments(), index.resident_bytes());
-        let (zero_bytes, base) = (index.zero_bytes(), Base::new(index));
+        let (zero_bytes, base) = (index.zero_bytes(), Base::new(index, sums));
         while hear(&mut written)? < lanes {}
 
         let index = synced.into_iter().flatten().next().expect("the first lane wrote it");
@@ -239,14 +245,15 @@ impl Saving {
         &self,
         number: u16,
         stripe: &Stripe,
+        reuse: &Reuse,
         index: Option<Receiver<Vec<u8>>>,
     ) -> Result<News, Error> {
         tessellate_sys::thread::mark_batch();
         let stores = stripe.stores.iter().map(String::as_str);
         let mut writer = self.home.writer(self.checkpoint, number, stores)?;
-        let blocks = self.write_blocks(&mut writer, stripe)?;
+        let written = self.write_pages(&mut writer, stripe, reuse)?;
         self.cost.add_core(tessellate_sys::thread::cpu_time());
-        self.report(Ok(News::Written(blocks)));
+        self.report(Ok(News::Written(written)));
         let index = match index.map(|it| it.recv()) {
             // The checkpoint has failed, and nobody is listening.
             Some(Err(_)) => return Ok(News::Synced(None)),
@@ -270,24 +277,42 @@ impl Saving {
         })
     }
 
-    fn write_blocks(&self, writer: &mut Writer, stripe: &Stripe) -> Result<Vec<SavedBlock>, Error> {
-        let (mut blocks, mut bytes) = (Vec::new(), 0);
-        while bytes < stripe.bytes
-            && let Some(mut batch) = self.next_batch(stripe)
-        {
-            self.node.on_room();
-            let block = batch.write(self.packs.load(Relaxed), |it| writer.append(it))?;
+    fn write_pages(
+        &self,
+        writer: &mut Writer,
+        stripe: &Stripe,
+        reuse: &Reuse,
+    ) -> Result<Written, Error> {
+        let (mut blocks, mut examined, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut write = |batch: &mut Batch| {
+            blocks.push(batch.write(self.packs.load(Relaxed), |it| writer.append(it))?);
             let lag = writer.lag();
             self.has_filled_link.fetch_or(lag.link, Relaxed);
             if lag.disk && !stripe.is_relief {
                 *self.last_disk_lag.lock() = Some(Instant::now());
             }
+            Ok(())
+        };
+        // What has changed in batches that are partly as they were.
+        let mut rest = Batch::default();
+        while bytes < stripe.bytes
+            && let Some(mut batch) = self.next_batch(stripe)
+        {
+            self.node.on_room();
+            let found = batch.examine(reuse);
+            match found.iter().all(|it| it.staying.is_empty()) {
+                true => write(&mut batch)?,
+                false => batch.sift(&found, &mut rest, &mut write)?,
+            }
             self.has_advanced.store(true, Relaxed);
             self.backlog.give_back(batch);
-            bytes += block.covered_bytes();
-            blocks.push(block);
+            bytes += found.iter().map(|it| bytes_of(it.sums.pages)).sum::<u64>();
+            examined.extend(found);
         }
-        Ok(blocks)
+        if !rest.is_empty() && !self.backlog.is_abandoned() {
+            write(&mut rest)?;
+        }
+        Ok(Written { blocks, examined })
     }
 }
 

@@ -13,6 +13,8 @@ const PERIOD_PER_COST: u32 = 20;
 const LONGEST: Duration = Duration::from_secs(3600);
 /// What a node's growth is expected to add to the cost of the next checkpoint.
 const BYTES_SAVED_PER_SECOND: f64 = 500e6;
+/// A heap that has not grown by a sixteenth for so long has settled, and waiting makes its save no smaller.
+const SETTLING: Duration = Duration::from_secs(15);
 /// A guess puts no more work at risk than this.
 const LONGEST_FORESEEN: Duration = Duration::from_secs(600);
 /// A checkpoint of so much work is progress, however long the interval.
@@ -44,15 +46,26 @@ pub struct Timing {
 /// What one launcher has seen of checkpoints and of failures, through all of its epochs.
 pub struct Experience {
     pub last_checkpoint: Timing,
-    /// What the fullest node held when that began.
+    /// What the fullest node owned when that began.
     pub fullest_bytes: u64,
+    /// When that node was last seen to have grown, and the least that it has owned since.
+    last_growth: (Instant, u64),
     /// When the last few failures came, after the one before them or else the launcher's start.
     times: VecDeque<Instant>,
 }
 
 impl Experience {
     pub fn since(start: Instant) -> Experience {
-        Experience { last_checkpoint: Timing::default(), fullest_bytes: 0, times: [start].into() }
+        let (last_checkpoint, times) = (Timing::default(), [start].into());
+        Experience { last_checkpoint, fullest_bytes: 0, last_growth: (start, 0), times }
+    }
+
+    pub fn note_size(&mut self, fullest_bytes: u64, now: Instant) {
+        let (when, least) = self.last_growth;
+        self.last_growth = match fullest_bytes > least + least / 16 {
+            true => (now, fullest_bytes),
+            false => (when, least.min(fullest_bytes)),
+        };
     }
 
     pub fn note_failure(&mut self, now: Instant) {
@@ -74,7 +87,9 @@ impl Experience {
             return interval;
         }
         let Timing { took, cost } = self.last_checkpoint;
-        let growth = fullest_bytes.saturating_sub(self.fullest_bytes) as f64;
+        let is_growing = now - self.last_growth.0 < SETTLING;
+        let growth =
+            fullest_bytes.saturating_sub(self.fullest_bytes) as f64 * f64::from(is_growing);
         let foreseen = Duration::from_secs_f64(growth / BYTES_SAVED_PER_SECOND) * PERIOD_PER_COST;
         let shortest = foreseen.clamp(SHORTEST, LONGEST_FORESEEN);
         let usual = (cost * PERIOD_PER_COST).saturating_sub(took).clamp(shortest, LONGEST);
@@ -122,6 +137,18 @@ mod tests {
         };
         assert_eq!(after(Pace::Automatic), [60, 60, 400, 600]);
         assert_eq!(after(Pace::Fixed(Duration::from_secs(5))), [5; 4]);
+    }
+
+    #[test]
+    fn a_heap_that_has_settled_puts_nothing_off() {
+        let start = Instant::now();
+        let mut experience = Experience::since(start);
+        let intervals = [(10, 5), (20, 10), (30, 10), (40, 10), (50, 12)].map(|(second, gb)| {
+            let (now, bytes) = (start + Duration::from_secs(second), gb * 1_000_000_000);
+            experience.note_size(bytes, now);
+            experience.interval(Pace::Automatic, bytes, now).as_secs()
+        });
+        assert_eq!(intervals, [200, 400, 400, 60, 480]);
     }
 
     #[test]

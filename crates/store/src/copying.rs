@@ -36,7 +36,7 @@ pub fn send(
     let file = directory.open(segment).map_err(Cause::from)?;
     let mut upload = upload(client, to, segment, true).map_err(Stop::There)?;
     let mut told = Instant::now();
-    format::check_while_copying(Uncached::new(&file), |bytes| {
+    format::check_while_copying(Uncached::new(|| Ok(&file)), |bytes| {
         if told.elapsed() > SIGN_OF_LIFE {
             asker.send(&Answer::Ok(Progress::Sending)).map_err(Cause::from)?;
             told = Instant::now();

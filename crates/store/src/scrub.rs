@@ -6,6 +6,7 @@
 //!
 //! Its reads pass the cache, and are timed. So they also show a drive that hangs, which a listing does not.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
@@ -111,10 +112,11 @@ impl Scrubber {
     fn scrub(&self, segment: Segment) -> io::Result<()> {
         let begin_read = || *self.reading_since.lock() = Some(Instant::now());
         begin_read();
-        let file = self.directory.open(segment)?;
-        let stamp = Stamp::of(&file)?;
+        let (stamp, unopened) = (Stamp::of(&self.directory.open(segment)?)?, Cell::new(None));
+        // It is closed during each rest, or a segment that is collected would keep its room from the next checkpoint.
+        let open = || self.directory.open(segment).inspect_err(|it| unopened.set(Some(it.kind())));
         let mut since = Instant::now();
-        let checked = format::check_while_copying(Uncached::new(&file), |_| {
+        let checked = format::check_while_copying(Uncached::new(open), |_| {
             if since.elapsed() * REST_PER_WORK > REST_BETWEEN_PASSES {
                 self.rest(since.elapsed(), segment)?;
                 since = Instant::now();
@@ -122,6 +124,7 @@ impl Scrubber {
             begin_read();
             Ok::<(), Cause>(())
         });
+        unopened.get().map_or(Ok(()), Err)?;
         if let Some(finding) = self.findings.lock().get_mut(&segment).filter(|it| it.stamp == stamp)
         {
             let has_decayed = matches!(checked, Err(Cause::Damaged | Cause::Disk(_)));
@@ -136,7 +139,7 @@ impl Scrubber {
         self.rest(since.elapsed(), segment)
     }
 
-    /// It fails once the segment has been collected, which must not keep its space for our sake.
+    /// It fails once the segment has been collected.
     fn rest(&self, work: Duration, segment: Segment) -> io::Result<()> {
         let end = Instant::now() + LONGEST_REST.min(work * REST_PER_WORK);
         while let Some(left) = end.checked_duration_since(Instant::now()) {

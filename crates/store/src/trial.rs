@@ -51,7 +51,7 @@ pub fn write_sample(directory: &Directory) -> io::Result<Duration> {
     sample.write_all(&bytes)?;
     sample.sync_data()?;
     let (mut found, began) = (Vec::new(), Instant::now());
-    Uncached::new(&sample).read_to_end(&mut found)?;
+    Uncached::new(|| Ok(&sample)).read_to_end(&mut found)?;
     if found == bytes { Ok(began.elapsed()) } else { Err(spoiling()) }
 }
 
@@ -59,7 +59,7 @@ pub fn write_sample(directory: &Directory) -> io::Result<Duration> {
 /// come to it for hours, and a disk that spoils what it is given must not count as a copy meanwhile.
 pub fn read_back(segment: &File) -> Result<(), Cause> {
     let mut left = READ_BACK_BYTES;
-    let checked = format::check_while_copying(Uncached::new(segment), |bytes| {
+    let checked = format::check_while_copying(Uncached::new(|| Ok(segment)), |bytes| {
         left = left.checked_sub(bytes.len()).ok_or(None)?;
         Ok::<(), Option<Cause>>(())
     });

@@ -42,11 +42,11 @@ pub enum Step {
     Settle {
         arrivals: u64,
     },
-    /// `base` is the last checkpoint that was committed in this epoch: if it is also the last that
-    /// was cut, only changes are saved.
+    /// Only what differs from `base` is saved. That is the committed checkpoint, unless it cannot be relied on.
     Cut {
         checkpoint: Checkpoint,
         base: Option<Checkpoint>,
+        cleaning: Cleaning,
     },
     Save {
         stripes: Vec<Stripe>,
@@ -77,10 +77,27 @@ pub enum Progress {
     },
     Busy(Busy),
     Settled,
-    /// With the bytes of the pages that are to be saved, and the homes of the threads that have only come for a lock.
-    Cut(NodeImage, u64, BTreeMap<Tid, NodeId>),
+    /// With the homes of the threads that have only come for a lock.
+    Cut(NodeImage, CutSize, BTreeMap<Tid, NodeId>),
     Saved(Result<SavedPages, StoreError>),
     Loaded(Result<Loaded, String>),
+}
+
+/// Bounds the unchanged pages that a node saves afresh, so that older segments can go.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Cleaning {
+    /// What its part's segments should hold at most, besides its pages.
+    pub most_dead_bytes: u64,
+    /// What it may write for that.
+    pub room_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CutSize {
+    /// Of the pages that may have changed.
+    pub most_bytes: u64,
+    /// Of those that will be written, by a sample.
+    pub likely_bytes: u64,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

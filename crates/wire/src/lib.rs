@@ -14,8 +14,8 @@ pub mod tree;
 use std::time::Duration;
 
 pub use checkpoint::{
-    Busy, DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, Load, Loaded, NodeImage, Progress,
-    SavedPages, Share, Step, ThreadImage,
+    Busy, Cleaning, CutSize, DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, Load, Loaded, NodeImage,
+    Progress, SavedPages, Share, Step, ThreadImage,
 };
 use serde::{Deserialize, Serialize};
 pub use shortcuts::{Binning, Consistency, Lending, Placement, Shortcuts, Visiting};

@@ -105,6 +105,7 @@ pub enum Mark {
     CutDuringHold,
     PreservedBeforeChange,
     SnapshotReused,
+    OlderBaseUsed,
     Committed,
     RestartedOnOtherNodes,
     NoRoomToLoad,

@@ -1,6 +1,7 @@
 //! Carries out against real stores what [`tessellate_protocol::commit`] decides.
 
 mod bulk;
+mod cleaning;
 mod coordinator;
 mod ending;
 mod errors;

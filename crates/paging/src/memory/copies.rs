@@ -32,6 +32,15 @@ pub struct Copies {
     last_of_handler: AtomicU64,
 }
 
+impl Memory {
+    /// For a dirty page, while its shard is locked.
+    pub fn copy_owned(&self, page: Page, into: &mut [u8]) {
+        if !self.kept.copy_out(page, into) {
+            self.window.copy_out(page.addr(), into);
+        }
+    }
+}
+
 impl Copies {
     /// A cut is about to be made.
     pub fn begin(&self, saving: Arc<Saving>) {
@@ -60,11 +69,7 @@ impl Copies {
 
     pub(super) fn add(&self, memory: &Memory, extent: Extent, pages: PageSet, by: &mut Stepper) {
         let saving = self.saving.lock().clone().expect("a cut is being saved");
-        let read = |page: Page, into: &mut [u8]| {
-            if !memory.kept.copy_out(page, into) {
-                memory.window.copy_out(page.addr(), into);
-            }
-        };
+        let read = |page: Page, into: &mut [u8]| memory.copy_owned(page, into);
         if *by == Stepper::Saver {
             return saving.add(extent, pages, read);
         }

@@ -4,10 +4,12 @@
 //! node. Unpopulated and clean pages need no saving. Whatever is about to change or drop a page of the cut has it
 //! preserved first, and the next checkpoint skips the extents that are unchanged since its [`Moment`].
 
+mod bases;
 mod copies;
 
 use tessellate_types::{Extent, PageSet};
 
+pub use self::bases::Bases;
 use super::extent_state::{ExtentState, StableState};
 use super::{Context, Host, Moment, Shard};
 
@@ -41,10 +43,9 @@ impl<C> Shard<C> {
         })
     }
 
-    /// Those that a cut would now find exactly as the last one did.
-    pub fn unchanged(&self) -> impl Iterator<Item = Extent> {
-        let states = self.stable_states.iter();
-        states.filter(|(extent, it)| self.is_as_last_cut(**extent, it)).map(|(&extent, _)| extent)
+    /// Whether a cut would now find it exactly as the last one did.
+    pub fn is_unchanged(&self, extent: Extent) -> bool {
+        self.stable_states.get(&extent).is_some_and(|it| self.is_as_last_cut(extent, it))
     }
 
     fn is_as_last_cut(&self, extent: Extent, stable: &StableState) -> bool {
@@ -56,7 +57,7 @@ impl<C> Shard<C> {
     /// and have write-protected the extents that are passed to `protect`. No others can be written.
     /// Every page that has a frame here is then watched, so a [`Moment`] in the same pause covers them all.
     ///
-    /// `can_reuse` says whether the host still has what it preserved of an extent before.
+    /// `can_reuse` says whether the host still has the extent as it was in the last cut.
     pub fn cut(
         &mut self,
         can_reuse: impl Fn(Extent) -> bool,

@@ -41,6 +41,15 @@ pub(super) fn machines<Store: Ord>(members: &Roll<Store>, shelves: &Shelves<Stor
     machines.collect::<BTreeSet<_>>().len()
 }
 
+/// The stores that have each segment, so that nobody looks each up in all of them.
+pub(super) fn holders<Store: Ord>(shelves: &Shelves<Store>) -> BTreeMap<Segment, Vec<&Store>> {
+    let mut holders = BTreeMap::<_, Vec<_>>::new();
+    for (store, shelf) in shelves {
+        shelf.segments.keys().for_each(|&it| holders.entry(it).or_default().push(store));
+    }
+    holders
+}
+
 /// Any store can give a copy, but only those of `members` count. If they are all on one machine,
 /// one copy is all that can be had.
 pub(super) fn errands<Store: Ord + Clone>(
@@ -53,11 +62,10 @@ pub(super) fn errands<Store: Ord + Clone>(
     let mut load: BTreeMap<_, _> = (members.iter())
         .filter_map(|member| Some((member, (0, shelves.get(member)?.segments.len()))))
         .collect();
-    let mut errands = Vec::new();
+    let (mut errands, mut holders) = (Vec::new(), holders(shelves));
     for &segment in needs {
-        let holders = shelves.iter().filter(|(_, shelf)| shelf.segments.contains_key(&segment));
-        let (inside, outside): (Vec<_>, Vec<_>) =
-            holders.map(|(store, _)| store).partition(|store| members.contains(store));
+        let holders = holders.remove(&segment).into_iter().flatten();
+        let (inside, outside): (Vec<_>, Vec<_>) = holders.partition(|it| members.contains(it));
         let &from = inside.first().or(outside.first()).ok_or(Setback::NoCopy(segment))?;
         let mut covered: BTreeSet<_> = inside.iter().map(|store| shelves[store].machine).collect();
         let (bytes, mut other) = (shelves[from].segments[&segment], &shelves[from]);
@@ -67,7 +75,8 @@ pub(super) fn errands<Store: Ord + Clone>(
             let drawbacks = |(to, load): &(&&Store, &mut (u64, usize))| {
                 let shelf = &shelves[to];
                 let is_near = shelf.is_near(other, members.len());
-                (shelf.room_bytes < load.0 + bytes, shelf.domain == other.domain, is_near, **load)
+                let is_full = shelf.room_bytes - shelf.room_bytes / 8 < load.0 + bytes;
+                (is_full, shelf.domain == other.domain, is_near, **load)
             };
             let (&to, load) = elsewhere.min_by_key(drawbacks).expect("a machine is left");
             (*load, other) = ((load.0 + bytes, load.1 + 1), &shelves[to]);
@@ -92,8 +101,10 @@ pub(super) fn dispersals<Store: Ord + Clone>(
         None => it.room_bytes,
     };
     let mut rooms = BTreeMap::from_iter(inside().map(|(store, it)| (store, room(it))));
+    let all = holders(shelves);
     let disperse = |&segment: &Segment| {
-        let holders = Vec::from_iter(inside().filter(|(_, it)| it.segments.contains_key(&segment)));
+        let holders = all.get(&segment)?.iter().filter(|it| members.contains(it));
+        let holders = Vec::from_iter(holders.map(|&store| (store, &shelves[store])));
         let &(from, first) = holders.first()?;
         let is_beside = |it: &Shelf| it.domain == first.domain;
         let is_near = |it: &Shelf| holders.iter().all(|other| it.is_near(other.1, members.len()));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessellate_types::Segment;
 
+use super::copies::holders;
 use super::{Roll, Shelves};
 
 /// Some segments of each store.
@@ -16,14 +17,10 @@ pub(super) fn surplus<Store: Ord + Clone>(
     members: &Roll<Store>,
     shelves: &Shelves<Store>,
 ) -> Copies<Store> {
-    let (mut holders, mut rooms) = (BTreeMap::<Segment, Vec<&Store>>::new(), BTreeMap::new());
-    for (store, shelf) in shelves.iter().filter(|(store, _)| members.contains(store)) {
-        rooms.insert(store, shelf.room_bytes);
-        let needed = shelf.segments.keys().filter(|it| needs.contains(it));
-        needed.for_each(|&segment| holders.entry(segment).or_default().push(store));
-    }
+    let mut rooms = BTreeMap::from_iter(shelves.iter().map(|(store, it)| (store, it.room_bytes)));
     let mut surplus = Copies::new();
-    for (segment, holders) in holders.into_iter().filter(|(_, it)| it.len() > 2) {
+    for (segment, mut holders) in holders(shelves).into_iter().filter(|it| needs.contains(&it.0)) {
+        holders.retain(|it| members.contains(it));
         let pairs = holders.iter().flat_map(|&a| holders.iter().map(move |&b| [a, b]));
         let apart = pairs.filter(|[a, b]| shelves[*a].machine != shelves[*b].machine);
         let merit = |&[a, b]: &[&Store; 2]| {
@@ -32,7 +29,7 @@ pub(super) fn surplus<Store: Ord + Clone>(
         };
         let Some(pair) = apart.max_by_key(merit) else { continue };
         for store in holders.iter().filter(|it| !pair.contains(it)) {
-            let room = rooms.get_mut(store).expect("it is a member");
+            let room = rooms.get_mut(store).expect("it was surveyed");
             *room = room.saturating_add(shelves[*store].segments[&segment]);
             surplus.entry((*store).clone()).or_default().insert(segment);
         }

@@ -51,7 +51,7 @@ impl Home {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stripe {
     pub stores: [String; 2],
-    /// It takes no more blocks once it has pages of this many bytes. Those that are no relief can take them all.
+    /// It takes no more once it has been given pages of this many bytes, changed or not. Those that are no relief can take them all.
     pub bytes: u64,
     /// It takes blocks only while the other stripes wait for their disks, since both of its copies cross the link.
     pub is_relief: bool,

@@ -1,5 +1,6 @@
 //! Reads segments past the page cache, which would only cost CPU time and the program's memory.
 
+use std::borrow::Borrow;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -52,23 +53,23 @@ impl std::ops::Deref for Fetched {
     }
 }
 
-/// A whole file, from its start.
-pub struct Uncached<'a> {
-    file: &'a File,
+/// A whole file, from its start. It is asked for before each read, and need not be kept open in between.
+pub struct Uncached<Open> {
+    open: Open,
     position: u64,
     ahead: Fetched,
 }
 
-impl Uncached<'_> {
-    pub fn new(file: &File) -> Uncached<'_> {
-        Uncached { file, position: 0, ahead: Fetched::default() }
+impl<Open> Uncached<Open> {
+    pub fn new(open: Open) -> Uncached<Open> {
+        Uncached { open, position: 0, ahead: Fetched::default() }
     }
 }
 
-impl Read for Uncached<'_> {
+impl<F: Borrow<File>, Open: Fn() -> io::Result<F>> Read for Uncached<Open> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.ahead.is_empty() {
-            self.ahead.read(self.file, self.position, Buffer::BYTES)?;
+            self.ahead.read((self.open)()?.borrow(), self.position, Buffer::BYTES)?;
         }
         let count = Read::read(&mut &*self.ahead, into)?;
         self.ahead.start += count;

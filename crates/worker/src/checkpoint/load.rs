@@ -5,7 +5,7 @@
 
 use std::thread;
 
-use tessellate_checkpoint::Chunk;
+use tessellate_checkpoint::{Base, Chunk, Loader};
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
 use tessellate_protocol::mapping::Regions;
 use tessellate_store::Home;
@@ -24,8 +24,8 @@ pub fn load(
     load: Load,
     shares: Vec<Share>,
     kept: &mut Option<Remains>,
-) -> Result<Loaded, String> {
-    let Parts { link, memory, mailboxes, .. } = *parts;
+) -> Result<(Base, Loaded), String> {
+    let Parts { link, memory, .. } = *parts;
     parts.mappings.authority.lock().restore(&load.regions, load.heap);
     load.huge.iter().for_each(|&span| parts.huge.advice.set(span, true));
     memory.footprint.note(load.peak_bytes);
@@ -38,44 +38,43 @@ pub fn load(
     let reader = store.reader(load.catalog);
     let mut regions = Regions::default();
     load.regions.iter().for_each(|&region| regions.insert(region));
-    // The homes answer while the block is being read.
-    let foresee = |chunks: &mut Vec<Chunk>| {
+    let node = Filling { parts, regions, kept: kept.as_ref() };
+    let (base, loaded) =
+        tessellate_checkpoint::load(&reader, shares, link.cores.allowed().len(), &node)?;
+    kept.iter_mut()
+        .for_each(|it| it.find_copies(parts, &reader, load.indexes.as_deref().unwrap_or_default()));
+    Ok((base, Loaded { damaged: reader.damaged(), ..loaded }))
+}
+
+struct Filling<'a> {
+    parts: &'a Parts,
+    regions: Regions,
+    kept: Option<&'a Remains>,
+}
+
+impl Loader for Filling<'_> {
+    fn expect(&self, _: &mut dyn Iterator<Item = Chunk>) {}
+
+    /// The homes answer while the block is being read.
+    fn foresee(&self, chunks: &[Chunk]) {
+        let memory = self.parts.memory;
         memory.with_actions(|actions| {
-            let wanted = chunks.iter().map(|&chunk| (chunk.extent, to_install(chunk, &regions)));
+            let wanted = chunks.iter().map(|&it| (it.extent, to_install(it, &self.regions)));
             for (extent, pages) in wanted.filter(|(_, pages)| !pages.is_empty()) {
                 memory.prefetch_with(actions, extent, Goal::Write, pages);
             }
         });
-        chunks.retain(|&chunk| {
-            let Some(content) = kept.as_ref().and_then(|it| it.take_chunk(&chunk)) else {
-                return true;
-            };
-            install(memory, mailboxes.open(), chunk.extent, to_install(chunk, &regions), &content);
-            false
-        });
-    };
-    let read_bytes = tessellate_checkpoint::load(
-        &reader,
-        shares,
-        link.cores.allowed().len(),
-        foresee,
-        |chunks| {
-            for &(chunk, bytes) in chunks {
-                let content = Content::from_parts(chunk.stored, bytes.into());
-                install(
-                    memory,
-                    mailboxes.open(),
-                    chunk.extent,
-                    to_install(chunk, &regions),
-                    &content,
-                );
-            }
-        },
-    )?;
-    kept.iter_mut()
-        .for_each(|it| it.find_copies(parts, &reader, load.indexes.as_deref().unwrap_or_default()));
-    let kept_bytes = kept.as_ref().map_or(0, Remains::used_bytes);
-    Ok(Loaded { damaged: reader.damaged(), read_bytes, kept_bytes })
+    }
+
+    fn recall(&self, chunk: &Chunk) -> Option<Vec<u8>> {
+        self.kept?.take_pages(chunk)
+    }
+
+    fn install(&self, &chunk: &Chunk, bytes: Vec<u8>) {
+        let Parts { memory, mailboxes, .. } = *self.parts;
+        let content = Content::from_parts(chunk.stored, bytes);
+        install(memory, mailboxes.open(), chunk.extent, to_install(chunk, &self.regions), &content);
+    }
 }
 
 /// Zeroes are left out where their mapping supplies them again. A child's snapshot is the exception:

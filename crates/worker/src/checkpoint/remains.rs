@@ -70,8 +70,14 @@ impl Remains {
         Some(Remains { trustee, pages, used_bytes: 0.into(), copies: Vec::new() })
     }
 
-    /// The chunk's stored pages, if we have just those bytes. They can be had only once.
-    pub fn take_chunk(&self, chunk: &Chunk) -> Option<Content> {
+    /// The chunk's stored pages, if we have just those bytes.
+    fn take_chunk(&self, chunk: &Chunk) -> Option<Content> {
+        let bytes = self.take_pages(chunk).filter(|it| chunk.has_bytes(it))?;
+        Some(Content::from_parts(chunk.stored, bytes))
+    }
+
+    /// What we have in their place. It can be had only once.
+    pub fn take_pages(&self, chunk: &Chunk) -> Option<Vec<u8>> {
         self.may_have(chunk).then_some(())?;
         let mut bytes = vec![0; (u64::from(chunk.stored.count()) * PAGE_SIZE) as usize];
         let mut rest = &mut bytes[..];
@@ -80,10 +86,8 @@ impl Remains {
             self.trustee.read(span.start, into)
         });
         chunk.extent.guest_spans(chunk.pages).for_each(|span| self.trustee.free(span));
-        (is_read && chunk.has_bytes(&bytes)).then(|| {
-            self.used_bytes.fetch_add(bytes.len() as u64, Relaxed);
-            Content::from_parts(chunk.stored, bytes)
-        })
+        self.used_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        is_read.then_some(bytes)
     }
 
     fn may_have(&self, chunk: &Chunk) -> bool {
@@ -91,11 +95,6 @@ impl Remains {
             && !chunk.pages.is_empty()
             && !chunk.stored.is_empty()
             && self.pages.get(&chunk.extent).is_some_and(|it| it.covers(chunk.stored))
-    }
-
-    /// Since the last call.
-    pub fn used_bytes(&self) -> u64 {
-        self.used_bytes.swap(0, Relaxed)
     }
 
     /// For when this node's own shares are loaded. An index that cannot be read only costs those copies.
@@ -111,9 +110,10 @@ impl Remains {
             self.may_have(it) && !memory.holdings(it.extent).resident.overlaps(it.stored)
         };
         let _ = try_in_parallel(INDEX_READERS, &in_turn(indexes, me), |index| {
-            let chunks = read_index(reader, index)?.blocks.into_iter().flat_map(|it| it.chunks);
+            let blocks = read_index(reader, index)?.blocks;
             reader.hang_up();
-            let mut copies = Vec::from_iter(chunks.filter(is_copy));
+            let mut copies =
+                Vec::from_iter(blocks.iter().flat_map(|it| it.live_chunks()).filter(is_copy));
             found.lock().append(&mut copies);
             Ok::<(), String>(())
         });

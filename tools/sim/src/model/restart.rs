@@ -63,6 +63,11 @@ impl Step<'_> {
             left: slots(content),
         });
         *self.loaders = loaders.collect();
+        for (me, node) in NodeId::all(count).zip(self.nodes.iter_mut()) {
+            let own = self.loaders.iter().filter(|it| it.node == me);
+            let part = own.map(|it| (it.extent, it.content.clone())).collect();
+            node.checkpointer.bases.on_loaded(image.round, (image.round, part));
+        }
         (0..self.loaders.len()).for_each(|index| self.driver.post(Event::Load(index)));
         self.plan_crash();
         self.start_if_loaded();

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tessellate_protocol::coherence::ExtentSnapshot;
+use tessellate_protocol::coherence::{Bases, ExtentSnapshot};
 use tessellate_types::{Extent, NodeId, Region};
 
 use super::node::Node;
@@ -69,7 +69,8 @@ pub struct Checkpointer {
     snapshots: Vec<ExtentSnapshot>,
     /// The snapshots that the background saver has yet to reach.
     unvisited: BTreeSet<Extent>,
-    last_saved: Option<(usize, SavedPages)>,
+    /// Each part comes with the round whose segments it needs.
+    pub bases: Bases<usize, (usize, SavedPages)>,
 }
 
 impl Launcher {
@@ -169,8 +170,13 @@ impl Step<'_> {
         self.driver.note_if(!pager.protocol.is_settled(), Mark::CutBeforeDone);
         self.driver.note_if(!claims.is_empty(), Mark::CutDuringHold);
 
-        let previous = checkpointer.last_saved.take().filter(|(round, _)| Some(*round) == base);
-        let mut kept = previous.map(|(_, part)| part).unwrap_or_default();
+        let (part, is_last_cut) = checkpointer.bases.on_cut(base).unzip();
+        let (round, kept) = part.cloned().unzip();
+        let (mut kept, is_last_cut) = (kept.unwrap_or_default(), is_last_cut == Some(true));
+        require!(self.oracle, round.is_none() || round == base, "{me} builds on what is not kept");
+        // With an older base the worker compares each copy's sums, which comes to the same as saving it.
+        self.driver.note_if(!kept.is_empty() && !is_last_cut, Mark::OlderBaseUsed);
+        kept.retain(|_, _| is_last_cut);
         // The worker forgets the chunks of segments that are mostly dead.
         kept.retain(|_, _| self.driver.pick(4) < 3);
 
@@ -217,7 +223,7 @@ impl Step<'_> {
         let promised =
             checkpointer.snapshots.drain(..).map(|snapshot| (snapshot.extent, snapshot.pages));
         require!(self.oracle, saved.eq(promised), "{me} did not save the snapshots that it cut");
-        checkpointer.last_saved = Some((self.launcher.round, part.clone()));
+        checkpointer.bases.on_saved(self.launcher.round, (self.launcher.round, part.clone()));
         self.image().parts.insert(me, part);
         self.commit_if_saved();
     }

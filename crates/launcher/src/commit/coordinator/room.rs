@@ -7,8 +7,10 @@ use std::collections::BTreeSet;
 
 use anyhow::Error;
 use tessellate_store::{self as store, Cause};
+use tessellate_wire::Cleaning;
 
 use super::{Coordinator, Identity};
+use crate::commit::cleaning::Disks;
 use crate::commit::errors::of_store;
 use crate::pool::Member;
 
@@ -37,6 +39,34 @@ impl Coordinator {
         }
         self.passed_over = full.into_iter().map(|it| it.store.clone()).collect();
         true
+    }
+
+    /// For members that own so many `bytes`, of which the last checkpoint wrote `last_bytes`.
+    pub fn cleaning(&self, bytes: &[u64], last_bytes: u64, turn: usize) -> Vec<Cleaning> {
+        let stores = Vec::from_iter(self.holders());
+        let (places, free) = self.disks_of(&stores);
+        let mut all = free.clone();
+        for (store, &disk) in stores.iter().zip(&places) {
+            all[disk] = all[disk].saturating_add(self.committed_bytes(store));
+        }
+        let for_each_copy = |disks: &[u64]| {
+            let (place, &largest) = disks.iter().enumerate().max_by_key(|it| it.1).expect("one");
+            let sum = disks.iter().copied().fold(0, u64::saturating_add);
+            // Only a disk that several machines' stores share can take both copies.
+            let takes_both = places.iter().filter(|&&it| it == place).count() > 1
+                && (self.mirrors.is_none() || disks.len() == 1);
+            if takes_both { sum / 2 } else { (sum / 2).min(sum - largest) }
+        };
+        let free_bytes = for_each_copy(&free);
+        let disks =
+            Disks { free_bytes, held_bytes: for_each_copy(&all).saturating_sub(free_bytes) };
+        // Those changes may have been too many by themselves.
+        disks.cleaning(bytes, if self.has_met_bad_disk { u64::MAX } else { last_bytes }, turn)
+    }
+
+    /// Since the last commit.
+    pub fn has_met_bad_disk(&self) -> bool {
+        self.has_met_bad_disk
     }
 
     /// Its owner may have made room by the next checkpoint.

@@ -182,7 +182,7 @@ impl Coordinator {
     }
 
     /// See [`Site`].
-    fn disks_of(&self, stores: &[&Member]) -> (Vec<usize>, Vec<u64>) {
+    pub(super) fn disks_of(&self, stores: &[&Member]) -> (Vec<usize>, Vec<u64>) {
         let mut disks = Vec::<Berth>::new();
         let place = |store: &&Member| {
             let berth = self.berths.get(&store.store).cloned().unwrap_or_default();

@@ -54,8 +54,12 @@ pub struct Rounds {
     pace: Pace,
     /// The number of the last attempt.
     attempt: Checkpoint,
-    /// The last checkpoint that was committed in this epoch.
+    /// The committed checkpoint, unless there is none that the next can build on.
     base: Option<Checkpoint>,
+    /// By the last checkpoint.
+    written_bytes: u64,
+    /// Whether the last attempt let nodes save unchanged pages afresh, in room that its changes might need.
+    has_risked_room: bool,
     /// How long threads that are held for a change of members wait for a disk that stands still.
     patience: Duration,
     /// The same, for a child that is to start.
@@ -100,7 +104,9 @@ impl Rounds {
             budgets,
             pace,
             attempt,
-            base: None,
+            base: Some(attempt).filter(|&it| it > Checkpoint(0)),
+            written_bytes: 0,
+            has_risked_room: false,
             patience: DISK_PATIENCE,
             child_patience: DISK_PATIENCE,
             call_patience: DISK_PATIENCE,
@@ -119,7 +125,10 @@ impl Rounds {
             return Ok(());
         }
         let order = self.board.next_order().filter(|order| order.carried_out_on.get().is_some());
-        let mut mended = self.coordinator.mend().and(self.coordinator.repair(damaged));
+        let (mended, repaired) = (self.coordinator.mend(), self.coordinator.repair(damaged));
+        // A store may not know yet that its copy is damaged, so a commit would count it.
+        self.base.take_if(|_| repaired.is_err());
+        let mut mended = mended.and(repaired);
         if mended.as_ref().is_err_and(|error| self.coordinator.leave_out_culprit(error)) {
             mended = self.coordinator.mend();
         }
@@ -187,6 +196,7 @@ impl Rounds {
             for _ in 0..RETRIES {
                 let may_pass = |error| {
                     self.coordinator.pass_over_full_disk(error)
+                        || self.has_risked_room && self.coordinator.has_met_bad_disk()
                         || is_dropped_connection(error)
                         || self.coordinator.has_changed
                         || matches!(operation, Operation::Join(_))
@@ -370,8 +380,9 @@ impl Rounds {
                 self.inspect_if_due();
             }
             let is_wanted = self.job.wants_checkpoint.load(Ordering::Relaxed);
-            let fullest = self.fullest_bytes();
-            let usual = self.board.experience.lock().interval(self.pace, fullest, Instant::now());
+            let (fullest, now) = (self.fullest_bytes(), Instant::now());
+            self.board.experience.lock().note_size(fullest, now);
+            let usual = self.board.experience.lock().interval(self.pace, fullest, now);
             if since.elapsed() >= usual {
                 self.board.take_up_deferred();
             }
@@ -386,8 +397,14 @@ impl Rounds {
         }
     }
 
+    /// Of the pages that each node would save.
+    fn owned_bytes(&self) -> Vec<u64> {
+        let usage = self.job.usage.lock();
+        usage.iter().map(|it| it.resident_bytes.saturating_sub(it.spare_bytes)).collect()
+    }
+
     fn fullest_bytes(&self) -> u64 {
-        self.job.usage.lock().iter().map(|it| it.resident_bytes).max().unwrap_or(0)
+        self.owned_bytes().into_iter().max().unwrap_or(0)
     }
 
     fn rest(&self, time: Duration) -> Result<(), Over> {

@@ -191,10 +191,22 @@ impl Rounds {
         Ok(origin)
     }
 
-    fn cut(&self, origin: Cut, patience: Duration) -> Result<Snapshot> {
-        self.tell_all(Step::Cut { checkpoint: self.attempt, base: self.base });
+    fn cut(&mut self, origin: Cut, patience: Duration) -> Result<Snapshot> {
+        let (checkpoint, base) = (self.attempt, self.base);
+        let cleaning = self.coordinator.cleaning(
+            &self.owned_bytes(),
+            self.written_bytes,
+            checkpoint.0 as usize,
+        );
+        self.has_risked_room =
+            base.is_some() && cleaning.iter().any(|it| (1..u64::MAX).contains(&it.room_bytes));
+        self.job.tell_each(cleaning.into_iter().map(|cleaning| Step::Cut {
+            checkpoint,
+            base,
+            cleaning,
+        }));
         let cuts = self.gather(|progress| match progress {
-            Progress::Cut(image, bytes, homes) => Some((image, bytes, homes)),
+            Progress::Cut(image, size, homes) => Some((image, size.most_bytes, homes)),
             _ => None,
         })?;
         let (mut images, bytes, homes): (Vec<_>, Vec<u64>, Vec<_>) = cuts.into_iter().collect();
@@ -240,7 +252,7 @@ impl Rounds {
         self.board.check_bystanders(self.job.origin())?;
         self.coordinator.commit(self.attempt, &Stage::Running(&manifest))?;
 
-        self.base = Some(self.attempt);
+        (self.base, self.written_bytes) = (Some(self.attempt), manifest.written_bytes());
         self.board.signals.lock().note_commit(self.attempt);
         self.board.tally.lock().note_commit(&manifest);
         self.job.if_current(|| self.job.origin().committed(&manifest.origin));

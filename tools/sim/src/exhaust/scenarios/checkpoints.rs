@@ -56,7 +56,7 @@ pub fn all() -> Vec<Scenario> {
             .thread(1, [Load(P)])
             .total(P, 3)
             .total(Q, 1)
-            .reaching([SnapshotReused, PreservedBeforeChange, UpgradeWithoutData]),
+            .reaching([SnapshotReused, OlderBaseUsed, PreservedBeforeChange, UpgradeWithoutData]),
         Scenario::new("restart-on-other-nodes", 2, &[O, P, Q])
             .first(0, [Increment(O), Increment(P)])
             .first(1, [Increment(Q)])

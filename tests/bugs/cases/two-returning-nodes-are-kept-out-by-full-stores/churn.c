@@ -1,0 +1,1 @@
+../../common/churn.c
