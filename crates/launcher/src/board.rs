@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -138,9 +139,23 @@ impl Board {
         answer
     }
 
+    /// Its own time has come.
     pub fn take_up_deferred(&self) {
         let deferred = self.deferred.lock().take();
+        deferred.iter().for_each(|order| order.is_early.store(false, Relaxed));
         deferred.into_iter().for_each(|order| self.queue(order));
+    }
+
+    /// With a checkpoint that is due. That is tried only once.
+    pub fn take_up_deferred_early(&self) {
+        let deferred = self.deferred.lock().take_if(|order| !order.is_early.swap(true, Relaxed));
+        deferred.into_iter().for_each(|order| self.queue(order));
+    }
+
+    /// For an order that was taken up early, and would hold the threads for long.
+    pub fn defer_again(&self, order: &Arc<Order>) {
+        let waiting = self.orders.lock().pop_front_if(|it| Arc::ptr_eq(it, order));
+        waiting.into_iter().for_each(|order| *self.deferred.lock() = Some(order));
     }
 
     /// False if there is none, or it has been taken up.

@@ -17,6 +17,8 @@ pub struct Order {
     pub exchange: Exchange,
     /// Its last checkpoint failed only because of what the program was doing just then.
     pub was_put_off: AtomicBool,
+    /// It was taken up with a checkpoint that was due anyway, and before its own time.
+    pub is_early: AtomicBool,
     pub reply: Sender<Answer>,
 }
 
@@ -54,9 +56,17 @@ impl Order {
         exchange: Exchange,
     ) -> (Arc<Order>, Receiver<Answer>) {
         let (reply, answer) = mpsc::channel();
-        let (carried_out_on, setback, was_put_off) = Default::default();
-        let order =
-            Order { operation, is_asked, carried_out_on, setback, exchange, was_put_off, reply };
+        let (carried_out_on, setback, was_put_off, is_early) = Default::default();
+        let order = Order {
+            operation,
+            is_asked,
+            carried_out_on,
+            setback,
+            exchange,
+            was_put_off,
+            is_early,
+            reply,
+        };
         (Arc::new(order), answer)
     }
 }

@@ -62,10 +62,11 @@ impl Coordinator {
             return Ok(());
         }
         let step = self.leader.trim();
-        self.follow(step, 0)?;
-        // For the room that there is now.
+        self.follow(step, 0).map(|()| self.look_at_room())
+    }
+
+    pub fn look_at_room(&mut self) {
         self.survey();
-        Ok(())
     }
 
     /// So that neither a recovery nor a salvage needs a store that the job has left. It uses up

@@ -1,4 +1,4 @@
-//! For a change of members the threads stay stopped while their checkpoint is saved, so that no work
+//! For a change of members the threads stay stopped while their last checkpoint is saved, so that no work
 //! is done twice. They are let go if a disk stands still, on a node or here. And an order that
 //! waits for any checkpoint fails in the end if a node's disk is stuck.
 

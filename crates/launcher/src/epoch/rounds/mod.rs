@@ -3,6 +3,7 @@
 //! It may be stuck on a silent store when its epoch ends, and nobody waits for it. Whatever it does
 //! afterwards is refused by the record or by a fence.
 
+mod chase;
 mod hold;
 mod take;
 
@@ -81,6 +82,11 @@ struct Delayed(NotNow);
 #[derive(Debug, thiserror::Error)]
 #[error("the threads did not wait for a slow disk")]
 struct LetGo;
+
+/// Likewise, and the order is no longer the next.
+#[derive(Debug, thiserror::Error)]
+#[error("the change of members was put off")]
+struct Postponed;
 
 impl Rounds {
     pub fn new(
@@ -226,6 +232,8 @@ impl Rounds {
                 continue;
             }
             self.patience = DISK_PATIENCE;
+            let is_postponed = outcome.as_ref().is_err_and(Error::is::<Postponed>);
+            let (outcome, order) = if is_postponed { (Ok(()), None) } else { (outcome, order) };
             match (outcome, order) {
                 (Ok(()), Some(order)) if !matches!(operation, Operation::Checkpoint) => {
                     self.job.report(Event::Regroup(order));
@@ -384,7 +392,7 @@ impl Rounds {
             self.board.experience.lock().note_size(fullest, now);
             let usual = self.board.experience.lock().interval(self.pace, fullest, now);
             if since.elapsed() >= usual {
-                self.board.take_up_deferred();
+                self.board.take_up_deferred_early();
             }
             let interval = if is_wanted { usual.min(SOON) } else { usual };
             let (order, left) = (self.board.next_order(), interval.saturating_sub(since.elapsed()));

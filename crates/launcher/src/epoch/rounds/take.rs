@@ -13,11 +13,12 @@ use tessellate_policy::pace::Timing;
 use tessellate_rollback::Sink;
 use tessellate_types::{Checkpoint, JobTime, NodeId};
 use tessellate_wire::{
-    Busy, DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, NodeImage, Progress, Step,
+    Busy, CutSize, DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, NodeImage, Progress, Step,
 };
 
+use super::chase::{Chase, Rest};
 use super::hold::{Hold, Stall, Watched, for_at_most};
-use super::{Delayed, LetGo, Over, Rounds};
+use super::{Delayed, LetGo, Over, Postponed, Rounds};
 use crate::commit::{Manifest, SavedNode, Stage};
 use crate::epoch::gather;
 use crate::live::Event;
@@ -29,16 +30,24 @@ struct Snapshot {
     origin: Cut,
     time: JobTime,
     images: Vec<NodeImage>,
-    /// The bytes of memory that go to each address.
-    loads: BTreeMap<String, u64>,
+    sizes: Vec<CutSize>,
 }
 
 impl Rounds {
-    /// For a stop or a change of members the threads stay stopped, so that no work is done twice.
+    /// For a stop or a change of members it ends with the threads stopped, so that no work is done twice.
     pub(super) fn take(&mut self, order: Option<&Arc<Order>>) -> Result<()> {
+        self.prepare_stores(order)?;
+        let mut chase = Chase::default();
+        while !self.take_round(order, &mut chase)? {
+            ensure!(!self.is_answered(order), Postponed);
+            // The sweep has made room, and a store that was borrowed must stay.
+            self.coordinator.look_at_room();
+        }
+        Ok(())
+    }
+
+    fn prepare_stores(&mut self, order: Option<&Arc<Order>>) -> Result<()> {
         let operation = order.map_or(&Operation::Checkpoint, |order| &order.operation);
-        let change =
-            order.filter(|_| matches!(operation, Operation::Drain(_) | Operation::Join(_)));
         if let (Operation::Checkpoint, Some(order)) = (operation, order) {
             self.coordinator.leaving.extend(order.exchange.leaving.iter().cloned());
         }
@@ -76,35 +85,55 @@ impl Rounds {
         if self.coordinator.has_doubts() {
             self.coordinator.rehearse_commit()?;
         }
+        Ok(())
+    }
+
+    /// Says whether that was all that the order needs.
+    fn take_round(&mut self, order: Option<&Arc<Order>>, chase: &mut Chase) -> Result<bool> {
+        let operation = order.map_or(&Operation::Checkpoint, |order| &order.operation);
         self.attempt.0 += 1;
         let (began, fullest_bytes) = (Instant::now(), self.fullest_bytes());
         self.tell_all(Step::Begin);
         self.gather(|progress| matches!(progress, Progress::Begun).then_some(()))?;
         self.drain(began);
         let started = Instant::now();
-        let (job, board, patience) = (self.job.clone(), self.board.clone(), self.patience);
-        let hold = Hold { job, board, change: change.cloned(), patience };
-        let snapshot = self.stop(operation).and_then(|it| self.cut(it, hold.nodes_patience()));
+        let snapshot = self.stop(operation).and_then(|it| self.cut(it));
         let is_put_off = snapshot.as_ref().is_err_and(Error::is::<Delayed>);
         order.inspect(|it| it.was_put_off.store(is_put_off, Relaxed));
         let room = snapshot.is_ok().then(|| self.job.origin().borrow_room());
-        let is_held = snapshot.is_ok() && !matches!(operation, Operation::Checkpoint);
+        let change =
+            order.filter(|_| matches!(operation, Operation::Drain(_) | Operation::Join(_)));
+        let rest = change.and(snapshot.as_ref().ok()).map(|it| chase.judge(&it.sizes));
+        let is_held = match change.zip(rest) {
+            None => snapshot.is_ok() && matches!(operation, Operation::Stop),
+            Some(_) if self.board.is_stopping() => true,
+            Some((order, Rest::Dear)) => !self.can_wait(order),
+            Some((_, rest)) => rest == Rest::Cheap,
+        };
+        let (job, board, patience) = (self.job.clone(), self.board.clone(), self.patience);
+        let hold = Hold { job, board, change: change.filter(|_| is_held).cloned(), patience };
+        let snapshot = snapshot.map(|it| (self.order_saving(&it.sizes, hold.nodes_patience()), it));
         if !is_held {
             self.tell_all(Step::Resume);
             self.board.tally.lock().pauses.push(started.elapsed());
         }
         let (pause, until_resumed) = (started.elapsed(), began.elapsed());
-        let snapshot = snapshot.map_err(|error| self.name_children(error))?;
+        let (loads, snapshot) = snapshot.map_err(|error| self.name_children(error))?;
+        if let Some(order) = change.filter(|_| !is_held) {
+            // They may be gone before the last round.
+            self.coordinator.leaving.extend(order.exchange.leaving.iter().cloned());
+        }
         let ((until_saved, over), job) = (mpsc::channel(), self.job.clone());
         let give_up = tessellate_wire::Order::Checkpoint(Step::GiveUp(self.attempt));
         self.coordinator.watch_disks(over, move || job.tell_all(give_up));
-        let (saved, has_let_go) = hold.during(|stall| self.save(snapshot, stall));
+        let (saved, has_let_go) = hold.during(|stall| self.save(snapshot, loads, stall));
         drop(until_saved);
         let saved = saved.and_then(|manifest| {
             let timing = Timing { took: began.elapsed(), cost: until_resumed + manifest.cost() };
             self.board.tally.lock().note_timing(&manifest, pause, timing);
             self.board.experience.lock().last_checkpoint = timing;
             self.board.experience.lock().fullest_bytes = fullest_bytes;
+            chase.on_commit(timing.took);
             ensure!(!has_let_go, LetGo);
             order.map_or(Ok(()), |order| self.check_room(order, &manifest))
         });
@@ -118,7 +147,17 @@ impl Rounds {
         };
         self.coordinator.sweep(self.attempt);
         drop(room);
-        saved
+        saved?;
+        if let Some(order) = change.filter(|_| !is_held && rest == Some(Rest::Dear)) {
+            self.board.defer_again(order);
+            return Err(Postponed.into());
+        }
+        Ok(is_held || change.is_none())
+    }
+
+    /// Nodes that are back may wait until their absence has cost as much as holding the threads would.
+    fn can_wait(&self, order: &Order) -> bool {
+        order.is_early.load(Relaxed) && self.coordinator.in_use().eq(&self.coordinator.members)
     }
 
     /// Nobody can do anything about a child that holds checkpoints up without knowing which it is.
@@ -191,7 +230,7 @@ impl Rounds {
         Ok(origin)
     }
 
-    fn cut(&mut self, origin: Cut, patience: Duration) -> Result<Snapshot> {
+    fn cut(&mut self, origin: Cut) -> Result<Snapshot> {
         let (checkpoint, base) = (self.attempt, self.base);
         let cleaning = self.coordinator.cleaning(
             &self.owned_bytes(),
@@ -206,10 +245,10 @@ impl Rounds {
             cleaning,
         }));
         let cuts = self.gather(|progress| match progress {
-            Progress::Cut(image, size, homes) => Some((image, size.most_bytes, homes)),
+            Progress::Cut(image, size, homes) => Some((image, size, homes)),
             _ => None,
         })?;
-        let (mut images, bytes, homes): (Vec<_>, Vec<u64>, Vec<_>) = cuts.into_iter().collect();
+        let (mut images, sizes, homes): (Vec<_>, Vec<_>, Vec<_>) = cuts.into_iter().collect();
         // A stay is not saved, so a thread that was restored where it is now would never go home.
         for (place, homes) in homes.into_iter().enumerate() {
             for image in std::mem::take(&mut images[place].threads) {
@@ -217,6 +256,12 @@ impl Rounds {
                 images[home].threads.push(image);
             }
         }
+        Ok(Snapshot { origin, time: self.job.mesh.now(), images, sizes })
+    }
+
+    /// Returns the most bytes of memory that go to each address.
+    fn order_saving(&self, sizes: &[CutSize], patience: Duration) -> BTreeMap<String, u64> {
+        let bytes = Vec::from_iter(sizes.iter().map(|it| it.most_bytes));
         let stripes =
             self.coordinator.stripes(&bytes, u64::from(self.cluster.cpus) / bytes.len() as u64);
         let mut loads = BTreeMap::new();
@@ -229,11 +274,16 @@ impl Rounds {
         let save =
             |(place, stripes)| Step::Save { stripes, partner: NodeId(place as u16), patience };
         self.job.tell_each(stripes.into_iter().map(save));
-        Ok(Snapshot { origin, time: self.job.mesh.now(), images, loads })
+        loads
     }
 
-    fn save(&mut self, snapshot: Snapshot, stall: &Stall) -> Result<Manifest> {
-        let Snapshot { origin, time, images, loads } = snapshot;
+    fn save(
+        &mut self,
+        snapshot: Snapshot,
+        loads: BTreeMap<String, u64>,
+        stall: &Stall,
+    ) -> Result<Manifest> {
+        let Snapshot { origin, time, images, .. } = snapshot;
         stall.on_progress();
         let files = self.save_files(origin, loads, stall);
         stall.on_wait_for_nodes();
