@@ -10,6 +10,7 @@ use std::{fmt, fs, thread};
 use rustix::fs::{StatVfsMountFlags, stat, statfs, statvfs};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
+use tempfile::NamedTempFile;
 use tessellate_net::bulk;
 use tessellate_net::{Credentials, Session, encode};
 use tessellate_protocol::commit::Sweep;
@@ -18,7 +19,7 @@ use tessellate_types::{Epoch, JobId, Segment};
 
 use crate::client::{Relay, Routine, Successes};
 use crate::copying::{self, Stop};
-use crate::disk::{Directory, Fetched, Meter, Note, Spool};
+use crate::disk::{Directory, Fetched, Meter, Note, Spool, at_disk};
 use crate::request::{Answer, MOST_READ_BYTES, Progress, Request, TRANSFER_PATIENCE};
 use crate::scrub::Scrubber;
 use crate::trial::{read_back, spoiling, write_sample};
@@ -162,14 +163,22 @@ impl Store {
     ) -> Result<(), tessellate_net::Error> {
         let shelf = |job| self.directory.job(job);
         match session.receive()? {
-            Request::List(job) => session.send(&self.list(job)),
-            Request::Jobs => session.send(&self.directory.marked_jobs().map_err(Cause::from)),
-            Request::Fence(job, epoch) => session.send(&shelf(job).fence(epoch)),
-            Request::Mark(job, mark) => session.send(&shelf(job).mark(mark, &self.identity)),
-            Request::Witness(job, by, revision) => session.send(&shelf(job).witness(by, revision)),
-            Request::Collect(job, sweep) => session.send(&shelf(job).collect(&sweep)),
-            Request::Discard(job, by, these) => session.send(&shelf(job).discard(by, &these)),
-            Request::Forget(job, epoch) => session.send(&shelf(job).forget(epoch)),
+            Request::List(job) => session.send(&at_disk(|| self.list(job))),
+            Request::Jobs => {
+                session.send(&at_disk(|| self.directory.marked_jobs().map_err(Cause::from)))
+            }
+            Request::Fence(job, epoch) => session.send(&at_disk(|| shelf(job).fence(epoch))),
+            Request::Mark(job, mark) => {
+                session.send(&at_disk(|| shelf(job).mark(mark, &self.identity)))
+            }
+            Request::Witness(job, by, revision) => {
+                session.send(&at_disk(|| shelf(job).witness(by, revision)))
+            }
+            Request::Collect(job, sweep) => session.send(&at_disk(|| shelf(job).collect(&sweep))),
+            Request::Discard(job, by, these) => {
+                session.send(&at_disk(|| shelf(job).discard(by, &these)))
+            }
+            Request::Forget(job, epoch) => session.send(&at_disk(|| shelf(job).forget(epoch))),
             Request::Relay(relay) => session.send(&Answer::Ok(self.relay(&relay))),
             Request::Pulse => session.send(&Answer::Ok(self.meter.read())),
             Request::Trial(job) => {
@@ -214,13 +223,13 @@ impl Store {
         let client = Client::new(self.credentials.clone(), relay.job, relay.epoch);
         thread::scope(|scope| {
             let below = tessellate_sys::thread::start_in(scope, || client.pass_on(relay));
-            let own = match &relay.routine {
+            let own = at_disk(|| match &relay.routine {
                 Routine::List => self.list(relay.job).map(|inventory| encode(&inventory)),
                 Routine::Mark(mark) => shelf.mark(*mark, &self.identity).map(done),
                 Routine::Witness(revision) => shelf.witness(relay.epoch, *revision).map(done),
                 Routine::Collect(sweep) => shelf.collect(sweep).map(done),
                 Routine::Forget => shelf.forget(relay.epoch).map(done),
-            };
+            });
             let below = below.join().expect("a panic ends the process");
             [vec![own.ok().map(ByteBuf::from)], below].concat()
         })
@@ -253,13 +262,26 @@ impl Store {
 
     /// The draft is ours, so it goes when its writer does, however that dies.
     fn lend_draft(&self, session: &mut Session, segment: Segment) -> Answer<()> {
-        let shelf = self.directory.job(segment.job);
-        shelf.admit(segment, segment.epoch, false)?;
-        let draft = self.directory.draft()?;
+        let draft = at_disk(|| self.begin(segment, segment.epoch, false))?;
         session.send(&Answer::Ok(draft.path().as_os_str()))?;
         session.receive::<()>()?;
+        at_disk(|| self.publish(draft, segment, segment.epoch, false))
+    }
+
+    fn begin(&self, segment: Segment, by: Epoch, is_copy: bool) -> Answer<NamedTempFile> {
+        self.directory.job(segment.job).admit(segment, by, is_copy)?;
+        Ok(self.directory.draft()?)
+    }
+
+    fn publish(
+        &self,
+        draft: NamedTempFile,
+        segment: Segment,
+        by: Epoch,
+        is_copy: bool,
+    ) -> Answer<()> {
         read_back(&draft.reopen()?)?;
-        shelf.publish(draft, segment, segment.epoch, false)?;
+        self.directory.job(segment.job).publish(draft, segment, by, is_copy)?;
         self.scrubber.note_new(segment);
         Ok(())
     }
@@ -271,13 +293,10 @@ impl Store {
         by: Epoch,
         is_copy: bool,
     ) -> Result<(), tessellate_net::Error> {
-        let shelf = self.directory.job(segment.job);
-        let begin = || -> Answer<_> {
-            shelf.admit(segment, by, is_copy)?;
-            let draft = self.directory.draft()?;
+        let begun = at_disk(|| -> Answer<_> {
+            let draft = self.begin(segment, by, is_copy)?;
             Ok((Spool::new(draft.reopen()?)?, draft))
-        };
-        let begun = begin();
+        });
         session.send(&begun.as_ref().map(drop))?;
         let Ok(begun) = begun else { return Ok(()) };
         bulk::take_in(
@@ -286,10 +305,7 @@ impl Store {
             |(spool, _), piece| spool.append(piece).map(|()| spool.is_behind()),
             |(spool, draft)| {
                 spool.finish()?;
-                read_back(&draft.reopen()?)?;
-                shelf.publish(draft, segment, by, is_copy)?;
-                self.scrubber.note_new(segment);
-                Ok(())
+                at_disk(|| self.publish(draft, segment, by, is_copy))
             },
         )
     }

@@ -2,17 +2,19 @@
 
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::sync::mpsc;
 
 use serde::{Deserialize, Serialize};
 use tessellate_net::Session;
 use tessellate_net::bulk::Stream;
 use tessellate_sys::ours;
+use tessellate_sys::thread::try_start;
 use tessellate_types::{Author, Block, Checkpoint, NodeId, Segment};
 
 use super::{Catalog, Client, Reader, answer, ask};
-use crate::disk::{Directory, Spool, format};
+use crate::disk::{Directory, Meter, Spool, at_disk, format};
 use crate::request::{Answer, Request, TRANSFER_PATIENCE};
-use crate::{Cause, Error, unless_stuck};
+use crate::{Cause, Error};
 
 /// A worker's own node, as a place to keep checkpoints.
 #[derive(Clone)]
@@ -166,7 +168,10 @@ impl Draft {
         let begin = move || -> Answer<Draft> {
             Ok(Draft::Here { spool: Spool::new(ours::open_to_write(path.as_ref())?)?, loan })
         };
-        unless_stuck(client.patience, begin).map_err(|_| Cause::Silent)?
+        let (tell, begun) = mpsc::channel();
+        // The thread is left behind if the disk sticks.
+        try_start("disk", move || tell.send(at_disk(begin)).ok())?;
+        Meter::default().await_answer(&begun, client.patience).ok_or(Cause::Silent)?
     }
 
     fn publish(self) -> Answer<()> {

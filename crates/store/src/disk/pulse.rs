@@ -4,12 +4,14 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
 
 use rustix::fs::{Stat, major, minor};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-/// By this process. It is all that we know of a file server's progress.
+/// By this process.
 static WRITTEN_BYTES: AtomicU64 = AtomicU64::new(0);
 /// In the kernel's figures for a block device.
 const SECTORS_WRITTEN: usize = 6;
@@ -20,15 +22,31 @@ pub struct Pulse {
     pub writes: u64,
     /// Whether a thread of this process is waiting for a disk, and not for a lock.
     pub is_waiting: bool,
+    /// It changes whenever slow work of this process [gets on](super::steps).
+    pub steps: u64,
 }
 
 /// Where the kernel counts the work of a store's device, if it has one.
+#[derive(Default)]
 pub struct Meter(Option<PathBuf>);
 
 impl Meter {
     pub fn of(status: Result<Stat, Errno>) -> Meter {
         let path = |device| format!("/sys/dev/block/{}:{}/stat", major(device), minor(device));
         Meter(status.ok().map(|it| path(it.st_dev).into()))
+    }
+
+    /// For what a thread of this process sends once its disk has answered. `None` if that stands still.
+    pub fn await_answer<T>(&self, answers: &Receiver<T>, patience: Duration) -> Option<T> {
+        let mut vigil = Vigil::default();
+        loop {
+            match answers.recv_timeout(patience / LOOKS) {
+                Ok(answer) => return Some(answer),
+                Err(RecvTimeoutError::Timeout) if vigil.look() => vigil.hear(0, self.read()),
+                Err(RecvTimeoutError::Timeout) => return None,
+                Err(RecvTimeoutError::Disconnected) => panic!("the thread answers until it fails"),
+            }
+        }
     }
 
     pub fn read(&self) -> Pulse {
@@ -46,6 +64,7 @@ impl Meter {
                 .flatten()
                 .flatten()
                 .any(is_waiting),
+            steps: super::steps::steps(),
         }
     }
 }
@@ -71,7 +90,8 @@ pub struct Vigil {
 impl Vigil {
     pub fn hear(&mut self, store: usize, now: Pulse) {
         let before = self.pulses[store].replace(now);
-        if before.is_some_and(|it| it.writes != now.writes && (it.is_waiting || now.is_waiting)) {
+        let has_written = |it: Pulse| it.writes != now.writes && (it.is_waiting || now.is_waiting);
+        if before.is_some_and(|it| has_written(it) || it.steps != now.steps) {
             self.last_progress = self.looks;
         }
     }
@@ -92,7 +112,7 @@ mod tests {
         let mut vigil = Vigil::default();
         while vigil.look() {
             if let Some((writes, is_waiting)) = pulse(vigil.looks) {
-                vigil.hear(0, Pulse { writes: writes.into(), is_waiting });
+                vigil.hear(0, Pulse { writes: writes.into(), is_waiting, steps: 0 });
             }
         }
         vigil.looks

@@ -7,11 +7,11 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Receiver, Sender};
 
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl, fstat, fstatvfs};
 
-use super::{LOOKS, Meter, Vigil};
+use super::{Meter, at_disk};
 use crate::request::TRANSFER_PATIENCE;
 use crate::{Buffer, Cause};
 use tessellate_sys::thread::try_start;
@@ -47,7 +47,7 @@ impl Spool {
         let mut disk = Disk { file, written: 0 };
         try_start("store-write", move || {
             buffers.into_iter().try_for_each(|buffer: Buffer| {
-                let outcome = disk.write(&buffer).map(|()| buffer);
+                let outcome = at_disk(|| disk.write(&buffer)).map(|()| buffer);
                 let goes_on = outcome.is_ok();
                 give_back.send(outcome).ok().filter(|()| goes_on)
             })
@@ -91,15 +91,7 @@ impl Spool {
 
     /// A disk that stands still has as long as one that is written over the network.
     fn await_write(&self) -> Result<Buffer, Cause> {
-        let mut vigil = Vigil::default();
-        loop {
-            match self.written.recv_timeout(TRANSFER_PATIENCE / LOOKS) {
-                Ok(written) => return Ok(written?),
-                Err(RecvTimeoutError::Timeout) if vigil.look() => vigil.hear(0, self.meter.read()),
-                Err(RecvTimeoutError::Timeout) => return Err(Cause::Silent),
-                Err(RecvTimeoutError::Disconnected) => panic!("the thread answers until it fails"),
-            }
-        }
+        Ok(self.meter.await_answer(&self.written, TRANSFER_PATIENCE).ok_or(Cause::Silent)??)
     }
 
     fn hand_over(&mut self) -> Result<(), Cause> {
