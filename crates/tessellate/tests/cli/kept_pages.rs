@@ -125,12 +125,11 @@ fn standing_nodes_free_a_finished_jobs_memory_by_themselves() {
 }
 
 #[test]
-fn nodes_that_are_nearly_full_use_no_kept_page() {
-    // The first cannot keep them. The second can, but has no room to load its shares beside them.
+fn nodes_that_are_nearly_full_of_copies_keep_their_pages() {
     for memory in ["96M", "116M"] {
         let mut table = Table::start(&["--memory-per-node", memory]);
         let [read, kept, copies] = table.lose_node_after_a_change();
-        assert!(read > TABLE_BYTES / 2 && kept + copies == 0, "{memory}: {read} {kept} {copies}");
+        assert!(kept + copies > TABLE_BYTES / 2, "{memory}: {read} {kept} {copies}");
         table.finish();
     }
 }

@@ -5,6 +5,7 @@
 
 use std::thread;
 
+use rustc_hash::FxHashMap;
 use tessellate_checkpoint::{Base, Chunk, Loader};
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
 use tessellate_protocol::mapping::Regions;
@@ -13,6 +14,7 @@ use tessellate_types::{Extent, NodeId, PageSet, Sharing};
 use tessellate_wire::{Load, Loaded, Share};
 
 use super::Parts;
+use super::holding::Holding;
 use super::remains::Remains;
 use crate::mailbox::{Mail, Mailbox};
 use crate::memory::{MOST_NEEDED_PAGES, Memory, ROOM_RETRY};
@@ -34,11 +36,11 @@ pub fn load(
         // Every node is about to touch pages.
         parts.directory.keep_here(false);
     }
-    *kept = Remains::take(load.indexes.is_some());
+    *kept = Remains::take(parts, load.indexes.is_some());
     let reader = store.reader(load.catalog);
     let mut regions = Regions::default();
     load.regions.iter().for_each(|&region| regions.insert(region));
-    let node = Filling { parts, regions, kept: kept.as_ref() };
+    let node = Filling { parts, regions, kept: kept.as_ref().map(|it| &*it.holding) };
     let (base, loaded) =
         tessellate_checkpoint::load(&reader, shares, link.cores.allowed().len(), &node)?;
     kept.iter_mut()
@@ -49,11 +51,16 @@ pub fn load(
 struct Filling<'a> {
     parts: &'a Parts,
     regions: Regions,
-    kept: Option<&'a Remains>,
+    kept: Option<&'a Holding>,
 }
 
 impl Loader for Filling<'_> {
-    fn expect(&self, _: &mut dyn Iterator<Item = Chunk>) {}
+    fn expect(&self, chunks: &mut dyn Iterator<Item = Chunk>) {
+        let Some(kept) = self.kept else { return };
+        let mut wanted = FxHashMap::<Extent, PageSet>::default();
+        chunks.for_each(|it| *wanted.entry(it.extent).or_default() |= it.stored);
+        kept.prefer(&wanted);
+    }
 
     /// The homes answer while the block is being read.
     fn foresee(&self, chunks: &[Chunk]) {
@@ -67,12 +74,13 @@ impl Loader for Filling<'_> {
     }
 
     fn recall(&self, chunk: &Chunk) -> Option<Vec<u8>> {
-        self.kept?.take_pages(chunk)
+        self.kept?.give(chunk.extent, chunk.stored, chunk.pages)
     }
 
     fn install(&self, &chunk: &Chunk, bytes: Vec<u8>) {
         let Parts { memory, mailboxes, .. } = *self.parts;
         let content = Content::from_parts(chunk.stored, bytes);
+        self.kept.inspect(|it| it.give_way(memory));
         install(memory, mailboxes.open(), chunk.extent, to_install(chunk, &self.regions), &content);
     }
 }

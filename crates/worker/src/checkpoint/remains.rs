@@ -5,18 +5,20 @@
 //! the sum that the checkpoint gives them. That is why memory from before and after cannot mix.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tessellate_checkpoint::{Chunk, in_parallel, read_index, try_in_parallel};
 use tessellate_store::Reader;
 use tessellate_sys::HUGE_PAGE_SIZE;
-use tessellate_sys::process::trustee::{self, Trustee};
-use tessellate_types::{Addr, Block, Extent, NodeId, PAGE_SIZE, PageSet, WINDOW};
+use tessellate_sys::process::trustee;
+use tessellate_types::{Addr, Block, Extent, NodeId, PAGE_SIZE, PageSet};
 
 use super::Parts;
+use super::holding::Holding;
 use crate::huge::collapse_copy;
 use crate::mailbox::Mailbox;
 use crate::memory::Memory;
@@ -30,13 +32,14 @@ const INDEX_READERS: usize = 4;
 /// Each thread that restores copies takes so many neighbours at a time.
 const CHUNKS_AT_ONCE: usize = 32;
 const EXTENTS_PER_MESSAGE: usize = 2048;
+/// A link brings little in so long.
+const LOOK: Duration = Duration::from_millis(5);
 
 type Copies = Vec<(Extent, PageSet)>;
 
-/// For a worker that is about to be killed. A node that is nearly full would have no room for its successor.
+/// For a worker that is about to be killed.
 pub fn leave(memory: &Memory, least_bytes: u64) {
-    let frames = &memory.frames;
-    if frames.reserved() * PAGE_SIZE >= least_bytes && frames.reserved() <= frames.marks.tight() {
+    if memory.frames.reserved() * PAGE_SIZE >= least_bytes {
         // Without a trustee, the next worker only has more to read.
         let _ = trustee::leave(&memory.survey(|extent, has, _| Some((extent, has.framed()))));
     }
@@ -50,58 +53,42 @@ pub fn abandon(memory: &Memory, least_bytes: u64) {
 }
 
 pub struct Remains {
-    trustee: Trustee,
-    pages: FxHashMap<Extent, PageSet>,
-    used_bytes: AtomicU64,
+    pub holding: Arc<Holding>,
     /// Other nodes' chunks, of which we may have copies.
     copies: Vec<Chunk>,
 }
 
 impl Remains {
     /// If they may not be used, their memory is free when this returns.
-    pub fn take(may_be_used: bool) -> Option<Remains> {
-        let trustee = Trustee::take()?;
-        let pages =
-            FxHashMap::from_iter(may_be_used.then(|| trustee.pages()).into_iter().flatten());
-        if pages.is_empty() {
-            trustee.end(WINDOW);
-            return None;
-        }
-        Some(Remains { trustee, pages, used_bytes: 0.into(), copies: Vec::new() })
-    }
-
-    /// The chunk's stored pages, if we have just those bytes.
-    fn take_chunk(&self, chunk: &Chunk) -> Option<Content> {
-        let bytes = self.take_pages(chunk).filter(|it| chunk.has_bytes(it))?;
-        Some(Content::from_parts(chunk.stored, bytes))
-    }
-
-    /// What we have in their place. It can be had only once.
-    pub fn take_pages(&self, chunk: &Chunk) -> Option<Vec<u8>> {
-        self.may_have(chunk).then_some(())?;
-        let mut bytes = vec![0; (u64::from(chunk.stored.count()) * PAGE_SIZE) as usize];
-        let mut rest = &mut bytes[..];
-        let is_read = chunk.extent.guest_spans(chunk.stored).all(|span| {
-            let into = rest.split_off_mut(..span.len() as usize).expect("there is room for all");
-            self.trustee.read(span.start, into)
+    pub fn take(&Parts { link, memory, .. }: &Parts, may_be_used: bool) -> Option<Remains> {
+        let holding = Arc::new(Holding::take(may_be_used)?);
+        let weak = Arc::downgrade(&holding);
+        // Nodes that have too much to load pass pages on to this one, until all have loaded.
+        link.spawn("kept-pages", move || {
+            while weak.upgrade().map(|it| it.give_way(memory)).is_some() {
+                thread::sleep(LOOK);
+            }
         });
-        chunk.extent.guest_spans(chunk.pages).for_each(|span| self.trustee.free(span));
-        self.used_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        is_read.then_some(bytes)
+        Some(Remains { holding, copies: Vec::new() })
+    }
+
+    /// The chunk's stored pages, if we have just those bytes. They can be had only once.
+    fn take_chunk(&self, chunk: &Chunk) -> Option<Content> {
+        let bytes = self.holding.give(chunk.extent, chunk.stored, chunk.pages)?;
+        chunk.has_bytes(&bytes).then(|| Content::from_parts(chunk.stored, bytes))
     }
 
     fn may_have(&self, chunk: &Chunk) -> bool {
         chunk.sum.is_some()
-            && !chunk.pages.is_empty()
             && !chunk.stored.is_empty()
-            && self.pages.get(&chunk.extent).is_some_and(|it| it.covers(chunk.stored))
+            && self.holding.has(chunk.extent, chunk.stored)
     }
 
     /// For when this node's own shares are loaded. An index that cannot be read only costs those copies.
     pub fn find_copies(&mut self, parts: &Parts, reader: &Reader, indexes: &[Block]) {
         let (memory, me) = (parts.memory, parts.link.id);
-        let left = self.trustee.bytes().saturating_sub(self.used_bytes.load(Relaxed));
-        if left < WORTH * indexes.iter().map(|it| it.len + CALL_BYTES).sum::<u64>() {
+        if self.holding.bytes() < WORTH * indexes.iter().map(|it| it.len + CALL_BYTES).sum::<u64>()
+        {
             return;
         }
         let found = Mutex::new(Vec::new());
@@ -137,7 +124,7 @@ impl Remains {
                 }
             }
         });
-        self.trustee.free(WINDOW);
+        self.holding.end();
         let (installed, mailbox) = (installed.into_inner(), mailboxes.open());
         let at_homes =
             installed.iter().map(|&(extent, pages)| (extent.home(link.plan.nodes), extent, pages));
@@ -196,7 +183,7 @@ fn ask_each(
 fn give_huge_frames(memory: &'static Memory, blocks: BTreeSet<Addr>) {
     tessellate_sys::thread::mark_batch();
     while memory.is_refusing_offers() {
-        std::thread::sleep(std::time::Duration::from_secs(1));
+        thread::sleep(Duration::from_secs(1));
     }
     blocks.into_iter().for_each(|block| collapse_copy(memory, block));
 }

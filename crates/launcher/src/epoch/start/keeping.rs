@@ -1,10 +1,8 @@
 //! When the nodes keep their pages from one epoch to the next.
 
-use tessellate_policy::Watermarks;
-use tessellate_types::{Capacity, NodeId};
+use tessellate_types::NodeId;
 use tessellate_wire::{Down, Order, ToWorker};
 
-use super::deal::Hand;
 use crate::Nodes;
 use crate::live::LiveEpoch;
 
@@ -31,14 +29,4 @@ pub fn order_abandoning(job: &LiveEpoch, nodes: &Nodes) {
 /// Tests may give another.
 fn least_bytes() -> u64 {
     std::env::var("TESSELLATE_KEEP_FROM").ok().and_then(|it| it.parse().ok()).unwrap_or(LEAST_BYTES)
-}
-
-/// Kept pages are outside the budget, where no evictor sees them. So they are used only if every node has
-/// room for them beside all that it is to load. Then none evicts, and none is offered another's pages.
-pub fn are_usable(kept_bytes: &[u64], hands: &[Hand], capacities: &[Capacity]) -> bool {
-    let has_room = |((kept, hand), capacity): ((&u64, &Hand), &Capacity)| {
-        kept + hand.bytes <= Watermarks { budget: capacity.memory_bytes }.low()
-    };
-    kept_bytes.iter().any(|&it| it > 0)
-        && kept_bytes.iter().zip(hands).zip(capacities).all(has_room)
 }

@@ -224,7 +224,7 @@ fn begin_loading(
         saved.iter().map(|node| node.image.earlier_peak_bytes).fold(peak_bytes, u64::max);
     let indexes = saved.iter().map(|node| node.part.index).collect();
     let hands = deal(saved, members, &plan.capacities, catalog);
-    let uses_kept = keeping::are_usable(kept_bytes, &hands, &plan.capacities);
+    let uses_kept = kept_bytes.iter().any(|&it| it > 0);
     let indexes = uses_kept.then_some(indexes);
     job.tell_each(hands.iter().map(|hand| Step::Shares(hand.shares.clone())));
     let load =
