@@ -8,6 +8,8 @@
 
 **Fix.** Whether to hold the threads is decided at each cut, from its size and the last round's pace (`crates/launcher/src/epoch/rounds/chase.rs`). They run on while each round is a quarter smaller than the last, and are held for about half a second's worth. If the rest does not shrink they are held for it. But a returning node then waits until its absence has cost that much, if that is over 5 s.
 
+**What failed.** At first the rounds did not shrink: each left the last half dead, and so saved the other half too. Later rounds now leave that to the next ordinary checkpoint.
+
 **Not chosen.** Going on from a checkpoint that was saved while threads ran loses just as much time, and undoes work, which a job with sockets or children may not survive.
 
 **Cost.** The change comes later: by up to four saves if the rounds shrink slowly, and by one if they do not shrink. A warned node that goes meanwhile costs the work since the last round.

@@ -16,7 +16,8 @@ pub struct Weight {
 }
 
 /// Says of each whether it is to go. Those that are half dead do, so a part takes at most twice its size.
-pub fn choose(weights: &[Weight], Cleaning { most_dead_bytes, room_bytes }: Cleaning) -> Vec<bool> {
+pub fn choose(weights: &[Weight], cleaning: Cleaning) -> Vec<bool> {
+    let Cleaning { most_dead_bytes, room_bytes, is_in_haste } = cleaning;
     let (mut goes, mut room) = (vec![false; weights.len()], room_bytes);
     let mut take = |goes: &mut bool, weight: Weight| {
         *goes = room_bytes > 0 && weight.live_bytes <= room;
@@ -30,14 +31,15 @@ pub fn choose(weights: &[Weight], Cleaning { most_dead_bytes, room_bytes }: Clea
     let mut dead: u64 = weights.iter().map(|it| it.dead_bytes).sum();
     for &place in &order {
         let weight @ Weight { live_bytes, dead_bytes } = weights[place];
-        let is_worth_it = dead_bytes >= live_bytes || dead > most_dead_bytes && dead_bytes > 0;
-        if is_worth_it && take(&mut goes[place], weight) {
+        let is_needed = dead > most_dead_bytes && dead_bytes > 0;
+        if (is_needed || dead_bytes >= live_bytes && !is_in_haste) && take(&mut goes[place], weight)
+        {
             dead -= dead_bytes;
         }
     }
 
     order.retain(|&place| !goes[place]);
-    if order.len() >= MOST_GENERATIONS {
+    if order.len() >= MOST_GENERATIONS && !is_in_haste {
         order.sort_by_key(|&place| weights[place].live_bytes);
         for &place in &order[..order.len() - MOST_GENERATIONS + MERGED_AT_ONCE] {
             take(&mut goes[place], weights[place]);
@@ -53,7 +55,10 @@ mod tests {
     /// Each is given by its live and its dead bytes.
     fn chosen(all: &[(u64, u64)], most_dead_bytes: u64, room_bytes: u64) -> Vec<usize> {
         let weights = all.iter().map(|&(live_bytes, dead_bytes)| Weight { live_bytes, dead_bytes });
-        let goes = choose(&Vec::from_iter(weights), Cleaning { most_dead_bytes, room_bytes });
+        let goes = choose(
+            &Vec::from_iter(weights),
+            Cleaning { most_dead_bytes, room_bytes, is_in_haste: false },
+        );
         (0..all.len()).filter(|&it| goes[it]).collect()
     }
 

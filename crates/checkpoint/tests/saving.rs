@@ -23,7 +23,8 @@ use tessellate_wire::{Cleaning, SavedPages, Share};
 /// Each extent's pages, and for each of those the checkpoint before which it last changed.
 type Heap = BTreeMap<Extent, (PageSet, [u64; 64])>;
 
-const AMPLE: Cleaning = Cleaning { most_dead_bytes: u64::MAX, room_bytes: u64::MAX };
+const AMPLE: Cleaning =
+    Cleaning { most_dead_bytes: u64::MAX, room_bytes: u64::MAX, is_in_haste: false };
 
 /// Whole extents and single pages. Some are all zeroes.
 fn heap(extents: u64) -> Heap {

@@ -90,6 +90,8 @@ pub struct Cleaning {
     pub most_dead_bytes: u64,
     /// What it may write for that.
     pub room_bytes: u64,
+    /// Threads may be held for this checkpoint, so whatever can wait for the next is left.
+    pub is_in_haste: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

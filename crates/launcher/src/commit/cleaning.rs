@@ -29,7 +29,11 @@ impl Disks {
         // The figures are a second old, so half is shared equally.
         let of_node = |&own: &u64| {
             let share = (own as f64 / heap.max(1) as f64 + 1.0 / nodes as f64) / 2.0;
-            Cleaning { most_dead_bytes: (dead as f64 * share) as u64, room_bytes: u64::MAX }
+            Cleaning {
+                most_dead_bytes: (dead as f64 * share) as u64,
+                room_bytes: u64::MAX,
+                is_in_haste: false,
+            }
         };
         let mut all = Vec::from_iter(bytes.iter().map(of_node));
         if !self.have_room_for(heap) {

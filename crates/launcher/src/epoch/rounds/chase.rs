@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tessellate_wire::CutSize;
+use tessellate_wire::{Cleaning, CutSize};
 
 /// So little is saved in a moment, though nothing has been timed yet.
 const LITTLE_BYTES: u64 = 16 << 20;
@@ -32,6 +32,14 @@ pub struct Chase {
 }
 
 impl Chase {
+    /// For a node that owns so many bytes. Saving unchanged pages afresh would keep later rounds from shrinking.
+    pub fn hasten(&self, cleaning: &mut Cleaning, owned_bytes: u64) {
+        if self.last.is_some() {
+            cleaning.is_in_haste = true;
+            cleaning.most_dead_bytes = cleaning.most_dead_bytes.min(2 * owned_bytes + LITTLE_BYTES);
+        }
+    }
+
     pub fn judge(&mut self, sizes: &[CutSize]) -> Rest {
         let work = |it: &CutSize| it.likely_bytes.max(it.most_bytes / COMPARED_PER_SAVED);
         self.bytes = sizes.iter().map(work).max().unwrap_or(0);

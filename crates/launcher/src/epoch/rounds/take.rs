@@ -97,7 +97,7 @@ impl Rounds {
         self.gather(|progress| matches!(progress, Progress::Begun).then_some(()))?;
         self.drain(began);
         let started = Instant::now();
-        let snapshot = self.stop(operation).and_then(|it| self.cut(it));
+        let snapshot = self.stop(operation).and_then(|it| self.cut(it, chase));
         let is_put_off = snapshot.as_ref().is_err_and(Error::is::<Delayed>);
         order.inspect(|it| it.was_put_off.store(is_put_off, Relaxed));
         let room = snapshot.is_ok().then(|| self.job.origin().borrow_room());
@@ -230,13 +230,11 @@ impl Rounds {
         Ok(origin)
     }
 
-    fn cut(&mut self, origin: Cut) -> Result<Snapshot> {
-        let (checkpoint, base) = (self.attempt, self.base);
-        let cleaning = self.coordinator.cleaning(
-            &self.owned_bytes(),
-            self.written_bytes,
-            checkpoint.0 as usize,
-        );
+    fn cut(&mut self, origin: Cut, chase: &Chase) -> Result<Snapshot> {
+        let (checkpoint, base, owned) = (self.attempt, self.base, self.owned_bytes());
+        let mut cleaning =
+            self.coordinator.cleaning(&owned, self.written_bytes, checkpoint.0 as usize);
+        cleaning.iter_mut().zip(owned).for_each(|(it, bytes)| chase.hasten(it, bytes));
         self.has_risked_room =
             base.is_some() && cleaning.iter().any(|it| (1..u64::MAX).contains(&it.room_bytes));
         self.job.tell_each(cleaning.into_iter().map(|cleaning| Step::Cut {
