@@ -124,6 +124,10 @@ pub trait Machine {
     /// It discards the originals as it goes, so that there need not be room for both.
     /// `from` must be readable and `to` writable.
     fn move_touched(&mut self, from: Span, to: Addr) -> Result<(), Errno>;
+    /// The same, but it may end early if the thread is wanted. Returns how much of `from` has moved, which is never nothing.
+    fn move_until_wanted(&mut self, from: Span, to: Addr) -> Result<u64, Errno> {
+        self.move_touched(from, to).map(|()| from.len())
+    }
     /// Small pieces of `span`, which leave out only pages that nobody has touched.
     fn maybe_touched(&mut self, span: Span) -> Vec<Span> {
         Extent::covering(span).map(|extent| extent.span().intersect(span)).collect()

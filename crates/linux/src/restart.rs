@@ -40,6 +40,8 @@ pub(crate) struct Progress {
     /// When the time-out of the socket that it waits for ends.
     pub socket_deadline: Option<JobTime>,
     pub time_left_at: Option<(Addr, TimeFormat)>,
+    /// Where a mapping is moving to, and how many of its bytes are there.
+    pub moving: Option<(Addr, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use super::Step;
 pub const STEPS: &[Step] = &[
     // The record.
     // The stores, and a checkpoint's pages.
+    Step::Zeroes("Progress", &["moving"]),
     // Members and their places.
     Step::Zeroes("Nodes::Hosts", &["listed"]),
     Step::Zeroes("Venue", &["listed"]),

@@ -10,7 +10,8 @@ use super::{
     Contents, alone_if, children, commit, heaps, limits, map, note_unmapped, pages, shared_files,
 };
 use crate::calls::NewMapping;
-use crate::context::{Context, SysResult};
+use crate::context::{Context, Stop, SysResult};
+use crate::restart::Restart;
 use crate::{Errno, Place, files};
 
 pub fn mremap(
@@ -43,6 +44,8 @@ pub fn mremap(
     heaps::note_change(cx.machine, old);
     let moved = if is_shrinking_in_place {
         start
+    } else if let Some((to, done)) = cx.progress.moving {
+        go_on_moving(cx, source, to, done)?
     } else {
         // Even if it is private: a sweep could miss a file whose mapping is on the move.
         let has_file = source.mapping.backing != Backing::Zeroes;
@@ -142,6 +145,17 @@ fn relocate(
         None => cx.machine.map(Place::Anywhere, new_len, Mapping { prot, ..mapping })?,
     };
 
+    // A limit would count a paused move twice, and no other thread may see a forced one half made.
+    let may_pause = !keep_old_mapped
+        && target.is_none()
+        && mapping.backing == Backing::Zeroes
+        && mapping.sharing == Sharing::Private
+        && prot == mapping.prot
+        && !cx.thread.is_in_child()
+        && !cx.machine.may_have_terms();
+    if may_pause {
+        return go_on_moving(cx, source, start, 0);
+    }
     if is_copied {
         // A page that was copied would no longer follow its file.
         if mapping.is_private_file() {
@@ -162,4 +176,19 @@ fn relocate(
     }
     replaced.inspect(|old| note_unmapped(cx, &old.regions));
     Ok(start)
+}
+
+/// A large mapping takes minutes to move, so the call is interrupted whenever its thread is wanted, and goes
+/// on where it was. No handler may run in between.
+fn go_on_moving(cx: &mut Context, source: Region, to: Addr, done: u64) -> SysResult<Addr> {
+    let old = source.span;
+    let rest = Span { start: old.start + done, end: old.end };
+    let done = done + cx.machine.move_until_wanted(rest, to + done)?;
+    if done < old.len() {
+        cx.hold_signals();
+        cx.progress.moving = Some((to, done));
+        return Err(Stop::Interrupted(Restart::Always));
+    }
+    map::unmap(cx, &Contents { span: old, regions: vec![source], holds_child: false });
+    Ok(to)
 }

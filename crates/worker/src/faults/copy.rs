@@ -3,6 +3,7 @@
 //! They go through the same page tables as the guest's, so they are coherent for the same reason.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use tessellate_linux::Errno;
 use tessellate_linux::calls::DirectAccess;
@@ -20,6 +21,8 @@ use crate::memory::{MOST_NEEDED_PAGES, Memory};
 const MOST_EXTENTS_AT_ONCE: u64 = 32;
 /// But only one for so many of the node's frames, since a batch is there twice for a while.
 const BUDGET_PER_EXTENT: u64 = 4096;
+/// Each time that a move goes on, it asks all nodes what is left.
+const LEAST_MOVING: Duration = Duration::from_millis(100);
 
 pub fn copy_in(faults: &mut Faults, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
     let (span, mut done) = (Span::at(from, into.len() as u64), 0);
@@ -102,9 +105,28 @@ pub fn copy_touched_pages(
     to: Addr,
     originals: Originals,
 ) -> Result<(), Errno> {
+    copy_until(faults, from, to, originals, |_| false).map(drop)
+}
+
+/// Returns how much of `from` has moved.
+pub fn move_until_wanted(faults: &mut Faults, from: Span, to: Addr) -> Result<u64, Errno> {
+    let began = Instant::now();
+    let ends = |it: &Faults| it.mailbox.status.is_wanted() && began.elapsed() > LEAST_MOVING;
+    copy_until(faults, from, to, Originals::Discarded, ends)
+}
+
+fn copy_until(
+    faults: &mut Faults,
+    from: Span,
+    to: Addr,
+    originals: Originals,
+    ends: impl Fn(&Faults) -> bool,
+) -> Result<u64, Errno> {
     let discarder = faults.parts.discarder;
     let memory = faults.parts.memory;
-    let extents = discarder.maybe_touched(&faults.mailbox, &[from]);
+    let mut extents = discarder.maybe_touched(&faults.mailbox, &[from]);
+    // All before the place where it ends must have been done.
+    extents.sort_unstable();
     let batch_size =
         (memory.frames.marks.budget / BUDGET_PER_EXTENT).clamp(1, MOST_EXTENTS_AT_ONCE);
     for batch in extents.chunks(batch_size as usize) {
@@ -127,8 +149,11 @@ pub fn copy_touched_pages(
         if originals == Originals::Discarded {
             discarder.discard(&faults.mailbox, &pieces);
         }
+        if let Some(last) = pieces.last().filter(|_| ends(faults)) {
+            return Ok(last.end - from.start);
+        }
     }
-    Ok(())
+    Ok(from.len())
 }
 
 fn ask_ahead(memory: &'static Memory, span: Span, goal: Goal) {

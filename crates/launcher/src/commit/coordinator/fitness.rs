@@ -175,6 +175,9 @@ impl Coordinator {
             store::Error::NoCopy { .. } => None,
         };
         let can_spare = self.sparing();
+        if !self.holders().any(|it| can_spare(&[it.name.clone()].into())) {
+            return;
+        }
         let watch = move || {
             let mut pause = FIRST_TRIAL;
             while over.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
