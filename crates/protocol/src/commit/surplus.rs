@@ -25,7 +25,12 @@ pub(super) fn surplus<Store: Ord + Clone>(
         let apart = pairs.filter(|[a, b]| shelves[*a].machine != shelves[*b].machine);
         let merit = |&[a, b]: &[&Store; 2]| {
             let is_far = !shelves[a].is_near(&shelves[b], members.len());
-            (shelves[a].domain != shelves[b].domain, is_far, rooms[a].min(rooms[b]))
+            (
+                shelves[a].domain != shelves[b].domain,
+                is_far,
+                rooms[a].min(rooms[b]),
+                rooms[a].max(rooms[b]),
+            )
         };
         let Some(pair) = apart.max_by_key(merit) else { continue };
         for store in holders.iter().filter(|it| !pair.contains(it)) {
