@@ -55,6 +55,8 @@ pub struct Beat {
     pub usage: Usage,
     /// On that node's own clock.
     pub at: Duration,
+    /// It is too busy to read its messages, which may be its children's heartbeats.
+    pub is_behind: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

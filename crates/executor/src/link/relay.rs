@@ -95,7 +95,7 @@ impl Relay {
     }
 
     fn beat(&self, usage: Usage) -> Beat {
-        Beat { node: self.mesh.id(), usage, at: uptime() }
+        Beat { node: self.mesh.id(), usage, at: uptime(), is_behind: self.mesh.is_behind() }
     }
 
     fn send_up(&self, news: Up) {

@@ -38,6 +38,8 @@ pub enum Event {
     Hello(NodeId, NodeReport),
     Ready(NodeId),
     Heartbeats(Vec<NodeId>),
+    /// See [`Beat::is_behind`].
+    Behind(NodeId),
     Loaded(NodeId, Result<tessellate_wire::Loaded, String>),
     Committed,
     /// It is the [steward](crate::steward)'s turn.
@@ -239,13 +241,14 @@ impl LiveEpoch {
 
     fn on_heartbeats(&self, beats: &[Beat]) {
         let own_left = self.keeper.lease_left().unwrap_or_default();
-        let grant = |&Beat { node, usage, at }| {
+        let grant = |&Beat { node, usage, at, .. }| {
             self.usage.lock()[node.index()] = usage;
             let term = self.leases.lock().grant(node, own_left)?;
             Some((node, tree::Order::Lease { asked_at: at, term }))
         };
         self.send_down(Down::Each(beats.iter().filter_map(grant).collect()));
         self.report(Event::Heartbeats(beats.iter().map(|beat| beat.node).collect()));
+        beats.iter().filter(|it| it.is_behind).for_each(|it| self.report(Event::Behind(it.node)));
     }
 
     fn on_progress(&self, from: NodeId, progress: Progress) {

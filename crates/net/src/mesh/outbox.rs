@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use antidote::{Mutex, MutexGuard};
-use rustix::io::{Errno, retry_on_intr};
+use rustix::io::{Errno, ioctl_fionread, retry_on_intr};
 use rustix::net::{SendFlags, send};
 use serde::Serialize;
 use tessellate_types::JobTime;
@@ -105,6 +105,12 @@ impl Outbox {
     pub fn is_shut_out(&self) -> bool {
         let connection = self.connection.as_ref().filter(|_| self.charged > 0);
         connection.is_some_and(|it| tessellate_sys::socket::is_shut_out(it.socket.as_fd()))
+    }
+
+    /// Whether the kernel has bytes from the peer that nobody has read.
+    pub fn has_unread(&self) -> bool {
+        let count = self.connection.as_ref().map(|it| ioctl_fionread(&it.socket));
+        matches!(count, Some(Ok(1..)))
     }
 
     pub fn is_waiting(&self, tally: &Tally) -> bool {

@@ -57,6 +57,7 @@ impl Shared {
             pollers: Mutex::default(),
             closed: AtomicBool::new(false),
             is_held_up: AtomicBool::new(false),
+            is_behind: AtomicBool::new(false),
             hatch,
             to_dial,
             dial_queue: Mutex::new(Some(dial_queue)),

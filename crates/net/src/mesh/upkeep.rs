@@ -9,6 +9,9 @@
 //! that hears nothing is the one to report it. A worker has nobody to report the launcher to, so there
 //! the launcher counts the silence for it.
 //!
+//! A process that is *behind*, with bytes that it has yet to read, is busy and not lost. On such a route
+//! it counts no silence, and gives a sign in each tick. That has a limit, since it may be stuck for good.
+//!
 //! To close a connection is to break it and not dial again until there is something to send. So it
 //! needs no agreement: whatever was on its way is sent again, as after any break.
 
@@ -38,6 +41,9 @@ const REPORT_TICKS: u32 = 32;
 /// connection is the very one that it needs next.
 const CONNECTIONS_PER_QUIET_TICK: u32 = 8;
 
+/// Two minutes.
+const MOST_TICKS_BEHIND: u32 = 480;
+
 /// An acknowledgement may take a tick or two.
 const DEAF_TICKS: u32 = 3;
 /// A frame is in doubt if, at the pace of one period, it would need more than so many further ones.
@@ -51,12 +57,19 @@ struct Liveness {
     quiet: u32,
     /// Ticks spent waiting, with no sign that the route works.
     silent: u32,
+    /// Ticks in a row in which nothing was read, though there was something.
+    unread: u32,
     unfinished: Unfinished,
     /// The end of the frame that was with its handler at the last tick.
     in_hand: Option<u64>,
 }
 
 impl Liveness {
+    /// What is unread at one tick may only just have come.
+    fn is_behind(&self) -> bool {
+        (2..MOST_TICKS_BEHIND).contains(&self.unread)
+    }
+
     /// Call it once in each tick.
     fn is_handler_stuck(&mut self, tally: &Tally) -> bool {
         let received = tally.received.load(Relaxed);
@@ -117,6 +130,7 @@ pub fn start(shared: &Arc<Shared>, on_lost: &OnLost) -> io::Result<()> {
                 }
                 channel.outbox.lock().stays_in_use(&channel.tally)
             });
+            shared.is_behind.store(watched.values().any(Liveness::is_behind), Relaxed);
             shared.close_the_idlest(&watched);
         }
     };
@@ -145,6 +159,12 @@ impl Shared {
             outbox.hang_up();
         }
         liveness.quiet = if has_heard { 0 } else { liveness.quiet.saturating_add(1) };
+        let is_unread = !has_heard && outbox.has_unread();
+        liveness.unread = if is_unread { liveness.unread.saturating_add(1) } else { 0 };
+        if liveness.is_behind() {
+            outbox.signal(tally, Kind::Ack);
+            return None;
+        }
         if has_heard && !is_unheard {
             (liveness.silent, outbox.dial.is_suspect) = (0, false);
             return None;

@@ -68,6 +68,7 @@ impl<'a> Supervisor<'a> {
             match self.event_before(self.next_tick) {
                 None => {}
                 Some(Event::Heartbeats(nodes)) => self.hear(&nodes),
+                Some(Event::Behind(node)) => self.silences.excuse_branch(node),
                 Some(Event::Trouble(_, trouble)) if self.is_worth_waiting(&trouble) => {}
                 Some(Event::Trouble(node, trouble)) => return Err(self.inquest(node, trouble)),
                 Some(Event::Halt(error)) => return Err(error),

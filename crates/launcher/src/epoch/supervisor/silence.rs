@@ -29,6 +29,11 @@ impl Silences {
         nodes.iter().for_each(|node| self.nodes[node.index()] = (Duration::ZERO, self.allowed));
     }
 
+    /// For a node that is too busy to pass heartbeats on.
+    pub fn excuse_branch(&mut self, head: NodeId) {
+        self.tree.branch(head).iter().for_each(|it| self.nodes[it.index()].0 = Duration::ZERO);
+    }
+
     /// Returns a node that is overdue, and what it was allowed.
     pub fn tick(&mut self) -> Option<(NodeId, Duration)> {
         // Children first, so that each goes by how its parent stood before this tick.
