@@ -6,6 +6,8 @@
 
 **Cause.** A store's file `identity` is copied with the image. crates/launcher/src/commit/roll_call.rs:66 takes equal identities for one store. crates/doctor/src/disk.rs does not report the identity, so `doctor` never compares them. Read, and confirmed by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** `doctor` compares the stores' identities, and two machines with the same one are a fault. That and the job's warning name the nodes, and the file to delete.
+
+A copy is not given a new identity by itself, since a store that comes back from a backup must keep its own, and the two look alike from inside.
 
 **Test.** `tests/bugs/cases/doctor-passes-cloned-nodes-that-take-no-checkpoints`.

@@ -14,6 +14,7 @@ const SAMPLE_BYTES: usize = 16 << 20;
 pub struct Disk {
     /// What it counts as, for the two copies.
     pub machine: String,
+    pub identity: String,
     pub free_bytes: u64,
     pub is_memory: bool,
     pub bytes_per_second: u64,
@@ -33,6 +34,7 @@ fn try_out(store: &Store) -> io::Result<Disk> {
     file.sync_all()?;
     Ok(Disk {
         machine: store.machine().to_string(),
+        identity: store.identity().into(),
         free_bytes: space.f_bavail * space.f_frsize,
         is_memory: tessellate_store::is_in_memory(store.path()),
         bytes_per_second: (SAMPLE_BYTES as f64 / began.elapsed().as_secs_f64()) as u64,

@@ -36,3 +36,7 @@ pub use server::{Machine, Store, is_in_memory};
 pub use tessellate_protocol::commit::{Ledger, Mark, Refusal};
 pub use tessellate_types::{Author, Block, Checkpoint, Segment};
 pub use trial::unless_stuck;
+
+/// The cure for two stores that have one identity.
+pub const IF_CLONED: &str = "if its --store was copied from that one's, as with a machine's image, \
+                             delete the file `identity` in it, and restart its daemon";

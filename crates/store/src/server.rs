@@ -126,6 +126,11 @@ impl Store {
         directory.job(job).forget(epoch)
     }
 
+    /// See [`Inventory::identity`].
+    pub fn identity(&self) -> &str {
+        &self.identity
+    }
+
     pub fn machine(&self) -> &Machine {
         &self.machine
     }

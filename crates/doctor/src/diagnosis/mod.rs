@@ -215,6 +215,12 @@ impl Diagnosis {
                     if disk.is_memory {
                         self.at(name, Warning, "its checkpoints would be in memory: choose a disk");
                     }
+                    let is_twin =
+                        |it: &&Disk| it.identity == disk.identity && it.machine != disk.machine;
+                    if disks.iter().any(is_twin) {
+                        let why = "it would share a store with another node";
+                        self.at(name, Fault, format!("{why}: {}", tessellate_store::IF_CLONED));
+                    }
                     disks.push(disk);
                 }
             }

@@ -10,7 +10,13 @@ const GIB: u64 = 1 << 30;
 fn healthy(number: usize) -> Row {
     let name = format!("n{number}");
     let (free_bytes, bytes_per_second) = (380 * GIB, GIB);
-    let disk = Disk { machine: name.clone(), free_bytes, is_memory: false, bytes_per_second };
+    let disk = Disk {
+        machine: name.clone(),
+        identity: name.clone(),
+        free_bytes,
+        is_memory: false,
+        bytes_per_second,
+    };
     let machine = Machine {
         release: "6.18".into(),
         build: String::new(),

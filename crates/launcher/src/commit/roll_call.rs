@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tessellate_net::Limits;
-use tessellate_store::{Cause, Client, Error, Inventory, Routine, at_each};
+use tessellate_store::{Cause, Client, Error, IF_CLONED, Inventory, Routine, at_each};
 use tessellate_types::{Epoch, JobId};
 
 use crate::job_dir::is_local;
@@ -63,10 +63,14 @@ pub fn identify(
         }
         machines = seen.len() + usize::from(pool.nodes().count() == 1 && pool.has_mirror());
     }
-    let stores: BTreeSet<_> = members.iter().map(|member| &member.store).collect();
-    Ok(match (machines < 2, stores.len() < members.len()) {
+    let mut firsts = BTreeMap::new();
+    let twins = members.iter().find_map(|it| Some((firsts.insert(&it.store, &it.name)?, &it.name)));
+    Ok(match (machines < 2, twins) {
         (true, _) => Some("they need nodes on two machines, or a --job-dir on another machine and a disk on this one".into()),
-        (_, true) => Some("two of its nodes share a store".into()),
+        (_, Some((first, second))) => {
+            let [first, second] = [first, second].map(|it| pool.label(it));
+            Some(format!("{second} would share a store with {first}: {IF_CLONED}"))
+        }
         _ => None,
     })
 }
