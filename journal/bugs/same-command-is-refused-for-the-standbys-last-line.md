@@ -6,6 +6,9 @@
 
 **Cause.** The shell empties the file, and the node's launcher writes one more piece at its old offset. crates/origin/src/files/abroad.rs:149 `Heads::around` lets a write beyond the head pass with no look. crates/rollback/src/restore/begun.rs:87 `refuse_other_fronts` takes the hole and that piece for a script's new front. Read, and confirmed by the file's bytes and by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** Zeroes from the end of the front to the checkpoint's length show that an earlier launcher wrote on in the emptied file. Only what stands before them is then compared (`restore/begun.rs`).
+A look before each write would have left a race.
+
+**Cost.** A script whose new front is the old one, followed by that many zeroes, passes for unchanged.
 
 **Test.** `tests/bugs/cases/same-command-is-refused-for-the-standbys-last-line`.
