@@ -6,6 +6,9 @@
 
 **Cause.** `end_job` (crates/hosts/src/slurm/mod.rs:138) asks `scontrol` once. It takes no answer for "Slurm is ending this job already", and returns in silence. Read, and borne out by the control.
 
-**Open.** No fix has been tried yet.
+**Fix.** One function puts these questions to Slurm (`slurm/controller.rs`), and tells "cannot contact the controller" from a refusal. What is asked only once is then asked again, for up to an hour:
+whether the job runs, may be requeued or is in its grace time, and the requeue itself. What is polled anyway is not.
+
+**Cost.** A script whose run has stopped or halted ends only when the controller is back, or after that hour.
 
 **Test.** `tests/bugs/cases/absent-controller-loses-the-requeue`.

@@ -6,6 +6,9 @@
 
 **Cause.** Under `--no-kill` Slurm only kills the steps on that node. The script's SIGKILL is reported as its end, so the job is COMPLETING at once. The daemons ask only after 4 s of silence (`ask_if_due`, crates/hosts/src/slurm/sentry.rs:61), and `ending_without_script` (crates/hosts/src/slurm/mod.rs:190) acts only on a RUNNING job. Read, and borne out by Slurm's log.
 
-**Open.** No fix has been tried yet.
+**Fix.** The other nodes' daemons outlive the script until Slurm's `KillWait` is over, and already ask about the job after 4 s of silence. They now also requeue one that is ending, whose script has had SIGKILL, and
+whose script's node is down. A cancelled job shows another signal, or none, so it stays cancelled. The sentries do the same.
+
+**Cost.** It needs a `KillWait` of over 6 s; the default is 30. Under `--no-requeue` such a job still fails, with its checkpoint kept.
 
 **Test.** `tests/bugs/cases/downed-script-node-fails-the-job`.

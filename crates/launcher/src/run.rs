@@ -10,7 +10,7 @@ use crate::earlier::{Way, make_way};
 use crate::job_dir::{JobDir, is_job};
 use crate::outlets::Outlets;
 use crate::pool::Pool;
-use crate::record::{JobRecord, Keeper, Standing};
+use crate::record::{self, JobRecord, Keeper, Standing};
 use crate::state_files::StateFiles;
 use crate::{Recipe, Site, commit, resume, tell_user};
 
@@ -21,7 +21,17 @@ pub fn run(recipe: Recipe, site: &Site) -> Result<u8> {
     {
         files.refuse_bare_mount_point(job_dir)?;
     }
-    run_with(Outlets::open(site, JobDir::claim)?, recipe, site)
+    let enter = if is_held_by_earlier_start(site) { JobDir::enter } else { JobDir::claim };
+    run_with(Outlets::open(site, enter)?, recipe, site)
+}
+
+/// Such a launcher may live on, cut off, with the directory's lock.
+fn is_held_by_earlier_start(site: &Site) -> bool {
+    let is_requeued = tessellate_hosts::slurm::own_start().is_some_and(|it| it.1 > 0);
+    let found = || record::read(&record::locate(site).ok()??).ok()?;
+    is_requeued
+        && site.job_dir.as_deref().is_some_and(is_job)
+        && found().is_some_and(|it| it.1.is_superseded())
 }
 
 fn run_with(outlets: Outlets, mut recipe: Recipe, site: &Site) -> Result<u8> {

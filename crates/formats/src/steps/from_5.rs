@@ -9,6 +9,7 @@ pub const STEPS: &[Step] = &[
     // Members and their places.
     Step::Zeroes("Nodes::Hosts", &["listed"]),
     Step::Zeroes("Venue", &["listed"]),
+    Step::Zeroes("Holder", &["slurm_start"]),
     // Limits and budgets.
     Step::Zeroes("JobRecord", &["allowance"]),
     Step::Zeroes("Cluster", &["limits"]),

@@ -58,7 +58,7 @@ pub fn send_janitors<'a>(
 /// Of those that are in service. A job for any other would stay in the queue, which scripts wait to see empty.
 fn partitions_of(hosts: &[&str]) -> BTreeMap<String, Vec<String>> {
     let mut sinfo = Command::new("sinfo");
-    sinfo.args(["--noheader", "--Node", "--format=%N %T %R", "--nodes", &hosts.join(",")]);
+    sinfo.args(["--all", "--noheader", "--Node", "--format=%N %T %R", "--nodes", &hosts.join(",")]);
     let listing = sinfo.stdin(Stdio::null()).output().map(|it| it.stdout).unwrap_or_default();
     let mut partitions = BTreeMap::<_, Vec<_>>::new();
     for line in String::from_utf8_lossy(&listing).lines() {

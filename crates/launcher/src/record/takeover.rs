@@ -9,7 +9,7 @@ use tessellate_types::Epoch;
 use tessellate_wire::LEASE;
 
 use super::keeper::{BEAT, TERM};
-use super::{JobRecord, Register, decode, holds_no_job};
+use super::{JobRecord, Register, decode, encode, holds_no_job};
 use crate::Nodes;
 
 /// A launcher whose record stays the same for this long is taken for dead.
@@ -67,6 +67,10 @@ impl Predecessor {
 }
 
 impl JobRecord {
+    pub fn is_superseded(&self) -> bool {
+        self.exit_status.is_none() && self.holder.as_ref().is_some_and(|it| it.is_superseded())
+    }
+
     pub fn is_abandoned(&self) -> bool {
         self.holder.as_ref().is_none_or(|holder| holder.is_known_dead())
     }
@@ -113,10 +117,29 @@ pub fn await_vacancy(
         was_slow = is_slow;
         match found {
             (now, _) if now == version => {}
+            (now, record) if record.is_superseded() => return depose(register, (now, record)),
             (now, record) => return Ok(record.is_abandoned().then_some((now, record))),
         }
     }
     Ok(Some((version, record)))
+}
+
+/// For a launcher that lives on, though its job has been requeued. It rewrites the record, so that is
+/// taken from it at once, and not only when we are ready to claim it.
+fn depose(
+    register: &Register,
+    (mut version, mut record): (Version, JobRecord),
+) -> Result<Option<(Version, JobRecord)>> {
+    while record.is_superseded() {
+        record.holder = record.holder.map(|it| it.shadow());
+        match register.swap(version, &encode(&record)) {
+            Err(Error::Conflict) => {
+                (version, record) = read(register)?.context("the job's record is gone")?;
+            }
+            swapped => return Ok(Some((swapped?, record))),
+        }
+    }
+    await_vacancy(register, (version, record))
 }
 
 #[cfg(test)]
