@@ -1,0 +1,11 @@
+# `dead-data-stops-checkpoints-after-a-loss`
+
+**Found by** a test of checkpoints that save only what has changed.
+
+**Showed.** A third of a checkpoint is dead when one of four nodes is lost. The other disks have 4.6 times the heap, where four are promised to do. The program then changes every page, and every checkpoint fails with "its disk is full".
+
+**Cause.** `Disks::cleaning` (crates/launcher/src/commit/cleaning.rs) leaves half of the disks free, but half of those that the job has at that cut. The dead data is copied to the three with the rest, and only a checkpoint that fits can clear it away. Read, and the stores' sizes fit.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tests/bugs/cases/dead-data-stops-checkpoints-after-a-loss`.
