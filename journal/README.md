@@ -87,6 +87,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [proofs-that-go-stale](failures/proofs-that-go-stale.md): How a rollback keeps what others write between its proof and its cut
 - [whole-writes](failures/whole-writes.md): Keeping the borders of writes in held output, beside standard error and in replayed input
 - [sounding-the-links](failures/sounding-the-links.md): After a network fault all nodes test all links at once, by what their kernels send again
+- [saving-what-changed](failures/saving-what-changed.md): sums of pages as the base of a checkpoint, and how dead data and small segments are cleared away
 
 ## Speed on one node
 
