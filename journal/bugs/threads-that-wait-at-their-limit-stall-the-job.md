@@ -9,4 +9,6 @@
 **Fix.** A call that makes threads waits until the pool is out of its way. Near the limit only the thread that deals the turns adds to the pool, and it tries again later if it cannot.
 The pool also goes by the program's peak, since a worker keeps the hosts of threads that have exited.
 
+That still stalled in five runs of ten on very busy cores, where it poked each call only once and did not count the pokes under way. It now counts those, and repeats one that has had no effect.
+
 **Test.** `tests/bugs/cases/threads-that-wait-at-their-limit-stall-the-job`.

@@ -15,6 +15,6 @@ The guest's thread is poked as for a signal, finds none, and makes its call agai
 | Wait for descriptors on one epoll thread | Locks, `wait4`, `sigwait` and the opening of a named pipe cannot be polled, and each call would need a second way to wait |
 | **Take turns** | It uses only what signals and migrations use already, and does nothing below the limit |
 
-**Cost.** At the limit, each of the pool's threads changes its call five times a second, and a call that is out of turn sees its data that much later.
+**Cost.** At the limit, each of the pool's threads changes its call two or three times a second, and a call that is out of turn sees its data that much later.
 
 **Test.** `tests/bugs/cases/waiting-threads-count-twice-against-the-limit`.

@@ -17,7 +17,9 @@ use tessellate_types::Tid;
 
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
 const TICK: Duration = Duration::from_millis(5);
-const TICKS_PER_TURN: usize = 40;
+const TICKS_PER_TURN: usize = 80;
+/// A poke is lost if its thread has only just come to its node, and some calls do not heed one.
+const POKE_PATIENCE: Duration = Duration::from_millis(200);
 
 struct Task {
     caller: Option<Tid>,
@@ -48,6 +50,8 @@ struct Queue {
     is_polled: bool,
     /// The callers that are being served and have not been poked, by the order in which they came.
     served: BTreeMap<u64, Tid>,
+    /// Those that have been, and when. `None` once they are no longer counted on.
+    asked: BTreeMap<u64, (Tid, Option<Instant>)>,
     begun: u64,
     turns: Option<Turns>,
 }
@@ -104,9 +108,7 @@ impl Pool {
             queue.turns = Some(Turns { most_threads: queue.threads, poked, waiting });
             drop(queue);
             start_thread("origin-turns", move || {
-                while pool.deal_turns() {
-                    thread::sleep(TICK)
-                }
+                (0..).take_while(|&tick| pool.deal_turns(tick)).for_each(|_| thread::sleep(TICK))
             });
         }
     }
@@ -132,21 +134,29 @@ impl Pool {
     }
 
     /// Says whether there is still a need for it.
-    fn deal_turns(self: &Arc<Pool>) -> bool {
+    fn deal_turns(self: &Arc<Pool>, tick: usize) -> bool {
         let most = self.most_threads();
         // The rest are for new calls.
         let usual = most - most / 8;
         let mut guard = self.queue.lock();
-        let Queue { tasks, threads, idle_threads, served, turns: present, .. } = &mut *guard;
+        let Queue { tasks, threads, idle_threads, served, asked, turns: present, .. } = &mut *guard;
         let turns = present.as_mut().expect("only this thread ends them");
         turns.most_threads = most;
         let taken = *threads - *idle_threads + tasks.len();
         let admitted = usual.saturating_sub(taken).min(turns.waiting.len());
         tasks.extend(turns.waiting.drain(..admitted));
         let next = turns.waiting.len().min(usual.div_ceil(TICKS_PER_TURN));
-        let excess = (taken + admitted + next).saturating_sub(usual);
-        let poked = Vec::from_iter((0..excess).map_while(|_| Some(served.pop_first()?.1)));
-        turns.poked.extend(&poked);
+        asked.values_mut().for_each(|it| _ = it.1.take_if(|at| at.elapsed() > POKE_PATIENCE));
+        let leaving = asked.values().filter(|it| it.1.is_some()).count();
+        let overdue =
+            asked.values().filter(|it| it.1.is_none() && tick.is_multiple_of(TICKS_PER_TURN));
+        let mut poked = Vec::from_iter(overdue.map(|it| it.0));
+        for _ in usual + leaving..taken + admitted + next {
+            let Some((number, thread)) = served.pop_first() else { break };
+            asked.insert(number, (thread, Some(Instant::now())));
+            turns.poked.insert(thread);
+            poked.push(thread);
+        }
         let new = tasks.len().saturating_sub(*idle_threads).min(most.saturating_sub(*threads));
         *threads += new;
         let has_news = admitted > 0 || *threads > most;
@@ -175,6 +185,7 @@ impl Pool {
                 queue.served.extend(caller.map(|it| (number, it)));
                 MutexGuard::unlocked(&mut queue, work);
                 queue.served.remove(&number);
+                queue.asked.remove(&number);
                 continue;
             }
             queue.idle_threads += 1;
