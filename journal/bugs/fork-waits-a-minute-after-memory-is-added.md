@@ -6,6 +6,6 @@
 
 **Cause.** `has_room_for_copy` (crates/origin/src/process/separate.rs:35) compares the heap with `cluster.memory_bytes`. That is what the program was told at its first start, and crates/launcher/src/epoch/start/plan.rs:135 keeps it for good. Read, and the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** The origin is told what each epoch's nodes can hold, and judges a copy and a held command by that. A vast mapping is refused only if it passes both that and what the program was told. It costs nothing.
 
 **Test.** `tests/bugs/cases/fork-waits-a-minute-after-memory-is-added`.

@@ -61,6 +61,11 @@ pub trait Machine {
         self.cluster().memory_bytes
     }
 
+    /// What all nodes may hold, or could when the job began if that was more.
+    fn most_memory_bytes(&self) -> u64 {
+        self.cluster().memory_bytes
+    }
+
     /// Tells the user something, on the launcher's standard error, once for each distinct text.
     fn warn(&mut self, text: &str);
 

@@ -31,7 +31,8 @@ mod stand_in;
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 pub use adopted::{AdoptedFiles, AdoptedMapping};
@@ -92,6 +93,8 @@ pub(crate) struct OriginState {
     deadlines_changed: Condvar,
     program: Mutex<PathBuf>,
     usage: Mutex<Usage>,
+    /// What this epoch's nodes can hold. The cluster's figure is what the program was first told.
+    room_bytes: AtomicU64,
     /// The last child that stopped the job, and what a copy for it would take.
     last_fork: Mutex<Option<(Tid, u64)>>,
     in_flight: Mutex<HashMap<CallKey, Arc<Cancel>>>,
@@ -139,6 +142,7 @@ impl Origin {
             table_changed: Condvar::new(),
             deadlines_changed: Condvar::new(),
             pid,
+            room_bytes: cluster.memory_bytes.into(),
             cluster,
             events,
             files,
@@ -272,6 +276,10 @@ impl Origin {
     /// The program that the job's process now runs.
     pub fn program(&self) -> PathBuf {
         self.0.program()
+    }
+
+    pub fn set_room(&self, bytes: u64) {
+        self.0.room_bytes.store(bytes, Relaxed);
     }
 
     pub fn set_usage(&self, usage: Usage) {
@@ -412,6 +420,10 @@ impl OriginState {
     /// As of the nodes' last reports.
     pub fn usage(&self) -> Usage {
         *self.usage.lock()
+    }
+
+    pub fn room_bytes(&self) -> u64 {
+        self.room_bytes.load(Relaxed)
     }
 
     pub fn program(&self) -> PathBuf {

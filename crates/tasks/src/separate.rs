@@ -61,6 +61,15 @@ impl Table {
         deadlines.min()
     }
 
+    /// Whatever its deadline.
+    pub fn end_play(&mut self, child: Tid) {
+        let process = self.process(child);
+        let thread = process.main;
+        if process.stops_job() && process.errands.insert(thread, Errand::Separate).is_none() {
+            self.outbox.push(Notice::Poke(thread));
+        }
+    }
+
     /// A child of `vfork` outlives its parent's thread, and may be waiting for that to go.
     fn limit_plays_of_doomed_threads(&mut self, now: JobTime) {
         let is_awaited = |id: &Tid, child: &Process| {

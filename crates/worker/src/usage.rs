@@ -94,7 +94,7 @@ impl Accounting {
         let frames = &self.memory.frames;
         let Some(now) = overhead(|| frames.resident_and_peak().0 * PAGE_SIZE) else { return };
         let excess = (now.runtime_bytes + now.page_table_bytes).saturating_sub(self.margin_bytes);
-        frames.withhold(excess / PAGE_SIZE);
+        frames.withhold((excess / PAGE_SIZE).saturating_sub(frames.lent()));
         let mut peak = self.peak_overhead.lock();
         *peak = peak.combine(now, u64::max);
     }

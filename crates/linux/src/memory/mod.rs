@@ -137,7 +137,7 @@ fn note_unmapped(cx: &mut Context, gone: &[Region]) {
 /// smaller than any real machine, and untouched memory is free, so modest requests always succeed.
 fn commit(cx: &mut Context, len: u64) -> Result<(), Errno> {
     const MODEST: u64 = 64 << 30;
-    let memory = cx.machine.cluster().memory_bytes;
+    let memory = cx.machine.most_memory_bytes();
     if len <= memory.max(MODEST) {
         return Ok(());
     }

@@ -136,6 +136,10 @@ pub(crate) fn serve(
             DONE
         }
         ProcessCall::Detach(child, how) => reply(job.detach(own, child, how)),
+        ProcessCall::EndPlay => {
+            job.update(|table| table.end_play(own));
+            DONE
+        }
         ProcessCall::Separate(layout) => {
             // It is about to be another thread, and has had none beside it to change its descriptors.
             job.files.take_kept(caller);

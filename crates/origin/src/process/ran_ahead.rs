@@ -64,7 +64,7 @@ impl OriginState {
                 self.table.lock().ran_ahead.entry(child).or_default().insert(feed, new);
             }
         };
-        self.files.let_writers_finish(self.family.mark, self.cluster.memory_bytes, &note)
+        self.files.let_writers_finish(self.family.mark, self.room_bytes(), &note)
     }
 
     /// It was its pipe's only writer. Now SIGPIPE might reach its child instead.

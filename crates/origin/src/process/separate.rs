@@ -32,7 +32,7 @@ impl OriginState {
     pub(super) fn has_room_for_copy(&self, table: &tessellate_tasks::Table) -> bool {
         let is_played = |id: &Tid| table.processes.get(id).is_some_and(Process::stops_job);
         let at_fork = self.last_fork.lock().filter(|it| is_played(&it.0)).map_or(0, |it| it.1);
-        2 * self.usage().dirty_bytes().max(at_fork) < self.cluster.memory_bytes
+        2 * self.usage().dirty_bytes().max(at_fork) < self.room_bytes()
     }
 
     /// On Linux that has gone before anybody can learn that the child has a new program.

@@ -12,6 +12,8 @@ pub struct Frames {
     pub marks: Watermarks,
     /// What the node's own records and page tables have taken of the budget.
     withheld: AtomicU64,
+    /// And what a forked child's undo log has.
+    lent: AtomicU64,
     /// Resident, or promised to a transfer under way.
     reserved: AtomicU64,
     resident: AtomicU64,
@@ -28,6 +30,7 @@ impl Frames {
         Frames {
             marks: Watermarks { budget },
             withheld: AtomicU64::new(0),
+            lent: AtomicU64::new(0),
             reserved: AtomicU64::new(0),
             resident: AtomicU64::new(0),
             peak_resident: AtomicU64::new(0),
@@ -37,16 +40,29 @@ impl Frames {
         }
     }
 
+    /// A quarter of the budget always stays.
     pub fn present_marks(&self) -> Watermarks {
-        Watermarks { budget: self.marks.budget - self.withheld.load(Relaxed) }
+        let taken = self.withheld.load(Relaxed) + self.lent.load(Relaxed);
+        Watermarks { budget: self.marks.budget - taken.min(self.marks.tight()) }
     }
 
-    /// So many frames of the budget are needed for something else, from now on. A quarter always stays.
+    /// So many frames of the budget are needed for something else, from now on.
     pub fn withhold(&self, frames: u64) {
-        let frames = frames.min(self.marks.tight());
         if self.withheld.swap(frames, Relaxed) < frames {
             self.evictor.get().inspect(|evictor| evictor.unpark());
         }
+    }
+
+    /// The same, for the undo log.
+    pub fn lend(&self, frames: u64) {
+        self.lent.store(frames, Relaxed);
+        if self.reserved() > self.present_marks().high() {
+            self.evictor.get().inspect(|evictor| evictor.unpark());
+        }
+    }
+
+    pub fn lent(&self) -> u64 {
+        self.lent.load(Relaxed)
     }
 
     pub fn reserve(&self, least: u32, most: u32) -> Result<u32, NoRoom> {

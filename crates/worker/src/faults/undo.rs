@@ -10,6 +10,9 @@ use tessellate_types::{PAGE_SIZE, Page, Region, Sharing};
 
 use crate::memory::Memory;
 
+/// The log may be an eighth of the budget beside it, or so many pages. Any more come out of the budget.
+const LEAST_FREE_PAGES: u64 = (16 << 20) / PAGE_SIZE;
+
 /// What a page held.
 pub enum Before {
     Bytes(Vec<u8>),
@@ -35,6 +38,7 @@ impl UndoLog {
     /// Returns what must be put back.
     pub fn end(&mut self, memory: &Memory) -> BTreeMap<Page, Before> {
         let pages = self.0.pop().expect("no fork was begun");
+        self.charge(memory);
         if !self.is_recording() {
             memory.cached_mappings.watch_stores(false);
         }
@@ -56,7 +60,14 @@ impl UndoLog {
                     Before::Bytes(bytes)
                 });
             }
+            self.charge(memory);
             memory.cached_mappings.allow_stores(page);
         }
+    }
+
+    fn charge(&self, memory: &Memory) {
+        let free = (memory.frames.marks.budget / 8).max(LEAST_FREE_PAGES);
+        let pages: usize = self.0.iter().map(BTreeMap::len).sum();
+        memory.frames.lend((pages as u64).saturating_sub(free));
     }
 }

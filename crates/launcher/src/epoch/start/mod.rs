@@ -67,6 +67,7 @@ pub fn start(
     }
     let (coordinator, cluster, pid) =
         (opened.coordinator, plan.cluster.clone(), job.origin().pid());
+    job.origin().set_room(plan::room(&plan));
     job.origin().note_store_disks(&coordinator.disks);
     course.budgets.note(coordinator.members.iter().map(|it| &*it.address), &plan.capacities);
     course.board.begin_epoch(job.mesh.now(), &plan.capacities);
