@@ -4,8 +4,10 @@
 
 **Showed.** A batch script moves a staged directory of samples into place, and runs a program that lists it. After a requeue the staged one has one more sample. The run goes on with the old listing, and gives 0 without that sample.
 
-**Cause.** `may_be_scripts_doing` (crates/identity/src/check.rs:71) looks only at the new name's own time of change. A rename of a directory above it leaves that as it was. Read, and the control confirms it.
+**Cause.** [A fix](requeue-ignores-listings.md) went by the new name's own time of change. A rename of a directory above it leaves that as it was.
 
-**Open.** No fix has been tried yet.
+**Fix.** Every difference counts below a directory that has changed since the script began, other than in its entries. That is how a rename shows.
+
+**Cost.** So it does after a `chmod`. A rename is missed if the script then changes that directory's entries too, or if it is the working directory.
 
 **Test.** `tests/bugs/cases/requeue-misses-a-directory-moved-into-place`.
