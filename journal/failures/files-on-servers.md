@@ -49,7 +49,7 @@ So it is under dash, `timeout` and `make`. The script may write on to the old in
 | Keep the inode, as when the script holds it. Taken | A line that another machine appends in the instant of the cut | The program writes over that line | 160 and 32 MiB, measured with the script holding it |
 
 The first gave a wrong answer that Linux does not, at every recovery, to save a line that Linux loses. The second also needs no search for who has the file.
-A file that the job appends to gets the new inode, and [its reader is a stated limit](readers-of-open-files.md).
+A file that the job appends to gets the new inode, and [its reader gets the later lines in the old one](readers-of-open-files.md).
 
 ## Wrong guesses
 

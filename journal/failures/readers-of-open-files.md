@@ -25,12 +25,14 @@ A takeover has only the second and the fourth, since the earlier launcher may wa
 | Write over the undone end, and never cut | Not built. `fstat`, reads, children and checkpoints would all need a false length, and a shorter second run needs the cut after all |
 | Give every new file its old inode when the job makes it again, as a second native run does | Not built. It empties a finished file under a consumer that is half way through it, which is right today |
 | **The same, only for a file that the job was still writing** | Taken. Its reader had only a part, so nobody is worse off, and there is only ever one inode |
+| **Append the job's later lines to the old inode of an appended file, as they come** | Taken. It follows the file and not its name, and changes no name and no byte that is there, so it has none of the first attempt's faults |
 
 ## The rule
 
-- A new file that the job was still writing is put by, if a lease says that somebody has it open, or if it is on a server. The job's next `open` that makes that name gets it, empty.
+- A new file that the job was still writing is put by, if a lease says that somebody has it open, or if it is on a server. The `open` that makes its first name again, after as many others as before, gets it, empty.
 - A new file that the job had closed stays whole for its readers. If one that we can see still has it when the job opens its successor to write, the job halts.
-- For the rest, [a failure wrongs such a reader natively too](../bugs/recovery-on-a-server-parts-a-log-from-its-reader.md), and it is a stated limit.
+- An appended file's old inode [gets the job's later lines too](../bugs/recovery-on-a-server-parts-a-log-from-its-reader.md), while the launcher lives.
+- For the rest, [a failure wrongs such a reader natively too](../bugs/takeover-parts-an-output-from-its-reader.md), and it is a stated limit.
 
 ## How close the native twin is
 

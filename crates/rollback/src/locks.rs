@@ -11,12 +11,16 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
+use rustix::process::{Resource, getrlimit};
 use tessellate_hostfs::{Inode, Location, inode_of, reopen_as_owner};
 
 use crate::saved::{Key, Mark};
 
 /// A file that is a lock by being there says no more than who holds it.
 pub(crate) const LONGEST_IN_NAME_LOCK: u64 = 256;
+
+/// What a restore may open of one locked file, and cannot close.
+const DESCRIPTORS_FOR_A_FILE: usize = 8;
 
 pub type Unclosed = Arc<dyn AsFd + Send + Sync>;
 
@@ -42,6 +46,13 @@ impl Locks {
         let mut all = self.kept.lock();
         let file = all.entry(inode).or_default();
         file.locked_in = file.locked_in.max(locked_in);
+    }
+
+    /// Whether there are descriptors enough to keep one more file's, beside that many of the program's.
+    /// Otherwise its locks are taken again once it is back.
+    pub fn has_room(&self, programs: usize) -> bool {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
+        (self.kept.lock().len() + 1) * DESCRIPTORS_FOR_A_FILE + programs <= limit - limit / 8
     }
 
     pub fn are_kept_on(&self, inode: Inode) -> bool {

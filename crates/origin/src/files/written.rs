@@ -70,6 +70,7 @@ impl Files {
             places.iter().flat_map(|it| &it.0).for_each(|it| self.disks.singly.note(it));
         }
         if let [(Some(from), _), (Some(to), intent)] = places {
+            self.rollback.iter().for_each(|it| it.host.awaited.has_named(to));
             self.disks.singly.note_alias(from, to);
             if *intent == Intent::Exchange {
                 self.disks.singly.note_alias(to, from);

@@ -145,7 +145,7 @@ fn start(
         return Err(Failure::Unfit("the limit on file locks must be unlimited".into()));
     }
     job.files.relay_errors(&mut recipe.descriptors).map_err(unfit)?;
-    job.family.will_grow().map_err(unfit)?;
+    job.family.will_grow(job.files.tracker()).map_err(unfit)?;
     Placeholder::of(job, caller.process).map_err(unfit)?.start(caller, recipe, exclusion)
 }
 

@@ -50,10 +50,10 @@ impl Family {
         }
     }
 
-    pub fn will_grow(&self) -> io::Result<()> {
+    pub fn will_grow(&self, tracker: Option<&tessellate_rollback::Tracker>) -> io::Result<()> {
         let mut state = self.state.lock();
         if state.reaper.is_none() {
-            state.reaper = Some(Reaper::new(self.mark)?);
+            state.reaper = Some(Reaper::new(self.mark, tracker.and_then(|it| it.fence.lookout()))?);
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 pub mod ends;
 pub mod feeders;
+mod reader;
 pub mod remnant;
 mod saving;
 mod watch;
@@ -18,12 +19,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rangemap::RangeMap;
-use rustix::fs::{FileType, OFlags, fstat};
+use rustix::fs::{FileType, fstat};
 pub use saving::Spool;
-use tessellate_hostfs::disk::may_be_remote;
-use tessellate_hostfs::{Attributes, Inode, Location, reopen_as_owner};
+use tessellate_hostfs::disk::{self, may_be_remote};
+use tessellate_hostfs::{Attributes, Inode, Location};
 use tessellate_types::Segment;
 
+use self::reader::Reader;
 use self::remnant::Remnant;
 use self::saving::Saving;
 use self::watch::Watch;
@@ -96,32 +98,6 @@ pub struct State {
     saving: Option<Box<Saving>>,
 }
 
-/// Closing any descriptor that can read a file would release the guest's `fcntl` locks on it.
-#[derive(Default)]
-struct Reader {
-    must_stay_open: bool,
-    open: Option<File>,
-    /// Another, since a sync is made without the lock.
-    for_sync: Option<File>,
-    /// Those of earlier epochs and restores.
-    unclosed: Vec<Unclosed>,
-}
-
-impl Reader {
-    /// Even if the job has taken away its own right to read the file.
-    fn with<T>(
-        &mut self,
-        file: impl AsFd,
-        read: impl FnOnce(&File) -> io::Result<T>,
-    ) -> io::Result<T> {
-        let open = || reopen_as_owner(file, OFlags::RDONLY).map(File::from);
-        let reader = self.open.take().map_or_else(open, Ok)?;
-        let result = read(&reader);
-        self.open = self.must_stay_open.then_some(reader);
-        result
-    }
-}
-
 impl State {
     pub fn is_held(&self) -> bool {
         self.holders > 0 || self.given.is_some()
@@ -162,11 +138,11 @@ impl State {
         self.is_written && self.given.is_none()
     }
 
-    /// `file` is any descriptor of it.
-    pub fn read<T>(
+    /// `file` is any descriptor of it. `read` can use no other that is open already.
+    pub fn read<T: Send>(
         &mut self,
         file: impl AsFd,
-        read: impl FnOnce(&File) -> io::Result<T>,
+        read: impl FnOnce(&File) -> io::Result<T> + Send,
     ) -> io::Result<T> {
         self.reader.with(file, read)
     }
@@ -292,18 +268,20 @@ impl Tracked {
         }
     }
 
-    /// `None` if it has gone. Its names must not change meanwhile.
-    pub fn open_for_sync(&self) -> io::Result<Option<File>> {
+    /// Marks it, unless it has gone. Its names must not change meanwhile.
+    pub fn find_for_sync(&self) -> io::Result<Option<OwnedFd>> {
         let found = self.find();
-        let State { saving, reader, .. } = &mut *self.state.lock();
-        let handle = saving.as_ref().and_then(|it| it.handle.as_ref()).map(|it| &it.0);
-        let Some(file) = handle.or(found.as_ref()) else { return Ok(None) };
-        let open = || reopen_as_owner(file, OFlags::RDONLY).map(File::from);
-        Ok(Some(reader.for_sync.take().map_or_else(open, Ok)?))
+        let state = self.state.lock();
+        let handle = state.saving.as_ref().and_then(|it| it.handle.as_ref());
+        Ok(handle.map(|it| it.0.try_clone()).transpose()?.or(found))
     }
 
-    pub fn close_after_sync(&self, file: File) {
-        let reader = &mut self.state.lock().reader;
-        reader.for_sync = reader.must_stay_open.then_some(file);
+    /// The guest must take no lock meanwhile. The inner result is the sync's own.
+    pub fn sync(&self, mark: &OwnedFd) -> io::Result<io::Result<()>> {
+        let may_be_locked = self.state.lock().reader.must_stay_open;
+        match may_be_locked {
+            true => reader::apart(mark, |it| Ok(disk::sync(it))),
+            false => reader::open(mark).map(disk::sync),
+        }
     }
 }

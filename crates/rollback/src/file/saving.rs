@@ -61,23 +61,28 @@ impl Saving {
     }
 
     fn copy_aside(&mut self, reader: &mut Reader, file: impl AsFd, blocks: Range<u64>) {
-        let copy = |file: &File| {
+        let mut copy = || {
             for run in self.in_place.overlapping(&blocks) {
-                let mut index = skip_holes(file, run.start.max(blocks.start));
-                while index < run.end.min(blocks.end) {
-                    let bytes = read_block(file, index, self.len)?;
+                let (mut from, end) = (run.start.max(blocks.start), run.end.min(blocks.end));
+                let mut next = |from| {
+                    reader.with(&file, |file| {
+                        let index = Some(skip_holes(file, from)).filter(|&it| it < end);
+                        index.map(|it| Ok((it, read_block(file, it, self.len)?))).transpose()
+                    })
+                };
+                while from < end
+                    && let Some((index, bytes)) = next(from)?
+                {
                     let at = self.spool.len.fetch_add(bytes.len() as u64, Relaxed);
                     self.spool.file.write_all_at(&bytes, at)?;
                     self.copied.insert(index, at);
-                    index = skip_holes(file, index + 1);
+                    from = index + 1;
                 }
             }
-            Ok(())
+            io::Result::Ok(())
         };
         // A checkpoint that fails does no harm, and the guest's call must not.
-        if self.in_place.overlaps(&blocks)
-            && let Err(error) = reader.with(file, copy)
-        {
+        if let Err(error) = copy() {
             self.failure = Some(format!("cannot copy it before a change: {error}"));
         }
         self.in_place.remove(blocks);

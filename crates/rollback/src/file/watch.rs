@@ -90,10 +90,10 @@ impl State {
     }
 
     /// By the guest's description if that can read. To close another would make a server take each write at once.
-    pub(crate) fn read_cheaply<T>(
+    pub(crate) fn read_cheaply<T: Send>(
         &mut self,
         file: BorrowedFd,
-        read: impl Fn(BorrowedFd) -> io::Result<T>,
+        read: impl Fn(BorrowedFd) -> io::Result<T> + Sync,
     ) -> io::Result<T> {
         read(file).or_else(|_| {
             self.reader.must_stay_open |= self.watch.is_remote == Some(true) && self.holders > 0;

@@ -10,6 +10,8 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -26,6 +28,9 @@ use super::tally::Tally;
 const PREFIX: &str = "epoch-";
 /// A tool with our id, in another container, has no descriptor this high.
 const HIGH_NUMBER: i32 = 700;
+const LOOKOUT_PAUSE: Duration = Duration::from_millis(250);
+/// A successor leaves so long for a [lookout](Fence::lookout) to see it, and to kill the children.
+pub const LOOKOUT_TIME: Duration = Duration::from_secs(2);
 const FINISHED: &str = "finished";
 /// What the job has left, if its record has no room for the list.
 pub const OUTPUT_LIST: &str = "outputs";
@@ -55,8 +60,13 @@ impl Fence {
         is_durable: bool,
         spare: Option<PathBuf>,
     ) -> Result<Fence> {
-        let held =
+        let mut held =
             ours::hold(directory).with_context(|| format!("using {}", directory.display()))?;
+        // So that it serves a thread with a table of descriptors of its own too.
+        if let Ok(rest) = held.path.strip_prefix("/proc/thread-self") {
+            let holder = first_thread::holder_of_descriptors()?;
+            held.path = Path::new("/proc/self/task").join(holder).join(rest);
+        }
         let gate = held.path.join(format!("{PREFIX}{}", epoch.0));
         let root = gate.join(PathBuf::from_iter(directory.iter().map(|_| "..")));
         let (directory, spare) = (directory.to_owned(), Spare::at(spare).into());
@@ -125,6 +135,26 @@ impl Fence {
             self.held.path == self.directory || inode(&self.held.path) == inode(&self.directory);
         ensure!(is_in_place, "{} has been moved or replaced", self.directory.display());
         Ok(())
+    }
+
+    /// Returns what waits until a later epoch has raised its fence. It needs no descriptor or lock of ours.
+    pub fn lookout(&self) -> Option<impl FnOnce() + Send + use<>> {
+        let (directory, own) = (self.directory.clone(), self.epoch.0);
+        let is_later = move |it: fs::DirEntry| {
+            let epoch =
+                it.file_name().to_str().and_then(|it| it.strip_prefix(PREFIX)?.parse().ok());
+            epoch > Some(own)
+        };
+        let gate = directory.join(format!("{PREFIX}{own}"));
+        self.is_durable.then_some(move || {
+            // A disk that is only away for a while must cost no child its life.
+            while gate.exists()
+                || !fs::read_dir(&directory).into_iter().flatten().flatten().any(is_later)
+            {
+                sleep(LOOKOUT_PAUSE);
+                tessellate_sys::revalidate(&directory);
+            }
+        })
     }
 
     /// The way to an absolute path.

@@ -24,7 +24,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-pub use fence::{Fence, OUTPUT_COPY, OUTPUT_LIST, remove_if_there};
+pub use fence::{Fence, LOOKOUT_TIME, OUTPUT_COPY, OUTPUT_LIST, remove_if_there};
 pub use frame::{frame, unframe};
 use rustix::fs::{AtFlags, CWD, Statx};
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,6 @@
 //! An epoch's notes of one kind, with one place for each file. They are never synced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::marker::PhantomData;
@@ -45,8 +45,15 @@ pub trait Note: Serialize + DeserializeOwned {
 
 pub struct Notes<T> {
     fence: Arc<Fence>,
-    notes: Mutex<(Option<File>, BTreeMap<Key, usize>)>,
+    notes: Mutex<Places>,
     kind: PhantomData<T>,
+}
+
+#[derive(Default)]
+struct Places {
+    file: Option<File>,
+    places: BTreeMap<Key, usize>,
+    free: Vec<usize>,
 }
 
 impl<T: Note> Notes<T> {
@@ -55,13 +62,19 @@ impl<T: Note> Notes<T> {
     }
 
     pub fn note(&self, key: Key, note: T) {
-        let (file, places) = &mut *self.notes.lock();
+        let Places { file, places, free } = &mut *self.notes.lock();
         if file.is_none() {
             let name = format!("{}{:010}", T::own_prefix(), self.fence.epoch.0);
             *file = File::create(self.fence.own(name)).ok();
         }
         let next = places.len();
-        let at = *places.entry(key).or_insert(next) * T::LEN;
+        let at = *places.entry(key).or_insert_with(|| free.pop().unwrap_or(next)) * T::LEN;
         let _ = file.as_ref().map(|file| file.write_all_at(&frame(&(key, note)), at as u64));
+    }
+
+    /// The others' files have gone, and no rollback will bring them back.
+    pub fn keep_only(&self, keys: &BTreeSet<Key>) {
+        let Places { places, free, .. } = &mut *self.notes.lock();
+        free.extend(places.extract_if(.., |key, _| !keys.contains(key)).map(|it| it.1));
     }
 }

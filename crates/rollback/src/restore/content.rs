@@ -209,7 +209,8 @@ impl Plan<'_> {
         if let Some(file) = self.fed.get(&key) {
             return Staged::held_open(file.clone()).map(Some);
         }
-        if let Some(file) = self.deleted.get(&key) {
+        // One descriptor takes the other's place, since the program may have had nearly all.
+        if let Some(file) = self.deleted.lock().remove(&key) {
             let staged = Staged::held_open(self.launch.locks.reopen(file, OFlags::RDONLY)?)?;
             if let Some(staged) = self.in_place(key, staged, source.as_deref_mut())? {
                 return Ok(Some(staged));

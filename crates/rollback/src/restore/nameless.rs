@@ -98,7 +98,7 @@ impl Plan<'_> {
                     wanted.restoring()
                 );
             }
-            self.deleted.extend(file.filter(|_| open.is_some()).map(|it| (key, it)));
+            self.deleted.get_mut().extend(file.filter(|_| open.is_some()).map(|it| (key, it)));
         }
         Ok(())
     }

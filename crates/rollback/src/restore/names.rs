@@ -79,6 +79,8 @@ impl Plan<'_> {
         // A draft replaces a file in one step. Others would make a missing name again, to append.
         if !matches!(file.way, Way::Draft(_)) || regular(name)?.is_none() {
             self.clear(name, observer)?;
+        } else {
+            self.keep_for_readers(name, observer)?;
         }
         let fenced = self.fence.through(name);
         if let Way::Draft(draft) = &file.way {

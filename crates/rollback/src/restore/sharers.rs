@@ -22,6 +22,7 @@ use crate::log::Deed;
 use crate::observer::Observer;
 use crate::saved::Key;
 use crate::tracker::cut::parents;
+use crate::tracker::echo::Echo;
 
 /// For a launcher to die. One that is stuck in the kernel does not.
 pub(super) const PATIENCE: Duration = Duration::from_secs(5);
@@ -250,12 +251,20 @@ impl Plan<'_> {
             |to: &&Location| fs::rename(self.fence.through(name), self.fence.through(to)).is_ok();
         let aside = places.iter().find(link).or_else(|| places.iter().find(rename));
         if let Some(aside) = aside {
+            let wanted = &self.files[&key];
+            // On a server, two who append at once can write over each other.
+            let can_echo =
+                wanted.is_appended && !wanted.is_new() && !(wanted.is_remote && has_others);
+            let readers = ", and whoever is reading it gets no more of the job's output without opening it again";
             observer.warn(&format!(
-                "what others append to {} without opening it again will be in {}, and whoever is \
-                 reading it gets no more of the job's output without opening it again",
+                "what others append to {} without opening it again will be in {}{}",
                 name.display(),
-                aside.display()
+                aside.display(),
+                if can_echo { "" } else { readers }
             ));
+            if can_echo {
+                self.echoes.lock().push(Echo::new(key, aside.clone(), wanted.saved.len));
+            }
         }
         self.fence.check().map(|()| aside.is_some())
     }

@@ -208,6 +208,16 @@ impl Tracker {
         }
     }
 
+    fn free_places_of_notes(&self, ledger: &Ledger, image: &SavedFiles) {
+        let known = ledger.files.values().filter_map(Weak::upgrade).map(|it| it.key);
+        let keys = known.chain(ledger.named.keys().chain(image.files.keys()).copied()).collect();
+        self.appends.keep_only(&keys);
+        self.imprints.keep_only(&keys);
+        self.fronts.keep_only(&keys);
+        self.added.keep_only(&keys);
+        self.ends.keep_only(&keys);
+    }
+
     /// `blocks` are all of the image's.
     pub fn committed<'a>(
         &self,
@@ -245,9 +255,11 @@ impl Tracker {
         let in_use = BTreeSet::from_iter(parents(&ledger.touched));
         ledger.fed.retain(|key, _| image.files.get(key).is_some_and(|it| it.is_fed));
         ledger.remnants.retain(|key, _| image.files.contains_key(key));
+        ledger.births.retain(|it| it.0 >= image.mark);
         ledger.renamed.retain(|_, mark| *mark >= image.mark);
         ledger.directories.retain(|_, path| in_use.contains(path));
         log::discard_before(&self.fence, image.mark)?;
+        self.free_places_of_notes(&ledger, image);
         self.discard_taken_before(image.mark)?;
         // A launcher that has been replaced does not get this far.
         let _ = self.fence.spare.lock().discard_before(image.mark);
@@ -369,6 +381,7 @@ pub fn parents<'a>(
 
 impl FilesCut {
     pub fn save(mut self, sink: &mut dyn Sink) -> Result<SavedFiles> {
+        self.tracker.echo(true);
         let has_changes = !self.changed.is_empty();
         self.tracker.sync_if_many(self.changed.iter().map(|(file, _)| file))?;
         let mut gone = BTreeSet::new();

@@ -46,6 +46,8 @@ pub struct Ledger {
     pub touched: BTreeSet<Location>,
     /// What the job has made in this generation, each with its time of birth.
     pub(super) newborn: BTreeSet<(Inode, Time)>,
+    /// The regular files that it has made since the last commit, in order.
+    pub(crate) births: Vec<(Mark, Location, Key)>,
     /// Directories with changes that a power failure could lose, and that no image would redo.
     pub unsynced: BTreeSet<Location>,
     /// The path by which the job first changed each directory. A bind mount gives it a second.
@@ -97,6 +99,7 @@ impl Ledger {
             names: BTreeMap::new(),
             touched: BTreeSet::new(),
             newborn: BTreeSet::new(),
+            births: Vec::new(),
             unsynced: BTreeSet::new(),
             directories: BTreeMap::new(),
             renamed: BTreeMap::new(),
@@ -297,6 +300,7 @@ impl Ledger {
         if let Some((file, _)) = found {
             let mut state = file.state.lock();
             self.newborn.insert((file.inode, state.status.1.real.born));
+            self.births.push((self.log.mark, location.clone(), file.key));
             (state.is_written, state.deeds) = (true, vec![Deed::Wrote]);
             self.imprints.note(file.key, state.watch.imprint);
             drop(state);

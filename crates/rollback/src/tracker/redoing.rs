@@ -31,7 +31,10 @@ impl Tracker {
         let (copy, path) = made.keep()?;
         state.read(open, |mut file: &File| {
             file.seek(SeekFrom::Start(undone.start))?;
-            io::copy(&mut file.take(len - undone.start), &mut &copy)
+            io::copy(
+                &mut file.take(len - undone.start),
+                &mut File::options().write(true).open(&path)?,
+            )
         })?;
         self.fence.sync(&copy)?;
         self.fence.sync_directories(&[directory.into()].into())?;

@@ -19,6 +19,7 @@ impl Tracker {
     /// For a sync or a close of the guest's. If that fails, it has used up the news of a lost write,
     /// which a checkpoint that was cut earlier must not hide from it.
     pub fn let_guest_sync(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.echo(false);
         let _under_way = self.syncs.read();
         sync().inspect_err(|error| {
             if is_lost_write(error) {
@@ -32,14 +33,13 @@ impl Tracker {
         let names_stand_still = self.ledger.lock();
         let busy = names_stand_still.busy.clone();
         let _in_use = busy.begin(file.inode);
-        let opened = file.open_for_sync()?;
+        let opened = file.find_for_sync()?;
         drop(names_stand_still);
         let Some(opened) = opened else { return Ok(()) };
         let _under_way = self.syncs.read();
-        if let Err(error) = disk::sync(&opened) {
+        if let Err(error) = file.sync(&opened)? {
             self.halt_for_lost_write(&opened, &error);
         }
-        file.close_after_sync(opened);
         self.check()
     }
 
@@ -111,6 +111,7 @@ impl Tracker {
 
     /// For when the program has ended, and nothing can write its files any more.
     pub fn sync_outputs(&self) -> Result<Vec<Output>> {
+        self.echo(true);
         let ledger = self.ledger.lock();
         let written = ledger.named.values().filter(|file| file.state.lock().is_written);
         let written = Vec::from_iter(written.cloned());

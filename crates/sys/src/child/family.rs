@@ -127,10 +127,19 @@ pub struct Reaper {
 }
 
 impl Reaper {
-    pub fn new(mark: Mark) -> io::Result<Reaper> {
+    /// It also kills them once `await_successor` returns, though we may only be paused or cut off. That may
+    /// take no lock but the C allocator's.
+    pub fn new(
+        mark: Mark,
+        await_successor: Option<impl FnOnce() + Send + 'static>,
+    ) -> io::Result<Reaper> {
         let (pid, _lifeline) = fork_helper(|mut lifeline| {
             // SAFETY: it takes only numbers.
             unsafe { libc::setpgid(0, 0) };
+            // It may be stuck at a server just when we die.
+            if let Some(wait) = await_successor {
+                let _ = thread::Builder::new().spawn(move || (wait(), mark.kill_all()));
+            }
             let _ = lifeline.read_exact(&mut [0]);
             mark.kill_all()
         })?;

@@ -29,10 +29,10 @@ for how in renamed deleted rotated moved; do
   ends 40 $job || unsure "the job did not end: $(cat "$dir/err")"
   case $status in
     0) [ "$(xargs <&5)" = 'one two' ] || short+=" $how" ;;
-    125) [ -z "${CONTROL:-}" ] || unsure "the job halted with no fault" ;;
+    125) bug "$how: the job halted: $(tail -n 1 "$dir/err")" ;;
     *) unsure "status $status" ;;
   esac
   exec 5<&-
 done
 [ -z "$short" ] || bug "status 0, and the reader got only a part:$short"
-holds "each reader got all of it, or the job halted"
+holds "each reader got all of it"

@@ -64,7 +64,10 @@ impl Files {
         if !self.has_locks.load(Relaxed) {
             return;
         }
-        for file in all.iter().filter(|it| !locks_of(it.as_fd()).is_empty()) {
+        let can_keep = |it: &&Arc<Description>| {
+            host.locks.are_kept_on(it.inode) || host.locks.has_room(all.len())
+        };
+        for file in all.iter().filter(can_keep).filter(|it| !locks_of(it.as_fd()).is_empty()) {
             let locked_in = file.held.get().and_then(|it| it.state.lock().watch.locked_in);
             host.locks.keep(file.inode, locked_in);
         }
@@ -102,7 +105,9 @@ impl SavedDescriptors {
             let rivals =
                 kept.values().flat_map(|it| &it.unclosed).filter(|it| saved.is_of(it.as_fd()));
             rivals.for_each(|it| release_own_locks(it.as_fd()));
-            held.holders.extend(saved.lock_again(host)?.map(|it| (index, it)));
+            if host.locks.has_room(self.descriptions.len()) {
+                held.holders.extend(saved.lock_again(host)?.map(|it| (index, it)));
+            }
         }
         lost.retain(|it| {
             !host.given.slots().values().any(|slot| {

@@ -1,0 +1,1 @@
+../many-locked-files-stop-checkpoints/open-buckets.c
