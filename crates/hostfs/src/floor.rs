@@ -13,7 +13,6 @@ use parking_lot::{Mutex, ReentrantMutex, ReentrantMutexGuard};
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 /// For a rest that is not even tried, as if its process has been stopped.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// The program may be standing still until the launcher has had its say.
 const LAUNCHERS_PATIENCE: Duration = Duration::from_secs(2);
 
 static FLOOR: ReentrantMutex<()> = ReentrantMutex::new(());
@@ -40,9 +39,8 @@ pub struct Floor {
 impl Floor {
     /// Waits only briefly.
     pub fn take(speaker: Speaker) -> Option<Floor> {
-        let patience = if speaker == Speaker::Launcher { LAUNCHERS_PATIENCE } else { PATIENCE };
         let is_barred = |claim: &Option<(Speaker, Instant)>| {
-            claim.is_some_and(|(owner, since)| owner != speaker && since.elapsed() < patience)
+            claim.is_some_and(|(owner, since)| owner != speaker && since.elapsed() < PATIENCE)
         };
         if is_barred(&CLAIM.lock()) {
             thread::sleep(Duration::from_millis(1));
@@ -55,6 +53,13 @@ impl Floor {
 
     pub fn wait(speaker: Speaker) -> Floor {
         std::iter::repeat_with(|| Floor::take(speaker)).flatten().next().expect("it has no end")
+    }
+
+    /// For the launcher, which the program may be waiting for.
+    pub fn wait_briefly() -> Option<Floor> {
+        let start = Instant::now();
+        let tries = std::iter::repeat_with(|| Floor::take(Speaker::Launcher));
+        tries.take_while(|it| it.is_some() || start.elapsed() < LAUNCHERS_PATIENCE).flatten().next()
     }
 
     pub fn keep(self) {
@@ -74,7 +79,7 @@ fn it_is_kept_for_a_rest_until_that_comes_or_is_given_up() {
     assert!(Floor::take(other).is_none() && Floor::take(Speaker::Release).is_none());
     assert!(Floor::wait(one).was_kept);
     Floor::take(other).unwrap().keep();
-    drop(Floor::wait(Speaker::Launcher));
+    assert!(Floor::wait_briefly().is_none());
     assert!(Floor::take(one).is_none());
     Floor::give_up(|it| it == other);
     assert!(!Floor::take(one).unwrap().was_kept);

@@ -14,7 +14,7 @@ use rustix::process::Pid;
 use rustix::termios::{isatty, tcgetpgrp, tcgetwinsize};
 use tessellate_sys::process::Stat;
 
-use crate::floor::{Floor, Speaker};
+use crate::floor::Floor;
 use crate::{Inode, inode_of};
 
 pub const SIGNATURE: &str = "tessellate: ";
@@ -30,16 +30,32 @@ struct Screen {
 static SCREEN: Mutex<Screen> =
     Mutex::new(Screen { is_shown: false, is_mid_line: false, writers: 0, is_retired: false });
 
+/// While a write of held output is under way there, which lasts as long as its reader likes.
+static DEFERRED: Mutex<Option<Vec<String>>> = Mutex::new(None);
+
 /// What standard error leads to, and whether that is a terminal.
 static OURS: LazyLock<(Option<Inode>, bool)> =
     LazyLock::new(|| (inode_of(stderr()), isatty(stderr())));
 
 /// Writes a message of ours, on a line of its own, where people and scripts will find it.
 pub fn tell(message: &str) {
-    let _floor = Floor::wait(Speaker::Launcher);
+    if DEFERRED.lock().as_mut().map(|all| all.push(message.into())).is_some() {
+        return;
+    }
+    let _floor = Floor::wait_briefly();
     let start = if SCREEN.lock().is_mid_line { "\n" } else { "" };
     let line = format!("{start}{SIGNATURE}{message}\n").into_bytes();
     let _ = make_way(stderr(), OURS.0, &line, || write_over_nothing(&line));
+}
+
+/// From now on [`tell`] only notes its messages.
+pub fn defer_messages() {
+    DEFERRED.lock().get_or_insert_default();
+}
+
+pub fn tell_deferred() {
+    let messages = DEFERRED.lock().take();
+    messages.iter().flatten().for_each(|it| tell(it));
 }
 
 /// Whether [`tell`] may have written all of these bytes.
@@ -89,9 +105,9 @@ pub fn retire() {
     screen.clear();
 }
 
-/// Whether it leads where standard error does. One terminal has several inodes, such as `/dev/tty`.
-pub fn is_ours(file: impl AsFd, inode: Option<Inode>) -> bool {
-    inode == OURS.0 || (OURS.1 && isatty(file))
+/// Whether it surely leads where standard error does. Only our session's terminal has a second name, `/dev/tty`.
+pub fn is_shared(file: impl AsFd, inode: Option<Inode>) -> bool {
+    inode == OURS.0 || OURS.1 && tcgetpgrp(file).is_ok_and(|it| tcgetpgrp(stderr()) == Ok(it))
 }
 
 /// `write` is to put `bytes` in `file`, which may lead where standard error does.
@@ -101,7 +117,9 @@ pub fn make_way<T>(
     bytes: &[u8],
     write: impl FnOnce() -> T,
 ) -> T {
-    if bytes.is_empty() || !is_ours(file, inode) {
+    // One terminal has several inodes, such as `/dev/tty`.
+    let is_ours = || inode == OURS.0 || (OURS.1 && isatty(file));
+    if bytes.is_empty() || !is_ours() {
         return write();
     }
     let mut screen = SCREEN.lock();

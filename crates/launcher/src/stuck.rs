@@ -26,16 +26,20 @@ struct Work {
     totals: Totals,
     /// Of the node that has reported least, so that silence counts for nothing.
     watched: Duration,
-    children_cpu_s: f64,
+    /// It falls when an orphan ends.
+    children_cpu: Duration,
 }
 
 impl Work {
     fn of(board: &Board) -> Option<Work> {
-        board.job().filter(|job| job.exit_status.get().is_none())?;
-        let (epoch, children_cpu_s) = (board.scene.lock().epoch, board.watch.children.lock().cpu_s);
+        let job = board.job().filter(|job| job.exit_status.get().is_none())?;
+        // Without one, it is we who hold the threads.
+        board.keeper.lease_left().ok().filter(|it| !it.is_zero())?;
+        let children_cpu = job.origin().descendants_cpu_time();
+        let epoch = board.scene.lock().epoch;
         let nodes = Vec::from_iter(board.watch.history.lock().totals().map(|it| it.1));
         let watched = Duration::from_micros(nodes.iter().map(|it| it.watched_micros).min()?);
-        Some(Work { epoch, totals: nodes.into_iter().sum(), watched, children_cpu_s })
+        Some(Work { epoch, totals: nodes.into_iter().sum(), watched, children_cpu })
     }
 
     /// Whether it is more than a stuck program would do in all of `limit`.
@@ -44,7 +48,7 @@ impl Work {
             count(&self.totals).saturating_sub(count(&before.totals)) as f64
         };
         self.epoch != before.epoch
-            || self.children_cpu_s > before.children_cpu_s
+            || self.children_cpu != before.children_cpu
             || gain(|it| it.transfers) > 0.0
             || gain(|it| it.useful_micros) > IDLE_SHARE * limit.as_micros() as f64
             || gain(|it| it.remote_faults) > IDLE_MISSES * limit.as_secs_f64()

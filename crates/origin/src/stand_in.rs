@@ -59,7 +59,7 @@ impl OriginImage {
 }
 
 impl Origin {
-    /// Call it before any thread runs. It does nothing unless this launcher stands in for another.
+    /// Call it before any thread runs. From then on the job halts if others empty an output.
     pub fn watch_outputs(&self) {
         self.0.files.rollback.iter().for_each(|it| self.0.files.heads.watch(it));
     }

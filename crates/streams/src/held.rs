@@ -3,8 +3,7 @@
 //! Positions count bytes since the job began: `released <= committed <= end`.
 
 use std::fmt::Display;
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -29,7 +28,7 @@ use crate::spool::Spool;
 use crate::{Alarm, stream_name};
 
 pub(super) const BLOCK: u64 = 1 << 20;
-const OPENING_LEN: usize = 64;
+pub(super) const OPENING_LEN: usize = 64;
 
 /// The bytes that the reader had not taken when it was saved.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -92,6 +91,19 @@ impl SavedOutput {
     }
 }
 
+impl State {
+    pub fn add(&mut self, bytes: &[u8], is_firm: bool) {
+        self.add_bytes(bytes);
+        self.borders.add(bytes.len() as u64, is_firm);
+    }
+
+    /// Their border is still to be noted.
+    pub fn add_bytes(&mut self, bytes: &[u8]) {
+        self.spool.add(bytes);
+        self.opening.extend(bytes.iter().take(OPENING_LEN - self.opening.len()));
+    }
+}
+
 impl HeldOutput {
     /// Goes on from byte `released`.
     pub(super) fn take_over(
@@ -121,7 +133,7 @@ impl HeldOutput {
             is_flowing: false,
             hides_end: false,
             to_close: Vec::new(),
-            intake: Intake::new()?,
+            intake: Intake::new(fence)?,
             alarm: Alarm::default(),
         };
         let (progress, state, has_released) = (progress.into(), state.into(), Condvar::new());
@@ -177,11 +189,11 @@ impl HeldOutput {
     /// Writes what is not committed, and takes no note of that.
     pub fn show_up_to(&self, end: u64) -> Result<()> {
         let Some(real) = &self.real else { return Ok(()) };
-        let (mut real, state) = (File::from(real.try_clone()?), self.state.lock());
+        let mut state = self.state.lock();
         let mut at = state.committed;
         while at < end {
             let next = state.borders.firm_after(&state.spool, at, end)?;
-            real.write_all(&state.spool.read(at, next - at)?)?;
+            state.spool.extract(at, next - at)?.write_all(real)?;
             at = next;
         }
         Ok(())
@@ -207,12 +219,6 @@ impl HeldOutput {
             let end = state.spool.end();
             self.release_up_to(state, end);
         }
-    }
-
-    pub(super) fn add(self: &Arc<Self>, state: &mut State, bytes: &[u8], is_firm: bool) {
-        state.spool.add(bytes);
-        state.borders.add(bytes.len() as u64, is_firm);
-        state.opening.extend(bytes.iter().take(OPENING_LEN - state.opening.len()));
     }
 
     /// For a checkpoint that may be committed with a failed write in it. No later reader could get the whole.

@@ -6,20 +6,21 @@
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use rustix::event::PollFlags;
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::Errno;
-use rustix::pipe::{PipeFlags, pipe_with};
+use rustix::pipe::{PipeFlags, fcntl_setpipe_size, pipe_with};
 use tessellate_hostfs::{reopen, start_thread};
-use tessellate_rollback::lacks;
+use tessellate_rollback::{Fence, lacks};
 
 use crate::held::{BLOCK, HeldOutput, State};
 use crate::ladle::Ladle;
 use crate::release::Release;
 use crate::replayed::END_DELAY;
+use crate::spool::Spool;
 use crate::{PAUSE, becomes_ready, events_now, stream_name};
 
 /// While the reader is this far behind what it may have, the guest waits, as it would for a pipe.
@@ -27,14 +28,22 @@ const MOST_BEHIND: u64 = 64 << 20;
 /// A checkpoint is asked for once the uncommitted bytes take this part of the free room. It copies
 /// them twice, perhaps to the same disk, while the guest writes on.
 const SHARE_OF_ROOM: u64 = 16;
+/// At this part the guest waits for that checkpoint, but only so long, since none may be possible.
+const LARGEST_SHARE: u64 = 6;
+const PATIENCE: Duration = Duration::from_secs(30);
+const LARGEST_PIPE: usize = 1 << 20;
 
 pub struct Intake {
     inlet: Inlet,
     ladle: Ladle,
+    /// What has come of a long write.
+    gathered: Spool,
     /// The end of the spool when we last looked at the free room.
     looked_at: u64,
-    /// What was committed when we last asked for a checkpoint for want of room.
-    asked_after: Option<u64>,
+    /// When we last asked for a checkpoint for want of room, and what was committed then.
+    asked: Option<(Instant, u64)>,
+    /// The guest is to wait for that.
+    is_pressed: bool,
     /// When we found that the reader has gone.
     deserted_at: Option<Instant>,
 }
@@ -48,9 +57,18 @@ enum Inlet {
 }
 
 impl Intake {
-    pub fn new() -> Result<Intake> {
+    pub fn new(fence: &Fence) -> Result<Intake> {
+        let gathered = Spool::new(fence.scratch_file()?, 0);
         let (inlet, ladle) = (Inlet::None, Ladle::new()?);
-        Ok(Intake { inlet, ladle, looked_at: 0, asked_after: None, deserted_at: None })
+        Ok(Intake {
+            inlet,
+            ladle,
+            gathered,
+            looked_at: 0,
+            asked: None,
+            is_pressed: false,
+            deserted_at: None,
+        })
     }
 }
 
@@ -61,7 +79,7 @@ impl HeldOutput {
         fcntl_setfl(&inlet, OFlags::NONBLOCK)?;
         let inlet = Arc::new(inlet);
         let (this, watched) = (Arc::downgrade(self), Arc::downgrade(&inlet));
-        state.intake.inlet = Inlet::Open(inlet);
+        (state.intake.inlet, state.intake.asked) = (Inlet::Open(inlet), None);
         start_thread("origin-hold", move || while collect(&this, &watched).is_some() {});
         Ok(guests)
     }
@@ -88,11 +106,49 @@ impl HeldOutput {
         let mut state = self.state.lock();
         ensure!(self.real.is_some(), lacks(self.number));
         self.drain(&mut state)?;
-        writes.into_iter().for_each(|bytes| self.add(&mut state, bytes, true));
-        self.flow(&mut state);
-        self.is_open(&mut state);
-        state.ask_for_checkpoint_if_large();
+        writes.into_iter().for_each(|bytes| state.add(bytes, true));
+        self.has_taken(&mut state);
         Ok(())
+    }
+
+    /// For each chunk of a long write, which comes after `done` bytes. Only one such write may be under way.
+    /// False if it should end here for want of room. Linux would keep that write whole only in a file.
+    pub fn gather(&self, done: u64, chunk: &[u8]) -> bool {
+        let gathered = &mut self.state.lock().intake.gathered;
+        gathered.forget_after(gathered.start() + done);
+        gathered.add(chunk);
+        let is_small = |free| done <= free / LARGEST_SHARE;
+        gathered.make_room().is_ok() && gathered.free_bytes().is_ok_and(is_small)
+            || self.is_to_file()
+    }
+
+    /// As [`HeldOutput::take`], for that write.
+    pub fn take_gathered(self: &Arc<Self>) -> Result<()> {
+        let state = &mut *self.state.lock();
+        self.drain(state)?;
+        let (start, end) = (state.intake.gathered.start(), state.intake.gathered.end());
+        for at in (start..end).step_by(BLOCK as usize) {
+            let bytes = state.intake.gathered.read(at, BLOCK.min(end - at))?;
+            state.intake.gathered.forget_before(at + bytes.len() as u64);
+            state.add_bytes(&bytes);
+            let _ = state.spool.make_room();
+        }
+        state.borders.add(end - start, true);
+        self.has_taken(state);
+        Ok(())
+    }
+
+    fn has_taken(self: &Arc<Self>, state: &mut State) {
+        self.flow(state);
+        state.ask_for_checkpoint_if_large();
+        self.is_open(state);
+    }
+
+    /// A command's long write stays whole only if the pipe has room for all of it.
+    pub fn make_room_for_commands(&self) {
+        if let Inlet::Open(inlet) = &self.state.lock().intake.inlet {
+            let _ = fcntl_setpipe_size(inlet, LARGEST_PIPE);
+        }
     }
 
     pub(super) fn was_open(&self) -> bool {
@@ -105,12 +161,12 @@ impl HeldOutput {
             self.give_up_archive(state, &full.error);
             state.alarm.tell_of(&stream_name(self.number), full);
         });
-        let is_behind = state.committed - state.released > MOST_BEHIND;
-        let is_open = room.is_ok()
-            && !(is_behind && state.release == Release::UnderWay)
-            && !state.is_deserted()
-            && self.real.is_some()
-            && matches!(state.intake.inlet, Inlet::Open(_));
+        let is_behind =
+            state.committed - state.released > MOST_BEHIND && state.release == Release::UnderWay;
+        let must_wait =
+            room.is_err() || is_behind || state.awaits_checkpoint() || state.is_deserted();
+        let is_open =
+            !must_wait && self.real.is_some() && matches!(state.intake.inlet, Inlet::Open(_));
         self.was_open.store(is_open, Relaxed);
         is_open
     }
@@ -128,7 +184,7 @@ impl HeldOutput {
         }
         ensure!(self.real.is_some(), lacks(self.number));
         for (index, buffer) in buffers.iter().enumerate() {
-            self.add(state, buffer, index + 1 == buffers.len());
+            state.add(buffer, index + 1 == buffers.len());
         }
         self.flow(state);
         Ok(true)
@@ -146,16 +202,25 @@ impl State {
         Ok(())
     }
 
+    /// Or a fast writer would fill the disk before that has found room there.
+    fn awaits_checkpoint(&self) -> bool {
+        let is_pending = |(at, committed): (Instant, u64)| {
+            committed == self.committed && at.elapsed() < PATIENCE
+        };
+        self.intake.is_pressed && self.intake.asked.is_some_and(is_pending)
+    }
+
     /// On a disk that is full, no checkpoint may be able to release them.
     fn ask_for_checkpoint_if_large(&mut self) {
         let (end, intake) = (self.spool.end(), &mut self.intake);
-        if end.abs_diff(intake.looked_at) < BLOCK || intake.asked_after == Some(self.committed) {
+        if end.abs_diff(intake.looked_at) < BLOCK {
             return;
         }
-        intake.looked_at = end;
-        let held = end.saturating_sub(self.committed);
-        if self.spool.free_bytes().is_ok_and(|free| held > free / SHARE_OF_ROOM) {
-            intake.asked_after = Some(self.committed);
+        let (held, free) =
+            (end.saturating_sub(self.committed), self.spool.free_bytes().unwrap_or(u64::MAX));
+        (intake.looked_at, intake.is_pressed) = (end, held > free / LARGEST_SHARE);
+        if held > free / SHARE_OF_ROOM && intake.asked.is_none_or(|it| it.1 != self.committed) {
+            intake.asked = Some((Instant::now(), self.committed));
             self.alarm.observer().inspect(|observer| observer.wants_checkpoint());
         }
     }

@@ -53,15 +53,17 @@ impl LogPlace {
         while start < in_doubt.end {
             let is_noted = start < in_doubt.start;
             let limit = if is_noted { in_doubt.start } else { in_doubt.end };
-            let piece = spool.read(start, borders.firm_after(spool, start, limit)? - start)?;
-            let opening = &piece[..piece.len().min(PIECE as usize)];
-            match find(&log, offset, opening)? {
-                Some(at) if is_noted && read(&log, at, piece.len() as u64)? == piece => {
-                    offset = at + piece.len() as u64;
+            let len = borders.firm_after(spool, start, limit)? - start;
+            let end_len = len.min(PIECE);
+            let (opening, ending) =
+                (spool.read(start, end_len)?, spool.read(start + len - end_len, end_len)?);
+            match find(&log, offset, &opening)? {
+                Some(at) if is_noted && read(&log, at + len - end_len, end_len)? == ending => {
+                    offset = at + len
                 }
                 _ if is_noted && !has_crashed => {}
                 Some(_) => return unclear(),
-                None if may_be_torn(&log, offset, opening)? => return unclear(),
+                None if may_be_torn(&log, offset, &opening)? => return unclear(),
                 // An earlier release has cut them otherwise.
                 None if has_crashed && start > first && !borders.are_known_from(first) => {
                     return unclear();
@@ -69,8 +71,8 @@ impl LogPlace {
                 None => break,
             }
             // Without a crash the notes are enough. After one, a few bytes may as well be another's.
-            is_telling = !has_crashed || piece.len() as u64 >= PIECE / 2;
-            start += piece.len() as u64;
+            is_telling = !has_crashed || len >= PIECE / 2;
+            start += len;
         }
         if is_telling { Ok(start) } else { unclear() }
     }

@@ -17,6 +17,8 @@ use tessellate_hostfs::boot_id;
 use tessellate_rollback::{Fence, Settings, frame, unframe};
 
 use crate::borders::Borders;
+use crate::extract::Extract;
+use crate::held::BLOCK;
 use crate::log::LogPlace;
 use crate::spool::Spool;
 use crate::transcript::Transcript;
@@ -133,9 +135,11 @@ impl Progress {
     }
 
     /// The next notes say where to look for the bytes, if `output` is a file.
-    pub fn will_write(&mut self, output: &OwnedFd, bytes: &[u8], position: u64) -> Result<()> {
+    pub fn will_write(&mut self, output: &OwnedFd, bytes: &Extract, position: u64) -> Result<()> {
         self.note.log = self.note.log.take().or_else(|| LogPlace::of(output, position));
-        self.transcript.iter_mut().try_for_each(|it| it.will_write(bytes, position))
+        let Some(transcript) = &mut self.transcript else { return Ok(()) };
+        let mut starts = (0..bytes.len()).step_by(BLOCK as usize);
+        starts.try_for_each(|at| transcript.will_write(&bytes.read(at)?, position + at))
     }
 
     /// For a log, before it is synced.

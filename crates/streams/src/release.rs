@@ -16,12 +16,13 @@ use rustix::pipe::{
     PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with, tee,
 };
 use tessellate_hostfs::floor::{Floor, Speaker};
-use tessellate_hostfs::terminal::{is_ours, make_way, tell};
+use tessellate_hostfs::terminal::{defer_messages, is_shared, make_way, tell, tell_deferred};
 use tessellate_hostfs::{disk, inode_of, reopen, start_thread};
 use tessellate_rollback::{Fence, Launch};
 use tessellate_sys::descriptor::close_in_place;
 
 use crate::borders::{Border, PIECE};
+use crate::extract::Extract;
 use crate::held::{BLOCK, HeldOutput, State};
 use crate::{PAUSE, Streams, becomes_ready, events_now, stream_name};
 
@@ -54,7 +55,7 @@ pub enum Undelivered {
 /// What one step tries to release.
 struct Portion {
     from: u64,
-    bytes: Vec<u8>,
+    bytes: Extract,
     borders: Vec<Border>,
 }
 
@@ -67,9 +68,9 @@ enum Step {
 }
 
 impl Portion {
-    fn pieces(&self) -> impl Iterator<Item = &[u8]> {
+    fn pieces<'a>(&self, bytes: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
         let ends = self.borders.iter().map(|it| (it.at - self.from) as usize);
-        [0].into_iter().chain(ends.clone()).zip(ends).map(|(start, end)| &self.bytes[start..end])
+        [0].into_iter().chain(ends.clone()).zip(ends).map(|(start, end)| &bytes[start..end])
     }
 }
 
@@ -169,14 +170,14 @@ impl HeldOutput {
         if let Some(notice) = state.notice.take() {
             MutexGuard::unlocked(&mut state, || tell(&notice));
         }
-        let (mut is_mid_write, mut forgotten_at) = (false, state.released);
+        let mut is_mid_write = false;
         while state.release == Release::UnderWay {
             let (from, limit, fence) = (state.released, state.committed, state.fence.clone());
             if from == limit {
                 state.release = Release::Idle;
                 break;
             }
-            let portion = self.next_portion(&state, is_mid_write);
+            let portion = self.next_portion(&mut state, is_mid_write);
             let write = || self.release_some(&portion?, limit, &fence, &mut is_mid_write);
             match MutexGuard::unlocked(&mut state, write) {
                 Ok(Step::Reached(position)) if position == from => {}
@@ -198,14 +199,15 @@ impl HeldOutput {
                 }
                 Err(error) => state.release = Release::Failed(format!("{error:#}")),
             }
-            // That may have something to tell, which would wait for the floor.
-            if !is_mid_write && forgotten_at / BLOCK != state.released / BLOCK {
-                forgotten_at = state.released;
+            if from / BLOCK != state.released / BLOCK {
                 self.forget_released(&mut state);
                 self.has_released.notify_all();
             }
         }
-        Floor::give_up(|it| is_mid_write && it == Speaker::Release);
+        if is_mid_write && self.has_floor() {
+            Floor::give_up(|it| it == Speaker::Release);
+            MutexGuard::unlocked(&mut state, tell_deferred);
+        }
         self.forget_released(&mut state);
         state.close_if_delivered();
         self.has_released.notify_all();
@@ -215,10 +217,15 @@ impl HeldOutput {
         self.kind.is_file()
     }
 
+    /// Whether it shares a stream with standard error.
+    fn has_floor(&self) -> bool {
+        !self.is_to_file() && self.real.as_ref().is_some_and(|it| is_shared(it, inode_of(it)))
+    }
+
     /// A file or a terminal gets each write in one call, as it would have. A pipe or a socket gets what
     /// it can take without a wait. Output that fits into an empty pipe must go as one, or a reader such as
     /// `head` could leave between its parts.
-    fn next_portion(&self, state: &State, is_mid_write: bool) -> Result<Portion> {
+    fn next_portion(&self, state: &mut State, is_mid_write: bool) -> Result<Portion> {
         let (from, limit) = (state.released, state.committed);
         let room = match (self.kind, &self.real) {
             (FileType::Fifo, Some(real)) => {
@@ -228,7 +235,7 @@ impl HeldOutput {
             _ => {
                 let at = state.borders.firm_after(&state.spool, from, limit)?;
                 let borders = vec![Border { at, is_firm: true }];
-                return Ok(Portion { from, bytes: state.spool.read(from, at - from)?, borders });
+                return Ok(Portion { from, bytes: state.spool.extract(from, at - from)?, borders });
             }
         };
         let mut borders = state.borders.after(&state.spool, from, limit)?;
@@ -241,7 +248,7 @@ impl HeldOutput {
             count => borders.truncate(count),
         }
         let bytes = state.spool.read(from, borders[borders.len() - 1].at - from)?;
-        Ok(Portion { from, bytes, borders })
+        Ok(Portion { from, bytes: Extract::InMemory(bytes), borders })
     }
 
     /// How much is waiting in the reader's pipe, if that is a pipe.
@@ -298,34 +305,39 @@ impl HeldOutput {
     ) -> Result<Step> {
         let real = self.real.as_ref().expect("without one, nothing is held");
         let is_ready = becomes_ready(real, PollFlags::OUT);
-        let is_shared = !self.is_to_file() && is_ours(real, inode_of(real));
-        let floor = match is_shared.then(|| Floor::take(Speaker::Release)) {
+        let has_floor = self.has_floor();
+        let floor = match has_floor.then(|| Floor::take(Speaker::Release)) {
             Some(None) => return Ok(Step::Reached(portion.from)),
             floor => floor.flatten(),
         };
+        floor.iter().for_each(|_| defer_messages());
         let step = match is_ready {
-            true => self.write(real, portion, limit, fence)?,
-            false => Step::Reached(portion.from),
+            true => self.write(real, portion, limit, fence),
+            false => Ok(Step::Reached(portion.from)),
         };
-        if let Step::Reached(at) = step {
+        if let Ok(Step::Reached(at)) = step {
             if at > portion.from {
                 *is_mid_write = !portion.borders.contains(&Border { at, is_firm: true });
             }
             floor.into_iter().filter(|_| *is_mid_write).for_each(Floor::keep);
         }
-        Ok(step)
+        if has_floor && !*is_mid_write {
+            tell_deferred();
+        }
+        step
     }
 
     fn write(&self, real: &OwnedFd, portion: &Portion, limit: u64, fence: &Fence) -> Result<Step> {
         let (&Portion { from, ref bytes, .. }, mut progress) = (portion, self.progress.lock());
+        let last = bytes.read(bytes.len() - 1)?;
         progress.will_write(real, bytes, from)?;
         progress.note(from, from, limit)?;
-        progress.note(from, from + bytes.len() as u64, limit)?;
-        let write = || match &self.ladle {
-            Some(ladle) => ladle.pour(portion.pieces(), real),
-            None => rustix::io::write(real, bytes),
+        progress.note(from, from + bytes.len(), limit)?;
+        let write = || match (&self.ladle, bytes) {
+            (Some(ladle), Extract::InMemory(bytes)) => ladle.pour(portion.pieces(bytes), real),
+            _ => bytes.write(0, real),
         };
-        let write = || make_way(real, inode_of(real), bytes, write);
+        let write = || make_way(real, inode_of(real), &last, write);
         let step = match fence.check().map(|()| write()) {
             Err(_) => Ok(Step::Fenced),
             Ok(Err(Errno::PIPE | Errno::CONNRESET)) => Ok(Step::NoReader),

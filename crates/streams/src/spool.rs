@@ -14,12 +14,14 @@ use tessellate_hostfs::disk;
 use tessellate_rollback::{Fence, Source};
 use tessellate_types::Block;
 
+use crate::extract::Extract;
+
 /// With this many bytes in memory, they must go to the disk before more are added.
 const MOST_IN_MEMORY: usize = 1 << 20;
 
 /// Positions count bytes since the job began.
 pub struct Spool {
-    file: File,
+    file: Arc<File>,
     /// Nothing before this is needed.
     start: u64,
     /// The position of the file's first byte.
@@ -43,7 +45,7 @@ impl Spool {
     pub fn new(file: File, start: u64) -> Spool {
         let (file_start, memory_start) = (start, start);
         Spool {
-            file,
+            file: file.into(),
             start,
             file_start,
             memory_start,
@@ -131,6 +133,19 @@ impl Spool {
         let in_memory = |position: u64| position.saturating_sub(self.memory_start) as usize;
         bytes.extend(&self.memory[in_memory(at)..in_memory(at + len)]);
         Ok(bytes)
+    }
+
+    /// It lasts until any of it is forgotten.
+    pub fn extract(&mut self, at: u64, len: u64) -> io::Result<Extract> {
+        let is_long = len > MOST_IN_MEMORY as u64;
+        if let Some(front) = self.front.clone().filter(|_| is_long && at + len <= self.start) {
+            return Ok(Extract::OnDisk(front, at..at + len));
+        }
+        if is_long && at >= self.start && (at + len <= self.memory_start || self.store().is_ok()) {
+            let start = at - self.file_start;
+            return Ok(Extract::OnDisk(self.file.clone(), start..start + len));
+        }
+        self.read(at, len).map(Extract::InMemory)
     }
 
     pub fn forget_after(&mut self, end: u64) {

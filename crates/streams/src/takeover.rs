@@ -9,12 +9,13 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use rustix::fs::fstat;
-use tessellate_hostfs::terminal::tell;
+use tessellate_hostfs::terminal::{SIGNATURE, tell};
 use tessellate_hostfs::{Kind, is_out_of_reach};
 use tessellate_rollback::{Fence, Launch, Source};
 
 use crate::archive::{self, Archive, Lack};
 use crate::borders::Borders;
+use crate::held::OPENING_LEN;
 use crate::progress::Progress;
 use crate::spool::Spool;
 use crate::transcript::Transcript;
@@ -80,7 +81,10 @@ pub fn take_output_over(
     )?;
     let is_schedulers = is_log && launch.settings.submission.is_some();
     let transcript = match real.as_ref().filter(|_| is_schedulers || is_whole) {
-        Some(log) => refill_log(launch, fence, number, log, released, &saved.opening, is_whole)?,
+        Some(log) => {
+            let signs = signs_of_earlier_output(saved, &spool, released)?;
+            refill_log(launch, fence, number, log, released, &signs, is_whole)?
+        }
         None => None,
     };
     // Any other file that the shell has emptied gets the whole output again.
@@ -110,13 +114,29 @@ pub fn take_output_over(
     Ok(output)
 }
 
+/// A log that has not been emptied has one of them. Format 1 has not kept the output's first bytes.
+fn signs_of_earlier_output(
+    saved: &SavedOutput,
+    spool: &Spool,
+    released: u64,
+) -> Result<Vec<Vec<u8>>> {
+    if !saved.opening.is_empty() {
+        return Ok(vec![saved.opening.iter().take(released as usize).copied().collect()]);
+    }
+    let first = spool.read(spool.first(), (released - spool.first()).min(OPENING_LEN as u64))?;
+    Ok([first, format!("{SIGNATURE}stopped at ").into()]
+        .into_iter()
+        .filter(|it| !it.is_empty())
+        .collect())
+}
+
 fn refill_log(
     launch: &Launch,
     fence: &Fence,
     number: i32,
     log: &OwnedFd,
     released: u64,
-    opening: &[u8],
+    signs: &[Vec<u8>],
     is_whole: bool,
 ) -> Result<Option<Transcript>> {
     let needs_all = is_whole || launch.settings.may_replace_log;
@@ -125,7 +145,7 @@ fn refill_log(
     };
     let lacking =
         match transcript.has_lost_mark || transcript.is_blank && launch.settings.is_requeued {
-            true if transcript.may_have(opening, released)? => 0,
+            true if transcript.may_have(signs, released)? => 0,
             true => released,
             false => transcript.refill(log, released)?,
         };

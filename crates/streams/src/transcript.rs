@@ -2,7 +2,7 @@
 //! when it starts the script again, and the program's result may be what it held.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
@@ -16,6 +16,7 @@ use tessellate_hostfs::{Location, disk, reopen};
 use tessellate_rollback::{Fence, frame, unframe};
 
 use crate::errors::are_still;
+use crate::extract::Extract;
 use crate::log::{find, read};
 
 pub const PREFIX: &str = "logged-";
@@ -100,15 +101,16 @@ impl Transcript {
         Ok((self.hasher.count(), self.hasher.finalize().into()))
     }
 
-    /// Whether the log has the stream's `opening` bytes, if those are known, and is long enough for all
-    /// before `end` without our own messages.
-    pub fn may_have(&self, opening: &[u8], end: u64) -> Result<bool> {
+    /// Whether the log has one of these `signs` of an earlier launcher, and is long enough for all before
+    /// `end` without our own messages.
+    pub fn may_have(&self, signs: &[Vec<u8>], end: u64) -> Result<bool> {
         let mut len = 0;
         for line in BufReader::new(&self.log).split(b'\n') {
             let line = line?;
             len += if line.starts_with(b"tessellate: ") { 0 } else { line.len() as u64 + 1 };
         }
-        Ok(len >= end && find(&self.log, 0, &opening[..opening.len().min(end as usize)])?.is_some())
+        let has = |sign: &Vec<u8>| find(&self.log, 0, sign).is_ok_and(|it| it.is_some());
+        Ok(end == 0 || len >= end && signs.iter().any(has))
     }
 
     /// If the log has been emptied, gives it again what it had before `end`. Returns how many bytes
@@ -143,8 +145,8 @@ impl Transcript {
             self.announce(&read(&self.file, HEAD + first, given.min(MARK_LEN))?, first)?;
         }
         // In one write, since other runs may be writing there already.
-        let bytes = read(&self.file, HEAD + first + had, given - had)?;
-        File::from(real.try_clone()?).write_all(&bytes).context("cannot write the log")?;
+        let bytes = Extract::OnDisk(self.file.try_clone()?.into(), HEAD + first + had..HEAD + end);
+        bytes.write_all(real).context("cannot write the log")?;
         self.settle(first).map(|()| 0)
     }
 

@@ -140,6 +140,13 @@ impl FileView {
         self.futex(offset, libc::FUTEX_WAKE_BITSET, count.min(i32::MAX as u32), None, bitset)
     }
 
+    /// One `write` of all from `offset` on.
+    pub fn write_rest(&self, offset: u64, to: BorrowedFd) -> io::Result<usize> {
+        let (start, len) = (self.at(offset).cast(), (self.bytes.end - offset) as usize);
+        // SAFETY: the kernel only reads the view, which is mapped.
+        checked(unsafe { libc::write(to.as_raw_fd(), start, len) } as i64).map(|it| it as usize)
+    }
+
     /// A pipe that holds the file's own pages. It has what is written to them until it is read, even
     /// if they have been cut off the file meanwhile.
     pub fn pin(self) -> io::Result<io::PipeReader> {

@@ -57,7 +57,7 @@ impl Table {
     }
 
     /// That of the job's threads, of the runners that live, and of what those have waited for.
-    fn cpu_time(&self, of_threads: Duration) -> Duration {
+    pub fn cpu_time(&self, of_threads: Duration) -> Duration {
         let of_runner = |process: &Process| match &process.role {
             Role::Separate(layout) => {
                 layout.cpu_time + process.children_cpu.user + process.children_cpu.system

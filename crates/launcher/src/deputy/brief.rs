@@ -223,6 +223,8 @@ fn options(site: &Site, has_terminal: bool) -> Vec<String> {
     ];
     let mut options = Vec::from_iter(flags.into_iter().filter(|it| it.0).map(|it| it.1.into()));
     options.extend(site.max_wait.map(|it| format!("--max-wait={}ms", it.as_millis())));
+    let stuck_after = site.watching.stop_if_stuck;
+    options.extend(stuck_after.map(|it| format!("--stop-if-stuck={}ms", it.as_millis())));
     let all =
         [(SIGHUP, "HUP"), (SIGINT, "INT"), (SIGTERM, "TERM"), (SIGUSR1, "USR1"), (SIGUSR2, "USR2")];
     let names = all.into_iter().filter(|it| site.stop_signals.contains(&it.0)).map(|it| it.1);

@@ -16,6 +16,7 @@ use tessellate_hostfs::start_thread;
 use tessellate_linux::Errno;
 use tessellate_sys::Disk;
 use tessellate_sys::child::{Observer, Shortage, gains_rights};
+use tessellate_types::Tid;
 
 use super::Files;
 use super::observed::may_matter;
@@ -77,6 +78,13 @@ impl OriginState {
         let outcome = start();
         self.files.gauges.0.lock().starting -= 1;
         outcome
+    }
+
+    /// For before its parent can hear of it. What the job takes from now on is no longer beside that child.
+    pub(crate) fn stop_guarding_room_for(&self, child: Tid) {
+        let mut state = self.files.gauges.0.lock();
+        state.is_blind =
+            state.is_blind && (state.starting > 0 || self.has_descendant_besides(child));
     }
 
     fn watch_room(&self) {

@@ -13,6 +13,7 @@ mod description;
 mod epoll;
 mod feeds;
 mod guard;
+mod heads;
 mod inputs;
 mod listing;
 mod loans;
@@ -97,7 +98,7 @@ pub(crate) struct Files {
     pub network: Network,
     pub loans: Arc<Loans>,
     pub room: Room,
-    pub heads: abroad::Heads,
+    pub heads: heads::Heads,
     /// Transfers of more than a chunk that are under way, by thread. Nothing interrupts one.
     reads: Mutex<HashMap<Tid, read::Claim>>,
     writes: Mutex<HashMap<Tid, write::LongWrite>>,

@@ -31,10 +31,10 @@ pub enum LongWrite {
         bytes: Vec<u8>,
         total: u64,
     },
-    /// The turn lets only one at a time take memory.
+    /// Only one at a time can be gathered.
     Held {
         file: Arc<Description>,
-        bytes: Vec<u8>,
+        done: u64,
         total: u64,
         _turn: Turn,
     },
@@ -51,7 +51,7 @@ impl Request<'_> {
         }
         self.files.will_send(&file)?;
         if let Some(_turn) = self.turn_at_held(&file, at, bytes, total)? {
-            return self.go_on(LongWrite::Held { file, bytes: Vec::new(), total, _turn }, bytes);
+            return self.go_on(LongWrite::Held { file, done: 0, total, _turn }, bytes);
         }
         let turn = self.turn_to_write(&file, at, total)?;
         let total = self.within_limit(&file, at, total)?;
@@ -235,15 +235,18 @@ impl LongWrite {
                 let _turn = request.turn_to_write(file, *at, *total)?;
                 Ok((files.write(file, *at, bytes)?, false))
             }
-            LongWrite::Held { file, bytes, total, .. } => {
-                bytes.extend_from_slice(chunk);
-                let more = !chunk.is_empty() && (bytes.len() as u64) < *total;
+            LongWrite::Held { file, done, total, .. } => {
+                let held = files.held_output(file).expect("its epoch lasts");
+                let is_long = (chunk.len() as u64) < *total;
+                let has_room = is_long && held.gather(*done, chunk);
+                *done += chunk.len() as u64;
+                let more = has_room && !chunk.is_empty() && *done < *total;
                 if !more {
-                    let held = files.held_output(file).expect("its epoch lasts");
                     let tracker = files.tracker().expect("only a job with checkpoints holds any");
-                    held.take([&bytes[..]]).map_err(|error| tracker.halt(format!("{error:#}")))?;
+                    let taken = if is_long { held.take_gathered() } else { held.take([chunk]) };
+                    taken.map_err(|error| tracker.halt(format!("{error:#}")))?;
                 }
-                Ok((bytes.len() as u64, more))
+                Ok((*done, more))
             }
         }
     }

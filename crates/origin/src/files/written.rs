@@ -105,7 +105,12 @@ impl Files {
             directories.into_iter().for_each(|it| self.disks.note_path(&cwd.join(it)));
         }
         let given = child.descriptors.iter().map(|(_, file)| file).filter(|it| is_writer(it));
-        given.for_each(|file| self.disks.child_may_write(file));
+        for file in given {
+            self.disks.child_may_write(file);
+            self.heads.will_be_shared(file);
+        }
+        let held = child.descriptors.iter().filter_map(|(_, file)| self.held_output(file));
+        held.for_each(|it| it.make_room_for_commands());
         if let Some(host) = self.rollback.as_ref().map(|it| &it.host) {
             for (_, file) in child.descriptors.iter().filter(|it| it.1.file_type.is_file()) {
                 if host.given.passed(file.inode).is_some() {

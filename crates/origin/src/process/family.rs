@@ -3,6 +3,7 @@
 //! While any lives there is no checkpoint. All are killed before files go back, if the launcher
 //! dies, and before the job gives its status. After the program's end they have time to finish.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,10 +14,10 @@ use tessellate_hostfs::start_thread;
 use tessellate_sys::child::{self, Mark, Reaper};
 use tessellate_sys::process::Stat;
 use tessellate_tasks::{Descendants, LOOK, Patience, Verdict, WAITING};
-use tessellate_types::OWN_FAILURE;
+use tessellate_types::{OWN_FAILURE, Tid};
 
 use super::placeholder::OwnGroup;
-use crate::OriginState;
+use crate::{Origin, OriginState};
 
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -25,6 +26,8 @@ pub struct Family {
     pub(super) own_group: OwnGroup,
     /// The latest command that has lost its tracer, or has had none.
     pub(super) last_untraced: Mutex<Option<i32>>,
+    /// For each such one that writes to a feed, the page faults of its children when that began.
+    pub(super) childrens_faults: Mutex<BTreeMap<i32, u64>>,
     state: Mutex<State>,
 }
 
@@ -46,6 +49,7 @@ impl Family {
             mark,
             own_group: OwnGroup::default(),
             last_untraced: Mutex::default(),
+            childrens_faults: Mutex::default(),
             state: Mutex::default(),
         }
     }
@@ -81,11 +85,33 @@ impl Descendants for Family {
     }
 }
 
+impl Origin {
+    /// What the job's processes but the first have used, as far as is known. It changes while any is at work.
+    pub fn descendants_cpu_time(&self) -> Duration {
+        let living =
+            if self.0.has_descendant() { self.0.family.cpu_time() } else { Duration::ZERO };
+        let table = self.0.table.lock();
+        let ended = table.processes.get(&table.job).map(|it| it.children_cpu);
+        table.cpu_time(living + ended.map_or(Duration::ZERO, |it| it.user + it.system))
+    }
+}
+
 impl OriginState {
     pub(crate) fn has_descendant(&self) -> bool {
-        if self.table.lock().has_running_child() {
-            return true;
-        }
+        let has_running_child = self.table.lock().has_running_child();
+        has_running_child || self.finds_descendant()
+    }
+
+    /// For a child that has ended, though the table has yet to hear of that.
+    pub(crate) fn has_descendant_besides(&self, child: Tid) -> bool {
+        let table = self.table.lock();
+        let has_other =
+            table.children.iter().any(|it| *it.0 != child && it.1.running_pid().is_some());
+        drop(table);
+        has_other || self.finds_descendant()
+    }
+
+    fn finds_descendant(&self) -> bool {
         let Family { mark, state, .. } = &self.family;
         let mut state = state.lock();
         if state.may_live && !state.known.iter().any(|&pid| mark.is_on(pid)) {

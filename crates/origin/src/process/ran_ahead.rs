@@ -10,6 +10,7 @@ use tessellate_linux::calls::{ChildEvent, CpuTimes, Ending, Reaped, SigSet};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_streams::{Lead, RAN_AHEAD};
 use tessellate_sys::child::{Fate, Observer};
+use tessellate_sys::process::Stat;
 use tessellate_tasks::{Due, News, RanAhead, Table};
 use tessellate_types::Tid;
 
@@ -28,6 +29,10 @@ type Waited = Result<Option<Reaped>, Errno>;
 /// Of a command that is not traced, only its shape tells anything.
 fn due_unseen(it: &RanAhead) -> Option<Due> {
     Some(Due { reach: u64::MAX, is_sure: it.if_abandoned.is_some() && it.stage == 0 })
+}
+
+fn childrens_faults(pid: i32) -> u64 {
+    Stat::of(pid).map_or(0, |it| it.childrens_faults())
 }
 
 /// Of that feed, if the guest has yet to read as far as the command's end needs.
@@ -61,6 +66,7 @@ impl OriginState {
                     shared_pipe,
                 };
                 new.due = due_unseen(&new).filter(|_| !Observer::is_on(pid));
+                new.due.inspect(|_| self.expect_unseen_forks(pid));
                 self.table.lock().ran_ahead.entry(child).or_default().insert(feed, new);
             }
         };
@@ -75,6 +81,18 @@ impl OriginState {
         }
     }
 
+    fn expect_unseen_forks(&self, pid: i32) {
+        self.family.childrens_faults.lock().entry(pid).or_insert_with(|| childrens_faults(pid));
+    }
+
+    /// For a command that has ended, and has not been reaped. Each child that it has waited for has had faults.
+    pub(super) fn note_unseen_forks(&self, pid: i32) {
+        let before = self.family.childrens_faults.lock().remove(&pid);
+        if before.is_some_and(|it| it != childrens_faults(pid)) {
+            self.command_has_forked(pid);
+        }
+    }
+
     pub(crate) fn is_started_program(&self, pid: i32) -> bool {
         self.running_sender(pid).is_some()
     }
@@ -86,6 +104,7 @@ impl OriginState {
     }
 
     pub(crate) fn lose_sight_of(&self, pid: i32, feed: u32) {
+        self.is_started_program(pid).then(|| self.expect_unseen_forks(pid));
         self.change_writer(pid, feed, |it| it.due = due_unseen(it));
     }
 

@@ -13,6 +13,7 @@ use tessellate_hostfs::floor::{Floor, Speaker};
 use tessellate_hostfs::{Inode, Kind};
 use tessellate_rollback::Launch;
 
+use super::heard::Heard;
 use super::relay::Relay;
 use super::repeats::{Repeats, Step};
 use super::{ErrorFile, Stretch};
@@ -33,6 +34,7 @@ pub struct Turn {
     pub file: Option<Arc<File>>,
     /// Of what that is owed, until this changes. Some lines stay owed all night.
     pub owed_notes: Option<Vec<u8>>,
+    pub heard: Heard,
     pub relay: Relay,
     /// When what is held must be written.
     pub due: Option<Instant>,
@@ -110,6 +112,7 @@ impl ErrorFile {
     fn gave(&self, turn: &mut Turn, bytes: &[u8]) {
         turn.repeats.count(bytes);
         if turn.file.is_none() {
+            turn.heard.add(bytes);
             self.stands(bytes);
         }
     }

@@ -69,6 +69,11 @@ impl Stat {
         [self.0.ppid, self.0.pgrp, self.0.session]
     }
 
+    /// The page faults of the children that it has waited for.
+    pub fn childrens_faults(&self) -> u64 {
+        self.0.cminflt + self.0.cmajflt
+    }
+
     /// Its own, and that of the children that it has waited for.
     pub fn cpu_times(&self) -> [Duration; 2] {
         const TICK_MS: u64 = 10;

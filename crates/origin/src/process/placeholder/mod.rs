@@ -272,9 +272,11 @@ fn watch(job: &Arc<OriginState>, id: Tid, pid: i32, started: Started) {
     job.events.await_signals();
     let cpu = CpuTimes { user: exit.user_cpu, system: exit.system_cpu };
     job.files.child_has_ended(pid);
+    job.note_unseen_forks(pid);
     job.zombies.lock().insert(id, started.into_zombie());
     job.note_silent(pid);
     job.family.note_end();
+    job.stop_guarding_room_for(id);
     // A shell says so of its own child.
     if exit.was_killed || exit.status > 128 {
         job.files.note_break(tessellate_streams::Break::Child);
