@@ -10,4 +10,6 @@
 
 **Test.** `tests/bugs/cases/abandoned-command-runs-to-its-end`.
 
-**Cost.** A command that changes a file after its output delays checkpoints until the program has read that. A job with no directory now follows its children too. A command that only writes can still give `pclose` a 0, as with a very large pipe. `SavedFeed` has a new field.
+**Cost.** A command that changes a file after its output delays checkpoints until the program has read that. A job with no directory now follows its children too. `SavedFeed` has a new field.
+
+**Its status.** A command that only writes once gave `pclose` a 0. It [now gives SIGPIPE's](abandoned-command-gives-status-zero.md), or the job halts. What is left is no bug: a command counts as ahead once its unread bytes exceed the pipe's capacity, and Linux may make it wait sooner, since it packs writes into 16 pages. 52,500 bytes fit if they are written at once, and not in writes of 2,100. pipe(7) promises neither, so both statuses are native ones.

@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/watch/children.rs:32 keeps the greatest total of CPU time that it has ever seen. The killed child's time is not among the reaped, so the total stands still until the new child has used as much. stuck.rs:47 takes that for no work. Read.
 
-**Open.** No fix has been tried yet.
+**Fix.** [The sum of this epoch](computing-forked-child-is-taken-for-stuck.md) is used, and any change counts, also a fall.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/child-that-is-run-again-is-taken-for-stuck`.

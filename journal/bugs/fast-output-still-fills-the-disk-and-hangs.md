@@ -6,6 +6,8 @@
 
 **Cause.** streams/src/held.rs asks for a checkpoint at a sixteenth of the room, but lets the program write on meanwhile. Read, and the warnings fit.
 
-**Open.** [An earlier checkpoint](endless-output-fills-the-disk-and-hangs.md) was built, and mends it only where the stores keep up. To hold the writer back was not built: it must not be done while no checkpoint can be taken, or a job whose output fits would wait for good.
+**Fix.** [An earlier checkpoint](endless-output-fills-the-disk-and-hangs.md) mended it only where the stores keep up. Now, at a sixth of the free room, the writer waits for that checkpoint, which became possible once [a cut could interrupt its wait](../failures/whole-writes.md). It waits 30 s at most, since none may be possible.
+
+**Cost.** Those 30 s, once between two commits, for a job whose held output has reached that sixth. If no checkpoint comes, the disk can still fill, and the job then waits for room.
 
 **Test.** `tests/bugs/cases/fast-output-still-fills-the-disk-and-hangs`.

@@ -8,6 +8,6 @@
 
 **Fix.** The program's writes no longer pass through that pipe. Each goes into the spool in one step, its end is noted, and the file gets it in one call: see [whole writes](../failures/whole-writes.md).
 
-**Cost.** The launcher collects a write of over 1 MiB in memory, one at a time. Checkpoints have a list of borders, of at most 0.4% of the held bytes. `cli/whole_writes.rs` compares jobs with native runs.
+**Cost.** The launcher gathers a write of over 1 MiB [on disk](large-write-to-a-pipe-fills-the-launcher.md), one at a time. Checkpoints have a list of borders, of at most 0.4% of the held bytes. `cli/whole_writes.rs` compares jobs with native runs.
 
 **Test.** `tests/bugs/cases/held-file-mixes-threads-writes`.

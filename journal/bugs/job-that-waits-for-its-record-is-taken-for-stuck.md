@@ -6,6 +6,8 @@
 
 **Cause.** crates/launcher/src/stuck.rs:33 (`Work::of`) leaves out only time between epochs, and a node's silence. Without the record no lease is granted, so the threads stand, but the epoch lasts and the samplers go on counting `watched_micros`. outage.rs:37 then exits, since the job is stopping. Read.
 
-**Open.** No fix has been tried yet.
+**Fix.** The count starts again whenever the launcher has no lease.
+
+**Cost.** A program that is stuck across such an outage is stopped later.
 
 **Test.** `tests/bugs/cases/job-that-waits-for-its-record-is-taken-for-stuck`.

@@ -6,6 +6,8 @@
 
 **Cause.** `LongWrite::Held` (crates/origin/src/files/write.rs:238) collects the whole write in memory, and `Spool::add` copies it. For a log or a terminal, `next_portion` (crates/streams/src/release.rs) reads it whole once more. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A long write is gathered in a scratch file, and a log or a terminal is given it by one `write` from a mapping of the spool. So is the refill of a log. Unless it goes to a file, a write that outgrows a sixth of the free room is taken in parts, so that checkpoints can come between them.
+
+**Cost.** Such a write is copied once more on the job's disk. On a full disk, one to a file still stays in memory.
 
 **Test.** `tests/bugs/cases/large-write-to-a-pipe-fills-the-launcher`.

@@ -4,8 +4,10 @@
 
 **Showed.** A launcher is killed, and `resume` is given the same pipe. Its reader gets the undone lines twice.
 
-**Why it stays.** A pipe cannot be read back. Notes could say what it was given, but not whether the reader that has it now got that: a named pipe drops its bytes with its last user, and a reader may have been started again. To leave a line out would be a guess that can lose it.
+**Cause.** What a pipe had been given since the checkpoint was known only to the launcher that gave it.
 
-**Natively** a kill and a second run give the same: [`natively-a-second-run-repeats-standard-error`](natively-a-second-run-repeats-standard-error.md).
+**Fix.** That is noted in the undo directory too, under the machine's boot and the pipe's number, and a launcher that has the same pipe leaves those lines out. Only a pipe without a name counts: a named one drops its bytes with its last user, so there the lines still come twice.
+
+**Cost.** One more write for each on standard error, and room for the lines since the last commit. The line that was being written at the kill can come twice.
 
 **Test.** `tests/bugs/cases/new-launcher-repeats-lines-on-the-same-pipe`.

@@ -6,6 +6,8 @@
 
 **Cause.** The launcher says that it has lost a node, and `tell` waits for the floor. It should wait 2 s at most, but `Floor::keep` (crates/hostfs/src/floor.rs:60) dates the claim anew at each step of the release. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** While a write of held output is under way on that stream, the launcher only notes its messages, and they follow that write. For a write of the program's own it waits 2 s at most.
+
+**Cost.** Such a message comes late. One that is still noted when the launcher exits is written then, in the middle of that write.
 
 **Test.** `tests/bugs/cases/recovery-waits-for-a-long-writes-reader`.

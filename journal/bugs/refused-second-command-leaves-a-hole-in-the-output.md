@@ -6,6 +6,11 @@
 
 **Cause.** crates/origin/src/files/abroad.rs:116 `Heads::watch` looks after the outputs only in a launcher that stands in for another. So no other notices that its output has been emptied. Only read. `standby-saves-the-output-that-the-shell-emptied` was the same bug in a standby.
 
-**Open.** No fix has been tried yet.
+**Fix.** Every launcher with a job directory now remembers 4 KiB of each output that it was given by `>`, from where its epoch began to write. If those bytes have become zeroes, or gone, the job halts before its next commit or its exit. The same command, or `resume`, brings the file back from the checkpoint.
+Unlike a standby it lets others *change* them, since a command may rewrite a header. It ignores a file that the job has not written, which may be a script's lock.
+
+**Tried.** To have the refused command tell the running job comes too late: a script may empty the file minutes before its run starts.
+
+**Cost.** A halt where `logrotate` empties a `>` file, which natively leaves a hole: use `>>` or `--stdout-is-log`. Each write within those 4 KiB opens the file twice more.
 
 **Test.** `tests/bugs/cases/refused-second-command-leaves-a-hole-in-the-output`.

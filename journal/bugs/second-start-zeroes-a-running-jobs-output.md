@@ -6,6 +6,6 @@
 
 **Cause.** `Heads::watch` (crates/origin/src/files/abroad.rs:116) guards the first bytes of an output only in a standby. An ordinary launcher writes on at its offset, and commits and finishes over the hole. Read, and borne out by own-standby-finishes-an-emptied-output, whose head foresees this.
 
-**Open.** No fix has been tried yet.
+**Fix.** That of [the same bug, found twice](refused-second-command-leaves-a-hole-in-the-output.md).
 
 **Test.** `tests/bugs/cases/second-start-zeroes-a-running-jobs-output`.

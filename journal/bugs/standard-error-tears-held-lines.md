@@ -6,7 +6,7 @@
 
 **Cause.** streams/src/release.rs:162. Held output is released in pieces of 4,096 bytes, or of a pipe's size, that end at any byte, and at the end of a commit. The program runs on meanwhile, and its standard error is written at once. `make_way` keeps only our own messages out of a line. Read, and confirmed by the control.
 
-**Fix.** Output is released in pieces that end where writes do, and a pipe gets each piece whole or not at all. While a longer write is half released, standard error and our own messages wait: see [whole writes](../failures/whole-writes.md).
+**Fix.** Output is released in pieces that end where writes do, and a pipe gets each piece whole or not at all. While a longer write is half released, standard error waits, and our own messages are put off: see [whole writes](../failures/whole-writes.md).
 
 **Cost.** That wait, which lasts as long as the reader takes for one write. The case first wrote to the file in which its own runner keeps a log, and so could never hold. It now has a file of its own.
 

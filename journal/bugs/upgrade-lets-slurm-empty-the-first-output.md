@@ -6,7 +6,7 @@
 
 **Cause.** Format 1 kept no transcript, and a missing mark was taken to mean that nothing lacks.
 
-**Fix.** On a requeue with no mark at all, the command is refused unless the log has the output's first bytes, and room for the rest. Its length alone did not do, since our own messages made that up. Format 1 did not keep the first bytes, so there a script's own lines can still hide a loss that is no longer than they are.
+**Fix.** On a requeue with no mark at all, the command is refused unless the log has the output's first bytes, and room for the rest. Its length alone did not do, since our own messages made that up. Format 1 did not keep the first bytes, so there [other signs](scripts-lines-hide-an-old-logs-loss.md) are looked for.
 
 **Cost.** A new refusal, in that case only.
 

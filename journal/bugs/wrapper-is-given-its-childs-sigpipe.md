@@ -8,6 +8,6 @@
 
 **Fix.** The tracer reports each new process. A command that was its pipe's only writer, and then forks, has no known ending any more. If its pipe is closed unread, the job halts at the `wait`.
 
-**Cost.** That halt, also where the child writes nothing. `--rerun-children` goes on with the status of the whole run. The fork of a command that is not traced is not noticed.
+**Cost.** That halt, also where the child writes nothing. `--rerun-children` goes on with the status of the whole run. The fork of a command that is not traced is [noticed at its end](untraced-wrapper-is-given-its-childs-sigpipe.md).
 
 **Test.** `tests/bugs/cases/wrapper-is-given-its-childs-sigpipe`.

@@ -6,6 +6,8 @@
 
 **Cause.** `is_ours` (crates/hostfs/src/terminal.rs:93) takes every terminal for that of standard error. So `write_part` (crates/origin/src/files/changes.rs) holds the one floor while a write to another terminal waits. Read, and the control fits.
 
-**Open.** No fix has been tried yet.
+**Fix.** A write takes the floor only if it has the inode of standard error, or if both are the terminal of one session.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/write-to-another-terminal-blocks-the-screen`.

@@ -43,6 +43,9 @@ The script is now the user's oldest leader of a session that began with that id.
 | The sentries pass it on | They exist only under `--binary`, with several nodes, and on nodes that may be lost |
 | One step on the script's node blocks the signal, and later runs look for it in `/proc` | **Taken.** No file, no socket, and it ends with the script. It costs one step in each job that is not a plain `exec tessellate run` |
 
+At first no run started after the warning. That broke a promise: with `--script-checks-status` a script may try again. Three cases of such a retry had been given SIGTERM in the warning's place, to let them pass.
+Now such a run starts if a minute is left, and a small process has Slurm repeat the warning when half of the rest has passed. So it stops before the limit, and the script has time to submit itself. If that stop is too slow, only the retry's work is lost.
+
 A signal that is sent to a launcher alone is no such warning, so a script may try again after it. The other schedulers signal the script itself, so it knows.
 A warning before the script's first `tessellate` command still reaches nothing. With `--binary` around the whole script there is no such time.
 A native step is not cut short by the warning, since it may be the last.
@@ -50,5 +53,5 @@ A native step is not cut short by the warning, since it may be the last.
 ## In a real Slurm
 
 The three cases `*-outlast-a-night` take one run through a lost node, a requeue, the loss of the script's node and a warning. They cover the documents' and examples' scripts, `exec`, `set -e`, a pipeline into `gzip`, `make` and Snakemake.
-All go on but one, which the first trial found: under dash, as in a recipe of `make`, `RUN >FILE` [halts after the loss of the script's node](../bugs/file-that-dash-holds-halts-a-requeued-job.md). With `exec` it goes on.
+All go on but one, which the first trial found: under dash, as in a recipe of `make`, `RUN >FILE` halted after the loss of the script's node. It now [needs a second requeue](../bugs/file-that-dash-holds-halts-a-requeued-job.md).
 A lost node and a requeue each took 9 to 14 s, a warning 4 to 12 s, and the loss of the script's node about 62 s. Nextflow was not run.

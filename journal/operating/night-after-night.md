@@ -51,7 +51,7 @@ The target of 25% is met for three of five. The other two took less than four ti
 - Checkpoints of running children. `adopt` can read a native process, but nothing can yet make one again.
 - `tessellate plan` could take trials of two sizes, to tell a fixed cost from one that grows. It also needs a model of a step that outgrows its machine, and a trial's heap without copies.
 - A busy host's "no gain" is only qualified, and its "gain" stands.
-- `--stop-if-stuck` does not pass to a node that takes the job over.
+- `--stop-if-stuck` did not pass to a node that takes the job over. [It does now](../bugs/takeover-drops-stop-if-stuck.md).
 - With `--mem=0` and no cgroups, Slurm's own figure for a node's memory is not used.
 - After `scancel`, a run with `--requeue` says that it requeues the job, though Slurm does not.
 - A halt over a child names the shell that started it, and not the program.

@@ -40,10 +40,11 @@ impl Driver {
 
     /// Returns the program's exit status, once all its output has been released.
     pub fn drive(&mut self, mut opened: Opened) -> Result<u8> {
-        if let (Some(ending), Some(host)) = (opened.ending.take(), &self.course.host) {
-            let (keeper, status) = (&self.course.board.keeper, ending.status);
-            let ended =
-                commit::conclude_for_another(keeper, &mut self.course.pool, host, ending, opened);
+        let Course { host, board, pool, .. } = &mut self.course;
+        if let Some(host) = host
+            && let Some((status, ended)) =
+                commit::conclude_if_ended(&board.keeper, pool, host, &mut opened)?
+        {
             return ended.map_err(|error| self.keep_undelivered(error, status));
         }
         loop {

@@ -68,7 +68,7 @@ pub use client::{
     can_list_jobs, checkpoint, drain, is_own_job, join, known_jobs, last_status, live, migrate,
     place, report, stacks, status,
 };
-pub use commit::room_in_mirrors;
+pub use commit::{needs_script_run_again, room_in_mirrors};
 pub use deputy::{await_standby, serve_deputy};
 pub use earlier::{is_kept_for_retry, refuse_other_format};
 pub use job_dir::{DEFAULT_JOB_DIRS, DEPUTY_LOG, check_job_dir, is_job};

@@ -49,6 +49,7 @@ use tessellate_linux::calls::{Call, Caller, FileCall, ProcessCall, Reply};
 use tessellate_linux::{Cluster, Interrupted};
 use tessellate_protocol::loan::{Descriptor, Scope, ToBorrower, ToLender};
 use tessellate_rollback::Observer;
+pub use tessellate_rollback::Parted;
 use tessellate_sys::child::{Mark, Process, Sent};
 pub use tessellate_tasks::ignored_signals;
 use tessellate_tasks::{Table, first_table};

@@ -210,6 +210,12 @@ impl Launch {
 
     /// For each that may be alive, whether it is on this machine.
     pub(crate) fn other_launchers(&self) -> Result<Vec<bool>> {
+        let of_this_kernel = format!("launcher-{}-", boot_id());
+        Ok(self.other_signs_of_life()?.iter().map(|it| it.starts_with(&of_this_kernel)).collect())
+    }
+
+    /// Their names.
+    pub(crate) fn other_signs_of_life(&self) -> Result<Vec<String>> {
         let mut others = Vec::new();
         let of_this_kernel = format!("launcher-{}-", boot_id());
         // NFS locks only a file that is open for writing.
@@ -220,7 +226,7 @@ impl Launch {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
             let is_other = name.starts_with("launcher-") && path != self.sign_of_life.0;
             if is_other && !(name.starts_with(&of_this_kernel) && is_unlocked(&path)) {
-                others.push(name.starts_with(&of_this_kernel));
+                others.push(name.into());
             }
         }
         Ok(others)

@@ -8,16 +8,16 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use tessellate_hosts::slurm::send_janitors;
 use tessellate_hosts::{Access, Venue};
-use tessellate_origin::{Host, Origin, Tail};
-use tessellate_rollback::{OUTPUT_LIST, Outputs};
+use tessellate_origin::{Host, Origin, SavedTail, Tail};
+use tessellate_rollback::{OUTPUT_LIST, Outputs, Source};
 use tessellate_store::{Error, Inventory, Reader, Routine};
 use tessellate_streams::Undelivered;
 use tessellate_sys::ours;
-use tessellate_types::{Checkpoint, JobId};
+use tessellate_types::{Checkpoint, Epoch, JobId};
 
 use super::opening::{client, try_reopen};
 use super::roll_call::is_silence;
-use super::{Ending, Opened, Stage, Stored, Unrestorable};
+use super::{Ending, Opened, Stage, Stored, Unrestorable, last_words};
 use crate::job_dir::{JobDir, is_local};
 use crate::options::Name;
 use crate::pool::{self, Pool};
@@ -39,7 +39,20 @@ pub fn conclude(
     let is_kept = match tail.is_empty() || !keeper.is_durable() {
         true => tail.is_empty(),
         false => {
-            unless_deposed(commit_tail(keeper, pool, status, origin, &tail, &outputs))?.is_ok()
+            let ending = |tail| {
+                Ok(Ending {
+                    status,
+                    tail,
+                    outputs: outputs.clone(),
+                    sources: origin.sources()?.into(),
+                })
+            };
+            // Without a checkpoint, the same command would start afresh and never look.
+            let record = keeper.record();
+            let fence = origin.fence().filter(|_| record.standing.saved.is_some());
+            let keep = |fence| last_words::keep(fence, record.job, |sink| tail.save(sink), ending);
+            unless_deposed(commit_tail(keeper, pool, &tail, ending))?.is_ok()
+                || fence.is_some_and(|it| keep(it).is_ok())
         }
     };
     // If no successor could finish the release, the origin makes sure that none runs the program.
@@ -56,19 +69,42 @@ pub fn conclude(
     close(keeper, pool, is_recorded).map(|()| status)
 }
 
-/// The same, for a launcher that finds the exit committed already.
-pub fn conclude_for_another(
+/// The same, if an earlier launcher has kept the exit. Gives the program's status, and the outcome.
+pub fn conclude_if_ended(
     keeper: &Keeper,
     pool: &mut Pool,
     host: &Host,
+    opened: &mut Opened,
+) -> Result<Option<(u8, Result<u8>)>> {
+    let client = opened.coordinator.client.clone();
+    let (epoch, undo) =
+        (client.epoch, undo_directory(keeper.job_dir.as_deref(), keeper.record().job));
+    let (ending, mut source): (_, Box<dyn Source>) = match opened.ending.take() {
+        Some(ending) => {
+            (ending, Box::new(Stored(Reader::new(client, std::mem::take(&mut opened.catalog)))))
+        }
+        None => match undo.map_or(Ok(None), |it| last_words::find(&it))? {
+            Some((ending, words)) => (ending, Box::new(words)),
+            None => return Ok(None),
+        },
+    };
+    Ok(Some((
+        ending.status,
+        conclude_for_another(keeper, pool, (host, epoch), ending, &mut *source),
+    )))
+}
+
+fn conclude_for_another(
+    keeper: &Keeper,
+    pool: &mut Pool,
+    (host, epoch): (&Host, Epoch),
     Ending { status, tail, outputs, sources }: Ending,
-    Opened { coordinator, catalog, .. }: Opened,
+    source: &mut dyn Source,
 ) -> Result<u8> {
     let undo_directory = undo_directory(keeper.job_dir.as_deref(), keeper.record().job);
     outputs.check(undo_directory.as_deref()).context(finished(status)).map_err(Unrestorable)?;
-    sources.check(host, coordinator.client.epoch).map_err(Unrestorable)?;
-    let mut source = Stored(Reader::new(coordinator.client.clone(), catalog));
-    tail.release(host, coordinator.client.epoch, &mut source).context(UNRELEASED)?;
+    sources.check(host, epoch).map_err(Unrestorable)?;
+    tail.release(host, epoch, source).context(UNRELEASED)?;
     let is_recorded = record_exit(keeper, status, &outputs)?;
     close(keeper, pool, is_recorded)?;
     // Only now, since nothing could remedy it, and the held output would be lost.
@@ -120,16 +156,13 @@ fn finished(status: u8) -> String {
 fn commit_tail(
     keeper: &Arc<Keeper>,
     pool: &mut Pool,
-    status: u8,
-    origin: &Origin,
     tail: &Tail,
-    outputs: &Outputs,
+    ending: impl FnOnce(SavedTail) -> Result<Ending>,
 ) -> Result<()> {
     let mut coordinator = try_reopen(keeper, pool)?.coordinator;
     let checkpoint = Checkpoint(coordinator.committed().0 + 1);
     let tail = coordinator.store_bulk(checkpoint, |sink| tail.save(sink))?;
-    let (outputs, sources) = (outputs.clone(), origin.sources()?.into());
-    coordinator.commit(checkpoint, &Stage::Ended(Ending { status, tail, outputs, sources }))
+    coordinator.commit(checkpoint, &Stage::Ended(ending(tail)?))
 }
 
 /// Says whether it could.

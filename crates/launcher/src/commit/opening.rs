@@ -54,6 +54,12 @@ pub trait Patience {
 #[error("{0:#}")]
 pub struct Unrestorable(pub Error);
 
+/// Whether that is all that keeps the job from going on.
+pub fn needs_script_run_again(error: &Error) -> bool {
+    let inner = error.downcast_ref().map(|Unrestorable(it)| it);
+    error.is::<tessellate_origin::Parted>() || inner.is_some_and(needs_script_run_again)
+}
+
 /// The first epoch has nothing to fence or to read.
 pub fn begin(keeper: &Arc<Keeper>, pool: &Pool, members: Vec<Member>) -> Opened {
     keeper.trust();

@@ -4,8 +4,6 @@
 #   `resume` cannot check every file, so it rightly gives no 0. But it also keeps the rest of the output back, for good.
 # Limit: 90
 build teller
-# Or the job would rightly halt before any output: see `unfollowed-child-hides-its-full-quota`.
-export TESSELLATE_TRUST_ROOM=1
 cd "$dir"; cp /bin/true own; chmod u+s own; mkfifo pipe
 "$ts" run --nodes 2 --job-dir job --checkpoint-every 1000h -- ./teller >pipe & launcher=$!
 exec 3<pipe
