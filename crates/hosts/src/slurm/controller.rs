@@ -1,6 +1,7 @@
 //! Commands to Slurm's controller, which may be away for a while, as for a restart.
 
 use std::process::{Command, Stdio};
+use std::sync::Once;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,7 @@ const NO_ANSWER: [&str; 5] = [
 
 /// What it prints, if it succeeds. Silence is no refusal, so that is asked again for as long as `patience`.
 pub fn ask(command: &mut Command, patience: Duration) -> Option<Vec<u8>> {
+    static TOLD: Once = Once::new();
     let began = Instant::now();
     loop {
         let said = command.stdin(Stdio::null()).output().ok()?;
@@ -28,6 +30,9 @@ pub fn ask(command: &mut Command, patience: Duration) -> Option<Vec<u8>> {
         {
             return None;
         }
+        TOLD.call_once(|| {
+            crate::guard::say("waiting for Slurm's controller, which does not answer")
+        });
         thread::sleep(PAUSE);
     }
 }
