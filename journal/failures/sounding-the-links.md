@@ -39,6 +39,14 @@ On four shared cores, from the fault until the program had made some rounds:
 | Large packets dropped to a third | 18 | Not found in four attempts | 14 s, one attempt |
 | Twelve one-way cuts | 18 | The same | 13 s, one attempt |
 
+With 42 nodes on those cores, of which 14 were behind the fault, the loss took 29 s, the MTU 15 and the one-way cuts 13. Each took one attempt, and kept all 28 sound nodes.
+
+The fault campaign then ran with the thresholds of a large job (`--trees narrow,narrow,deep`): 18 trials and 51 faults, of every kind. All passed. Three such trials are in CI.
+
+## What it does not do
+
+Only a failure starts a sounding. With 15% loss no node may be silent for 8 s, and the job then crawls until the rule for slow nodes has drained that rack, one node at a time.
+
 ## The cost
 
 A recovery from a silent node makes a connection between each two daemons. One with a broken link takes 2.5 s more, and one with a lossy link up to 5.

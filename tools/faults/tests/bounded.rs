@@ -47,6 +47,12 @@ fn it_does_so_when_gathered_or_restless_or_under_a_deep_tree() {
 }
 
 #[test]
+fn it_does_so_with_the_thresholds_of_a_large_job() {
+    let settings = "--placements auto,restless,spread --trees narrow";
+    passes(&format!("{settings} --workloads ledger --trials 3 --jobs 3 --faults-per-trial 2"));
+}
+
+#[test]
 fn it_is_stopped_and_goes_on_and_outlasts_old_and_damaged_disks() {
     let kinds = "--kinds stop,hang-up,rerun,old-directory,damage-then-loss,damaged-ledger";
     passes(&format!("{PLAIN} --workloads ledger --trials 3 --jobs 3 --faults-per-trial 2 {kinds}"));

@@ -33,6 +33,8 @@ pub enum Tree {
     Flat,
     /// A chain of nodes, with no room to spare for connections or for messages
     Deep,
+    /// What hundreds of nodes have: inner nodes with siblings, fewer connections than peers, one bulk lane
+    Narrow,
 }
 
 impl Tree {
@@ -40,6 +42,7 @@ impl Tree {
         match self {
             Tree::Flat => &[],
             Tree::Deep => &["--fan-out=1", "--connections=0", "--send-queue=64K"],
+            Tree::Narrow => &["--fan-out=2", "--connections=2", "--send-queue=256K"],
         }
     }
 }
