@@ -7,7 +7,7 @@
 **Cause.** crates/node/src/trustees.rs:83 waits a constant 4 s, and ignores the outcome. Confirmed by the control. So do crates/launcher/src/epoch/fleet.rs:16, with 3 s for nodes that end with the job, and crates/node/src/daemon.rs:157, in a recovery with no trustee.
 
 **Fix.** `crates/node/src/freeing.rs` waits for a killed process for as long as any of its threads runs. A daemon does that before it starts a worker, for every worker that it has killed and every trustee that serves nobody.
-That includes one whose heir died during its load, which nobody used to wait for. It gives the launcher a sign each second meanwhile, and also while it ends a worker.
+That includes one whose heir died during its load, which nobody used to wait for. It gives the launcher a sign each second meanwhile, and also while a worker that it has killed still runs. Signs for the whole of an ending made `stuck-read-hangs-recovery` hang, whose worker is held by a tracer.
 So a job whose nodes end with it waits for their memory at its end, and a recovery does not take a node that is freeing for a silent one.
 
 **Cost.** The end of a job on local or hired nodes takes as long as the freeing, as it does natively.

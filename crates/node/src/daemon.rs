@@ -18,7 +18,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use tessellate_net::{Credentials, Gate, Hatch, Purpose, Seat, Session};
 use tessellate_store::Store;
-use tessellate_sys::process::{Handle, can_free_the_killed, kernel, pid_space};
+use tessellate_sys::process::{Handle, can_free_the_killed, is_running, kernel, pid_space};
 
 use crate::tenancy::{Claim, Ending, GRACE, Processes, SILENCE_LIMIT, Started};
 use crate::trustees::Trustees;
@@ -139,7 +139,9 @@ impl Daemon {
             return Ok(session.send(&Some(started))?);
         }
         if tenant.attend(&mut session, started).is_ok() {
-            let ending = giving_signs(&mut session, || self.evict(&tenant));
+            // One that neither runs nor ends, as under a debugger, is not to be waited for.
+            let ending =
+                giving_signs_if(&mut session, || is_running(tenant.pid), || self.evict(&tenant));
             return Ok(session.send(&Some(ending))?);
         }
         tenant.connections.fetch_sub(1, Ordering::SeqCst);
@@ -264,12 +266,20 @@ impl Daemon {
 
 /// The holder must not blame this node for the time that those below it take, or that memory takes to free.
 fn giving_signs<T>(session: &mut Session, work: impl FnOnce() -> T) -> T {
+    giving_signs_if(session, || true, work)
+}
+
+fn giving_signs_if<T>(
+    session: &mut Session,
+    is_due: impl Fn() -> bool + Send,
+    work: impl FnOnce() -> T,
+) -> T {
     thread::scope(|scope| {
         let (_until_done, done) = mpsc::channel::<()>();
         // Without a thread, the work has as long as a node with none below it.
         let _ = thread::Builder::new().spawn_scoped(scope, move || {
             while done.recv_timeout(BETWEEN_SIGNS) == Err(RecvTimeoutError::Timeout)
-                && session.send(&None::<()>).is_ok()
+                && (!is_due() || session.send(&None::<()>).is_ok())
             {}
         });
         work()

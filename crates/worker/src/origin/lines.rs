@@ -20,8 +20,8 @@ struct State {
 
 impl Lines {
     pub fn new(mesh: Mesh) -> Lines {
-        // Forked children may take three quarters of the descriptors.
-        let may_open = MOST_LINES.min(tessellate_sys::limits::descriptors() as usize / 16);
+        // The program may take three quarters of the descriptors, and a checkpoint needs half of the rest.
+        let may_open = MOST_LINES.min(tessellate_sys::limits::descriptors() as usize / 64);
         Lines { mesh, state: Mutex::new(State { idle: Vec::new(), may_open }) }
     }
 
