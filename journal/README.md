@@ -175,6 +175,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [teams of a thousand](scale/teams-of-a-thousand.md): scouts, the thread that collects results, held starts, and work stealing
 - [one-thread-after-a-team](scale/one-thread-after-a-team.md): a lone thread's misses buy the areas around them
 - [placement on many nodes](scale/placement-on-many-nodes.md): first copies as an investment, teams placed at birth, and lone threads
+- [a-nodes-account](scale/a-nodes-account.md): Who counts each part of a node's memory, and why a budget may shrink for page tables
 
 ## Operating it
 
