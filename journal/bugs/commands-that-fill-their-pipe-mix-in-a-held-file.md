@@ -10,9 +10,9 @@
 
 | In the pipe's place | What is wrong with it |
 |---|---|
-| A pipe for each command | Its own children share that, as under `xargs -P` |
+| A pipe for each command | Its own children share that, as under `xargs -P`. And two commands that take turns could come out in the wrong order |
 | A socket of packets | It refuses a long write, and cannot be opened as `/dev/stdout` |
 | A terminal | Programs behave otherwise on one |
-| A scratch file that is open to append | **The one to try.** But `>/dev/stdout` empties it and writes at its start, so the tracer must first have it drained, and nothing holds a writer back |
+| A scratch file that is open to append | **The one to try.** But `>/dev/stdout` empties it and writes at its start, so the tracer must first have it drained, and nothing holds a writer back. In memory it could outgrow the machine. On the job's disk it takes room beside the child, which halts a job whose child cannot be followed |
 
 **Test.** `tests/bugs/cases/commands-that-fill-their-pipe-mix-in-a-held-file`.

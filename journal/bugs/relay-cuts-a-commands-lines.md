@@ -6,6 +6,8 @@
 
 **Cause.** `pass_on` (crates/streams/src/errors/relay.rs:77) gives each of the pipe's buffers a write of its own, and those end at any byte of a long write. It used to cut at the ends of lines. Read, and the control confirms it.
 
-**Open.** No fix has been tried yet.
+**Fix.** A buffer can end within a write only beside a full one. Such runs are cut at the ends of lines again, and any other buffer goes as it is.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/cases/relay-cuts-a-commands-lines`.

@@ -183,7 +183,10 @@ fn decode(entry: &[u8; ENTRY as usize]) -> Border {
 /// For bytes whose writes are not known: pieces that end with a line, unless that is too long for one.
 pub fn by_lines(mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
-        let line_end = text.get(..PIPE_BUF).and_then(|it| it.iter().rposition(|&it| it == b'\n'));
+        let line_end = text
+            .get(..PIPE_BUF)
+            .filter(|_| text.len() > PIPE_BUF)
+            .and_then(|it| it.iter().rposition(|&it| it == b'\n'));
         let len = line_end.map_or(text.len().min(PIPE_BUF), |at| at + 1);
         text.split_off(..len).filter(|it| !it.is_empty())
     })

@@ -6,6 +6,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use tessellate_hostfs::floor::{Floor, Speaker};
 use tessellate_hostfs::magic_link;
 use tessellate_hostfs::scratch::text_to_present;
 use tessellate_linux::calls::{Caller, Command, SigSet, TimerId};
@@ -214,6 +215,8 @@ pub fn replace(
     job.wait_until(cancel, |table| table.complete_exec(caller.thread))?;
     job.table.lock().process(job.pid).name_after(OsStr::from_bytes(path).as_ref());
     job.files.exec(job.pid);
+    // The other threads have gone, perhaps in the middle of a write.
+    Floor::give_up(|it| matches!(it, Speaker::Thread(_)));
     *job.program.lock() = program;
     Ok(Ok(()))
 }

@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use parking_lot::MutexGuard;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, ioctl_fionread};
-use rustix::pipe::{PipeFlags, pipe_with};
+use rustix::pipe::{PIPE_BUF, PipeFlags, pipe_with};
 use tessellate_hostfs::floor::{Floor, Speaker};
 use tessellate_rollback::Launch;
 
 use super::ErrorFile;
 use super::saying::{Parts, Turn};
+use crate::borders::by_lines;
 use crate::ladle::Ladle;
 
 /// A cut then waits no longer for the reader.
@@ -78,7 +79,10 @@ impl ErrorFile {
         let buffers = turn.relay.fetch();
         // A long write has several buffers.
         let _floor = (buffers.len() > 1).then(|| Floor::wait(Speaker::Commands));
-        for mut rest in buffers.iter().map(Vec::as_slice) {
+        // Only beside a full one can a buffer end within a write. There the ends of lines must do.
+        let runs = buffers.chunk_by(|one, next| one.len() == PIPE_BUF || next.len() == PIPE_BUF);
+        let runs = Vec::from_iter(runs.map(<[_]>::concat));
+        for mut rest in runs.iter().flat_map(|it| by_lines(it)) {
             while !rest.is_empty() {
                 rest = &rest[self.sift(turn, rest, |it| self.write_unasked(launch, it))?..];
             }
