@@ -16,8 +16,9 @@ use rustix::pipe::{PipeFlags, fcntl_setpipe_size, pipe_with};
 use tessellate_hostfs::{reopen, start_thread};
 use tessellate_rollback::{Fence, lacks};
 
+use crate::borders::by_lines;
 use crate::held::{BLOCK, HeldOutput, State};
-use crate::ladle::Ladle;
+use crate::ladle::{Ladle, empty};
 use crate::release::Release;
 use crate::replayed::END_DELAY;
 use crate::spool::Spool;
@@ -178,7 +179,11 @@ impl HeldOutput {
             Inlet::Open(inlet) => inlet.clone(),
             Inlet::Shut(pipe) => reopen(pipe, OFlags::RDONLY | OFlags::NONBLOCK)?.into(),
         };
-        let buffers = state.intake.ladle.scoop(&inlet)?;
+        // Each buffer that is freed by itself can let another writer into a long write.
+        let buffers = match self.kind.is_fifo() {
+            true => state.intake.ladle.scoop(&inlet)?,
+            false => by_lines(&empty(&inlet)?).map(Vec::from).collect(),
+        };
         if buffers.is_empty() {
             return Ok(false);
         }

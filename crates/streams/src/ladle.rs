@@ -33,7 +33,7 @@ impl Ladle {
                 Ok(0) | Err(Errno::AGAIN) => break,
                 count => left -= count?,
             }
-            buffers.push(self.empty()?);
+            buffers.push(empty(&self.reader)?);
         }
         Ok(buffers)
     }
@@ -55,16 +55,17 @@ impl Ladle {
             }
         }
         let poured = splice(&self.reader, None, pipe, None, len, SpliceFlags::NONBLOCK);
-        self.empty().and(poured)
+        empty(&self.reader).and(poured)
     }
+}
 
-    fn empty(&self) -> Result<Vec<u8>> {
-        let mut bytes = Vec::with_capacity(ioctl_fionread(&self.reader)? as usize);
-        if bytes.capacity() > 0 {
-            read(&self.reader, spare_capacity(&mut bytes))?;
-        }
-        Ok(bytes)
+/// Takes all that it holds, in one step.
+pub fn empty(pipe: &OwnedFd) -> Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(ioctl_fionread(pipe)? as usize);
+    if bytes.capacity() > 0 {
+        read(pipe, spare_capacity(&mut bytes))?;
     }
+    Ok(bytes)
 }
 
 #[test]
