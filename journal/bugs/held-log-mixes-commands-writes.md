@@ -6,6 +6,6 @@
 
 **Cause.** Only the program's own writes go straight to the spool. Commands all share one pipe (crates/streams/src/intake.rs:60), in which a write of over 4,096 bytes is parted whenever that is full. Read, and the control confirms it.
 
-**Open.** A pipe of 1 MiB was built, and took the loss from about 1,000 results to 384. [The other ways](commands-that-fill-their-pipe-mix-in-a-held-file.md) are weighed there.
+**Open.** A pipe of 1 MiB was built, and took the loss from about 1,000 results to 384. To empty it in one step, and not by buffers, took it to 8 to 14. [The other ways](commands-that-fill-their-pipe-mix-in-a-held-file.md) are weighed there.
 
 **Test.** `tests/bugs/cases/held-log-mixes-commands-writes`.
