@@ -6,6 +6,8 @@
 
 **Cause.** `take` (crates/launcher/src/epoch/rounds/take.rs) makes a new `Chase` at each try. Its first round lets the threads go on, so the second is put off by the next command, and the next try is a first round again. `join`, a node's return and a warned node's drain go the same way. Read, and the log's checkpoints fit.
 
-**Open.** No fix has been tried yet.
+**Fix.** Once an attempt has been put off for what the program was doing, the threads are held at the next cut.
+
+**Cost.** Such a program stands still for that save, as all did before.
 
 **Test.** `tests/bugs/cases/drain-never-ends-between-children`.

@@ -12,6 +12,6 @@
 
 **Not chosen.** Going on from a checkpoint that was saved while threads ran loses just as much time, and undoes work, which a job with sockets or children may not survive.
 
-**Cost.** The change comes later: by up to four saves if the rounds shrink slowly, and by one if they do not shrink. A warned node that goes meanwhile costs the work since the last round.
+**Cost.** The change comes later: by up to four saves if the rounds shrink slowly, and by one if they do not shrink. A warned node that goes meanwhile costs the work since the last round. On small disks the rounds must still clear dead data away, and may then not shrink.
 
 **Test.** `tests/bugs/cases/take-back-stops-all-threads-for-a-whole-save`.

@@ -22,8 +22,8 @@ use crate::{commit, tell_user};
 
 /// The least that nodes which are back wait for a checkpoint that is due anyway.
 const LEAST_WAIT: Duration = Duration::from_secs(30);
-/// A change of members takes about this many times as long as a checkpoint.
-const CHANGE_PER_CHECKPOINT: u32 = 3;
+/// At worst threads stand still for a save and a load, which each take about as long as a checkpoint.
+const CHANGE_PER_CHECKPOINT: u32 = 2;
 /// A node that is to return tests its links to so many members.
 const WITNESSES: usize = 32;
 const BETWEEN_EXAMINATIONS: Duration = Duration::from_secs(5);

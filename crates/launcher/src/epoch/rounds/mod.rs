@@ -61,6 +61,8 @@ pub struct Rounds {
     written_bytes: u64,
     /// Whether the last attempt let nodes save unchanged pages afresh, in room that its changes might need.
     has_risked_room: bool,
+    /// On this occasion. A program that can seldom be cut is then held at the next cut, whatever its size.
+    was_put_off: bool,
     /// How long threads that are held for a change of members wait for a disk that stands still.
     patience: Duration,
     /// The same, for a child that is to start.
@@ -113,6 +115,7 @@ impl Rounds {
             base: Some(attempt).filter(|&it| it > Checkpoint(0)),
             written_bytes: 0,
             has_risked_room: false,
+            was_put_off: false,
             patience: DISK_PATIENCE,
             child_patience: DISK_PATIENCE,
             call_patience: DISK_PATIENCE,
@@ -194,6 +197,7 @@ impl Rounds {
                 order.inspect(|order| self.board.answer(order, Err(why)));
                 continue;
             }
+            self.was_put_off = false;
             let (started, mut outcome) = (Instant::now(), self.take(order.as_ref()));
             if outcome.as_ref().is_err_and(Error::is::<Lost>) {
                 self.build_on_nothing();

@@ -99,6 +99,7 @@ impl Rounds {
         let started = Instant::now();
         let snapshot = self.stop(operation).and_then(|it| self.cut(it, chase));
         let is_put_off = snapshot.as_ref().is_err_and(Error::is::<Delayed>);
+        self.was_put_off |= is_put_off;
         order.inspect(|it| it.was_put_off.store(is_put_off, Relaxed));
         let room = snapshot.is_ok().then(|| self.job.origin().borrow_room());
         let change =
@@ -106,7 +107,7 @@ impl Rounds {
         let rest = change.and(snapshot.as_ref().ok()).map(|it| chase.judge(&it.sizes));
         let is_held = match change.zip(rest) {
             None => snapshot.is_ok() && matches!(operation, Operation::Stop),
-            Some(_) if self.board.is_stopping() => true,
+            Some(_) if self.board.is_stopping() || self.was_put_off => true,
             Some((order, Rest::Dear)) => !self.can_wait(order),
             Some((_, rest)) => rest == Rest::Cheap,
         };
