@@ -6,6 +6,10 @@
 
 **Cause.** `Disks::cleaning` (crates/launcher/src/commit/cleaning.rs) leaves half of the disks free, but half of those that the job has at that cut. The dead data is copied to the three with the rest, and only a checkpoint that fits can clear it away. Read, and the stores' sizes fit.
 
-**Open.** No fix has been tried yet.
+**Fix.** The room for dead data is counted on the disks that would be left without the largest quarter, or at least one.
+
+**Cost.** Disks of under eleven times the heap make checkpoints write more, where it was eight.
+
+**Still so.** A larger loss can leave too little room. See [saving what has changed](../failures/saving-what-changed.md#what-is-left).
 
 **Test.** `tests/bugs/cases/dead-data-stops-checkpoints-after-a-loss`.

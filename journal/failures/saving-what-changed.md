@@ -29,7 +29,7 @@ So the pause hashes 64 sample pages of each generation, where their extents were
 
 - **Half dead** generations go, as before.
 - **Beyond 32 generations** the eight smallest go. Taking only the smallest writes a 32nd of the heap each time. Merging all that are of a size makes the number of files swing widely.
-- **A checkpoint leaves half of the disks free,** so that the next fits even if everything has changed and the heap has grown to a quarter of them. We had thought that four times the heap was enough by itself. But at 4.7 times, a third of dead data stopped all checkpoints. A part is never rewritten for less than a sixteenth.
+- **A checkpoint leaves half of the disks free,** so that the next fits even if everything has changed and the heap has grown to a quarter of them. We had thought that four times the heap was enough by itself. But at 4.7 times, a third of dead data stopped all checkpoints. Then a test lost one disk of four, and the rest stopped in the same way. So only the disks that would outlast the loss of a quarter are counted. Allowing for half would make all disks of under eight times the heap pay the most. A part is never rewritten for less than a sixteenth.
 - **If a whole checkpoint does not fit,** as after a loss, the nodes take turns with the room that the changes should leave. After a full disk the attempt is repeated with no cleaning.
 
 On disks of about four times the heap, a job therefore writes up to sixteen times what has changed.
@@ -39,4 +39,5 @@ On disks of about four times the heap, a job therefore writes up to sixteen time
 - A lost node's part is shared out by blocks. Pages of one extent that different checkpoints wrote may go to different nodes, and cost misses.
 - A recovery reads a whole block for one changed page of a kept chunk. To do better needs the pages' sums on disk, and reads of less than a block.
 - A part that does not fit its own disk four times over can still wedge the stores, if it is alone on a pair and the other disks cannot pair up.
+- So can dead data, if more than a quarter of the disks are lost at once and little over four times the heap is left. The cure is to clean the committed checkpoint in place.
 - None of this has been timed on machines.

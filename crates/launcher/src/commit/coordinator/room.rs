@@ -10,7 +10,7 @@ use tessellate_store::{self as store, Cause};
 use tessellate_wire::Cleaning;
 
 use super::{Coordinator, Identity};
-use crate::commit::cleaning::Disks;
+use crate::commit::cleaning::{Disks, after_a_loss};
 use crate::commit::errors::of_store;
 use crate::pool::Member;
 
@@ -57,9 +57,12 @@ impl Coordinator {
                 && (self.mirrors.is_none() || disks.len() == 1);
             if takes_both { sum / 2 } else { (sum / 2).min(sum - largest) }
         };
-        let free_bytes = for_each_copy(&free);
-        let disks =
-            Disks { free_bytes, held_bytes: for_each_copy(&all).saturating_sub(free_bytes) };
+        let lasting_bytes = for_each_copy(&all).min(match self.mirrors {
+            None if all.len() == stores.len() => after_a_loss(&all) / 2,
+            // A disk that nodes share is not lost with one of them.
+            _ => u64::MAX,
+        });
+        let disks = Disks { free_bytes: for_each_copy(&free), lasting_bytes };
         // Those changes may have been too many by themselves.
         disks.cleaning(bytes, if self.has_met_bad_disk { u64::MAX } else { last_bytes }, turn)
     }
