@@ -15,7 +15,7 @@ TESSELLATE_TRUST_STORE=true "$ts" run --nodes 4 --placement spread --memory-per-
 job=$! most_files=0 most_mib=0
 within 30 checkpoint || unsure "the job did not start"
 for ((count = 1; count <= 1000; count++)); do
-  echo >>more
+  echo >>./more
   checkpoint >/dev/null || bug "checkpoint $count failed"
   ((count % 50)) && continue
   read -r files mib < <(find "$dir/disk" -name '*-*-*' -type f -printf '%s\n' | awk '{ all += $1 } END { print NR, int(all / 1048576) }')
