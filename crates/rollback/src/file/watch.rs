@@ -47,6 +47,8 @@ pub struct Watch {
     pub len_at_cut: u64,
     /// What the last rollback took off its end, and the job has yet to write again.
     pub undone: Range<u64>,
+    /// When its server was last asked for its length meanwhile.
+    pub asked_at: Option<std::time::Instant>,
     /// Whether others have added to it since the job first wrote it.
     pub has_others_lines: bool,
     /// Whether others have done more than to add to it.

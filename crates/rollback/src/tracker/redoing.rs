@@ -5,12 +5,29 @@ use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use tessellate_hostfs::{Location, SET_ASIDE, inode_of};
 
 use super::Tracker;
 use crate::file::State;
+
+/// To ask a server for a file's length makes it take the job's writes at once.
+const PAUSE_BETWEEN_QUESTIONS: Duration = Duration::from_millis(200);
+
+impl State {
+    /// Comes before a look at the file, which on a server sees only the length that this machine knows.
+    pub(super) fn ask_server_while_redoing(&mut self, open: BorrowedFd) {
+        let is_due = |asked: Instant| asked.elapsed() >= PAUSE_BETWEEN_QUESTIONS;
+        if !self.watch.undone.is_empty() && self.watch.asked_at.is_none_or(is_due) {
+            let how = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+            let _ = statx(open, "", how, StatxFlags::BASIC_STATS);
+            self.watch.asked_at = Some(Instant::now());
+        }
+    }
+}
 
 impl Tracker {
     /// The job is about to change those `bytes` of a file of that length.

@@ -1,0 +1,1 @@
+../../common/turns.c
