@@ -8,6 +8,6 @@
 
 **Fix.** The adoption is refused, if `/proc/locks` gives the process a `flock` on a file that it maps, and none of its descriptors has one there.
 
-**Cost.** That refusal. Linux names no holder for a lock by `F_OFD_SETLK`, and does not say which descriptor an adopted mapping came from. So such a lock still goes, as does one whose descriptor the program closes after its adoption.
+**Cost.** That refusal. Linux names no holder for a lock by `F_OFD_SETLK`, so such a one still goes if only a mapping holds it.
 
 **Test.** `tests/bugs/cases/adoption-drops-a-mappings-lock`.

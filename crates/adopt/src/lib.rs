@@ -127,12 +127,14 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
     obstacles.check()?;
 
     let (command, stat) = (Command::of(&process)?, process.stat()?);
+    let regions = layout.areas.iter().map(|it| it.region);
     let files = AdoptedFiles {
         own: descriptors.own,
         close_on_exec: descriptors.close_on_exec,
         non_blocking: descriptors.non_blocking,
         has_locks: descriptors.has_locks,
         mapped: layout.files,
+        spans: regions.filter_map(|it| Some((it.mapping.file()?, it.span))).collect(),
         generates_code,
         cwd: descriptors::working_directory(pid)?,
         umask: process.status()?.umask.unwrap_or_default(),

@@ -4,6 +4,7 @@ use std::os::fd::OwnedFd;
 
 use anyhow::Result;
 use tessellate_linux::calls::{Fd, Image};
+use tessellate_types::{FileId, Span};
 
 use crate::Origin;
 
@@ -16,6 +17,7 @@ pub struct AdoptedFiles {
     pub has_locks: bool,
     /// Their ids are their places here.
     pub mapped: Vec<AdoptedMapping>,
+    pub spans: Vec<(FileId, Span)>,
     pub generates_code: bool,
     pub cwd: OwnedFd,
     pub umask: u32,

@@ -11,7 +11,7 @@ use tessellate_hostfs::Inode;
 use tessellate_rollback::is_same;
 use tessellate_types::{FileId, Tid};
 
-use super::mapped::Mapped;
+use super::mapped::{Mapped, has_own_lock};
 use super::sockets::Endpoint;
 use super::{Description, Files};
 use crate::adopted::{AdoptedFiles, AdoptedMapping};
@@ -52,6 +52,20 @@ impl Files {
             };
             direct.extend(file.can_begin_direct(shared_len).then_some(FileId(id)));
             mapped.insert(FileId(id), file);
+        }
+        // Linux does not say which description a mapping came from. To drop a lock too soon is the worse mistake.
+        let can_be_mapped = |it: OFlags| !it.intersects(OFlags::WRONLY | OFlags::PATH);
+        for (id, span) in files.spans {
+            let open = mapped.get(&id).and_then(|it| by_inode.get(&it.reader.inode));
+            let mut open = open.into_iter().flatten();
+            if let Some(source) = open.find(|it| fcntl_getfl(it).is_ok_and(can_be_mapped)) {
+                table.views.add(id, span, Arc::downgrade(source));
+            }
+        }
+        for file in by_inode.values().flatten().filter(|_| files.has_locks) {
+            if table.views.include(file) && has_own_lock(file) {
+                table.keep_for_mapping(file);
+            }
         }
         let next = mapped.len() as u32;
         self.mapped.restore(mapped, next, &direct);

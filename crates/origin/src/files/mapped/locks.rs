@@ -59,6 +59,6 @@ impl Request<'_> {
 }
 
 /// A lock of the process's goes with any of its descriptors.
-fn has_own_lock(file: &Description) -> bool {
+pub fn has_own_lock(file: &Description) -> bool {
     FdInfo::of(&file.as_fd()).is_ok_and(|it| it.values("lock:").any(|it| !it.contains("POSIX")))
 }

@@ -1,0 +1,1 @@
+../adoption-drops-a-mappings-lock/job.c

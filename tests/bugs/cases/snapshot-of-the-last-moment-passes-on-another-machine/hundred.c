@@ -1,0 +1,1 @@
+../snapshot-with-own-stores-ignores-the-state-directory/hundred.c
