@@ -22,6 +22,16 @@ The one new decision is whether the base is the last cut, so that untouched exte
 | First checkpoint after a recovery, of 320 MiB that had not changed | The heap | 28 |
 | One page in 64 changed, of 256 MiB | The heap | About 4,000 |
 
+A program changed 2% of 256 MiB at random before each of 40 checkpoints, and then lost its worker. This is one run each, on a busy host.
+
+| | 0.4.0 | Now |
+|---|--:|--:|
+| MiB written by the 39 later checkpoints | 10,023 | 346 |
+| Cost to the program of the first, and of a late one, in s | 0.22; 0.25 | 0.23; 0.07 |
+| MiB read in the recovery, and its seconds of loading | 257; 0.23 | 308; 0.40 |
+
+So a recovery pays for it: it reads the dead pages of its blocks too, and installs many small chunks.
+
 ## Clearing away what is dead
 
 Pages can be moved only if the cut has kept them, so it must choose before anything is hashed. Going by the last index would be one checkpoint late, and could leave three times the part on disk.
@@ -40,4 +50,6 @@ On disks of about four times the heap, a job therefore writes up to sixteen time
 - A recovery reads a whole block for one changed page of a kept chunk. To do better needs the pages' sums on disk, and reads of less than a block.
 - A part that does not fit its own disk four times over can still wedge the stores, if it is alone on a pair and the other disks cannot pair up.
 - So can dead data, if more than a quarter of the disks are lost at once and little over four times the heap is left. The cure is to clean the committed checkpoint in place.
-- None of this has been timed on machines.
+- None of this has been timed on machines. So a slow node is still drained only once it has cost 20 s for each GB: a drain's save is now cheap, but its load and its copies are not.
+- A stuck disk whose device completes others' writes still has ten times the patience. Nothing tells it from one that is only far behind.
+- Only `mremap` of private, anonymous memory was made interruptible. The copy for a `fork` is not.
