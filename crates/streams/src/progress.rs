@@ -134,6 +134,14 @@ impl Progress {
         Ok(None)
     }
 
+    /// Gives an emptied log again all that has been released. No release may be half way.
+    pub fn mend_log(&mut self, output: &OwnedFd) -> Result<()> {
+        let transcript = self.transcript.as_mut().filter(|_| self.note.log.is_none());
+        transcript
+            .filter(|_| self.fence.check().is_ok())
+            .map_or(Ok(()), |it| it.mend(output, self.note.done))
+    }
+
     /// The next notes say where to look for the bytes, if `output` is a file.
     pub fn will_write(&mut self, output: &OwnedFd, bytes: &Extract, position: u64) -> Result<()> {
         self.note.log = self.note.log.take().or_else(|| LogPlace::of(output, position));

@@ -262,6 +262,11 @@ impl HeldOutput {
         state.released.saturating_sub(self.unread()).max(state.spool.first())
     }
 
+    /// For the exit, when no write may follow that would see to it.
+    pub fn mend_log(&self) -> Result<()> {
+        self.real.as_ref().map_or(Ok(()), |real| self.progress.lock().mend_log(real))
+    }
+
     /// For a launcher that stops, and so may never try another write.
     pub fn check_reader(&self) {
         let mut state = self.state.lock();
@@ -330,6 +335,7 @@ impl HeldOutput {
     fn write(&self, real: &OwnedFd, portion: &Portion, limit: u64, fence: &Fence) -> Result<Step> {
         let (&Portion { from, ref bytes, .. }, mut progress) = (portion, self.progress.lock());
         let last = bytes.read(bytes.len() - 1)?;
+        progress.mend_log(real)?;
         progress.will_write(real, bytes, from)?;
         progress.note(from, from, limit)?;
         progress.note(from, from + bytes.len(), limit)?;

@@ -143,6 +143,7 @@ fn refill_log(
     let Some(mut transcript) = Transcript::open(fence, number, log, needs_all)? else {
         return Ok(None);
     };
+    transcript.is_watched = !is_whole;
     let lacking =
         match transcript.has_lost_mark || transcript.is_blank && launch.settings.is_requeued {
             true if transcript.may_have(signs, released)? => 0,

@@ -37,6 +37,9 @@ pub struct Transcript {
     pub is_blank: bool,
     /// It is blank since its mark is damaged.
     pub has_lost_mark: bool,
+    /// Whether to refill it if it is emptied under this launcher. A script's own file may be rotated.
+    pub is_watched: bool,
+    is_being_refilled: bool,
     /// Of the bytes that the mark vouches for.
     hasher: Hasher,
 }
@@ -80,6 +83,8 @@ impl Transcript {
         let mut transcript = Transcript {
             is_blank: mark.is_none(),
             has_lost_mark: mark.is_none() && !head.is_empty(),
+            is_watched: false,
+            is_being_refilled: false,
             hasher: Hasher::new(),
             file,
             log,
@@ -148,6 +153,33 @@ impl Transcript {
         let bytes = Extract::OnDisk(self.file.try_clone()?.into(), HEAD + first + had..HEAD + end);
         bytes.write_all(real).context("cannot write the log")?;
         self.settle(first).map(|()| 0)
+    }
+
+    /// A second submission of the script empties its log too, though its run is then refused.
+    pub fn mend(&mut self, real: &OwnedFd, end: u64) -> Result<()> {
+        let Some(Mark { offset, ref bytes, is_settled, first, .. }) = self.mark else {
+            return Ok(());
+        };
+        // The mark may have others' bytes, which a server can show as zeroes at first.
+        let has_gone = || -> io::Result<bool> {
+            Ok(!are_still(&read(&self.log, offset, bytes.len() as u64)?, bytes) && {
+                let opening =
+                    read(&self.file, HEAD + first, end.saturating_sub(first).min(MARK_LEN))?;
+                opening.is_empty() || find(&self.log, 0, &opening)?.is_none()
+            })
+        };
+        if self.is_watched && (self.is_being_refilled || is_settled && has_gone().unwrap_or(false))
+        {
+            self.is_being_refilled = true;
+            let lacking = self.refill(real, end)?;
+            (self.is_being_refilled, self.is_watched) = (false, lacking == 0);
+            if lacking > 0 {
+                tell(&format!(
+                    "warning: the log has been emptied, and lacks {lacking} bytes of output"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// A copy that has missed a byte grows no more, so its length shows that. But without a mark

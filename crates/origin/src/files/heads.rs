@@ -91,13 +91,15 @@ impl Heads {
     /// Lets the job itself `change` a file, within that `extent`.
     pub fn around<T>(&self, file: &Description, extent: &Extent, change: impl FnOnce() -> T) -> T {
         let Some(head) = self.all().find(|it| it.inode == file.inode) else { return change() };
-        let start = match extent {
-            Extent::Bytes(bytes) => bytes.start,
-            Extent::AtOffset(_) => tell(file).unwrap_or(0),
-            Extent::Appended(_) => u64::MAX,
+        let (start, end) = match extent {
+            Extent::Bytes(bytes) => (bytes.start, bytes.end),
+            Extent::AtOffset(len) => {
+                tell(file).map_or((0, u64::MAX), |it| (it, it.saturating_add(*len)))
+            }
+            Extent::Appended(_) => (u64::MAX, u64::MAX),
         };
         let (mut bytes, start) = (head.bytes.lock(), start.saturating_sub(head.start));
-        if bytes.len() == HEAD_BYTES && start >= HEAD_BYTES as u64 {
+        if end < head.start || bytes.len() == HEAD_BYTES && start >= HEAD_BYTES as u64 {
             head.is_written.store(true, SeqCst);
             return change();
         }
