@@ -9,4 +9,7 @@
 **Fix.** A thread's host takes four mappings, and the six that were counted included the guest's stack and guard, which then counted again as a region. The node now counts four and a half, and its workbenches as it makes them.
 So it keeps the rights to all stacks up to the limit of 9,556. The case counts those rights, where it used to compare times.
 
+The first form of the case, in turn on two quiet cores, took 42.0, 44.9 and 49.8 s at 4890b782, and 12.7, 18.6 and 12.0 s at 1f8f25ec. That is 3.2 to 4.2 times the native time, where it had allowed 7.
+A review notes that the count would not show another cause of slowness.
+
 **Test.** `tests/bugs/cases/threads-near-their-limit-crawl`.

@@ -41,7 +41,8 @@ def standing(nodes: list[Machine]) -> list[str]:
 def ssh(nodes: list[Machine]) -> list[str]:
     Path("/run/sshd").mkdir()
     sh("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", "/tmp/ssh-key")
-    Path("/tmp/sshd-config").write_text("HostKey /tmp/ssh-key\nAuthorizedKeysFile /tmp/ssh-key.pub\nStrictModes no\nPidFile none\n")
+    # With SHLVL set, bash does not run the tester's own .bashrc.
+    Path("/tmp/sshd-config").write_text("HostKey /tmp/ssh-key\nAuthorizedKeysFile /tmp/ssh-key.pub\nStrictModes no\nPidFile none\nSetEnv SHLVL=1\n")
     Path("/tmp/known-hosts").write_text("10.93.* " + Path("/tmp/ssh-key.pub").read_text())
     Path("/tmp/ssh-config").write_text("IdentityFile /tmp/ssh-key\nUserKnownHostsFile /tmp/known-hosts\nKexAlgorithms curve25519-sha256\n")
     Path("/tmp/hosts").write_text("".join(f"{node.ip}\n" for node in nodes))

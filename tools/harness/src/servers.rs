@@ -162,10 +162,11 @@ impl Sshd {
         }
         // Only root needs it, and only root can make it.
         let _ = fs::create_dir_all("/run/sshd");
+        // With `SHLVL` set, bash does not run the tester's own `.bashrc`.
         let words = format!(
             "sshd -D -e -f /dev/null -h {here}/host -oListenAddress={address} -oPidFile=none \
              -oAuthorizedKeysFile={here}/user.pub -oStrictModes=no -oPasswordAuthentication=no \
-             -oKbdInteractiveAuthentication=no"
+             -oKbdInteractiveAuthentication=no -oSetEnv=SHLVL=1"
         );
         let server = Server::start(&words, directory.path());
         await_that(directory.path(), || TcpStream::connect(&address).is_ok());
