@@ -8,7 +8,7 @@
 #   the three with the rest, and only a checkpoint that fits can clear it away. Read, and the stores' sizes fit.
 # Fix: leave that room on the disks that would be left after a loss, and clean at once after a larger one or a drain. Or let the stores drop dead blocks.
 # Control: no checkpoint is taken of the first change, so nothing is dead.
-# Repeats: 2 of 2 runs; the control 0 of 1. The last release has it too.
+# Repeats: 3 of 3 runs; the control 0 of 1. The last release has it too.
 needs_root; needs unshare
 [ -n "${IS_PRIVATE:-}" ] || IS_PRIVATE=1 exec unshare -m bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
 build phases

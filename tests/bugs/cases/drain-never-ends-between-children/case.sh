@@ -10,7 +10,7 @@
 # Fix: keep the `Chase` through the tries of one order, and hold the threads at the first cut after one was put off. `join`, a node's return and a
 #   warned node's drain go the same way. A node that fails to return is also blamed, and rests for longer.
 # Control: the program sleeps by itself, with no child.
-# Repeats: 3 of 3 runs; the control 0 of 1; 4890b782 0 of 1
+# Repeats: 4 of 4 runs; the control 0 of 1; 4890b782 0 of 1
 build batches -O2
 command=("sleep 4")
 [ -z "$CONTROL" ] || command=()
