@@ -229,6 +229,7 @@ Each folder is a section below. Each bug has a short page in `bugs/`, named afte
 - [three-minutes](proof/three-minutes.md): choosing the tests that a change needs, and what status 0 then means
 - [changed-tests-for-0.4.0](proof/changed-tests-for-0.4.0.md): cases that a refusal had emptied, and what is looser than at 0.3.0
 - [without-root-on-two-cores](proof/without-root-on-two-cores.md): the tests on a small machine
+- [logins-of-the-tests](proof/logins-of-the-tests.md): why no test's login reads a start-up file
 
 ## Reviews and bugs
 
