@@ -1,5 +1,19 @@
 # What the fixes cost
 
+## For 0.5.0
+
+Each bug's page has its own cost, and `crates/formats/src/steps/from_5.rs` each change of format.
+
+4890b782 against 1f8f25ec. Three runs of each in turn, on a host with 32 cores and nothing else, as four nodes, by `scripts/bench` with `--size quick --threads 32 -- --checkpoint-every 3s`. Seconds, with the range.
+Every answer was right. The ranges overlap, and are wide, since the host's own cores were contended in one run of each. So a cost of under a fifth would not show.
+
+| Job | Before | After |
+|---|--:|--:|
+| The stand-in | 5.03 (3.70–5.27) | 4.95 (4.39–5.63) |
+| SKESA | 16.35 (14.37–17.30) | 15.11 (13.38–17.23) |
+| minimap2 | 14.91 (14.56–16.83) | 15.98 (11.83–16.77) |
+| racon | 7.51 (6.28–8.72) | 7.30 (7.10–9.23) |
+
 ## For 0.3.0
 
 [The changelog](../../CHANGELOG.md) has each new halt and refusal, and `crates/formats/src/steps/from_3.rs` each change of format.
