@@ -10,6 +10,6 @@
 
 **Not chosen.** Counting completed operations: caches still complete those for a disk that is stuck, and one `open` can be several slow requests.
 
-**Cost.** One `readlink` for each request. A client that wakes its waiting threads by a timer, with its server dead, is given up after 100 s and not 10. NFS and Lustre were not tried.
+**Cost.** One `readlink` for each request. A client that wakes its waiting threads by a timer or to try again, as NFS may with its server dead, is given up after 100 s and not 10. NFS and Lustre were not tried.
 
 **Test.** `tests/bugs/cases/checkpoint-fails-behind-a-busy-server`.

@@ -47,9 +47,10 @@ On disks of about four times the heap, a job therefore writes up to sixteen time
 ## What is left
 
 - A lost node's part is shared out by blocks. Pages of one extent that different checkpoints wrote may go to different nodes, and cost misses.
-- A recovery reads a whole block for one changed page of a kept chunk. To do better needs the pages' sums on disk, and reads of less than a block.
+- A recovery reads a whole block for one changed page of a kept chunk. With 3% of pages changed at random, recoveries read 1.1 to 1.4 times the heap. To do better needs the pages' sums on disk, and reads of less than a block.
 - A part that does not fit its own disk four times over can still wedge the stores, if it is alone on a pair and the other disks cannot pair up.
 - So can dead data, if more than a quarter of the disks are lost at once and little over four times the heap is left. The cure is to clean the committed checkpoint in place.
 - None of this has been timed on machines. So a slow node is still drained only once it has cost 20 s for each GB: a drain's save is now cheap, but its load and its copies are not.
 - A stuck disk whose device completes others' writes still has ten times the patience. Nothing tells it from one that is only far behind.
+- The simulator takes the comparison of sums on trust. `crates/checkpoint/tests/saving.rs` tests that against real stores.
 - Only `mremap` of private, anonymous memory was made interruptible. The copy for a `fork` is not.

@@ -111,8 +111,8 @@ fn run(node: &Cut, changes: Changes, pairs: &[[&str; 2]]) -> Result<(Base, Saved
     node.saving.wait().run(changes, stripes, Duration::MAX)
 }
 
-/// Checks what it is given against what is left of a heap. What it has kept is stale for every third extent.
-struct Checker(Mutex<Heap>);
+/// Checks what it is given against what is left of a heap. If it has kept pages, those of every third extent are stale.
+struct Checker(Mutex<Heap>, bool);
 
 impl Checker {
     fn bytes(&self, chunk: &Chunk) -> Vec<u8> {
@@ -128,7 +128,7 @@ impl Loader for Checker {
     fn foresee(&self, _: &[Chunk]) {}
 
     fn recall(&self, chunk: &Chunk) -> Option<Vec<u8>> {
-        let mut bytes = self.bytes(chunk);
+        let mut bytes = self.1.then(|| self.bytes(chunk))?;
         *bytes.last_mut()? ^= u8::from(chunk.extent.0.is_multiple_of(3));
         Some(bytes)
     }
@@ -142,12 +142,16 @@ impl Loader for Checker {
     }
 }
 
-/// Loads it in so many shares, and returns the base that this gives.
+/// Loads it in so many shares, from the stores alone and then with kept pages. Returns the base that this gives.
 fn assert_holds(site: &Site, part: &SavedPages, heap: &Heap, of: u16) -> Base {
-    let (reader, node) = (site.home(0, 1).reader(site.catalog()), Checker(heap.clone().into()));
-    let shares = (0..of).map(|number| Share { index: part.index, number, of }).collect();
-    let (base, _) = load(&reader, shares, 2, &node).unwrap();
-    assert!(node.0.into_inner().values().all(|(left, _)| left.is_empty()));
+    let [_, base] = [false, true].map(|has_kept| {
+        let (reader, node) =
+            (site.home(0, 1).reader(site.catalog()), Checker(heap.clone().into(), has_kept));
+        let shares = (0..of).map(|number| Share { index: part.index, number, of }).collect();
+        let (base, _) = load(&reader, shares, 2, &node).unwrap();
+        assert!(node.0.into_inner().values().all(|(left, _)| left.is_empty()));
+        base
+    });
     base
 }
 
