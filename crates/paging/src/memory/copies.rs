@@ -32,15 +32,6 @@ pub struct Copies {
     last_of_handler: AtomicU64,
 }
 
-impl Memory {
-    /// For a dirty page, while its shard is locked.
-    pub fn copy_owned(&self, page: Page, into: &mut [u8]) {
-        if !self.kept.copy_out(page, into) {
-            self.window.copy_out(page.addr(), into);
-        }
-    }
-}
-
 impl Copies {
     /// A cut is about to be made.
     pub fn begin(&self, saving: Arc<Saving>) {
