@@ -6,6 +6,6 @@
 
 **Cause.** Each call that waits takes a timer of the launcher's, and if that cannot be made its errno goes to the program (crates/origin/src/cancel.rs:32). The limit on threads allows only for the worker's two timers (crates/sys/src/limits.rs:12). Read, and the counts fit.
 
-**Open.** No fix has been tried yet.
+**Fix.** The job halts and names `ulimit -i`, as it does when a worker cannot make a timer. The call is made again when the job is resumed.
 
 **Test.** `tests/bugs/cases/waiting-calls-fail-for-want-of-a-timer`.

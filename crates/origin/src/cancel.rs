@@ -1,9 +1,10 @@
 use std::cell::Cell;
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tessellate_linux::{Errno, Interrupted};
+use tessellate_linux::Interrupted;
 use tessellate_sys::Alarm;
 
 // Making one costs more than most calls do, so a thread keeps one that has not been rung.
@@ -23,12 +24,12 @@ impl Cancel {
     }
 
     /// Runs `wait`, whose blocking system calls fail with `EINTR` once the call is cancelled, or
-    /// `limit` has passed.
+    /// `limit` has passed. It fails if the host allows no more timers.
     pub fn interrupting<T>(
         &self,
         limit: Option<Duration>,
         wait: impl FnOnce() -> T,
-    ) -> Result<T, Errno> {
+    ) -> io::Result<T> {
         let alarm = SPARE_ALARM.take().map_or_else(Alarm::for_this_thread, Ok)?;
         let mut armed = self.alarm.lock();
         if self.check().is_err() {

@@ -259,7 +259,7 @@ impl Request<'_> {
     ) -> Outcome<T> {
         let start = Instant::now();
         let is_late = || limit.is_some_and(|limit| start.elapsed() >= limit);
-        self.cancel.interrupting(limit, || {
+        let outcome = self.cancel.interrupting(limit, || {
             loop {
                 match call().map_err(Into::into) {
                     Err(Stop::Failed(Errno::EINTR)) if is_late() => {
@@ -269,7 +269,12 @@ impl Request<'_> {
                     result => return result,
                 }
             }
-        })?
+        });
+        outcome.unwrap_or_else(|error| {
+            // The program would take the errno for its call's own.
+            self.job.events.halt(&format!("cannot make a timer: {error}: raise `ulimit -i`"));
+            Err(Stop::Interrupted)
+        })
     }
 
     /// Makes a real call on `file`, which can be cancelled if that is a stream.
