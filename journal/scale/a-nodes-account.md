@@ -9,7 +9,7 @@ So a recovery could raise a budget past a cgroup's limit, a neighbour could lowe
 |---|---|
 | The program's pages, and copies of others' | The budget, before a frame is filled |
 | Pages that wait for a save | The part of the budget that is not in use |
-| A trustee's | As free when the budget is set, but under the limit. It is used only if it fits beside the node's shares |
+| A trustee's | As free when the budget is set, but under the limit. It gives up pages as the new worker fills |
 | A killed worker's, or a trustee's that serves nobody | The daemon starts no worker until it is back |
 | Records and page tables | The margin, and beyond that the budget, once a second |
 | A forked child's undo log | An eighth beside the budget, and beyond that the budget |

@@ -12,6 +12,8 @@ pub struct Cluster {
     pub most_threads: u32,
     /// What the node that runs forked children allows.
     pub most_children: u32,
+    /// What the launcher can spare of its own.
+    pub most_descriptors: u64,
     /// The highest soft and hard limits that any of the job's launchers has had, by resource number.
     pub limits: Vec<[u64; 2]>,
     pub cpu_model: CpuModel,

@@ -57,6 +57,7 @@ use tessellate_types::{NodeId, Tid, Usage};
 
 use crate::cancel::Cancel;
 use crate::files::Files;
+pub use crate::files::quota::most_descriptors;
 use crate::pool::Pool;
 
 /// What the origin needs from the launcher. These are called from any thread, at times with the
@@ -208,10 +209,14 @@ impl Origin {
                 Served::WouldWait(same) => call = same,
             }
         }
+        let streams = match job.pool.has_poked(caller.thread) {
+            true => job.files.streams_awaited_by(caller, &call),
+            false => Vec::new(),
+        };
         let cancel = job.admit(key);
         let serve =
             move || reply(job.serve_admitted(key, Asker::Far(key.0), caller, call, &cancel));
-        self.0.pool.run_call(caller.thread, serve);
+        self.0.pool.run_call(caller.thread, streams, serve);
     }
 
     /// As [`Origin::submit`], for a node whose calls are cheap, on a thread that can block.

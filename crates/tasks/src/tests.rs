@@ -134,6 +134,7 @@ fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
         memory_bytes: 0,
         most_threads: u32::MAX,
         most_children: u32::MAX,
+        most_descriptors: u64::MAX,
         limits: Vec::new(),
         cpu_model,
         realtime_at_zero,

@@ -12,7 +12,7 @@ pub const STEPS: &[Step] = &[
     Step::Zeroes("Holder", &["slurm_start"]),
     // Limits and budgets.
     Step::Zeroes("JobRecord", &["allowance"]),
-    Step::Zeroes("Cluster", &["limits"]),
+    Step::Zeroes("Cluster", &["most_descriptors", "limits"]),
     // What a repeated command is held to.
     // The job's files.
     Step::Zeroes("SavedTable", &["views"]),

@@ -35,6 +35,7 @@ impl Fake {
                 memory_bytes: 0,
                 most_threads: u32::MAX,
                 most_children: u32::MAX,
+                most_descriptors: u64::MAX,
                 limits: Vec::new(),
                 cpu_model,
                 realtime_at_zero,

@@ -22,6 +22,7 @@ pub fn try_to_load(file: &[u8]) -> bool {
         memory_bytes: 0,
         most_threads: u32::MAX,
         most_children: u32::MAX,
+        most_descriptors: u64::MAX,
         limits: Vec::new(),
         cpu_model,
         realtime_at_zero,

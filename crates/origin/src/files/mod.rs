@@ -26,7 +26,7 @@ mod named_pipes;
 mod observed;
 mod open;
 mod outside;
-mod quota;
+pub mod quota;
 mod read;
 mod request;
 mod resolve;

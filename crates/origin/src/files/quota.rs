@@ -13,35 +13,40 @@ use tessellate_linux::calls::Fd;
 use super::Files;
 use super::request::{Outcome, Request, Stop};
 
-/// Half is for the connections that we always have, and half for those of a checkpoint or a recovery.
-const MOST_KEPT_BACK: u64 = 1024;
+/// For what a checkpoint or a recovery opens, unless that is over a sixteenth of all.
+const FOR_CHECKPOINTS: u64 = 64;
 /// Without checkpoints, only what one call may take.
-const LEAST_KEPT_BACK: u64 = 4;
+const FOR_A_CALL: u64 = 4;
 
-fn kept_back(limit: u64) -> u64 {
-    MOST_KEPT_BACK.min(limit / 4)
+/// The share of a program that starts on so many nodes, under this limit.
+pub fn most_descriptors(limit: u64, nodes: u64) -> u64 {
+    // Our own files, a checkpoint's, the connections to the nodes, and the first one's lines.
+    let needed = 40 + FOR_CHECKPOINTS + 5 * nodes + nodes.min(32) + (limit / 32).min(128);
+    limit.saturating_sub(needed.max((limit / 4).min(1024))).max(limit / 4)
 }
 
 impl Request<'_> {
     /// Fails before anything is created.
     ///
     /// The program is refused only once it has had its whole share. If we run short before that, because
-    /// of many nodes or a lower limit than the job began with, it must not take that for its own limit.
+    /// of more nodes or a lower limit than the job began with, it must not take that for its own limit.
     pub fn will_open(&self) -> Outcome<()> {
         let cwd = self.with_table(|table| table.first_free(Fd(0)).map(|_| table.cwd.clone()))?;
         let Some(limit) = getrlimit(Resource::Nofile).current else { return Ok(()) };
         let lowest_free = fcntl_dupfd_cloexec(cwd, 0).map_or(limit, |it| it.as_raw_fd() as u64);
-        let (free, is_saved) = (limit - lowest_free, self.files.tracker().is_some());
-        if free > if is_saved { kept_back(limit) } else { LEAST_KEPT_BACK } {
+        let (share, is_saved) = (self.job.cluster.most_descriptors, self.files.tracker().is_some());
+        let kept_back = if is_saved { FOR_CHECKPOINTS.min(limit / 16) } else { FOR_A_CALL };
+        let is_short = lowest_free + kept_back >= limit;
+        if !is_short && (lowest_free < share || !is_saved) {
             return Ok(());
         }
-        let given = self.job.cluster.limit(libc::RLIMIT_NOFILE)[1].max(limit);
-        let (held, share) = (self.files.count_descriptions(), given - kept_back(given));
+        let held = self.files.count_descriptions();
         if held >= share {
+            let given = self.job.cluster.limit(libc::RLIMIT_NOFILE)[1];
             let what = format!("with `ulimit -Hn` at {given}, having so many files open");
             return Err(Stop::Refused(what, Errno::EMFILE));
         }
-        if is_saved && free > kept_back(limit) / 2 {
+        if !is_short {
             return Ok(());
         }
         self.job.events.halt(&format!(

@@ -5,10 +5,41 @@ use std::time::{Duration, Instant};
 
 use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
-use tessellate_linux::calls::{EpollEvent, Fd, FileReply};
+use tessellate_hostfs::Kind;
+use tessellate_linux::calls::{Call, Caller, EpollEvent, Fd, FileCall, FileReply, SocketCall};
 
-use super::Description;
 use super::request::{Outcome, Request, done};
+use super::{Description, Files};
+use crate::pool::Stream;
+
+impl Files {
+    /// It is only a hint.
+    pub fn streams_awaited_by(&self, caller: Caller, call: &Call) -> Vec<Stream> {
+        use FileCall::{EpollWait, Poll, Read, Socket, Write};
+        let call = match call {
+            Call::File(call) => call,
+            Call::FileAgain(_, call) => call,
+            Call::Process(_) => return Vec::new(),
+        };
+        let wanted = match *call {
+            Read { fd, .. }
+            | EpollWait { epoll: fd, .. }
+            | Socket(fd, SocketCall::Accept { .. } | SocketCall::Receive { .. }) => {
+                vec![(fd, PollFlags::IN.bits())]
+            }
+            Write { fd, .. } | Socket(fd, SocketCall::Send(_)) => vec![(fd, PollFlags::OUT.bits())],
+            Poll { ref watched, .. } => watched.clone(),
+            _ => Vec::new(),
+        };
+        let Ok(table) = self.table(caller.process) else { return Vec::new() };
+        let table = table.lock();
+        let stream = |(fd, events)| {
+            let file = table.get(fd).ok().filter(|it| it.kind == Kind::Stream)?;
+            Some(Stream(file, PollFlags::from_bits_retain(events)))
+        };
+        wanted.into_iter().filter_map(stream).collect()
+    }
+}
 
 impl Request<'_> {
     pub fn poll(&self, watched: &[(Fd, u16)], timeout: Option<Duration>) -> Outcome {

@@ -70,6 +70,7 @@ fn cluster() -> Cluster {
         memory_bytes: 1 << 40,
         most_threads: u32::MAX,
         most_children: u32::MAX,
+        most_descriptors: u64::MAX,
         limits: tessellate_sys::limits::of_process(0),
         cpu_model: CpuModel::default(),
         realtime_at_zero: Duration::ZERO,

@@ -24,6 +24,7 @@ pub struct HostThreads {
     services: &'static Services,
     /// A channel to each that has no guest. The last is the most likely to be in a cache.
     spares: Mutex<Vec<Sender<Arrival>>>,
+    most_spares: usize,
 }
 
 /// What a host thread keeps from one guest to the next.
@@ -55,7 +56,9 @@ impl HostThread {
 
 impl HostThreads {
     pub fn new(services: &'static Services) -> HostThreads {
-        HostThreads { services, spares: Mutex::default() }
+        // They count against the user's limit, which the launcher and other workers may share.
+        let most_spares = MOST_SPARES.min(sys::limits::guest_threads() as usize / 12);
+        HostThreads { services, spares: Mutex::default(), most_spares }
     }
 
     /// Loads the program, and runs its first thread.
@@ -123,7 +126,7 @@ impl HostThreads {
         let mut host = self.carry_on(HostThread::new(self.services.link), first);
         loop {
             let mut spares = self.spares.lock();
-            if spares.len() == MOST_SPARES {
+            if spares.len() == self.most_spares {
                 return;
             }
             spares.push(sender.clone());

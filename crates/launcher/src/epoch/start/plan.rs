@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow, ensure};
 use tessellate_linux::Cluster;
-use tessellate_origin::Host;
+use tessellate_origin::{Host, most_descriptors};
 use tessellate_policy::{Urgency, Watermarks};
 use tessellate_sys::{cpu, limits};
 use tessellate_types::{Capacity, JobTime, PAGE_SIZE};
@@ -136,6 +136,7 @@ fn make(
             recipe.placement,
         ),
         most_children: reports[0].most_children,
+        most_descriptors: most_descriptors(limits::descriptors(), reports.len() as u64),
         limits: host.as_ref().map_or_else(|| limits::of_process(0), Host::first_limits),
         cpu_model: cpu_model.map_err(|why| anyhow!(why))?,
         realtime_at_zero: since_1970.saturating_sub(Duration::from_nanos(now.0)),
@@ -149,6 +150,7 @@ fn make(
         cpu_model: present.cpu_model.clone(),
         most_threads: present.most_threads,
         most_children: present.most_children,
+        most_descriptors: present.most_descriptors,
         limits: present.limits.clone(),
         allows_refusals: present.allows_refusals || former.is_some_and(|it| it.allows_refusals),
         ..former.cloned().unwrap_or(present)
