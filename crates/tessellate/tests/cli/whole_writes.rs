@@ -78,11 +78,14 @@ impl Desk {
         command
     }
 
-    fn ask(&self, what: &str) -> String {
-        let job = self.path("job").display().to_string();
-        let outcome = tessellate(what.split(' ').chain([&*job]));
+    fn checkpoint(&self) {
+        let outcome = tessellate(["checkpoint", &self.path("job").display().to_string()]);
         assert!(outcome.succeeded(), "{outcome}");
-        outcome.stdout
+    }
+
+    fn status(&self) -> Option<Value> {
+        let job = self.path("job").display().to_string();
+        serde_json::from_str(&tessellate(["status", "--json", &job]).stdout).ok()
     }
 
     fn await_round(&self, round: u32) {
@@ -98,15 +101,17 @@ impl Desk {
         let (mut launcher, first) = start();
         let mut ends = vec![first];
         self.await_round(0);
-        self.ask("checkpoint");
+        self.checkpoint();
         self.open_gates([0]);
         self.await_round(1);
         match fault {
-            Fault::None => drop(self.ask("checkpoint")),
+            Fault::None => self.checkpoint(),
             Fault::Kill => {
-                let status: Value = serde_json::from_str(&self.ask("status --json")).unwrap();
+                let status = self.status().unwrap();
                 let worker = status["nodes"][1]["pids"][WORKER].as_u64().unwrap();
                 signal(worker as u32, Signal::KILL);
+                // Or the program might end before the loss is noticed.
+                eventually("a recovery", || self.status().filter(|it| it["recoveries"] == 1));
             }
             Fault::Stop => {
                 signal(launcher.0.id(), Signal::TERM);
