@@ -29,4 +29,5 @@ A long write to a held output is collected before it is added. To add it in chun
 ## The test
 
 `cli/whole_writes.rs` runs one program natively and as a job: into a log, a pipe, a socket and a terminal, beside a stranger's writes, with records of up to 1.5 MB from up to eight threads, through a kill and a stop. It does the same for input.
+Once it waited for each rollback, it found an older bug: a line of over 1 MiB on standard error was not found again behind another's write, so it was not noted, and came twice.
 Its first version expected a socket to keep a writer's records apart for its reader. Linux does not: 1 read of a native run was cut.

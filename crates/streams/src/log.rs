@@ -84,7 +84,7 @@ pub fn find(log: &File, from: u64, piece: &[u8]) -> io::Result<Option<u64>> {
         return Ok(Some(from));
     }
     for start in (from..log.metadata()?.len()).step_by(WINDOW as usize) {
-        let window = read(log, start, WINDOW + PIECE)?;
+        let window = read(log, start, WINDOW + piece.len() as u64)?;
         if let Some(at) = window.windows(piece.len()).position(|it| it == piece) {
             return Ok(Some(start + at as u64));
         }
@@ -101,6 +101,13 @@ fn may_be_torn(log: &File, offset: u64, piece: &[u8]) -> io::Result<bool> {
 pub fn read(log: &File, at: u64, most: u64) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; log.metadata()?.len().saturating_sub(at).min(most) as usize];
     log.read_exact_at(&mut bytes, at).map(|()| bytes)
+}
+
+#[test]
+fn a_write_of_any_length_is_found_behind_others() {
+    let (log, write) = (tempfile::tempfile().unwrap(), vec![b'x'; 3 * WINDOW as usize]);
+    log.write_all_at(&[b"another's line\n", &write[..]].concat(), 0).unwrap();
+    assert_eq!(find(&log, 0, &write).unwrap(), Some(15));
 }
 
 #[test]
