@@ -6,7 +6,7 @@
 #   of that, and the block should arrive whole, with no signal handler having seen it half moved. But the stop waits until the move is over.
 # Control: nothing disturbs the move.
 build regrow -O2
-run() { exec "$ts" run --nodes 4 --placement spread --memory-per-node 400M --link-rate 10M --checkpoint-every 1h --job-dir "$dir/job" --log "$dir/events" -- "$dir/regrow" 2> >(tee -a "$dir/err" >&2) >"$dir/out"; }
+run() { exec "$ts" run --nodes 4 --placement spread --memory-per-node 400M --link-rate 10M --checkpoint-every 1h --job-dir "$dir/job" --stats "$dir/stats" -- "$dir/regrow" 2> >(tee -a "$dir/err" >&2) >"$dir/out"; }
 run & job=$!
 within 90 grep -q filled "$dir/err" && checkpoint || unsure "the block was not filled"
 touch go
@@ -14,7 +14,10 @@ within 20 grep -q moving "$dir/err" || unsure "the program did not go on"
 if [ -z "$CONTROL" ]; then
   sleep 1; kill $job
   ends 120 $job && [ $status = 143 ] || bug "the stop gave status $status"
-  grep -q moved "$dir/err" && bug "the stop waited for the move"
+  # The move brings the whole block to its thread's node.
+  most=$(python3 -c "import json; print(max(it['peak_guest_bytes'] for it in json.load(open('$dir/stats'))['nodes']) >> 20)") || unsure "no figures"
+  echo "the fullest node had $most MiB"
+  [ "$most" -lt 192 ] || bug "the stop waited for the move"
   run & job=$!
   runs() { [ "$(status "s['state']")" = running ]; }
   within 90 runs || unsure "the job did not go on"
