@@ -7,5 +7,6 @@
 **Cause.** crates/launcher/src/epoch/start/plan.rs:94 adds the trustees' pages to `available_memory_bytes`. That is right for MemAvailable, which lacks them. But the worker reports the lesser of that and its cgroup's limit (crates/sys/src/memory.rs:26), from which nothing was taken. Since a627941b. Read, and confirmed by the control and by the build of b4c7a0cb, which holds.
 
 **Fix.** A worker reports what is free, what its trustee keeps and its cgroup's limit apart. `crates/launcher/src/budgets.rs` adds the first two, and applies the limit last. It costs nothing.
+With real cgroups of 1,600 MiB, on Debian's 6.1 in QEMU, a heap of 1,600 MiB went through a killed worker and a read of all of it with no `oom_kill`. The nodes ended with 1,001 and 923 MiB.
 
 **Test.** `tests/bugs/cases/recovery-raises-the-budget-above-the-cgroups-limit`.
