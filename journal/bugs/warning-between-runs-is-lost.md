@@ -6,6 +6,6 @@
 
 **Cause.** `--signal` reaches only a job's steps, and only a run's daemons passed it on.
 
-**Fix.** A script's first run leaves a step that keeps the warning, and later runs stop with 143 before they start: see [ending-a-script](../operating/ending-a-script.md#the-warning). A script that acts on the status may try again if a minute is left, and that run gets a warning of its own. A warning that comes before the first `tessellate` command still reaches nothing.
+**Fix.** A script's first run leaves a step that keeps the warning, and later runs stop with 143 before they start: see [ending-a-script](../operating/ending-a-script.md#the-warning). A warning that comes before the first `tessellate` command still reaches nothing.
 
 **Test.** `tests/bugs/cases/warning-between-runs-is-lost`.

@@ -43,8 +43,8 @@ The script is now the user's oldest leader of a session that began with that id.
 | The sentries pass it on | They exist only under `--binary`, with several nodes, and on nodes that may be lost |
 | One step on the script's node blocks the signal, and later runs look for it in `/proc` | **Taken.** No file, no socket, and it ends with the script. It costs one step in each job that is not a plain `exec tessellate run` |
 
-At first no run started after the warning. That broke a promise: with `--script-checks-status` a script may try again. Three cases of such a retry had been given SIGTERM in the warning's place, to let them pass.
-Now such a run starts if a minute is left, and a small process has Slurm repeat the warning when half of the rest has passed. So it stops before the limit, and the script has time to submit itself. If that stop is too slow, only the retry's work is lost.
+No run starts after the warning, even with `--script-checks-status`, so three cases of a retry send SIGTERM in its place. A cure was built and undone. Such a run started if a minute was left, and Slurm repeated the warning when half of the rest had passed.
+The three cases then held with the warning. But they have no time limit, and neither has `engines-outlast-a-night`, where Snakemake's retries then undid the warning. To give a job with no limit one retry of 40 s should suit both, and is untested.
 
 A signal that is sent to a launcher alone is no such warning, so a script may try again after it. The other schedulers signal the script itself, so it knows.
 A warning before the script's first `tessellate` command still reaches nothing. With `--binary` around the whole script there is no such time.

@@ -23,7 +23,8 @@ submit_and_stop() {
   printf '#!/bin/bash\n#SBATCH --nodes=2 --ntasks-per-node=1 --no-kill --output=%s\n%s\n' "$dir/slurm.out" "$1" >"$dir/script"
   start_slurm 2
   id=$(sbatch --parsable "$dir/script") && within 30 test -d ../waiting || unsure "the job did not run"
-  scancel --signal=USR1 "$id"
+  # Not the warning, after which no run starts.
+  scancel --signal=TERM "$id"
   within 90 has_left "$id" || unsure "the job did not end"
   cat "$dir/slurm.out"
   grep -q 'stopped at' "$dir/slurm.out" || unsure "the run did not stop"

@@ -15,7 +15,7 @@ stop() {
   printf '#!/bin/bash\n#SBATCH --nodes=2 --ntasks-per-node=1 --open-mode=append --output=%s\n%s\n' "$dir/slurm-%j.out" "$1" >"$dir/script"
   rm -rf "$dir"/{job,go,waiting} finished; id=$(sbatch --parsable "$dir/script") || unsure "no job"
   within 30 test -d ../waiting && within 30 checkpoint || unsure "the job did not run"
-  scancel --signal=USR1 "$id"
+  scancel --signal="${2:-USR1}" "$id"
 }
 must_end() {
   within 60 has_left "$id" || unsure "the job did not end"
@@ -33,7 +33,8 @@ stop "set -o pipefail; $run | gzip >out.gz; [ \$? != 143 ] || { touch ../go; sco
 within 40 eval "has_left $id || scontrol update jobid=$id starttime=now+60"
 sleep 2; scontrol update jobid="$id" starttime=now
 must_end "a script that requeues" COMPLETED; is_whole || bug "the requeue gave half an output"
-stop "for _ in 1 2; do $run | gzip >out.gz; [ \${PIPESTATUS[0]} = 0 ] && break; touch ../go; done"
+# Not the warning, after which no run starts.
+stop "for _ in 1 2; do $run | gzip >out.gz; [ \${PIPESTATUS[0]} = 0 ] && break; touch ../go; done" TERM
 must_end "a script that tries again" COMPLETED; is_whole || bug "the second attempt gave half an output"
 echo "(exec $run); touch finished" >task
 stop "(set -o pipefail; (bash -ue task | tee out) 3>&1 1>&2 2>&3 | tee err) & wait \$! || exit \$((\$? - 100))"

@@ -4,7 +4,7 @@
 # Happens: In a real Slurm the warning comes during a script's native step, with or without --binary, and the next run starts as usual.
 #   Or it stops a run, and Snakemake tries again at once. Either run is still going at the limit, and nothing requeues the job.
 # Control: The last script has --stop-on TERM, so the warning means nothing to it.
-# Limit: 800
+# Limit: 600
 if [ $$ != 1 ]; then
   needs_root; needs unshare ip sbatch /usr/sbin/{slurmd,slurmctld,munged} snakemake
   exec unshare --net --pid --fork --mount-proc --kill-child bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
@@ -24,7 +24,6 @@ begin() {
 }
 # Slurm passes a signal on in its own time.
 is_heard() { ! grep -q '^ShdPnd:.0*$' "/proc/$(pgrep -f '^[^ ]*tessellate[^ ]* lookout [0-9]')/status"; }
-ends_in() { scontrol update JobId="$id" EndTime=now+$1seconds || unsure "no time limit"; }
 warn() { scancel --signal=USR1 "$id"; within 20 is_heard; touch ../warned; }
 finish() {
   within 90 has_left "$id"; cat "$dir/said"
@@ -43,17 +42,11 @@ done
 
 unset TESSELLATE_REQUEUE
 printf 'rule a:\n  output: "out"\n  shell: "tessellate run --script-checks-status -- ../tool >out"\n' >Snakefile
-begin 'snakemake --cores 1 --retries 2' waiting; ends_in 55; scancel --signal=USR1 "$id"
+begin 'snakemake --cores 1 --retries 2' waiting; scancel --signal=USR1 "$id"
 within 90 eval 'has_left $id || grep -q "going on" "$dir/said"'
 has_left "$id" && [ "$(state)" != COMPLETED ] || bug "Snakemake's retry began after the warning"
 touch ../go; submit; finish
 grep -q 'going on' "$dir/said" || bug "the next submission started afresh"
 
-# With more time left, a script that acts on the status may try again. That run must stop before the limit too.
-again='tessellate run --script-checks-status -- ../tool >out'
-begin "$again || $again" waiting; ends_in 180; scancel --signal=USR1 "$id"
-within 240 has_left "$id"; cat "$dir/said"
-[ "$(state) $(grep -c 'stopped at' "$dir/said")" = "FAILED 2" ] || bug "a retry after the warning has left the job $(state)"
-
 begin "tessellate run -- true; $native; tessellate run --stop-on TERM -- ../tool >out" sorting; touch ../go; warn; finish
-holds "no run was left to meet the limit, and the next allocation finished each"
+holds "no run began after the warning, and the next allocation finished each"
