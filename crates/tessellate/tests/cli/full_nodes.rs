@@ -53,7 +53,8 @@ fn run_through_kills(memory: &str) -> (u64, Value) {
 
 #[test]
 fn full_nodes_and_split_pages_give_the_same_answer() {
-    let [(_, full), (kept, roomy)] = ["9M", "64M"].map(run_through_kills);
-    assert!(full["evicted_pages"].as_u64().unwrap() > 0 && kept > 0, "{kept} {full}");
-    assert!([full, roomy].iter().all(|it| it["split_pages"].as_u64().unwrap() > 0));
+    let [(kept, full), (kept_with_copies, roomier)] = ["9M", "16M"].map(run_through_kills);
+    assert!(kept > 0 && kept_with_copies > 0, "{kept} {kept_with_copies}");
+    assert!(full["evicted_pages"].as_u64().unwrap() > 0, "{full}");
+    assert!([full, roomier].iter().all(|it| it["split_pages"].as_u64().unwrap() > 0));
 }
