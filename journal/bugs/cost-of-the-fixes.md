@@ -14,6 +14,17 @@ Every answer was right. The ranges overlap, and are wide, since the host's own c
 | minimap2 | 14.91 (14.56–16.83) | 15.98 (11.83–16.77) |
 | racon | 7.51 (6.28–8.72) | 7.30 (7.10–9.23) |
 
+At 8b4eb68b, `scripts/campaign-main-job` gave the native output in one run each, through a killed node, a pause beyond the job's patience and a stop. The host was busy, so the times say nothing.
+
+| Program | Where | Genome |
+|---|---|--:|
+| The stand-in, with 1,024 threads and a heap of about four nodes | 32 local nodes | 1m |
+| MEGAHIT's `assemble` | Four local nodes | 3m |
+| SKESA, with its contigs and messages in Slurm's own log, stopped by a requeue | Four nodes of a real Slurm | 200k |
+
+`full_nodes_and_split_pages_give_the_same_answer` once failed the gate for no known cause, and its code was lost. It is written again: kept pages, split pages and nodes of a third of the heap, through three kills.
+On that commit it passed 200 runs of 200, with more copies at once than cores. That finds no cause for the old failure. At 4890b782 such full nodes kept no page at all.
+
 ## For 0.3.0
 
 [The changelog](../../CHANGELOG.md) has each new halt and refusal, and `crates/formats/src/steps/from_3.rs` each change of format.
