@@ -8,6 +8,8 @@
 
 **Fix.** The room for dead data is counted on the disks that would be left without the largest quarter, or at least one.
 
+**What failed.** One run in seven still failed. The heap's size came only from heartbeats, which can be a second old, so a young job seemed to have room. The last checkpoint's size now counts too.
+
 **Cost.** Disks of under eleven times the heap make checkpoints write more, where it was eight.
 
 **Still so.** A larger loss can leave too little room. See [saving what has changed](../failures/saving-what-changed.md#what-is-left).

@@ -59,6 +59,8 @@ pub struct Rounds {
     base: Option<Checkpoint>,
     /// By the last checkpoint.
     written_bytes: u64,
+    /// Each node's part of it, if it is of this epoch.
+    part_bytes: Vec<u64>,
     /// Whether the last attempt let nodes save unchanged pages afresh, in room that its changes might need.
     has_risked_room: bool,
     /// On this occasion. A program that can seldom be cut is then held at the next cut, whatever its size.
@@ -114,6 +116,7 @@ impl Rounds {
             attempt,
             base: Some(attempt).filter(|&it| it > Checkpoint(0)),
             written_bytes: 0,
+            part_bytes: Vec::new(),
             has_risked_room: false,
             was_put_off: false,
             patience: DISK_PATIENCE,

@@ -232,7 +232,9 @@ impl Rounds {
     }
 
     fn cut(&mut self, origin: Cut, chase: &Chase) -> Result<Snapshot> {
-        let (checkpoint, base, owned) = (self.attempt, self.base, self.owned_bytes());
+        let (checkpoint, base, mut owned) = (self.attempt, self.base, self.owned_bytes());
+        // The last heartbeat may be older than the last checkpoint.
+        owned.iter_mut().zip(&self.part_bytes).for_each(|(own, &part)| *own = part.max(*own));
         let mut cleaning =
             self.coordinator.cleaning(&owned, self.written_bytes, checkpoint.0 as usize);
         cleaning.iter_mut().zip(owned).for_each(|(it, bytes)| chase.hasten(it, bytes));
@@ -302,6 +304,7 @@ impl Rounds {
         self.coordinator.commit(self.attempt, &Stage::Running(&manifest))?;
 
         (self.base, self.written_bytes) = (Some(self.attempt), manifest.written_bytes());
+        self.part_bytes = manifest.nodes.iter().map(|it| it.part.resident_bytes).collect();
         self.board.signals.lock().note_commit(self.attempt);
         self.board.tally.lock().note_commit(&manifest);
         self.job.if_current(|| self.job.origin().committed(&manifest.origin));
