@@ -12,6 +12,8 @@
 
 **Cost.** Disks of under eleven times the heap make checkpoints write more, where it was eight.
 
+**Open.** The case has since held 18 times of 18, which is too few to show that cure, so it stays in the list.
+
 **Still so.** A larger loss can leave too little room. See [saving what has changed](../failures/saving-what-changed.md#what-is-left).
 
 **Test.** `tests/bugs/cases/dead-data-stops-checkpoints-after-a-loss`.
