@@ -13,6 +13,8 @@ that job would stay in the queue, and scripts wait for the queue to empty.
 **What else was weighed.** Emptying the mirrors at the stop leaves a confirmed checkpoint with one copy. Encrypting them, and destroying the key, needs a place for that key which outlasts the job's directory: that is
 the mirrors. The user's next job there could sweep them up, but may never come.
 
+**What failed.** The job first had `--export=NONE`, for which Slurm logs the user in to learn their environment. A login that [waited a minute for a lock](../proof/logins-of-the-tests.md) then failed the case. The job now takes the launcher's environment.
+
 **Cost.** A second of one core for each former node, which the user did not ask for. The memory stays for as long as that job waits, and for good if the node is down or the binary is removed first.
 Under other schedulers the warning is all that there is.
 

@@ -24,7 +24,8 @@ const OPTIONS: [&str; 9] = [
     // The node may go down meanwhile, and never come back.
     "--deadline=now+2weeks",
     "--no-requeue",
-    "--export=NONE",
+    // With less, Slurm would run the user's login files, which can take any time.
+    "--export=ALL",
     "--chdir=/",
     "--output=/dev/null",
 ];
